@@ -7,11 +7,7 @@
 **Cause.** The check took each job's payer from `paid_in_batch` or `PaidJobs`, which hold only the newest. It also skipped named batches with a run,
 whose held or excluded jobs a later run can pay.
 
-**Fix.** It compares the paid and unpaid jobs of each pair of batches. Among payers without a name, it also lists the first one with the same
-input and data file, for which protocol version 4 excludes the job.
-
-**Rejected.** Listing every payer without a name. An owner whose job ids repeat would have to name each night from before the upgrade. The error
-now says that such a batch also stands for the older ones.
+**Fix.** It compares the paid and unpaid jobs of each pair of batches. It also lists [every payer without a name](distinct-from-hides-older-payer.md).
 
 **Cost.** A first name reads the owner's named retries if the batch has a paid or ambiguous job. If a retry of the batch has one, it reads every named batch.
 

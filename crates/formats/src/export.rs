@@ -303,6 +303,13 @@ impl<'a> Exporter<'a> {
         jobs: &[(JobSpec, Job)],
         is_repeat: bool,
     ) -> Result<ExportSummary, ExportError> {
+        let unfinished = self.client.find_unfinished_export(batch, &export.other_payments).await?;
+        let unfinished_reason = unfinished.map(|(job_id, batch_id)| {
+            format!(
+                "job {job_id:?} is held, and an unfinished export of batch {batch_id:?} covers its copy; \
+                 repeat that export if it was interrupted"
+            )
+        });
         let mut batch = self.client.fetch_batch(batch).await?;
         batch.added_count = jobs.len() as u32;
         let jobs = jobs.iter().map(|(spec, job)| (spec, job));
@@ -323,7 +330,10 @@ impl<'a> Exporter<'a> {
             duplicate_count: count_jobs(PaymentState::Duplicate),
             ambiguous_count: count_jobs(PaymentState::Ambiguous),
             ambiguity: validate_unambiguous(others).err().map(|error| error.to_string()),
-            hold_reason: describe_held_copies(others),
+            hold_reason: describe_held_copies(others)
+                .into_iter()
+                .chain(unfinished_reason)
+                .reduce(|first, second| format!("{first}; {second}")),
             submission_state: SubmissionState::classify_batch(&batch, jobs),
             other_run_ids: others.iter().filter_map(|payment| payment.run_id.clone()).collect(),
             run_id: export.run.name,

@@ -28,7 +28,7 @@ pub use iban::{Iban, IbanError};
 pub use jobs::{JobList, ProgramOptions, read_chain_jobs, read_jobs};
 pub use payments::{Notice, PaymentFile};
 pub use rates::{ProgramSpeed, choose_rates, measure_programs};
-pub use reconciliation::{Reconciliation, reconcile_payments};
+pub use reconciliation::{Reconciliation, reconcile_converted_payments, reconcile_payments};
 pub use sample::{SampleError, SampleOptions, validate_sample};
 pub use scheme::SchemeViolation;
 pub use table::{TableError, write_csv};

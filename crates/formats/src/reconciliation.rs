@@ -4,6 +4,7 @@
 //! from the evidence, with only its accounts and execution date taken from the file, and must then
 //! be equal line by line.
 
+use crate::unit::{PayoutUnit, UnitError, validate_run_unit};
 use crate::{
     Address, BankAccount, BankDetails, IbanError, Notice, PaymentFile, PaymentFormat, TableError,
     bank::parse_account,
@@ -60,6 +61,8 @@ enum Mismatch {
     Empty,
     #[error("run {0:?} is in two files")]
     RepeatedRun(String),
+    #[error(transparent)]
+    Unit(#[from] UnitError),
 }
 
 /// The runs whose payment files agree with the evidence.
@@ -78,6 +81,16 @@ pub fn reconcile_payments(
     paths: &[PathBuf],
     evidence: &BatchEvidence,
     bank_details: Option<&BankDetails>,
+) -> Result<Reconciliation, FileError> {
+    reconcile_converted_payments(paths, evidence, bank_details, None)
+}
+
+/// Like [`reconcile_payments`], for `evidence` converted by `unit`, which each file's run must record.
+pub fn reconcile_converted_payments(
+    paths: &[PathBuf],
+    evidence: &BatchEvidence,
+    bank_details: Option<&BankDetails>,
+    unit: Option<PayoutUnit>,
 ) -> Result<Reconciliation, FileError> {
     let (mut run_ids, mut reconciliation) = (BTreeSet::new(), Reconciliation::default());
     let mut empty_runs = evidence.summary.runs.iter().filter(|run| run.payment_count == 0);
@@ -101,6 +114,7 @@ pub fn reconcile_payments(
             }
             _ => return Err(Mismatch::UnknownFormat),
         };
+        validate_run_unit(evidence, &run_id, unit)?;
         match bank_details.is_none() && matcher.has_account {
             true => reconciliation.unchecked_account_run_ids.insert(run_id.clone()),
             false => reconciliation.reconciled_run_ids.insert(run_id.clone()),

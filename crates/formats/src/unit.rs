@@ -46,6 +46,10 @@ pub enum UnitError {
     #[error("the evidence shows that run {0:?} has the other --payout-unit")]
     EvidenceConflict(String),
     #[error(
+        "the evidence records a payout unit for run {0:?}; verify its file with `gerdt evidence verify --payout-unit`"
+    )]
+    Unconverted(String),
+    #[error(
         "the bundle records no payout unit for run {0:?}; export the evidence again after the run's file"
     )]
     Unrecorded(String),
@@ -53,6 +57,20 @@ pub enum UnitError {
     MissingOwnerKey(String),
     #[error(transparent)]
     Currency(#[from] CurrencyError),
+}
+
+/// Fails unless `evidence` records `unit`, or its absence, for the run named `run_id`.
+pub(crate) fn validate_run_unit(
+    evidence: &BatchEvidence,
+    run_id: &str,
+    unit: Option<PayoutUnit>,
+) -> Result<(), UnitError> {
+    match evidence.unit_transfer_amounts.get(run_id).copied() {
+        recorded if recorded == unit.map(PayoutUnit::get_transfer_amount) => Ok(()),
+        Some(_) if unit.is_none() => Err(UnitError::Unconverted(run_id.into())),
+        Some(_) => Err(UnitError::EvidenceConflict(run_id.into())),
+        None => Err(UnitError::Unrecorded(run_id.into())),
+    }
 }
 
 /// Converts payouts to the currency's minor unit.
@@ -80,15 +98,11 @@ impl UnitConversion {
 
     /// Fails unless `evidence` records this unit for the run named `run_id`.
     pub fn validate_run(&self, evidence: &BatchEvidence, run_id: &str) -> Result<(), UnitError> {
-        match evidence.unit_transfer_amounts.get(run_id).copied() {
-            recorded if recorded == self.unit.map(PayoutUnit::get_transfer_amount) => Ok(()),
-            Some(_) => Err(UnitError::EvidenceConflict(run_id.into())),
-            None => Err(UnitError::Unrecorded(run_id.into())),
-        }
+        validate_run_unit(evidence, run_id, self.unit)
     }
 
     /// Converts the payments of `evidence`, and counts again those of each run. It fails if all its
-    /// runs fail [`Self::validate_run`], which the caller repeats for the run of each file.
+    /// runs fail [`Self::validate_run`], which reconciliation repeats for the run of each file.
     pub fn convert_evidence(&self, evidence: &mut BatchEvidence) -> Result<(), UnitError> {
         let results = evidence.runs.iter().map(|(_, run)| self.validate_run(evidence, &run.name));
         results.reduce(Result::or).transpose()?;

@@ -176,8 +176,8 @@ impl Ledger<'_> {
             remaining_count,
             0..=MAX_RETRY_COUNT as u64,
         )?;
-        let former_event =
-            previous.as_ref().filter(|_| remaining_count > 0).map(|row| row.event.clone());
+        let former_event = (previous.as_ref().map(|row| row.event.clone()))
+            .filter(|former_event| separation.is_some() && *former_event != event);
         // What these batches have paid so far belongs to the event too.
         let (mut changed_batches, mut cutoffs, mut work_bytes) = (Vec::new(), Vec::new(), 0);
         for &number in &batches {

@@ -11,7 +11,8 @@ use gerdt_client::{
 };
 use gerdt_engine::{Cancellation, Engine, LoadedProgram};
 use gerdt_formats::{
-    BankDetails, PayoutUnit, Reconciliation, UnitConversion, reconcile_payments, write_csv,
+    BankDetails, PayoutUnit, Reconciliation, UnitConversion, reconcile_converted_payments,
+    write_csv,
 };
 use gerdt_reference::compute_output;
 use gerdt_types::{AmountFormat, JobId, hash_program};
@@ -123,17 +124,16 @@ impl Command {
                 let data = data.as_deref().map(load_data_file).transpose()?;
                 let checks = Checks {
                     reconciliation: format.run_scoped(|| {
-                        reconcile_payments(&payments, &evidence, bank_details.as_ref())
+                        reconcile_converted_payments(
+                            &payments,
+                            &evidence,
+                            bank_details.as_ref(),
+                            payout_unit,
+                        )
                     })?,
                     is_program_checked: elf.is_some(),
                     is_data_checked: data.is_some(),
                 };
-                if let Some(conversion) = conversion {
-                    let files = &checks.reconciliation;
-                    for run_id in files.reconciled_run_ids.union(&files.unchecked_account_run_ids) {
-                        conversion.validate_run(&evidence, run_id)?;
-                    }
-                }
                 let data = data.map(|data| data.get_commitment());
                 evidence.validate_model(elf.as_deref().map(hash_program), data)?;
                 print_summary(context, evidence.summary, checks)

@@ -71,8 +71,7 @@ pub enum BatchError {
         "nothing was declared: the batches {batch_ids:?} could then pay the same jobs as {other_ids:?}. \
          Pass --distinct-from ID (Python: distinct_from) for each of the latter that is another event than \
          all of the former. If some are attempts at one event, take the oldest that is no retry of the \
-         others, declare the others --retry-of it, and then declare only that one: its retries follow it. \
-         An ID without a named event also stands for all older batches without one"
+         others, declare the others --retry-of it, and then declare only that one: its retries follow it"
     )]
     UnconfirmedSeparation { batch_ids: Vec<String>, other_ids: Vec<String> },
     #[error("the declaration is saved, but jobs may stay ambiguous until it is repeated: {0}")]

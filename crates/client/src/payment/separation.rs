@@ -4,7 +4,7 @@ use super::PaymentState;
 use crate::{BatchError, Client};
 use gerdt_types::{
     AccountId, Amount, BatchEvent, BatchNumber, DeclaredEvent, EventSeparation, JobFingerprint,
-    tables::{BatchEvents, BatchNames, EventFirstBatches, JobSpecs},
+    tables::{BatchEvents, BatchNames, EventFirstBatches, JobSpecs, PaymentCutoffs},
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -112,7 +112,8 @@ impl Client {
         // A batch without a named event pays no job that any other batch has paid.
         if is_named(&change.event) && (is_changed || !confirmed.is_empty()) {
             let unnamed = change.list_others(|event| !is_named(event));
-            let payers = &self.find_possible_originals(owner, &members).await? & &unnamed;
+            let payers =
+                self.find_possible_originals(owner, &members, &unnamed, &confirmed).await?;
             unnamed_end_batch = (&payers & &confirmed).last().map_or(0, |number| number + 1);
             required.extend(payers.range(..unnamed_end_batch.max(batch)));
             // A statement about a payer without a name applies to the whole event.
@@ -132,23 +133,39 @@ impl Client {
         })
     }
 
-    /// Returns, for each job of `batches`, its newest payer without a named event, and its first
-    /// payer with the same input and data file.
+    /// Returns each of `unnamed` that has paid a job of `batches`. One of `confirmed` that has a run
+    /// and is older than a payer counts without a read of its jobs.
     async fn find_possible_originals(
         &self,
         owner: AccountId,
         batches: &BatchSet,
+        unnamed: &BatchSet,
+        confirmed: &BatchSet,
     ) -> Result<BatchSet, BatchError> {
-        let mut keys = BTreeSet::new();
+        let (mut keys, mut name_keys) = (BTreeSet::new(), BTreeSet::new());
         for &batch in batches {
             for (_, spec) in self.scan_rows::<JobSpecs>(&batch).await?.value {
                 let job_keys = spec.compute_payment_keys(Amount::ZERO, batch, None);
-                keys.extend([(owner, job_keys.unnamed), (owner, job_keys.version_4)]);
+                keys.insert((owner, job_keys.unnamed));
+                name_keys.insert(job_keys.name);
             }
         }
         self.wait_for_payment_index(owner).await?;
         let rows = self.fetch_paid_jobs(&Vec::from_iter(keys)).await?;
-        Ok(rows.into_iter().flatten().map(|job| job.batch).collect())
+        let mut payers = BatchSet::from_iter(rows.into_iter().flatten().map(|job| job.batch));
+        // A row has only the newest payer of its job.
+        let end_batch = payers.last().copied().unwrap_or(0);
+        let candidates = Vec::from_iter((unnamed - &payers).range(..end_batch).copied());
+        let cutoffs = self.get_rows::<PaymentCutoffs>(&candidates).await?.value;
+        for (batch, cutoff) in candidates.into_iter().zip(cutoffs) {
+            if cutoff.is_some()
+                && (confirmed.contains(&batch)
+                    || !self.fetch_job_keys(batch, &[]).await?.paid.is_disjoint(&name_keys))
+            {
+                payers.insert(batch);
+            }
+        }
+        Ok(&payers & unnamed)
     }
 
     /// A first name ends each ambiguity between a moved batch and one with another name. Returns the

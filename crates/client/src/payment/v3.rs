@@ -65,6 +65,25 @@ impl Client {
         Ok(())
     }
 
+    /// Returns a held job of `payments` that [`Client::mark_version_3_copies`] has not marked, and
+    /// the batch whose unfinished export is about to pay its copy.
+    pub async fn find_unfinished_export(
+        &self,
+        batch: BatchNumber,
+        payments: &[Payment],
+    ) -> Result<Option<(String, String)>, BatchError> {
+        let is_held =
+            |row: &&Payment| row.state == PaymentState::Held && row.paid_in_batch.is_none();
+        let held = Vec::from_iter(payments.iter().filter(is_held));
+        if held.is_empty() || self.is_version_4_active().await? {
+            return Ok(None);
+        }
+        let owner = self.fetch_batch(batch).await?.owner;
+        let copies = self.find_copies(owner, batch).await?;
+        let mut payers = self.find_paid_copies(owner, copies, Some((Height::MAX, batch))).await?;
+        Ok(held.iter().find_map(|payment| payers.remove_entry(&payment.job_id)))
+    }
+
     /// Returns each other batch of `owner` that has copies of jobs of `batch`, with their names.
     /// Version 3 has no index of jobs, so this reads every batch.
     async fn find_copies(

@@ -3,7 +3,8 @@
 use crate::{exports::*, mock::*, withdrawals::create_partial_batch};
 use gerdt_client::{BatchError, EventDeclaration, PaymentState};
 use gerdt_types::{
-    BatchEvent, BatchNumber, Height, PaymentDecision, hash_value, tables::BatchEvents,
+    Action, BatchEvent, BatchNumber, Height, PaymentDecision, Refusal, hash_value,
+    tables::BatchEvents,
 };
 
 fn create_event(name: &str) -> EventDeclaration {
@@ -183,6 +184,45 @@ async fn an_error_after_a_declaration_says_that_it_is_saved() {
     assert!(error.to_string().starts_with("the declaration is saved"), "{error}");
 }
 
+#[tokio::test]
+async fn a_renamed_batch_no_longer_pays_for_its_former_event() {
+    let [storm, flood] = ["storm", "flood"].map(|name| Some(create_event(name)));
+    let exchange = start_exchange([storm, flood, None, None], "unrelated").await;
+    exchange.declare_event(0, &create_event("flood"), &[]).await.unwrap();
+    exchange.confirm_event(1, &create_event("storm"), &["unrelated"]).await;
+    assert_eq!(exchange.export_counts("night", "run").await, (1, 1));
+}
+
+#[tokio::test]
+async fn a_first_name_lists_every_older_payer_without_a_name() {
+    let exchange = Exchange::start(create_genesis()).await;
+    for (batch_id, input) in ["unrelated", "night", "attempt", "retry"].into_iter().zip(0..) {
+        let mut request = create_night(batch_id, input, None);
+        request.jobs.truncate(1);
+        exchange.settle_batch(&request).await.unwrap();
+    }
+    assert_eq!(exchange.export_counts("night", "run").await, (1, 0));
+    decide_first_job(&exchange, 2, PaymentDecision::ReleaseUnverifiedDuplicate).await;
+    assert_eq!(exchange.export_counts("attempt", "run").await, (1, 0));
+    assert_eq!(exchange.list_separated_ids(2, &create_event("storm")).await, ["night"]);
+    exchange.declare_event(3, &create_event("flood"), &["attempt"]).await.unwrap_err();
+    exchange.confirm_event(3, &create_event("flood"), &["night", "attempt"]).await;
+    assert_eq!(exchange.export_counts("retry", "run").await, (1, 0));
+}
+
+#[tokio::test]
+async fn a_correction_is_refused_if_a_batch_has_joined_its_former_event_meanwhile() {
+    let exchange = start_exchange([None, Some(create_event("storm")), None, None], "night").await;
+    let (client, owner) = (&exchange.client, create_signer(0));
+    let observed_height = client.fetch_barrier_height(&owner).await.unwrap();
+    exchange.declare_event(2, &create_event("storm"), &[]).await.unwrap();
+    let (event, separation) = (BatchEvent::Named("flood".into()), Default::default());
+    let action = Action::DeclareLateEvent { batch: 1, event, observed_height, separation };
+    let error = client.submit_action(&owner, action).await.unwrap_err();
+    assert!(error.to_string().contains(&Refusal::NewerDeclaration(2).to_string()), "{error}");
+    exchange.confirm_event(1, &create_event("flood"), &["attempt"]).await;
+}
+
 const BATCH_COUNT: usize = 5;
 
 /// An owner of two events whose batches, named by their numbers, each hold a version of one job.
@@ -192,7 +232,19 @@ struct Model {
     events: [usize; BATCH_COUNT],
     /// By event.
     payment_counts: [usize; 2],
+    /// The batches that have a run which excludes their job as a duplicate.
+    excluded_batches: Vec<usize>,
     history: Vec<String>,
+}
+
+/// What precedes the random steps of a history.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Scenario {
+    WrongOriginals,
+    /// Each event's first batch has the other's name, and one of them has paid.
+    SwappedNames,
+    /// No batch has a declaration, and each event's first batch has paid.
+    UnnamedPayers,
 }
 
 impl Model {
@@ -240,6 +292,7 @@ impl Model {
         let payment = exchange.client.fetch_payments(number).await.unwrap().remove(0);
         assert_eq!(result.is_err(), payment.state == PaymentState::Ambiguous, "{result:?}");
         self.history.push(format!("export {batch}: {:?}", payment.state));
+        self.excluded_batches.extend((payment.state == PaymentState::Duplicate).then_some(batch));
         self.payment_counts[self.events[batch]] += usize::from(payment.run_id == Some(run_id));
     }
 
@@ -264,26 +317,44 @@ impl Model {
     }
 }
 
-/// Submissions may name a wrong original. The later declarations are true, but in any order.
-async fn check_random_history(seed: u32) {
+/// Submissions may name a wrong original or event. The later declarations are true, but in any order.
+async fn check_random_history(scenario: Scenario, seed: u32) {
     let draw_values = |step: usize| hash_value("step", &(seed, step as u32)).0.map(usize::from);
     let events: [usize; BATCH_COUNT] = std::array::from_fn(|batch| draw_values(batch)[0] % 2);
     let find_first_batch =
         |batch: usize| events.iter().position(|&event| event == events[batch]).unwrap();
     let create_name = |batch: usize| create_event(&format!("event-{}", events[batch]));
     let (exchange, history) =
-        (Exchange::start(create_genesis()).await, vec![format!("seed {seed}: {events:?}")]);
-    let mut model = Model { exchange, events, payment_counts: [0; 2], history };
+        (Exchange::start(create_genesis()).await, vec![format!("{scenario:?} {seed}: {events:?}")]);
+    let mut model =
+        Model { exchange, events, payment_counts: [0; 2], excluded_batches: Vec::new(), history };
     for batch in 0..BATCH_COUNT {
         let [_, kind, original, ..] = draw_values(batch);
         let declaration = match kind % 4 {
+            _ if scenario == Scenario::SwappedNames && find_first_batch(batch) == batch => {
+                Some(create_event(&format!("event-{}", 1 - events[batch])))
+            }
+            _ if scenario != Scenario::WrongOriginals => None,
             0 if find_first_batch(batch) == batch => Some(create_name(batch)),
             1 | 2 if batch > 0 => Some(create_retry(&(original % batch).to_string())),
             _ => None,
         };
         model.history.push(format!("submit {batch} {declaration:?}"));
-        let request = create_night(&batch.to_string(), batch as u8, declaration);
+        let mut request = create_night(&batch.to_string(), batch as u8, declaration);
+        // The second job is an exact copy, which would reveal the first payer.
+        request.jobs.truncate(if scenario == Scenario::UnnamedPayers { 1 } else { 2 });
         model.exchange.settle_batch(&request).await.unwrap();
+    }
+    for batch in (0..BATCH_COUNT).filter(|&batch| find_first_batch(batch) == batch) {
+        if scenario == Scenario::UnnamedPayers {
+            let decision = PaymentDecision::ReleaseUnverifiedDuplicate;
+            decide_first_job(&model.exchange, batch as BatchNumber, decision).await;
+            model.export_batch(batch).await;
+        } else if scenario == Scenario::SwappedNames && batch == 0 {
+            model.export_batch(batch).await;
+            // Until then, no rule can tell that its payment belongs to the true name.
+            model.declare_event(batch, create_name(batch)).await;
+        }
     }
     let mut unprotected = Vec::new();
     for step in BATCH_COUNT..BATCH_COUNT + 10 {
@@ -320,8 +391,16 @@ async fn check_random_history(seed: u32) {
     }
     for batch in 0..BATCH_COUNT {
         // As the export's error says, a repeated declaration releases what an earlier run has excluded.
-        if model.exchange.fetch_states(batch as BatchNumber).await[0] == PaymentState::Ambiguous {
-            model.declare_event(batch, create_name(batch)).await;
+        let number = batch as BatchNumber;
+        if model.exchange.fetch_states(number).await[0] == PaymentState::Ambiguous
+            && model.excluded_batches.contains(&batch)
+        {
+            // It must correct nothing: the event is unchanged, and no separation is confirmed.
+            let row =
+                model.exchange.client.get_row::<BatchEvents>(&number).await.unwrap().value.unwrap();
+            let expected = BatchEvent::Named(format!("event-{}", events[batch]));
+            assert_eq!(row.event, expected, "{:#?}", model.history);
+            model.exchange.declare_event(number, &create_name(batch), &[]).await.unwrap();
         }
         model.export_batch(batch).await;
     }
@@ -333,5 +412,17 @@ async fn check_random_history(seed: u32) {
 async fn no_correction_pays_an_event_twice_and_each_event_can_be_paid() {
     // Seeds 42 and 100 have a wrong retry of a wrong retry.
     let seeds = (0..30).chain([42, 100]);
-    tokio::task::JoinSet::from_iter(seeds.map(check_random_history)).join_all().await;
+    let cases =
+        (seeds.map(|seed| (Scenario::WrongOriginals, seed)))
+            .chain((0..8).flat_map(|seed| {
+                [(Scenario::SwappedNames, seed), (Scenario::UnnamedPayers, seed)]
+            }));
+    let tasks = Vec::from_iter(
+        cases.map(|case| (case, tokio::spawn(check_random_history(case.0, case.1)))),
+    );
+    let mut failed_cases = Vec::new();
+    for (case, task) in tasks {
+        failed_cases.extend(task.await.is_err().then_some(case));
+    }
+    assert_eq!(failed_cases, []);
 }

@@ -559,6 +559,17 @@ async fn runs_of_version_3_pay_a_job_once_if_it_becomes_payable_after_their_chec
 }
 
 #[tokio::test]
+async fn an_export_of_version_3_names_the_interrupted_export_for_which_it_holds_a_job() {
+    let (exchange, owner) = (start_version_3_copies().await, create_signer(0));
+    let (client, account) = (&exchange.client, owner.get_account());
+    client.transfer_funds(&owner, "export-ticket-0-0", account, Amount(1)).await.unwrap();
+    let summary = exchange.export_run(&exchange.create_export("retry", "run")).await.unwrap();
+    assert_eq!((summary.payment_count, summary.held_count), (1, 1));
+    assert!(summary.hold_reason.unwrap().contains("unfinished export of batch \"night\""));
+    assert_eq!(exchange.export_counts("night", "run").await.0, 2);
+}
+
+#[tokio::test]
 async fn a_retry_of_version_3_pays_a_job_that_a_finished_export_has_left_out() {
     let (exchange, owner) = (start_version_3_copies().await, create_signer(0));
     let decide_payment =
@@ -843,6 +854,26 @@ async fn evidence_without_a_recorded_payout_unit_accepts_none() {
     let exchange = start_yen_exchange().await;
     exchange.client.record_payment_run(&create_signer(0), 0, "run").await.unwrap();
     assert_eq!(list_accepted_units(&exchange, "run").await, []);
+}
+
+#[tokio::test]
+async fn evidence_refuses_the_unconverted_file_of_a_run_that_records_a_unit() {
+    let exchange = start_yen_exchange().await;
+    let export = ExportRequest {
+        payout_unit: Some(PayoutUnit::Minor),
+        ..exchange.create_export("night", "run")
+    };
+    exchange.export_run(&export).await.unwrap();
+    let text = fs::read_to_string(&export.output_path).unwrap();
+    fs::write(&export.output_path, text.replace(",42,", ",0.42,")).unwrap();
+    let (owner, genesis) = (create_signer(0).get_account(), exchange.client.get_genesis());
+    let bundle = exchange.network.create_client().export_evidence(owner, "night").await.unwrap();
+    let (mut evidence, paths) = (verify_evidence(&bundle, genesis).unwrap(), [export.output_path]);
+    let error = gerdt_formats::reconcile_payments(&paths, &evidence, None).unwrap_err();
+    assert!(error.to_string().contains("--payout-unit"), "{error}");
+    // Release 0.3.0 records no unit.
+    evidence.unit_transfer_amounts.clear();
+    gerdt_formats::reconcile_payments(&paths, &evidence, None).unwrap();
 }
 
 #[tokio::test]
