@@ -56,7 +56,8 @@ static SPLIT_LIMIT: LazyLock<Regex> = LazyLock::new(|| {
 });
 /// A [`SPLIT_LIMIT`] that is a whole amount and a rate, because no notation makes it one number.
 static LIMIT_AND_RATE: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"^[0-9]{4,},(?:[1-9]?[0-9]\.[0-9]+|[0-9.]+\s*[%‰])").expect("valid pattern")
+    Regex::new(r"^[0-9]{4,},(?:[1-9]?[0-9]\.[0-9]+|(?:[1-9][0-9]*|0)\s*[%‰])")
+        .expect("valid pattern")
 });
 /// A [`SPLIT_LIMIT`] that is unlikely to be two values, even in a spreadsheet's file.
 static PROBABLE_SPLIT_LIMIT: LazyLock<Regex> = LazyLock::new(|| {
@@ -484,10 +485,10 @@ struct SplitDetector {
     first_error: Option<TableError>,
     /// A spreadsheet pads the header and all rows to one length, and quotes every separator.
     has_unequal_lengths: bool,
-    /// By the index of the cell that may hold the rest of a number.
-    number_errors: BTreeMap<usize, TableError>,
+    /// By the index of the cell that may hold the rest of a number, and whether it has a leading zero.
+    number_errors: BTreeMap<(usize, bool), TableError>,
     /// The cells that start with a digit in a row without a split number.
-    numeric_indexes: BTreeSet<usize>,
+    numeric_indexes: BTreeSet<(usize, bool)>,
 }
 
 impl SplitDetector {
@@ -498,6 +499,7 @@ impl SplitDetector {
         source: &[u8],
     ) -> Result<(), TableError> {
         self.has_unequal_lengths |= row.record.len() != row.columns.len();
+        let has_leading_zero = |cell: &[u8]| matches!(cell, [b'0', b'0'..=b'9', ..]);
         let split = row.find_split_column(schema, source);
         if let Some((name, kind)) = split
             && let Some(position) = row.find_position(name)
@@ -510,7 +512,8 @@ impl SplitDetector {
                 self.first_error.get_or_insert_with(create_error);
             }
             if kind == SplitKind::Number || self.has_unequal_lengths {
-                self.number_errors.entry(position.column).or_insert_with(create_error);
+                let key = (position.column, has_leading_zero(&row.record[position.column]));
+                self.number_errors.entry(key).or_insert_with(create_error);
             }
         }
         if split.is_none_or(|(_, kind)| {
@@ -518,7 +521,9 @@ impl SplitDetector {
         }) {
             let cells = row.record.iter().map(<[u8]>::trim_ascii).enumerate();
             let numbers = cells.filter(|(_, cell)| cell.first().is_some_and(u8::is_ascii_digit));
-            self.numeric_indexes.extend(numbers.map(|(index, _)| index));
+            self.numeric_indexes.extend(
+                numbers.flat_map(|(index, cell)| [(index, false), (index, has_leading_zero(cell))]),
+            );
         }
         self.first_error.take_if(|_| self.has_unequal_lengths).map_or(Ok(()), Err)
     }

@@ -2,7 +2,7 @@
 
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
 use crate::run_checks::TURN_JOB_COUNT;
-use crate::schema::{BatchRetries, EventChangeHeights, RedundantReleaseHeights};
+use crate::schema::{BatchRetries, EventChangeHeights, EventJoins, RedundantReleaseHeights};
 use gerdt_types::limits::MAX_PAYMENT_CONTROL_COUNT;
 use gerdt_types::tables::{
     BatchEvents, DuplicatePayments, EventFirstBatches, Jobs, PaymentControls, PaymentCutoffs,
@@ -178,6 +178,13 @@ impl Ledger<'_> {
         )?;
         let former_event = (previous.as_ref().map(|row| row.event.clone()))
             .filter(|former_event| separation.is_some() && *former_event != event);
+        let create_join_key = move |event: &BatchEvent| (owner, hash_value("event", event));
+        // `remaining_batches` cannot have a batch that joined after `observed_height`.
+        if let Some(key) = former_event.as_ref().map(create_join_key)
+            && let Some((height, number)) = self.get_row::<EventJoins>(&key)?
+        {
+            require_condition(height <= observed_height, Refusal::NewerDeclaration(number))?;
+        }
         // What these batches have paid so far belongs to the event too.
         let (mut changed_batches, mut cutoffs, mut work_bytes) = (Vec::new(), Vec::new(), 0);
         for &number in &batches {
@@ -223,6 +230,9 @@ impl Ledger<'_> {
                     ledger.get_existing_row::<BatchEvents>(retry)?;
                 let row = DeclaredEvent { declaration, height, ..declared.clone() };
                 ledger.put_row::<BatchEvents>(retry, &row);
+            }
+            if !changed_batches.is_empty() {
+                ledger.put_row::<EventJoins>(&create_join_key(&declared.event), &(height, batch));
             }
             for number in changed_batches {
                 ledger.put_row::<EventChangeHeights>(&number, &height);

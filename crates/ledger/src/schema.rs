@@ -76,6 +76,8 @@ define_tables! {
     EventChangeHeights = 166: BatchNumber => Height;
     /// Since version 5, the height of the latest release that kept its job's payable height.
     RedundantReleaseHeights = 167: JobId => Height;
+    /// By owner and hash of an event, the height and batch of the latest declaration that joined it.
+    EventJoins = 169: (AccountId, Hash) => (Height, BatchNumber);
     /// The first height under the rules of protocol version 3, if a block activated them. Only
     /// release 0.3.0 writes it.
     Version3Heights = 200: () => Height;

@@ -198,16 +198,16 @@ async fn a_first_name_lists_every_older_payer_without_a_name() {
     let exchange = Exchange::start(create_genesis()).await;
     for (batch_id, input) in ["unrelated", "night", "attempt", "retry"].into_iter().zip(0..) {
         let mut request = create_night(batch_id, input, None);
-        request.jobs.truncate(1);
+        request.jobs[1].name = batch_id.into();
         exchange.settle_batch(&request).await.unwrap();
     }
-    assert_eq!(exchange.export_counts("night", "run").await, (1, 0));
+    assert_eq!(exchange.export_counts("night", "run").await, (2, 0));
     decide_first_job(&exchange, 2, PaymentDecision::ReleaseUnverifiedDuplicate).await;
-    assert_eq!(exchange.export_counts("attempt", "run").await, (1, 0));
+    assert_eq!(exchange.export_counts("attempt", "run").await, (2, 0));
     assert_eq!(exchange.list_separated_ids(2, &create_event("storm")).await, ["night"]);
     exchange.declare_event(3, &create_event("flood"), &["attempt"]).await.unwrap_err();
     exchange.confirm_event(3, &create_event("flood"), &["night", "attempt"]).await;
-    assert_eq!(exchange.export_counts("retry", "run").await, (1, 0));
+    assert_eq!(exchange.export_counts("retry", "run").await, (2, 0));
 }
 
 #[tokio::test]
@@ -332,7 +332,7 @@ async fn check_random_history(scenario: Scenario, seed: u32) {
         let [_, kind, original, ..] = draw_values(batch);
         let declaration = match kind % 4 {
             _ if scenario == Scenario::SwappedNames && find_first_batch(batch) == batch => {
-                Some(create_event(&format!("event-{}", 1 - events[batch])))
+                Some(create_event(&format!("event-{}", 1 - model.events[batch])))
             }
             _ if scenario != Scenario::WrongOriginals => None,
             0 if find_first_batch(batch) == batch => Some(create_name(batch)),
@@ -341,8 +341,10 @@ async fn check_random_history(scenario: Scenario, seed: u32) {
         };
         model.history.push(format!("submit {batch} {declaration:?}"));
         let mut request = create_night(&batch.to_string(), batch as u8, declaration);
-        // The second job is an exact copy, which would reveal the first payer.
-        request.jobs.truncate(if scenario == Scenario::UnnamedPayers { 1 } else { 2 });
+        if scenario == Scenario::UnnamedPayers {
+            // An exact copy would reveal the first payer.
+            request.jobs[1].name = format!("other-{batch}");
+        }
         model.exchange.settle_batch(&request).await.unwrap();
     }
     for batch in (0..BATCH_COUNT).filter(|&batch| find_first_batch(batch) == batch) {
@@ -398,7 +400,7 @@ async fn check_random_history(scenario: Scenario, seed: u32) {
             // It must correct nothing: the event is unchanged, and no separation is confirmed.
             let row =
                 model.exchange.client.get_row::<BatchEvents>(&number).await.unwrap().value.unwrap();
-            let expected = BatchEvent::Named(format!("event-{}", events[batch]));
+            let expected = BatchEvent::Named(format!("event-{}", model.events[batch]));
             assert_eq!(row.event, expected, "{:#?}", model.history);
             model.exchange.declare_event(number, &create_name(batch), &[]).await.unwrap();
         }
