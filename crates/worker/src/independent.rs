@@ -149,6 +149,8 @@ struct Watcher {
     settled: Coverage,
     contradicted_batches: BTreeSet<BatchNumber>,
     unread_batches: Option<UnreadBatches>,
+    /// Whether a selected batch may have jobs that are not in `jobs` yet.
+    has_unread_jobs: bool,
     resume_path: PathBuf,
     /// What this process has last queued for `resume_path`.
     resume_state: Option<ResumeState>,
@@ -192,6 +194,7 @@ pub async fn run_independent_watcher(
         settled: Coverage::default(),
         contradicted_batches: BTreeSet::new(),
         unread_batches: None,
+        has_unread_jobs: true,
         resume_path,
         resume_state: None,
     };
@@ -246,6 +249,9 @@ impl Watcher {
             for discovery in new_discoveries {
                 self.jobs.extend(discovery.jobs.into_iter().map(|(id, job)| (id, job.into())));
                 is_complete = Some(discovery.is_complete);
+                let batches = discovery.unread_batches.as_ref();
+                self.has_unread_jobs = !discovery.is_complete
+                    && batches.is_none_or(|batches| !batches.open_numbers.is_empty());
                 self.unread_batches = discovery.unread_batches.or(self.unread_batches.take());
             }
             let Some(is_complete) = is_complete else { continue };
@@ -389,7 +395,9 @@ impl Watcher {
                 permissions.insert(id, job.claim_permission.clone());
             } else if due_height.is_some() {
                 backlog.unexecuted_jobs.push(entry);
-            } else if job.claim_sender.is_none() {
+            }
+            // Due jobs can be read first. Their terms then estimate those of the unread jobs.
+            if job.claim_sender.is_none() && (due_height.is_none() || self.has_unread_jobs) {
                 backlog.max_replay_share = backlog.max_replay_share.max(Some(terms.replay_share));
                 backlog.oldest_job.get_or_insert(id);
             }

@@ -12,6 +12,7 @@ const FEE_MARGIN_DIVISOR: u64 = 64;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Backlog {
     /// The largest replay share among the jobs that are neither due nor found to be lies.
+    /// While some jobs are unread, the due jobs count too.
     pub max_replay_share: Option<Amount>,
     /// The first of those jobs. A rule change may have lowered `min_bond` since its admission.
     pub oldest_job: Option<JobId>,

@@ -155,6 +155,15 @@ async fn a_bond_needs_no_reserve_before_protocol_version_5() {
 
 #[tokio::test]
 async fn earlier_extensions_of_a_large_backlog_do_not_cost_the_reserve() {
+    assert_backlog_leaves_reserve(true).await;
+}
+
+#[tokio::test]
+async fn due_jobs_leave_the_reserve_for_a_job_that_is_not_read_yet() {
+    assert_backlog_leaves_reserve(false).await;
+}
+
+async fn assert_backlog_leaves_reserve(is_last_job_readable: bool) {
     const JOB_COUNT: u32 = 200;
     let (fixture, _) = start_chain(1100).await;
     let chain = &fixture.network.chain;
@@ -179,7 +188,10 @@ async fn earlier_extensions_of_a_large_backlog_do_not_cost_the_reserve() {
     while chain.lock().get_height() + 1 < deadline_height {
         chain.lock().produce_block();
     }
-    fixture.block_reads(|range| range.start[0] == Programs::ID);
+    let last_key = JobSpecs::encode_key(&JobId { index: JOB_COUNT, ..JOB });
+    fixture.block_reads(move |range| {
+        range.start[0] == Programs::ID || (!is_last_job_readable && range.contains(&last_key))
+    });
     let _watcher = fixture.start_watcher(&[]).await;
     fixture.include_next(|action| action.get_job() == Some(jobs[135])).await;
     let balance = fixture.network.get_balance(create_signer(WATCHER).get_account());

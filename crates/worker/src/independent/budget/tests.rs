@@ -139,6 +139,16 @@ fn no_claim_is_deferred_if_no_other_lie_could_be_funded_or_all_bonds_leave_the_r
 }
 
 #[test]
+fn a_single_claim_is_deferred_only_if_that_funds_the_extensions_of_two_lies() {
+    let backlog = Backlog { lies: vec![create_job(0, 6400)], ..Backlog::default() };
+    for balance in 0..20_000 {
+        let plan = create_budget(balance, 1).plan_spending(backlog.clone());
+        let expected = (2 * 2576..6500 + 2576).contains(&balance);
+        assert_eq!(!plan.deferred_claims.is_empty(), expected, "balance {balance}");
+    }
+}
+
+#[test]
 fn an_unaffordable_bond_does_not_release_the_funds_of_another() {
     let cost = 2 * 2560 + 6500;
     for (balance, expected) in [(cost + 9, &[1][..]), (cost + 10, &[1, 2])] {
@@ -173,6 +183,8 @@ fn extensions_need_enough_cores_and_leave_funds_for_a_challenge() {
         (2, 2, Some(9999), 0, 5010, &[2]),
         (2, 2, Some(0), 1, 10_000, &[2, 1]),
         (2, 2, None, 1, 6500 + 2560, &[2, 1]),
+        (2, 2, Some(1970), 1, 2 * 6500 + 9, &[]),
+        (2, 2, Some(1970), 1, 2 * 6500 + 10, &[2]),
         (2, 2, None, 1, 6500 + 2559, &[0, 2, 1]),
         (2, 2, Some(0), 1, 2560 + 2560, &[0]),
         (1, 64, Some(0), 1, 6400, &[0, 2]),
@@ -184,7 +196,7 @@ fn extensions_need_enough_cores_and_leave_funds_for_a_challenge() {
             lies: jobs[..lie_count].into(),
             unexecuted_jobs: jobs[lie_count..].into(),
         };
-        let new_fees = 10_000 - balance;
+        let new_fees = u64::next_multiple_of(balance, 10_000) - balance;
         let budget = Budget { new_fees, core_count, watch_cores, ..create_budget(balance, 0) };
         assert_eq!(list_extended_indexes(&budget.plan_spending(backlog)), expected);
     }
