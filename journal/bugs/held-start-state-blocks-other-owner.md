@@ -4,6 +4,9 @@
 - **Symptom:** While a slow replay held a state of 24 MiB, validators recomputed another owner's segment: 17.6 s instead of 1.2 s.
 - **Cause:** All owners share an inbox of 128 MiB. A state keeps its part while it waits and executes, and an upload needs its job's
   largest possible state to be free, 113 MiB by default.
-- **Fix:** Open, and not attempted. Charging the actual size would only raise the blocking size. A budget per owner and class needs
-  the states in files.
-- **Test:** `held_state_does_not_block_a_small_state_of_another_job`, expected to fail.
+- **Fix:** A state that the inbox cannot hold goes to an unnamed file in `data_dir`, one per owner and class. The segment takes 1.0 s.
+  Charging the actual size would only have raised the blocking size.
+- **Cost:** Up to 64 open files, within half of the free disk space. Without that space the segment is recomputed.
+- **Test:** `held_states_block_only_their_own_owner_and_class`.
+- **Open (many-owners-block-start-states):** Slow replays of 32 to 64 owners can hold every file, and fewer can use the space of a small
+  disk. `held_states_of_many_owners_do_not_block_another_owner` is expected to fail. Evicting waiting states was not attempted.

@@ -60,7 +60,12 @@ pub fn export_state(cpu: &Cpu, tree: &impl MemoryTree) -> Vec<u8> {
         .map(|index| (index as u32, tree.get_leaf(index)))
         .filter(|(_, leaf)| **leaf != ZERO_LEAF)
         .collect();
-    borsh::to_vec(&(cpu.get_version() as u32, cpu, leaves)).expect("writing to a Vec cannot fail")
+    let state = (cpu.get_version() as u32, cpu, leaves);
+    // A growing buffer is copied, which can double the memory of a state.
+    let mut bytes =
+        Vec::with_capacity(borsh::object_length(&state).expect("a state's length fits usize"));
+    borsh::to_writer(&mut bytes, &state).expect("writing to a Vec cannot fail");
+    bytes
 }
 
 /// Decodes untrusted `bytes` as a state of the job that starts at `initial_cpu`. Each state has one encoding.

@@ -16,6 +16,7 @@ use tokio::sync::{OnceCell, Semaphore};
 
 use crate::downloads::{DownloadCache, JobFile};
 use crate::game::GameResources;
+use crate::supply::SupplyPermits;
 use crate::{WorkerError, core_queue::CoreQueue, results::ResultBuffer, sweep::Sweep};
 
 const MAX_CACHED_PROGRAM_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
@@ -27,8 +28,6 @@ const DATA_LEASES_PER_THREAD: usize = 2;
 const MAX_CACHED_EXECUTION_COUNT: NonZeroUsize = NonZeroUsize::new(128).unwrap();
 /// A job of more steps keeps its snapshots between disputes, because running it again takes long.
 const MAX_DISCARDED_STEPS: u64 = 1 << 32;
-/// Exported start states in memory at a time.
-const MAX_SUPPLIED_STATE_COUNT: usize = 2;
 /// Loads start in order of arrival.
 const LOAD_PRIORITY: Priority = Priority::Immediate([0; 3]);
 
@@ -61,7 +60,7 @@ pub struct WorkerRuntime {
     /// Loads programs and data files. In `pool` a lease's load would wait for all of a long move.
     load_pool: ComputePool,
     pub(crate) core_queue: Option<CoreQueue>,
-    pub(crate) supply_permits: Semaphore,
+    pub(crate) supply_permits: SupplyPermits,
     pub(crate) data_lease_permits: Semaphore,
     pub(crate) sweep: Sweep,
     pub(crate) games: GameResources,
@@ -97,7 +96,7 @@ impl WorkerRuntime {
             client,
             pool: ComputePool::new(thread_count),
             load_pool: ComputePool::new(thread_count),
-            supply_permits: Semaphore::new(MAX_SUPPLIED_STATE_COUNT),
+            supply_permits: SupplyPermits::new(),
             data_lease_permits: Semaphore::new(DATA_LEASES_PER_THREAD * thread_count.get()),
             sweep: Sweep::default(),
             games: GameResources::default(),

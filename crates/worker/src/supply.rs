@@ -5,11 +5,40 @@ use std::time::Duration;
 use gerdt_client::OfferHistory;
 use gerdt_engine::{Cancellation, EngineError, Execution};
 use gerdt_types::ReplayTarget;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{TaskContext, TaskOutput, WorkerError};
 
 /// The delay between rounds doubles this many times.
 const MAX_DOUBLING_COUNT: u32 = 3;
+/// Exported start states in memory at a time.
+const MAX_SUPPLIED_STATE_COUNT: usize = 2;
+/// Only one of those states belongs to a job with more memory.
+const MAX_SMALL_MEMORY_BYTES: u64 = 128 << 20;
+
+/// Bounds the exported start states in memory.
+pub(crate) struct SupplyPermits {
+    all_states: Semaphore,
+    large_states: Semaphore,
+}
+
+impl SupplyPermits {
+    pub(crate) fn new() -> Self {
+        Self {
+            all_states: Semaphore::new(MAX_SUPPLIED_STATE_COUNT),
+            large_states: Semaphore::new(1),
+        }
+    }
+
+    /// A large state that waits for another holds no permit, so small states pass it.
+    async fn acquire_permits(&self, memory_bytes: u64) -> [Option<SemaphorePermit<'_>>; 2] {
+        let large_permit = match memory_bytes > MAX_SMALL_MEMORY_BYTES {
+            true => self.large_states.acquire().await.ok(),
+            false => None,
+        };
+        [large_permit, self.all_states.acquire().await.ok()]
+    }
+}
 
 /// Offers the result of `export_state` to the committee of `target`, in rounds, until the ledger
 /// deletes the task. The state is not kept between rounds: exporting it again costs one snapshot.
@@ -29,10 +58,11 @@ pub async fn supply_state(
             let log_error = |error: &_| tracing::warn!(%error, "cannot export a start state");
             result.inspect_err(log_error).ok().map(Into::into)
         };
-        let permit = context.runtime.supply_permits.acquire().await;
+        let permits =
+            context.runtime.supply_permits.acquire_permits(context.spec.memory_bytes).await;
         let replay = (context.job, target);
         client.offer_start_state(&context.signer.key, replay, &mut history, load_state).await?;
-        drop(permit);
+        drop(permits);
         // The recipients need this long to attest, and the next round serves only what is missing then.
         let parameters = client.fetch_parameters().await?;
         let run_blocks = parameters.compute_run_blocks(context.execution.get_job().stride);
@@ -40,5 +70,37 @@ pub async fn supply_state(
             (parameters.base_widening_blocks + run_blocks) * parameters.block_interval_ms;
         tokio::time::sleep(Duration::from_millis(base_delay_ms << round_index)).await;
         round_index = MAX_DOUBLING_COUNT.min(round_index + 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+
+    const LARGE_MEMORY_BYTES: u64 = 1 << 30;
+
+    #[test]
+    fn large_states_are_exported_one_at_a_time_and_do_not_block_a_small_state() {
+        let permits = SupplyPermits::new();
+        let first = permits.acquire_permits(LARGE_MEMORY_BYTES).now_or_never().unwrap();
+        let mut second = permits.acquire_permits(LARGE_MEMORY_BYTES).boxed();
+        assert!((&mut second).now_or_never().is_none());
+        assert!(permits.acquire_permits(MAX_SMALL_MEMORY_BYTES).now_or_never().is_some());
+        drop(first);
+        assert!(second.now_or_never().is_some());
+    }
+
+    /// The machines of a busy worker use all documented memory except its base of 35 MiB.
+    #[test]
+    #[should_panic(expected = "known issue start-states-exceed-worker-memory")]
+    fn exported_states_fit_in_the_base_memory() {
+        let permits = SupplyPermits::new();
+        let acquire_permits = || permits.acquire_permits(LARGE_MEMORY_BYTES).now_or_never();
+        let state_count = Vec::from_iter(std::iter::from_fn(acquire_permits)).len() as u64;
+        assert!(
+            state_count * LARGE_MEMORY_BYTES <= 35 << 20,
+            "known issue start-states-exceed-worker-memory"
+        );
     }
 }

@@ -103,7 +103,9 @@ impl Machine {
                     hooks: Some(hooks),
                 };
                 let mut validator = start_node(&context, config)?;
-                validator.start_replays(&context, Arc::new(InlineRunner), NonZeroUsize::MIN)?;
+                // Without an HTTP server no start state arrives, so no file is created.
+                let (runner, file_directory) = (Arc::new(InlineRunner), std::env::temp_dir());
+                validator.start_replays(&context, runner, NonZeroUsize::MIN, file_directory)?;
                 if let Some(disk) = shard_disk {
                     let service = ShardService::start(&context, validator.node.clone(), disk)?;
                     let _ = shard_service.set(service);

@@ -1,5 +1,6 @@
 //! When and in which order this validator serves a replay (D7).
 
+use super::{queue::Class, runner::Operation};
 use gerdt_types::start_state::ReplayKey;
 use gerdt_types::tables::{Batches, JobSpecs, Replays, Table};
 use gerdt_types::{
@@ -71,6 +72,10 @@ impl ReplayAssignment {
             follows_segment: round_index > 0,
             max_state_bytes,
         }))
+    }
+
+    pub fn derive_class(&self, operation: Operation) -> Class {
+        Class::derive(operation, self.step_limit, self.terms.stride, self.memory_bytes)
     }
 }
 

@@ -11,6 +11,7 @@ mod request;
 mod routes;
 mod runner;
 mod slots;
+mod state_storage;
 mod subprocess;
 mod task;
 
@@ -25,7 +26,7 @@ use gerdt_types::tables::{ActiveValidators, Replays, Table};
 use gerdt_types::{StateRead, StorageError};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
-use std::{num::NonZeroUsize, sync::Arc};
+use std::{num::NonZeroUsize, path::PathBuf, sync::Arc};
 use tokio::sync::Semaphore;
 
 /// Memory for start states that are being received or wait for a core.
@@ -56,13 +57,16 @@ struct TaskSet {
 
 impl RunningNode {
     /// Starts the replay service, which executes up to `slot_count` replays per class on `runner`.
+    /// Start states that do not fit in memory go to unnamed files in `file_directory`.
     pub fn start_replays(
         &mut self,
         context: &impl Runtime,
         runner: Arc<dyn ReplayRunner>,
         slot_count: NonZeroUsize,
+        file_directory: PathBuf,
     ) -> anyhow::Result<()> {
-        let (node, inbox) = (self.node.clone(), inbox::Inbox::new(INBOX_CAPACITY_BYTES));
+        let (node, inbox) =
+            (self.node.clone(), inbox::Inbox::new(INBOX_CAPACITY_BYTES, file_directory));
         let routes = routes::create_routes(node.clone(), inbox.clone());
         self.service_routes = std::mem::take(&mut self.service_routes).merge(routes);
         let client = Client::new((**node.get_genesis()).clone(), ClientOptions::default())?;
@@ -177,3 +181,6 @@ fn list_changed_keys(
         keys.extend(rows.into_iter().map(|(key, _)| key));
     }
 }
+
+#[cfg(test)]
+mod tests;

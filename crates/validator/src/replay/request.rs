@@ -2,9 +2,9 @@
 
 use super::assignment::ReplayAssignment;
 use super::runner::{Command, Operation, ReplayRequest};
+use super::state_storage::StartState;
 use crate::Node;
 use anyhow::{Context, Result};
-use bytes::Bytes;
 use gerdt_types::tables::{Batches, JobSpecs, ProgramChunks, Programs};
 use gerdt_types::{StorageError, TableRead};
 
@@ -13,7 +13,7 @@ pub fn load_request(
     node: &Node,
     ReplayAssignment { key: (job, _), terms, .. }: ReplayAssignment,
     operation: Operation,
-    start_state: Bytes,
+    start_state: StartState,
     niceness: i32,
 ) -> Result<ReplayRequest> {
     let state = node.get_executed_state();

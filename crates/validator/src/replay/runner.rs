@@ -1,8 +1,8 @@
 //! The interface between the replay service and the engine.
 
+use super::state_storage::StartState;
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use gerdt_engine::{
     Cancellation, Engine, Execution, JobDefinition, LoadedProgram, SnapshotCache, replay_segment,
@@ -34,7 +34,7 @@ pub struct ReplayRequest {
     pub(super) data: Option<Arc<SharedData>>,
     pub(super) command: Command,
     /// Empty unless the operation is [`Operation::ReplaySegment`].
-    pub(super) start_state: Bytes,
+    pub(super) start_state: StartState,
     /// The CPU scheduling priority, from 0 to 19.
     pub(super) niceness: i32,
 }
@@ -162,13 +162,14 @@ impl ReplayRunner for InlineRunner {
         _cpu_time_ms: &'a AtomicU64,
     ) -> BoxFuture<'a, Result<ReplayOutput>> {
         let run = async {
+            let start_state = request.start_state.read_bytes().await?;
             Replayer::new(
                 &request.elf,
                 request.machine_version,
                 request.data.clone(),
                 Engine::Interpreter,
             )?
-            .run_command(&request.command, &request.start_state)
+            .run_command(&request.command, &start_state)
         };
         run.boxed()
     }

@@ -67,7 +67,9 @@ impl SubprocessRunner {
         let run_self_test = async |engine| {
             let limits = Limits { cpu_time_ms: BASE_CPU_TIME_MS, memory_bytes: BASE_MEMORY_BYTES };
             let mut process = ChildProcess::spawn(create_command(engine))?;
-            process.exchange_frames(&[&encode(&Setup::SelfTest)], limits, &AtomicU64::new(0)).await
+            process
+                .exchange_frames(&[&encode(&Setup::SelfTest)], None, limits, &AtomicU64::new(0))
+                .await
         };
         run_self_test(Engine::Interpreter).await.context("the interpreter's self-test failed")?;
         let mut engine = Engine::default();
@@ -103,12 +105,12 @@ impl SubprocessRunner {
                     encode(&Setup::Program { niceness, machine_version, has_data: data.is_some() });
                 let data_bytes = request.data.as_ref().map_or(&[][..], |data| data.get_bytes());
                 let frames = [&setup, &request.elf, data_bytes];
-                process.exchange_frames(&frames, limits, cpu_time_ms).await?;
+                process.exchange_frames(&frames, None, limits, cpu_time_ms).await?;
                 process
             }
         };
-        let frames = [&encode(command), &request.start_state[..]];
-        let output = decode(&process.exchange_frames(&frames, limits, cpu_time_ms).await?)?;
+        let (frames, state) = ([&encode(command)[..]], Some(&request.start_state));
+        let output = decode(&process.exchange_frames(&frames, state, limits, cpu_time_ms).await?)?;
         if command.config.memory_bytes <= super::queue::MAX_SMALL_MEMORY_BYTES {
             self.add_idle_process(key, process);
         }
@@ -170,6 +172,8 @@ fn compute_limits(request: &ReplayRequest) -> Limits {
     let hashing_steps = max_steps.div_ceil(command.stride) * (config.memory_bytes / 16);
     Limits {
         cpu_time_ms: BASE_CPU_TIME_MS + (max_steps + hashing_steps) / MIN_STEPS_PER_MS,
-        memory_bytes: BASE_MEMORY_BYTES + machine_bytes + request.start_state.len() as u64,
+        memory_bytes: BASE_MEMORY_BYTES
+            + machine_bytes
+            + request.start_state.get_size_bytes() as u64,
     }
 }

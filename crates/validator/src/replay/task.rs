@@ -1,11 +1,11 @@
 //! One replay: obtain the start state, execute, attest, and pass the state on.
 
 use super::assignment::ReplayAssignment;
-use super::queue::{Class, Entry, MAX_SMALL_MEMORY_BYTES};
+use super::queue::{Entry, MAX_SMALL_MEMORY_BYTES};
 use super::runner::{Operation, ReplayOutput};
+use super::state_storage::StartState;
 use super::{ReplayService, inbox::StateRequest, request::load_request};
 use anyhow::{Result, bail};
-use bytes::Bytes;
 use gerdt_client::OfferHistory;
 use gerdt_consensus::runtime::{Handle, Runtime, run_blocking};
 use gerdt_types::start_state::ReplayKey;
@@ -41,8 +41,14 @@ pub fn spawn_task(
     assignment: ReplayAssignment,
 ) -> TaskHandle {
     let ReplayAssignment { key, start_height, max_state_bytes, .. } = assignment;
-    let mut request =
-        max_state_bytes.map(|max_bytes| service.inbox.open_request(key, start_height, max_bytes));
+    let mut request = match (key.1, max_state_bytes) {
+        (ReplayTarget::Segment { start_hash, .. }, Some(max_bytes)) => {
+            let class = assignment.derive_class(Operation::ReplaySegment { start_hash });
+            let quota_key = (assignment.owner, class);
+            Some(service.inbox.open_request(key, start_height, max_bytes, quota_key))
+        }
+        _ => None,
+    };
     TaskHandle(service.context.child("task").spawn(move |_| async move {
         service.sleep_until_height(start_height).await;
         while let Err(error) = service.serve_assignment(assignment, request.take()).await {
@@ -102,7 +108,8 @@ impl<E: Runtime> ReplayService<E> {
             self.wait_for_spare_core().await;
             assignment.rank += REDUNDANT_JOB_RANK_OFFSET;
         }
-        let output = self.run_operation(assignment, Operation::ReplayJob, Bytes::new()).await?;
+        let output =
+            self.run_operation(assignment, Operation::ReplayJob, StartState::EMPTY).await?;
         let ReplayOutput::Job { trace_digest, terminal_state } = output else {
             bail!("the replay of a whole job returned {output:?}")
         };
@@ -118,7 +125,7 @@ impl<E: Runtime> ReplayService<E> {
         start_hash: Hash,
     ) -> Result<Hash> {
         let operation = Operation::RecomputeSegment { segment_index, start_hash };
-        let output = self.run_operation(assignment, operation, Bytes::new()).await?;
+        let output = self.run_operation(assignment, operation, StartState::EMPTY).await?;
         self.add_to_counter("recomputed_segments", 1);
         // Two false traces can share a fabricated start. Only a supplier can have that state, and
         // without one the ledger requests the whole job (D6).
@@ -131,17 +138,17 @@ impl<E: Runtime> ReplayService<E> {
         assignment: ReplayAssignment,
         start_hash: Hash,
         request: StateRequest,
-    ) -> Result<(Hash, Bytes)> {
+    ) -> Result<(Hash, StartState)> {
         // A received state occupies memory, so it goes before its owner's other replays.
         let assignment = ReplayAssignment { rank: 0, ..assignment };
         loop {
             let state = request.receive_state().await;
-            self.add_to_counter("received_state_bytes", state.bytes.len() as u64);
+            self.add_to_counter("received_state_bytes", state.contents.get_size_bytes() as u64);
             let operation = Operation::ReplaySegment { start_hash };
-            let output = self.run_operation(assignment, operation, state.bytes.clone()).await?;
+            let output = self.run_operation(assignment, operation, state.contents.clone()).await?;
             if let ReplayOutput::Segment { end_hash } = output {
                 self.add_to_counter("supplied_segments", 1);
-                return Ok((end_hash, state.bytes));
+                return Ok((end_hash, state.contents));
             }
             self.add_to_counter("rejected_states", 1);
         }
@@ -152,10 +159,10 @@ impl<E: Runtime> ReplayService<E> {
         &self,
         assignment: ReplayAssignment,
         operation: Operation,
-        start_state: Bytes,
+        start_state: StartState,
     ) -> Result<ReplayOutput> {
-        let ReplayAssignment { terms, owner, step_limit, memory_bytes, rank, .. } = assignment;
-        let class = Class::derive(operation, step_limit, terms.stride, memory_bytes);
+        let ReplayAssignment { owner, memory_bytes, rank, .. } = assignment;
+        let class = assignment.derive_class(operation);
         let is_large = memory_bytes > MAX_SMALL_MEMORY_BYTES;
         let mut entry = Entry { class, owner, rank, is_large, id: 0, restart_count: 0 };
         loop {
@@ -178,42 +185,44 @@ impl<E: Runtime> ReplayService<E> {
     }
 
     /// Submits `statement` whenever the replay lacks this validator's attestation, which a change of
-    /// the validator set can drop again (V4).
-    async fn attest_statement(&self, statement: ReplayStatement) -> Result<()> {
+    /// the validator set can drop again (V4). It runs until the task is cancelled: a replay that is
+    /// deleted and created again between two certified states gets no new task.
+    pub(super) async fn attest_statement(&self, statement: ReplayStatement) -> Result<()> {
         loop {
             let (node, statement) = (self.node.clone(), statement.clone());
-            let submit_if_missing = move || -> Result<Option<u64>> {
+            let submit_if_missing = move || -> Result<u64> {
                 let replay =
                     node.get_executed_state().get_row::<Replays>(&statement.get_replay_key())?;
-                let Some(replay) = replay else { return Ok(None) };
+                let Some(replay) = replay else { return Ok(RETRY_DELAY_BLOCKS) };
                 if replay.has_attested(&node.get_operator_key().get_public_key()) {
-                    return Ok(Some(POLL_INTERVAL_BLOCKS));
+                    return Ok(POLL_INTERVAL_BLOCKS);
                 }
                 let admission = node.submit_action(Action::Attest(statement));
                 tracing::debug!(?admission, "submitted an attestation");
-                Ok(Some(RETRY_DELAY_BLOCKS))
+                Ok(RETRY_DELAY_BLOCKS)
             };
-            let Some(delay_blocks) = run_blocking(&self.context, submit_if_missing).await? else {
-                return Ok(());
-            };
+            let delay_blocks = run_blocking(&self.context, submit_if_missing).await?;
             self.sleep_blocks(delay_blocks).await;
         }
     }
 
     /// While memory allows, offers a verified state to the members that its owner did not reach.
-    async fn relay_state(&self, key: ReplayKey, state: Option<Bytes>) -> Result<()> {
+    async fn relay_state(&self, key: ReplayKey, state: Option<StartState>) -> Result<()> {
         let Some(state) = state else { return Ok(()) };
         let Ok(_permit) =
-            self.relay_budget.try_acquire_many(MIN_RELAY_BYTES.max(state.len() as u32))
+            self.relay_budget.try_acquire_many(MIN_RELAY_BYTES.max(state.get_size_bytes() as u32))
         else {
             return Ok(());
         };
+        let Ok(bytes) = state.read_bytes().await else { return Ok(()) };
+        // Releases the file for its owner's next state.
+        drop(state);
         let mut history = OfferHistory::default();
         for round_index in 0..RELAY_ROUND_COUNT {
             self.sleep_blocks(RETRY_DELAY_BLOCKS << round_index).await;
             // In a backlog a replay stays open although its suppliers are alive.
             self.wait_for_spare_core().await;
-            let load_state = std::future::ready(Some(state.clone()));
+            let load_state = std::future::ready(Some(bytes.clone()));
             let offer = self.client.offer_start_state(
                 self.node.get_operator_key(),
                 key,

@@ -34,6 +34,7 @@ fn export_omits_zero_and_read_only_leaves() {
     let mut machine = create_machine(&create_sample_code());
     machine.run_until(u64::MAX);
     let bytes = machine.export_state();
+    assert_eq!(bytes.capacity(), bytes.len());
     let leaves = import_state(&bytes, machine.get_cpu()).unwrap().leaves;
     let addresses: Vec<u64> = leaves.into_iter().map(|(address, _)| address).collect();
     let last_page = RAM_END - PAGE_BYTES;

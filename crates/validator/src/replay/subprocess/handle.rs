@@ -1,5 +1,6 @@
 //! The validator's end of one replay process.
 
+use crate::replay::state_storage::StartState;
 use anyhow::{Context, Result, bail, ensure};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{process::Stdio, time::Duration};
@@ -7,6 +8,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 
 const MAX_REPLY_BYTES: u32 = 64 << 10;
+const STATE_CHUNK_BYTES: usize = 1 << 20;
 /// The period at which limits are checked. A process gains at most about 100 MB in this time.
 const SAMPLING_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -44,16 +46,17 @@ impl ChildProcess {
         matches!(self.child.try_wait(), Ok(None))
     }
 
-    /// Sends `frames` and returns the reply, adding the CPU time to `total_cpu_time_ms` as it is
-    /// used. After an error the process must be dropped.
+    /// Sends `frames`, then `state` as one frame, and returns the reply, adding the CPU time to
+    /// `total_cpu_time_ms` as it is used. After an error the process must be dropped.
     pub async fn exchange_frames(
         &mut self,
         frames: &[&[u8]],
+        state: Option<&StartState>,
         limits: Limits,
         total_cpu_time_ms: &AtomicU64,
     ) -> Result<Vec<u8>> {
         let start_ms = self.monitor.cpu_time_ms;
-        let mut exchange = std::pin::pin!(transfer_frames(&mut self.child, frames));
+        let mut exchange = std::pin::pin!(transfer_frames(&mut self.child, frames, state));
         loop {
             let reply =
                 tokio::time::timeout(SAMPLING_INTERVAL, &mut exchange).await.ok().transpose()?;
@@ -86,7 +89,11 @@ impl UsageMonitor {
     }
 }
 
-async fn transfer_frames(child: &mut Child, frames: &[&[u8]]) -> Result<Vec<u8>> {
+async fn transfer_frames(
+    child: &mut Child,
+    frames: &[&[u8]],
+    state: Option<&StartState>,
+) -> Result<Vec<u8>> {
     let (stdin, stdout) =
         child.stdin.as_mut().zip(child.stdout.as_mut()).expect("`spawn` opens both pipes");
     let read_length = async {
@@ -94,12 +101,23 @@ async fn transfer_frames(child: &mut Child, frames: &[&[u8]]) -> Result<Vec<u8>>
             stdin.write_u32_le(frame.len() as u32).await?;
             stdin.write_all(frame).await?;
         }
+        if let Some(state) = state {
+            let size_bytes = state.get_size_bytes();
+            stdin.write_u32_le(size_bytes as u32).await?;
+            for offset in (0..size_bytes).step_by(STATE_CHUNK_BYTES) {
+                let range = offset..size_bytes.min(offset + STATE_CHUNK_BYTES);
+                stdin.write_all(&state.read_range(range).await?).await?;
+            }
+        }
         stdout.read_u32_le().await
     };
-    let Ok(length) = read_length.await else {
-        // The pipes close only when the process exits, unless a program has taken it over.
-        child.start_kill()?;
-        bail!("the replay process ended with {}", child.wait().await?);
+    let length = match read_length.await {
+        Ok(length) => length,
+        Err(error) => {
+            // The pipes close only when the process exits, unless a program has taken it over.
+            child.start_kill()?;
+            bail!("the replay process ended with {}: {error}", child.wait().await?);
+        }
     };
     ensure!(length <= MAX_REPLY_BYTES, "a reply has {length} bytes, above {MAX_REPLY_BYTES}");
     let mut reply = vec![0; length as usize];
@@ -110,6 +128,24 @@ async fn transfer_frames(child: &mut Child, frames: &[&[u8]]) -> Result<Vec<u8>>
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::replay::{queue::Class, state_storage::StateFilePool};
+
+    #[tokio::test]
+    async fn state_file_of_several_chunks_is_sent_as_one_frame() {
+        let size_bytes = 2 * STATE_CHUNK_BYTES as u64 + 2;
+        let quota_key = (gerdt_types::PublicKey([1; 32]), Class::Urgent);
+        let file =
+            StateFilePool::new(std::env::temp_dir()).reserve_file(quota_key, size_bytes).unwrap();
+        file.write_chunk(size_bytes - 4, b"abcd").unwrap();
+        let script =
+            format!(r"printf '\4\0\0\0'; head -c {} | tail -c 4; read line", 4 + size_bytes);
+        let mut command = Command::new("/bin/sh");
+        command.args(["-c", &script]);
+        let limits = Limits { cpu_time_ms: u64::MAX, memory_bytes: u64::MAX };
+        let (mut process, state) = (ChildProcess::spawn(command).unwrap(), StartState::File(file));
+        let reply = process.exchange_frames(&[], Some(&state), limits, &AtomicU64::new(0)).await;
+        assert_eq!(reply.unwrap(), b"abcd");
+    }
 
     #[tokio::test]
     async fn crashes_long_replies_and_exceeded_limits_are_errors() {
@@ -125,7 +161,7 @@ mod tests {
             let (limits, total_ms) = (Limits { cpu_time_ms, memory_bytes }, AtomicU64::new(0));
             let mut process = ChildProcess::spawn(command).unwrap();
             let error =
-                process.exchange_frames(&[b"request"], limits, &total_ms).await.unwrap_err();
+                process.exchange_frames(&[b"request"], None, limits, &total_ms).await.unwrap_err();
             assert!(error.to_string().contains(expected), "{error}");
             assert!(script != BUSY_LOOP || total_ms.into_inner() > 50);
         }
