@@ -288,13 +288,70 @@ impl RandomChain {
         actions
     }
 
-    /// Submits what ends the remaining jobs: an abort, a true claim, and the requested replays.
-    pub fn finish_jobs(&mut self) {
+    /// Returns actions of version 5, and false attestations of a single validator.
+    pub fn create_additional_transactions(&mut self, has_version_5: bool) -> Vec<Transaction> {
+        let mut actions = Vec::new();
+        let stride = self.chain.genesis.parameters.min_stride_steps;
+        for ((job, target), _) in self.chain.list_rows::<Replays>(&()) {
+            if let Some(mut statement) = self.histories[0].replay_target(job, target, stride) {
+                match &mut statement {
+                    ReplayStatement::Job { terminal_state, .. } => {
+                        terminal_state.result_bytes = 3 << 20
+                    }
+                    ReplayStatement::Segment { end_hash, .. } => *end_hash = Hash([7; 32]),
+                }
+                actions.push((get_validator(3), Action::Attest(statement)));
+            }
+        }
+        if has_version_5 {
+            for (job, record) in self.chain.list_rows::<Jobs>(&()) {
+                if let Some(deadline_height) = record.window_deadline_height
+                    && !record.has_ended()
+                    && (job.batch % 5 == 0 || self.random.random_ratio(1, 20))
+                {
+                    actions.push((get_key(2), Action::ExtendWindow { job, deadline_height }));
+                }
+            }
+            if let Some(handover) = self.chain.find_row::<Handovers>(&()) {
+                let signer = get_validator(self.random.random_range(0..5));
+                actions.push((signer, Action::ConfirmHandover { height: handover.height }));
+                actions.push((signer, Action::WaiveHandover { digest: handover.digest }));
+            }
+            if let Some((batch, record)) = self.choose_item(&self.chain.list_rows::<Batches>(&())) {
+                let (name, observed_height) =
+                    (format!("n{}", self.random.random_range(0..4)), self.chain.height - 1);
+                let original = self.random.random_range(0..=batch);
+                let choices = [
+                    Action::RecordObservedRun {
+                        batch,
+                        name: name.clone(),
+                        timestamp_s: 1,
+                        observed_height,
+                    },
+                    Action::DeclareEvent { batch, event: BatchEvent::Named(name), observed_height },
+                    Action::DeclareEvent {
+                        batch,
+                        event: BatchEvent::RetryOf(original),
+                        observed_height,
+                    },
+                ];
+                actions.push((record.owner, self.choose_item(&choices).unwrap()));
+            }
+        }
+        actions
+            .into_iter()
+            .map(|(key, action)| self.chain.create_transaction(key, key, action))
+            .collect()
+    }
+
+    /// Submits what ends the remaining jobs: a true claim, the requested replays, and with
+    /// `has_aborts` an abort.
+    pub fn finish_jobs(&mut self, has_aborts: bool) {
         let (chain, truth) = (&mut self.chain, &self.histories[0]);
         let mut actions = Vec::new();
         for (id, _) in chain.list_rows::<Jobs>(&()).into_iter().filter(|row| !row.1.has_ended()) {
             let abort = Action::AbortJobs { batch: id.batch, first_index: id.index, job_count: 1 };
-            actions.push((chain.get_row::<Batches>(&id.batch).owner, abort));
+            actions.extend(has_aborts.then(|| (chain.get_row::<Batches>(&id.batch).owner, abort)));
             actions.push((get_validator(0), create_claim(id, &chain.create_trace(truth))));
         }
         for ((job, target), _) in chain.list_rows::<Replays>(&()) {

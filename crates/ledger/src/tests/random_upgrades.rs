@@ -11,6 +11,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 const MAX_DRAIN_BLOCKS: u64 = 100_000;
+/// An extended run drains without aborts for this many blocks, and skips heights in the second half.
+const ABORT_DELAY_BLOCKS: u64 = 4_000;
+const SKIP_INTERVAL_BLOCKS: u64 = 50;
 
 impl TestChain {
     /// Returns a copy in which the derived rows of every job are written or deleted.
@@ -69,7 +72,8 @@ impl TestChain {
     }
 }
 
-fn run_upgrade(protocol_version: u32, seed: u64) {
+/// `is_extended` adds [`RandomChain::create_additional_transactions`], and delays the aborts.
+fn run_upgrade(protocol_version: u32, seed: u64, is_extended: bool) {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let mut genesis = Genesis { protocol_version, ..create_genesis(0) };
     genesis.parameters.result_retention_blocks = random.random_range(60..300);
@@ -81,7 +85,10 @@ fn run_upgrade(protocol_version: u32, seed: u64) {
     let version_4_height = random.random_range(1..2 * activation_height);
     for height in 1..=activation_height + random.random_range(0..100) {
         random_chain.has_role_changes = has_shared_tasks || height > activation_height;
+        let additional_transactions = is_extended
+            .then(|| random_chain.create_additional_transactions(height > activation_height));
         let (mut block, chain) = (random_chain.create_block(), &mut random_chain.chain);
+        block.transactions.splice(0..0, additional_transactions.unwrap_or_default());
         if [activation_height, version_4_height].contains(&height) {
             let version = if height == activation_height { PROTOCOL_VERSION } else { 4 };
             let (proposer, action) = (get_validator(0), Action::ActivateProtocol { version });
@@ -95,11 +102,16 @@ fn run_upgrade(protocol_version: u32, seed: u64) {
         }
     }
     random_chain.chain.assert_rule_changes_keep_derived_rows(has_shared_tasks);
-    for _ in 0..MAX_DRAIN_BLOCKS {
+    for index in 0..MAX_DRAIN_BLOCKS {
         if random_chain.chain.list_rows::<JobStates>(&()).is_empty() {
             break;
         }
-        random_chain.finish_jobs();
+        let has_aborts = !is_extended || index >= ABORT_DELAY_BLOCKS;
+        if !has_aborts && index >= ABORT_DELAY_BLOCKS / 2 && index % SKIP_INTERVAL_BLOCKS == 0 {
+            let skip_count = (index - ABORT_DELAY_BLOCKS / 2) / SKIP_INTERVAL_BLOCKS;
+            random_chain.chain.height += 1 << (skip_count + 4).min(42);
+        }
+        random_chain.finish_jobs(has_aborts);
         random_chain.chain.advance_blocks(1);
     }
     let chain = &mut random_chain.chain;
@@ -113,20 +125,27 @@ fn run_upgrade(protocol_version: u32, seed: u64) {
     chain.assert_invariants();
 }
 
-fn run_upgrades(protocol_version: u32) {
+fn run_upgrades(protocol_version: u32, is_extended: bool) {
+    let seed_count = if is_extended { 6 } else { 30 };
     let first_seed = read_setting("GERDT_SEED", 0);
-    for seed in first_seed..first_seed + read_setting("GERDT_SEED_COUNT", 30) {
+    for seed in first_seed..first_seed + read_setting("GERDT_SEED_COUNT", seed_count) {
         println!("GERDT_SEED={seed}");
-        run_upgrade(protocol_version, seed);
+        run_upgrade(protocol_version, seed, is_extended);
     }
 }
 
 #[test]
 fn an_upgrade_from_version_3_keeps_derived_rows_and_drains() {
-    run_upgrades(3);
+    run_upgrades(3, false);
 }
 
 #[test]
 fn an_upgrade_from_version_4_keeps_derived_rows_and_drains() {
-    run_upgrades(4);
+    run_upgrades(4, false);
+}
+
+#[test]
+fn upgrades_drain_after_actions_of_version_5_and_false_attestations() {
+    run_upgrades(3, true);
+    run_upgrades(4, true);
 }
