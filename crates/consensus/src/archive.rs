@@ -150,7 +150,9 @@ async fn open_archive<E: Runtime, V: CodecShared>(
         value_write_buffer: IO_BUFFER_BYTES,
         replay_buffer: IO_BUFFER_BYTES,
     };
-    Archive::init(context.child(name), config).await.map_err(ConsensusError::from_storage)
+    Archive::init(context.child(name), config)
+        .await
+        .map_err(|error| ConsensusError::Storage(format!("cannot open {name}-*: {error}")))
 }
 
 /// Fetches the block at `height` with its certificate, if it has one. Any single peer may be lying

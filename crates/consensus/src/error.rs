@@ -4,7 +4,8 @@ use crate::membership::STORAGE_VERSION;
 use gerdt_types::{ChainId, Height, UnsupportedVersion, ValidatorSetError};
 use std::{fmt::Display, net::SocketAddr};
 
-const STORAGE_RECOVERY_ADVICE: &str = "If the disk is full, free space and restart. If \
+const STORAGE_RECOVERY_ADVICE: &str = "The files are in `consensus/` in the data directory. \
+    If the disk is full, free space and restart. If \
     a read fails after a failed write, remount the file system or reboot first. If data is damaged, \
     delete the data directory; the node then recovers from its peers";
 
@@ -61,6 +62,7 @@ mod tests {
         for (code, expected) in [(Errno::MFILE, false), (Errno::NFILE, false), (Errno::IO, true)] {
             let text = ConsensusError::from_storage(std::io::Error::from(code)).to_string();
             assert_eq!(text.contains("delete the data directory"), expected, "{text}");
+            assert_eq!(text.contains("`consensus/`"), expected, "{text}");
         }
     }
 }

@@ -185,4 +185,5 @@ async fn a_backup_with_files_of_different_times_ends_with_an_error_line_and_the_
 
     let line = wait_for_error_line(command.stderr(Stdio::piped()).spawn().unwrap()).await;
     assert!(line.contains("delete the data directory"), "{line}");
+    assert!(line.contains("`consensus/`"), "{line}");
 }
