@@ -6,7 +6,7 @@
 
 **Cause.** The client took an absent row of `PaidJobs` for "not paid", but the ledger writes those rows over later blocks. Declarations read the same rows.
 
-**Fix.** Those lookups wait while the owner has a row of `RunChecks` that indexes published runs. A bundle with a lookup proves that there was none.
+**Fix.** Those lookups wait while the owner has a row of `RunChecks` that indexes published runs. A bundle with a lookup proves that there was none, or [leaves the state open](index-wait-fails-without-quorum.md).
 A submission does not wait: it may accept ambiguous jobs, which the export then refuses until their event is declared.
 
 **Cost.** During the indexing, commands and the dashboard wait if their batch has an unexported payout.

@@ -10,7 +10,9 @@
 
 **Cost.** A few reads. An incomplete batch that needed `--allow-late-close` needs it again.
 
-**Open: running-submission-closes-late.** An activation or a rule change between the check and a job's admission is not noticed.
+**Open: running-submission-closes-late.** The check is repeated after the uploads and after each wait for funds, at a few more reads per submission
+(`an_activation_after_the_plan_causes_no_unconfirmed_late_close`). An activation or a rule change while the jobs are being sent is not noticed.
+Up to 4 MiB of them are pending at once, so a check between transactions would help little.
 Only a bound inside `AddJobs`, which is a new transaction format, would exclude that race.
 
 **Tests.** `a_batch_that_cannot_close_within_a_day_needs_a_confirmation`, and the expected failure `a_running_submission_gets_no_unconfirmed_late_close`.

@@ -9,6 +9,7 @@ PaymentState = Literal[
     "unsettled",
     "no_payout",
     "ambiguous",
+    "unexported",
     "held",
     "unverified",
     "payable",
@@ -213,6 +214,7 @@ class ExportSummary:
     ambiguous_count: int
     submission_state: Literal["complete", "partial", "cancelled", "aborted"]
     aborted_count: int
+    unexported_count: int
 
 
 @dataclass(frozen=True, slots=True)

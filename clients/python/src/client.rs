@@ -181,7 +181,8 @@ impl NativeClient {
             if let Some(data) = data {
                 client.upload_data(&signer, &data).await?;
             }
-            Ok(encode_json(&client.submit_batch(&signer, &request, drop).await?))
+            let result = client.submit_checked_batch(&signer, &request, allows_late_close, drop);
+            Ok(encode_json(&result.await?))
         })
     }
 

@@ -74,6 +74,7 @@ impl From<BatchError> for Error {
             | AmbiguousJobs { .. }
             | UnsupportedEvent
             | LateClose(_)
+            | ResumedLateClose { .. }
             | NoWatcher(_)
             | OutdatedWatchers { .. }
             | SuspendedWatchers(_)

@@ -9,6 +9,7 @@ mod v3;
 
 pub use decisions::DecisionSummary;
 pub use events::{EventDeclaration, validate_unambiguous};
+pub(crate) use lookup::IndexWait;
 pub use lookup::{PaidJobLookup, Withholding};
 pub use states::{Payment, PaymentRecords, PaymentState};
 
@@ -149,14 +150,15 @@ impl Client {
     }
 
     /// Returns the payments of `run`, which this client has fetched or recorded. `jobs` is as in
-    /// [`Client::fetch_payments_with_jobs`].
+    /// [`Client::fetch_payments_with_jobs`]. It does not wait for the index of earlier runs, so
+    /// the other payments can be [`PaymentState::Unexported`].
     pub async fn fetch_payment_export(
         &self,
         batch: BatchNumber,
         run: PaymentRun,
         jobs: &mut Vec<(JobSpec, Job)>,
     ) -> Result<PaymentExport, BatchError> {
-        let payments = self.fetch_payments_with_jobs(batch, jobs).await?;
+        let payments = self.fetch_ordered_payments(batch, jobs, IndexWait::Never).await?;
         let currency = &self.get_genesis().currency;
         Ok(PaymentExport::new(self.get_chain_id(), currency, batch, run, payments))
     }

@@ -74,6 +74,8 @@ pub struct ExportSummary {
     pub ambiguous_count: usize,
     /// What to do about them.
     pub ambiguity: Option<String>,
+    /// Jobs that are payable, duplicate or ambiguous, while the ledger is indexing earlier runs.
+    pub unexported_count: usize,
     /// Names the copies of paid jobs among the held ones, before protocol version 4.
     pub hold_reason: Option<String>,
     pub submission_state: SubmissionState,
@@ -195,6 +197,12 @@ pub async fn export_payments(
     let run = run.expect("the run was found or recorded");
     let export = client.fetch_payment_export(batch, run, &mut jobs).await;
     let mut export = export.map_err(ExportError::from_unwritten)?;
+    let others = &mut export.other_payments;
+    // A new run must report the ambiguous jobs that it omits, even beside a concurrent declaration.
+    if !is_repeat && others.iter().any(|payment| payment.state == PaymentState::Unexported) {
+        *others = client.fetch_payments(batch).await.map_err(ExportError::from_unwritten)?;
+        others.retain(|payment| payment.run_id.as_ref() != Some(run_id));
+    }
     let result = client.mark_version_3_copies(batch, &mut export.other_payments).await;
     result.map_err(ExportError::from_unwritten)?;
     exporter.conversion.convert_payments(&mut export.payments, &jobs);
@@ -329,6 +337,7 @@ impl<'a> Exporter<'a> {
             aborted_count: count_jobs(PaymentState::Aborted),
             duplicate_count: count_jobs(PaymentState::Duplicate),
             ambiguous_count: count_jobs(PaymentState::Ambiguous),
+            unexported_count: count_jobs(PaymentState::Unexported),
             ambiguity: validate_unambiguous(others).err().map(|error| error.to_string()),
             hold_reason: describe_held_copies(others)
                 .into_iter()

@@ -123,5 +123,8 @@ async fn a_batch_that_cannot_close_within_a_day_needs_a_confirmation() {
     .await;
     let message = network.run_failing_command(&format!("{command} --rate 1e7")).await;
     assert!(message.contains("for 1.2 days"), "{message}");
+    let expected = ["\"partial\" exists with 0 of 1 jobs", "10.00", "escrow", "batch cancel"];
+    assert!(expected.iter().all(|text| message.contains(text)), "{message}");
+    assert!(!message.contains("Nothing was spent"), "{message}");
     network.run_command(&format!("{command} --rate 1e7 --allow-late-close")).await;
 }

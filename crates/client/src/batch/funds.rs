@@ -141,12 +141,17 @@ impl Client {
         &self,
         signer: &Signer,
         batch: BatchNumber,
-        jobs: &[JobSpec],
+        request: &BatchRequest,
+        allows_late_close: bool,
         on_progress: &mut impl FnMut(u32),
     ) -> Result<(), BatchError> {
+        let jobs = &request.jobs;
         // The number of added jobs, and the height since which it has not changed.
         let mut stall = None;
         loop {
+            if !allows_late_close {
+                self.validate_resumed_close(signer.get_account(), request).await?;
+            }
             let refused_amount = match self.add_missing_jobs(signer, batch, jobs, on_progress).await
             {
                 Err(BatchError::Write(error)) => match error.get_refusal() {

@@ -106,6 +106,19 @@ pub enum BatchError {
          allow_late_close)"
     )]
     LateClose(LateClose),
+    #[error(
+        "{close}. Batch {name:?} exists with {added_count} of {job_count} jobs. Its limits, \
+         {total_limit} in total, stay in escrow until their jobs end. To add the missing jobs \
+         anyway, pass --allow-late-close (Python: allow_late_close). To refund their limits, run \
+         `batch cancel` (Python: cancel_batch); the saved jobs still run"
+    )]
+    ResumedLateClose {
+        close: Box<LateClose>,
+        name: String,
+        added_count: u32,
+        job_count: u32,
+        total_limit: Amount,
+    },
     #[error("verifier {0} has no registered watcher, so nobody would check the results")]
     NoWatcher(AccountId),
     #[error(

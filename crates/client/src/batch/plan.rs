@@ -186,7 +186,8 @@ impl Client {
         request: &BatchRequest,
     ) -> Result<(), BatchError> {
         let number = self.find_batch(account, &request.name).await?;
-        if validate_complete(&self.fetch_batch(number).await?).is_ok() {
+        let batch = self.fetch_batch(number).await?;
+        if validate_complete(&batch).is_ok() {
             return Ok(());
         }
         // In this order, a job that a concurrent submission adds does not count twice.
@@ -197,7 +198,14 @@ impl Client {
         let version = version.unwrap_or(self.get_genesis().protocol_version);
         let jobs = request.jobs.iter().zip(&is_added).filter(|row| !row.1).map(|row| row.0);
         let late_close = WindowProjection::new(&pricing, jobs, version, queue_ms).late_close;
-        late_close.map_or(Ok(()), |close| Err(BatchError::LateClose(close)))
+        let Some(close) = late_close else { return Ok(()) };
+        Err(BatchError::ResumedLateClose {
+            close: Box::new(close),
+            name: batch.spec.name,
+            added_count: batch.added_count,
+            job_count: batch.spec.job_count,
+            total_limit: batch.spec.total_limit,
+        })
     }
 
     /// Makes the checks of [`Client::validate_submission`] and projects the batch. It spends

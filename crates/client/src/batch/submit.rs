@@ -10,7 +10,7 @@ use gerdt_types::{
     hash_value,
     limits::{MAX_BATCH_JOB_COUNT, MAX_STEP_LIMIT, MAX_VERIFIER_COUNT},
     storage::DataManifest,
-    tables::{ActiveProtocolVersion, DeclaredRates, JobNames, Programs, SubmitterAuthorizations},
+    tables::{ActiveProtocolVersion, JobNames, Programs, SubmitterAuthorizations},
     validate_csv_name, validate_name, validate_range,
 };
 use gerdt_vm::{MachineVersion, SharedData};
@@ -107,6 +107,18 @@ impl Client {
         &self,
         signer: &Signer,
         request: &BatchRequest,
+        on_progress: impl FnMut(u32),
+    ) -> Result<SubmittedBatch, BatchError> {
+        self.submit_checked_batch(signer, request, true, on_progress).await
+    }
+
+    /// Like [`Client::submit_batch`]. Unless `allows_late_close`, it calls
+    /// [`Client::validate_resumed_close`] before each attempt to add the missing jobs.
+    pub async fn submit_checked_batch(
+        &self,
+        signer: &Signer,
+        request: &BatchRequest,
+        allows_late_close: bool,
         mut on_progress: impl FnMut(u32),
     ) -> Result<SubmittedBatch, BatchError> {
         let spec = request.create_spec().map_err(BatchError::InvalidBatch)?;
@@ -122,8 +134,15 @@ impl Client {
             self.declare_submitted_event(signer, number, declaration).await?;
         }
         if validate_complete(&batch).is_err() {
-            let jobs = &request.jobs;
-            let result = self.add_jobs_as_funds_allow(signer, number, jobs, &mut on_progress).await;
+            let result = self
+                .add_jobs_as_funds_allow(
+                    signer,
+                    number,
+                    request,
+                    allows_late_close,
+                    &mut on_progress,
+                )
+                .await;
             // A concurrent cancellation fails the above, and an aborted job counts as settled.
             if result.is_ok() && self.fetch_batch(number).await?.settled_count > 0 {
                 self.validate_not_withdrawn(number).await?;
@@ -259,8 +278,16 @@ impl Client {
         request: &BatchRequest,
     ) -> Result<(), BatchError> {
         let number = self.find_batch(owner, &request.name).await?;
-        for ((_, program), saved) in self.scan_rows::<DeclaredRates>(&number).await?.value {
-            validate_same_option(request, "rate", saved, request.rates.get(&program).copied())?;
+        let (batch, pricing) =
+            (self.fetch_batch(number).await?, self.fetch_batch_pricing(number).await?);
+        // Protocol version 3 records no rate, so the first attempt may have stated the same one.
+        // That is a conflict only for missing jobs, and only once the chain has rates.
+        let default_rate = (pricing.has_version_4 && validate_complete(&batch).is_err())
+            .then(|| pricing.parameters.compute_default_rate());
+        for (program, &requested) in &request.rates {
+            if let Some(saved) = pricing.get_rates(program).declared.or(default_rate) {
+                validate_same_option(request, "rate", saved, Some(requested))?;
+            }
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ mod transcript;
 pub use model::{ModelMismatch, ModelSummary};
 pub use records::{BatchEvidence, EvidenceSummary, RunSummary};
 
+use crate::payment::{IndexWait, PaymentState};
 use crate::{BatchError, Client, ClientError, TransferError, poller::BlockPoller};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::FutureExt;
@@ -51,8 +52,6 @@ pub enum EvidenceError {
     Unsettled { settled_count: u32, job_count: u32 },
     #[error("invalid evidence: a payment run of batch {0} awaits its check for duplicates")]
     PendingRun(BatchNumber),
-    #[error("invalid evidence: the ledger had not indexed all of the owner's payment runs")]
-    IncompletePaymentIndex,
     #[error("the file is not an evidence bundle")]
     UnknownFormat,
     #[error("the bundle has format version {0}; this binary reads versions 1 to {FORMAT_VERSION}")]
@@ -83,7 +82,8 @@ struct Bundle {
 
 impl Client {
     /// Returns the bundle of the settled batch that `owner` submitted as `batch_id`. It waits
-    /// until the ledger has checked the batch's payment runs, and indexed the owner's earlier ones.
+    /// until the ledger has checked the batch's payment runs, and, while the chain has a quorum,
+    /// until it has indexed the owner's earlier ones.
     pub async fn export_evidence(
         &self,
         owner: AccountId,
@@ -95,8 +95,15 @@ impl Client {
                 .await
             {
                 Err(EvidenceError::PendingRun(batch)) => self.wait_for_run_checks(batch).await?,
-                Err(EvidenceError::IncompletePaymentIndex) => {
-                    self.wait_for_payment_index(owner).await?
+                Ok(evidence)
+                    if evidence
+                        .payments
+                        .iter()
+                        .any(|row| row.state == PaymentState::Unexported) =>
+                {
+                    if !self.wait_for_payment_index(owner, IndexWait::WithQuorum).await? {
+                        break evidence;
+                    }
                 }
                 result => break result?,
             }

@@ -178,19 +178,21 @@ pub(super) async fn read_records(
             records.first_batch = source.get_rows::<EventFirstBatches>(&[key]).await?.remove(0);
         }
         let lookup = records.create_lookup(owner, rows.clone());
-        if !lookup.keys.is_empty() {
-            let checks = source.scan_rows::<RunChecks>(&owner).await?.value;
-            if checks.iter().any(|(_, check)| check.indexes_published_runs()) {
-                return Err(EvidenceError::IncompletePaymentIndex);
-            }
+        let checks = match lookup.keys.is_empty() {
+            true => Vec::new(),
+            false => source.scan_rows::<RunChecks>(&owner).await?.value,
+        };
+        if checks.iter().any(|(_, check)| check.indexes_published_runs()) {
+            withheld = lookup.resolve_without_index();
+        } else {
+            let paid_jobs = source.get_rows::<PaidJobs>(&lookup.keys).await?;
+            let numbers = PaidJobLookup::list_batches(&paid_jobs);
+            let batches = source.get_rows::<Batches>(&numbers).await?.into_iter().flatten();
+            let names =
+                BTreeMap::from_iter(numbers.iter().copied().zip(batches.map(|row| row.spec.name)));
+            validate_equal("the number of paying batches", names.len(), numbers.len())?;
+            withheld = lookup.resolve_rows(&paid_jobs, &names);
         }
-        let paid_jobs = source.get_rows::<PaidJobs>(&lookup.keys).await?;
-        let numbers = PaidJobLookup::list_batches(&paid_jobs);
-        let batches = source.get_rows::<Batches>(&numbers).await?.into_iter().flatten();
-        let names =
-            BTreeMap::from_iter(numbers.iter().copied().zip(batches.map(|row| row.spec.name)));
-        validate_equal("the number of paying batches", names.len(), numbers.len())?;
-        withheld = lookup.resolve_rows(&paid_jobs, &names);
     }
     let mut payments = records.derive_payments(chain_id, rows, &withheld);
     for payment in &mut payments {

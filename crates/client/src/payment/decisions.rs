@@ -1,6 +1,6 @@
 //! Holds and releases.
 
-use super::{Payment, PaymentState};
+use super::{IndexWait, Payment, PaymentState};
 use crate::{BatchError, Client, Signer};
 use gerdt_types::{
     Action, BatchNumber, Height, PaymentDecision, Refusal,
@@ -84,7 +84,10 @@ impl Client {
     ) -> Result<DecisionSummary, BatchError> {
         self.submit_barrier(signer).await?;
         let observed_height = self.get_height();
-        let payments = self.fetch_indexed_payments(batch, &mut Vec::new()).await?.into_iter();
+        let payments = self
+            .fetch_indexed_payments(batch, &mut Vec::new(), IndexWait::Always)
+            .await?
+            .into_iter();
         let selected = payments.filter(|(_, payment)| is_selected(payment));
         let indexes = Vec::from_iter(selected.map(|(id, _)| id.index));
         self.control_payments(signer, batch, &indexes, decision, observed_height).await
@@ -123,7 +126,8 @@ impl Client {
         };
         // A mempool's refusal proves nothing, but a run that covers a job of the transaction does.
         if let Some(Refusal::PaymentExported(_)) = error.get_refusal() {
-            let payments = self.fetch_indexed_payments(batch, &mut Vec::new()).await;
+            let payments =
+                self.fetch_indexed_payments(batch, &mut Vec::new(), IndexWait::Never).await;
             let exported = payments.into_iter().flatten().find(|(id, payment)| {
                 payment.state == PaymentState::Exported && chunk.contains(&id.index)
             });

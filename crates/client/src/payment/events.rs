@@ -90,7 +90,7 @@ impl Client {
         let is_ambiguous = |payment: &Payment| payment.state == PaymentState::Ambiguous;
         let decision = PaymentDecision::ReleaseUnverified;
         if self.decide_selected(signer, batch, is_ambiguous, decision).await?.payment_count > 0 {
-            validate_unambiguous(&self.fetch_payments(batch).await?)?;
+            validate_unambiguous(&self.fetch_payments_with_jobs(batch, &mut Vec::new()).await?)?;
         }
         Ok(())
     }

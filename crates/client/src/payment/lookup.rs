@@ -8,13 +8,27 @@ use gerdt_types::{
     tables::{Batches, PaidJobs, RunChecks, Table},
 };
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::time::Duration;
+use tokio::time::{Duration, Instant};
+
+/// A wait for the index that lasts this long logs its reason.
+const INDEX_WARNING_DELAY: Duration = Duration::from_secs(5);
+
+/// Whether a lookup waits for the index of its owner's published runs. Without that index, its jobs
+/// are [`PaymentState::Unexported`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum IndexWait {
+    /// It fails without a quorum.
+    Always,
+    WithQuorum,
+    Never,
+}
 
 /// Why no run pays a job that is otherwise payable.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Withholding {
-    /// [`PaymentState::Duplicate`] or [`PaymentState::Ambiguous`].
+    /// [`PaymentState::Duplicate`], [`PaymentState::Ambiguous`] or [`PaymentState::Unexported`].
     pub state: PaymentState,
+    /// Empty for [`PaymentState::Unexported`].
     pub paid_in_batch: String,
 }
 
@@ -66,6 +80,12 @@ impl PaidJobLookup<'_> {
         BTreeSet::from_iter(rows.iter().flatten().map(|job| job.batch)).into_iter().collect()
     }
 
+    /// Returns the result of the lookup while the index is incomplete.
+    pub(crate) fn resolve_without_index(&self) -> HashMap<JobId, Withholding> {
+        let reason = Withholding { state: PaymentState::Unexported, paid_in_batch: String::new() };
+        self.jobs.iter().map(|&(id, _)| (id, reason.clone())).collect()
+    }
+
     /// `rows` has the value of each key, and `batch_names` the name of each batch in them.
     pub(crate) fn resolve_rows(
         &self,
@@ -107,8 +127,18 @@ impl Client {
         &self,
         lookup: PaidJobLookup<'_>,
     ) -> Result<HashMap<JobId, Withholding>, ClientError> {
-        if let Some((owner, _)) = lookup.keys.first() {
-            self.wait_for_payment_index(*owner).await?;
+        self.resolve_lookup(lookup, IndexWait::Always).await
+    }
+
+    pub(super) async fn resolve_lookup(
+        &self,
+        lookup: PaidJobLookup<'_>,
+        wait: IndexWait,
+    ) -> Result<HashMap<JobId, Withholding>, ClientError> {
+        if let Some((owner, _)) = lookup.keys.first()
+            && !self.wait_for_payment_index(*owner, wait).await?
+        {
+            return Ok(lookup.resolve_without_index());
         }
         let rows = self.fetch_paid_jobs(&lookup.keys).await?;
         let mut batch_names = BTreeMap::new();
@@ -119,15 +149,31 @@ impl Client {
     }
 
     /// Waits until [`PaidJobs`] has every published run of `owner`. After an activation or a
-    /// declaration, the ledger indexes those over several blocks.
-    pub(crate) async fn wait_for_payment_index(&self, owner: AccountId) -> Result<(), ClientError> {
+    /// declaration, the ledger indexes those over several blocks. Returns whether it has finished.
+    pub(crate) async fn wait_for_payment_index(
+        &self,
+        owner: AccountId,
+        wait: IndexWait,
+    ) -> Result<bool, ClientError> {
         let mut checks = self.scan_rows::<RunChecks>(&owner).await?.value;
         let (ranges, mut poller) = ([RunChecks::get_prefix_range(&owner)], BlockPoller::new(self));
+        let mut warning_time = Some(Instant::now() + INDEX_WARNING_DELAY);
         while checks.iter().any(|(_, check)| check.indexes_published_runs()) {
-            let state = poller.read_next_state(&ranges, Duration::MAX).await?;
+            if wait == IndexWait::Never {
+                return Ok(false);
+            }
+            if warning_time.take_if(|time| *time <= Instant::now()).is_some() {
+                tracing::warn!("waiting until the ledger has indexed the account's payment runs");
+            }
+            let state = match poller.read_next_state(&ranges, Duration::MAX).await {
+                Err(ClientError::NoQuorum { .. }) if wait == IndexWait::WithQuorum => {
+                    return Ok(false);
+                }
+                result => result?,
+            };
             checks = decode_rows::<RunChecks>(&state.value[0])?;
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Returns the [`PaidJobs`] value of each of `keys`, which have one owner.

@@ -150,7 +150,7 @@ impl Client {
                 name_keys.insert(job_keys.name);
             }
         }
-        self.wait_for_payment_index(owner).await?;
+        self.wait_for_payment_index(owner, super::IndexWait::Always).await?;
         let rows = self.fetch_paid_jobs(&Vec::from_iter(keys)).await?;
         let mut payers = BatchSet::from_iter(rows.into_iter().flatten().map(|job| job.batch));
         // A row has only the newest payer of its job.

@@ -1,6 +1,6 @@
 //! The state of each job's payment, derived from the ledger's rows.
 
-use super::{Withholding, derive_identifier};
+use super::{IndexWait, Withholding, derive_identifier};
 use crate::{BatchError, Client, ClientError, batch::validate_complete, decode_rows};
 use gerdt_types::{
     Amount, BatchNumber, ChainId, DeclaredEvent, Height, Job, JobId, JobSpec, PaymentControl,
@@ -33,7 +33,8 @@ pub enum PaymentState {
     /// Another batch has paid a job with its id and beneficiary, but with other content. No new
     /// run is recorded until the owner declares whether its batch is a retry or a new event.
     Ambiguous,
-    /// Payable unless another batch has paid the job, which evidence of format 1 or 2 does not show.
+    /// In no run, and it is unknown whether another batch has paid the job: the ledger is indexing
+    /// earlier runs, or the evidence has format 1 or 2.
     Unexported,
 }
 
@@ -101,7 +102,9 @@ impl PaymentRecords {
     ) -> Vec<Payment> {
         let payments = jobs.map(|(id, spec, job)| {
             let (state, name) = match withheld.get(&id) {
-                Some(Withholding { state, paid_in_batch }) => (*state, Some(paid_in_batch)),
+                Some(Withholding { state, paid_in_batch }) => {
+                    (*state, (*state != PaymentState::Unexported).then_some(paid_in_batch))
+                }
                 None => self.derive_state(id, job),
             };
             let is_exported = state == PaymentState::Exported;
@@ -155,19 +158,29 @@ impl PaymentRecords {
 
 impl Client {
     /// Returns the payment of every job of a batch, in order. A partial batch is an error, unless
-    /// it has a run, which release 0.4.0 could record.
+    /// it has a run, which release 0.4.0 could record. It waits for the index of earlier runs
+    /// while the chain has a quorum, and otherwise can return [`PaymentState::Unexported`].
     pub async fn fetch_payments(&self, batch: BatchNumber) -> Result<Vec<Payment>, BatchError> {
-        self.fetch_payments_with_jobs(batch, &mut Vec::new()).await
+        self.fetch_ordered_payments(batch, &mut Vec::new(), IndexWait::WithQuorum).await
     }
 
-    /// Like [`Client::fetch_payments`]. `jobs` is empty or an earlier result of
-    /// [`Client::fetch_jobs`], which is read again unless every job had ended.
+    /// Like [`Client::fetch_payments`], but it fails if the index cannot complete. `jobs` is empty
+    /// or an earlier result of [`Client::fetch_jobs`], which is read again unless every job had ended.
     pub async fn fetch_payments_with_jobs(
         &self,
         batch: BatchNumber,
         jobs: &mut Vec<(JobSpec, Job)>,
     ) -> Result<Vec<Payment>, BatchError> {
-        let payments = self.fetch_indexed_payments(batch, jobs).await?;
+        self.fetch_ordered_payments(batch, jobs, IndexWait::Always).await
+    }
+
+    pub(super) async fn fetch_ordered_payments(
+        &self,
+        batch: BatchNumber,
+        jobs: &mut Vec<(JobSpec, Job)>,
+        wait: IndexWait,
+    ) -> Result<Vec<Payment>, BatchError> {
+        let payments = self.fetch_indexed_payments(batch, jobs, wait).await?;
         Ok(payments.into_iter().map(|(_, payment)| payment).collect())
     }
 
@@ -175,6 +188,7 @@ impl Client {
         &self,
         number: BatchNumber,
         jobs: &mut Vec<(JobSpec, Job)>,
+        wait: IndexWait,
     ) -> Result<Vec<(JobId, Payment)>, BatchError> {
         let records = self.fetch_payment_records(number).await?;
         let batch = self.fetch_batch(number).await?;
@@ -188,7 +202,7 @@ impl Client {
         }
         let rows = Vec::from_iter(ids.iter().zip(&*jobs).map(|(id, (spec, job))| (*id, spec, job)));
         let lookup = records.create_lookup(batch.owner, rows.iter().copied());
-        let withheld = self.find_withheld_payments(lookup).await?;
+        let withheld = self.resolve_lookup(lookup, wait).await?;
         let payments = records.derive_payments(self.get_chain_id(), rows.into_iter(), &withheld);
         Ok(ids.into_iter().zip(payments).collect())
     }

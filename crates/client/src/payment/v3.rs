@@ -124,7 +124,8 @@ impl Client {
                 continue;
             }
             let batch_id = self.fetch_batch(other).await?.spec.name;
-            for Payment { job_id, state, .. } in self.fetch_payments(other).await? {
+            let payments = self.fetch_payments_with_jobs(other, &mut Vec::new()).await?;
+            for Payment { job_id, state, .. } in payments {
                 let is_paid = state == PaymentState::Exported
                     || (is_earlier && state == PaymentState::Payable);
                 if is_paid && copy_names.contains(&job_id) {

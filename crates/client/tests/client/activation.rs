@@ -1,7 +1,7 @@
 //! Payments and submissions that span the activation of protocol version 5.
 
 use crate::{batches::create_request, exports::*, mock::*};
-use gerdt_client::{EventDeclaration, PaymentState, verify_evidence};
+use gerdt_client::{BatchError, ClientOptions, EventDeclaration, PaymentState, verify_evidence};
 use gerdt_types::{tables::*, *};
 use std::time::Duration;
 
@@ -85,9 +85,9 @@ async fn a_declaration_does_not_release_a_duplicate_of_version_4_unconfirmed() {
     assert_eq!(exchange.client.get_row::<BatchEvents>(&batch).await.unwrap().value, None);
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue running-submission-closes-late")]
-async fn a_running_submission_gets_no_unconfirmed_late_close() {
+/// Activates version 5 after the plan of a batch: before its submission, or with `is_in_flight`
+/// while its first jobs are in the mempool.
+async fn assert_no_late_close(is_in_flight: bool) {
     let genesis = Genesis { protocol_version: 3, ..create_genesis() };
     let day_blocks = 86_400_000 / genesis.parameters.block_interval_ms;
     let step_count = genesis.parameters.steps_per_block * day_blocks / 8;
@@ -100,13 +100,115 @@ async fn a_running_submission_gets_no_unconfirmed_late_close() {
         .for_each(|job| (job.expected_steps, job.step_limit) = (step_count, step_count));
     let plan = client.plan_batch(owner.get_account(), &request, None).await.unwrap();
     plan.unwrap().validate_close().unwrap();
-    activate_version_5(&mut network.chain.lock());
-    let result = client.submit_batch(&owner, &request, drop).await;
+    network.chain.lock().is_stopped = true;
+    let activate_version = async {
+        loop {
+            {
+                let mut chain = network.chain.lock();
+                let has_jobs = chain
+                    .mempool
+                    .iter()
+                    .any(|item| matches!(item.body.action, Action::AddJobs { .. }));
+                if has_jobs || !is_in_flight {
+                    let pending = std::mem::take(&mut chain.mempool);
+                    activate_version_5(&mut chain);
+                    (chain.mempool, chain.is_stopped) = (pending, false);
+                    return;
+                }
+                chain.produce_block();
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let ((), result) =
+        tokio::join!(activate_version, client.submit_checked_batch(&owner, &request, false, drop));
     let jobs = client.scan_rows::<Jobs>(&()).await.unwrap().value;
     let max_height = Some(client.get_height() + day_blocks);
     assert!(
         jobs.iter().all(|(_, job)| job.window_deadline_height <= max_height),
         "known issue running-submission-closes-late"
     );
-    assert!(matches!(result, Err(gerdt_client::BatchError::LateClose(_))), "{result:?}");
+    assert!(matches!(result, Err(BatchError::ResumedLateClose { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn an_activation_after_the_plan_causes_no_unconfirmed_late_close() {
+    assert_no_late_close(false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue running-submission-closes-late")]
+async fn a_running_submission_gets_no_unconfirmed_late_close() {
+    assert_no_late_close(true).await;
+}
+
+/// Returns a chain that has stopped in the block of its activation. Of the batch `night`, job 0 is
+/// exported and job 1 is payable.
+async fn start_indexing_exchange() -> Exchange {
+    let exchange = Exchange::start(Genesis { protocol_version: 4, ..create_genesis() }).await;
+    exchange.settle_batch(&create_night("night", 0, None)).await.unwrap();
+    let (client, owner) = (&exchange.client, create_signer(0));
+    for decision in [PaymentDecision::Hold, PaymentDecision::ReleaseUnverified] {
+        client.control_payments(&owner, 0, &[1], decision, Height::MAX).await.unwrap();
+        assert_eq!(exchange.export_counts("night", "run").await, (1, 0));
+    }
+    {
+        let mut chain = exchange.network.chain.lock();
+        activate_version_5(&mut chain);
+        chain.is_stopped = true;
+    }
+    wait_for_version_5(&exchange).await;
+    exchange
+}
+
+#[tokio::test]
+async fn payments_are_readable_without_a_quorum_while_earlier_runs_are_indexed() {
+    let exchange = start_indexing_exchange().await;
+    let summary = exchange.export_run(&exchange.create_export("night", "run")).await.unwrap();
+    assert_eq!((summary.payment_count, summary.payable_count), (1, 0));
+    assert_eq!(summary.unexported_count, 1);
+    let options = ClientOptions { timeout: Duration::from_secs(5), ..Default::default() };
+    let client = exchange.network.create_client_with(options);
+    let (payments, bundle) = tokio::join!(
+        client.fetch_payments(0),
+        client.export_evidence(create_signer(0).get_account(), "night")
+    );
+    let payments = payments.unwrap();
+    assert_eq!(verify_evidence(&bundle.unwrap(), client.get_genesis()).unwrap().payments, payments);
+    assert_eq!(payments[0].state, PaymentState::Exported);
+    assert_eq!((payments[1].state, &payments[1].paid_in_batch), (PaymentState::Unexported, &None));
+}
+
+#[tokio::test]
+async fn a_refused_hold_names_its_exported_job_while_earlier_runs_are_indexed() {
+    let exchange = start_indexing_exchange().await;
+    let (client, owner) = (&exchange.client, create_signer(0));
+    let result = client.control_payments(&owner, 0, &[0, 1], PaymentDecision::Hold, Height::MAX);
+    let job_id = create_night("night", 0, None).jobs.remove(0).name;
+    assert_eq!(result.await.err(), Some(BatchError::PaymentExported(job_id)));
+}
+
+#[tokio::test]
+async fn the_missing_jobs_of_a_version_3_batch_accept_only_the_default_rate() {
+    let genesis = Genesis { protocol_version: 3, ..create_genesis() };
+    let default_rate = genesis.parameters.compute_default_rate();
+    let exchange = Exchange::start(genesis).await;
+    let (client, owner, mut request) = (&exchange.client, create_signer(0), create_request(2));
+    let program = request.jobs[0].program;
+    request.rates = [(program, 2 * default_rate)].into();
+    client.submit_batch(&owner, &request, drop).await.unwrap();
+    let spec = BatchSpec { name: "partial".into(), ..client.fetch_batch(0).await.unwrap().spec };
+    client.submit_action(&owner, Action::CreateBatch(spec)).await.unwrap();
+    let validate_rate = async |name: &str, rate| {
+        let mut request = request.clone();
+        (request.name, request.rates) = (name.into(), [(program, rate)].into());
+        client.validate_saved_rates(owner.get_account(), &request).await
+    };
+    validate_rate("partial", 2 * default_rate).await.unwrap();
+    activate_version_5(&mut exchange.network.chain.lock());
+    wait_for_version_5(&exchange).await;
+    let result = validate_rate("partial", 2 * default_rate).await;
+    assert!(matches!(result, Err(BatchError::OptionConflict { .. })), "{result:?}");
+    validate_rate("partial", default_rate).await.unwrap();
+    validate_rate(&request.name, 2 * default_rate).await.unwrap();
 }

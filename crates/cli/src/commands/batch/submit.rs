@@ -111,7 +111,9 @@ impl Arguments {
         }
         let progress = Progress::new("jobs saved", request.jobs.len() as u64);
         let result =
-            client.submit_batch(&signer, &request, move |count| progress.set_count(count.into()));
+            client.submit_checked_batch(&signer, &request, self.allow_late_close, move |count| {
+                progress.set_count(count.into())
+            });
         let batch = result.await?;
         if is_repeat && batch.machine_version == MachineVersion::V2 as u32 {
             print_message(VERSION_2_WARNING);

@@ -113,9 +113,11 @@ fn write_summary(output: &mut dyn Write, summary: &ExportSummary, path: &Path) -
         summary.failed_count,
         summary.duplicate_count
     )?;
-    for (count, state) in
-        [(summary.aborted_count, "aborted"), (summary.ambiguous_count, "ambiguous")]
-    {
+    for (count, state) in [
+        (summary.aborted_count, "aborted"),
+        (summary.ambiguous_count, "ambiguous"),
+        (summary.unexported_count, "unexported"),
+    ] {
         if count > 0 {
             write!(output, ", {count} {state}")?;
         }
