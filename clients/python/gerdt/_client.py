@@ -107,7 +107,8 @@ class Client:
             no_data: Run without `data` although `program` refers to a data file.
             no_verifier: Name no verifier. A wrong result then becomes final unless some watcher
                 challenges it.
-            allow_failures: Submit even if every sampled job fails.
+            allow_failures: Submit even if every sampled job fails, or a payout depends on a
+                NaN's sign.
             allow_late_close: Submit even if the batch's windows cannot close within a day.
             allow_zeroed_ids: Accept long numeric ids that end in zeros, as if they were rounded.
             rate: Declare this speed in steps per second instead of measuring it.

@@ -33,7 +33,7 @@ pub struct Arguments {
     /// Declare this speed instead of measuring it; use it if the workers are slower than this machine
     #[arg(long, value_name = "STEPS_PER_SECOND", value_parser = parse_rate)]
     rate: Option<u64>,
-    /// Submit even if every sampled job fails
+    /// Submit even if every sampled job fails, or a payout depends on a NaN's sign
     #[arg(long)]
     allow_failures: bool,
     /// Submit even if the batch's windows cannot close within a day
