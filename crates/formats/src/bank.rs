@@ -14,6 +14,7 @@ const SCHEMA: Schema = Schema {
     required: &["beneficiary", "name", "iban"],
     optional: &["bic"],
     supplementary: &["address_street", "address_postcode", "address_town", "address_country"],
+    currency: None,
 };
 const MAX_POSTCODE_LENGTH: usize = 16;
 const MAX_TOWN_LENGTH: usize = 35;

@@ -21,11 +21,13 @@ const WORKLOAD_SCHEMA: Schema = Schema {
     required: &["job_id", "beneficiary", "limit"],
     optional: &["steps", "seed", "kernel", "result_bytes"],
     supplementary: &[],
+    currency: None,
 };
 const PROGRAM_SCHEMA: Schema = Schema {
     required: &["job_id", "beneficiary", "limit", "step_limit"],
     optional: &["input", "expected_steps", "memory_bytes"],
     supplementary: &[],
+    currency: None,
 };
 const PROGRAM_NUMBER_COLUMNS: [&str; 4] = ["limit", "step_limit", "expected_steps", "memory_bytes"];
 const HEX_PREFIX: &str = "hex:";
@@ -75,11 +77,13 @@ pub fn read_chain_jobs(
     allows_zeroed_ids: bool,
 ) -> Result<JobList, TableError> {
     let has_default_kernel = genesis.is_none_or(|genesis| genesis.is_test_network);
-    let schema = if program.is_some() { &PROGRAM_SCHEMA } else { &WORKLOAD_SCHEMA };
+    let mut schema = if program.is_some() { PROGRAM_SCHEMA } else { WORKLOAD_SCHEMA };
+    schema.currency =
+        genesis.and_then(|genesis| iso_currency::Currency::from_code(&genesis.currency));
     let (mut jobs, mut lines_by_name) = (Vec::<JobSpec>::new(), HashMap::new());
     let (mut style, mut text_inputs) = (NumberStyle::default(), Vec::new());
     let mut input_style = InputStyle::default();
-    let result = read_table(input, schema, |row| {
+    let result = read_table(input, &schema, |row| {
         let job = parse_job(row, program.as_ref(), has_default_kernel)?;
         if let Some(line) = lines_by_name.insert(job.name.clone(), row.line) {
             let reason = format!("{:?} is a duplicate of line {line}", job.name);

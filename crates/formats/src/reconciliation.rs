@@ -227,7 +227,12 @@ impl<'a> RunMatcher<'a> {
 
 fn match_csv_rows(text: &str, matcher: &mut RunMatcher) -> Result<String, Mismatch> {
     let currency = &matcher.evidence.summary.currency;
-    let schema = Schema { required: &CSV_COLUMNS, optional: &[], supplementary: &[NOTICE_COLUMN] };
+    let schema = Schema {
+        required: &CSV_COLUMNS,
+        optional: &[],
+        supplementary: &[NOTICE_COLUMN],
+        currency: None,
+    };
     read_table(text.as_bytes(), &schema, |row| {
         let has_account = row.parse_optional("iban", str::parse::<String>)?.is_some();
         let account = has_account.then(|| parse_account(row)).transpose()?;

@@ -3,6 +3,7 @@
 use crate::{Iban, number::resembles_number};
 use csv::{ByteRecord, ReaderBuilder};
 use encoding_rs_io::DecodeReaderBytesBuilder;
+use iso_currency::Currency;
 use regex::bytes::Regex;
 use serde::Serialize;
 use std::{
@@ -21,6 +22,11 @@ const MIN_ROW_CELL_COUNT: usize = 3;
 
 /// The required columns that hold numbers.
 const NUMBER_COLUMNS: [&str; 2] = ["limit", "step_limit"];
+/// The columns whose values a scale in the heading would change.
+const QUANTITY_COLUMNS: [&str; 6] =
+    ["limit", "step_limit", "expected_steps", "memory_bytes", "steps", "result_bytes"];
+static CURRENCY_SIGN: LazyLock<regex::Regex> =
+    LazyLock::new(|| regex::Regex::new(r"[\p{Sc}--¤]").expect("valid pattern"));
 /// A title such as `Total: 1,250,000.00 EUR`, whose only commas group digits.
 static LABELLED_AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"^[^,]+: [^0-9,]*[1-9][0-9]{0,2}(?:,[0-9]{3})+(?:\.[0-9]+)?[^0-9,]*,*$")
@@ -105,6 +111,8 @@ pub(crate) struct Schema {
     pub optional: &'static [&'static str],
     /// Optional columns without a default. Their absence does not make an unknown column an error.
     pub supplementary: &'static [&'static str],
+    /// If present, the heading of `limit` may have no other currency's sign.
+    pub currency: Option<Currency>,
 }
 
 /// A column of the file.
@@ -151,6 +159,21 @@ impl CellPosition<'_> {
     }
 }
 
+/// Decodes UTF-8, or ASCII with no-break spaces and one currency sign of a single-byte encoding.
+/// Any other bytes can be a scale: GBK encodes `％` as Windows-1252 does `£¥`.
+fn decode_heading(heading: &[u8]) -> Option<String> {
+    if let Ok(text) = str::from_utf8(heading) {
+        return Some(text.into());
+    }
+    let characters = heading.iter().map(|&byte| match byte {
+        ..0x80 | 0xa0 | 0xa3 | 0xa5 => Some(char::from(byte)),
+        // Windows-1252, Windows-1251, ISO 8859-15 and Mac OS Roman.
+        0x80 | 0x88 | 0xa4 | 0xdb => Some('€'),
+        _ => None,
+    });
+    characters.collect::<Option<String>>().filter(|text| CURRENCY_SIGN.find_iter(text).count() <= 1)
+}
+
 impl Schema {
     /// Matches `heading` regardless of letter case, spaces and punctuation. A heading that may state
     /// a scale, such as `limit (%)` or `limit (千円)`, is not the column `limit`.
@@ -162,9 +185,32 @@ impl Schema {
             self.required.iter().chain(self.optional).chain(self.supplementary).copied();
         let name = names.find(|name| normalize_name(name.as_bytes()).eq(normalize_name(heading)));
         let is_scale = |character: char| {
-            "%％٪‰‱".contains(character) || !character.is_ascii() && character.is_alphanumeric()
+            "%％٪‰‱¢￠".contains(character) || !character.is_ascii() && character.is_alphanumeric()
         };
-        name.filter(|&name| name != "limit" || !String::from_utf8_lossy(heading).contains(is_scale))
+        name.filter(|name| {
+            !QUANTITY_COLUMNS.contains(name)
+                || decode_heading(heading).is_some_and(|text| !text.contains(is_scale))
+        })
+    }
+
+    fn validate_currency_sign(&self, heading: &[u8]) -> Result<(), String> {
+        let Some((currency, text)) = self.currency.zip(decode_heading(heading)) else {
+            return Ok(());
+        };
+        let mut signs = CURRENCY_SIGN.find_iter(&text).map(|sign| match sign.as_str() {
+            "＄" => "$",
+            "￡" => "£",
+            "￥" => "¥",
+            "￦" => "₩",
+            sign => sign,
+        });
+        match signs.find(|sign| !currency.symbol().symbol.contains(sign)) {
+            Some(sign) => Err(format!(
+                "column {text:?} has the sign {sign}, but the chain's currency is {}",
+                currency.code()
+            )),
+            None => Ok(()),
+        }
     }
 
     fn is_header(&self, record: &ByteRecord) -> bool {
@@ -183,6 +229,9 @@ impl Schema {
             columns.push(match self.find_column(heading) {
                 Some(name) if columns.contains(&Column::Known(name)) => {
                     return Err(format!("column {name} occurs twice"));
+                }
+                Some(name @ "limit") => {
+                    self.validate_currency_sign(heading).map(|()| Column::Known(name))?
                 }
                 Some(name) => Column::Known(name),
                 None if heading.is_empty() => Column::Unnamed,

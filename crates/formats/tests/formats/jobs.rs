@@ -583,3 +583,24 @@ fn a_heading_with_a_scale_is_not_the_limit() {
         read_heading(heading).unwrap();
     }
 }
+
+fn create_file_with_unit(unit: &[u8]) -> Vec<u8> {
+    [b"job_id,beneficiary,kernel,limit (", unit, b")\nj,b,scatter,9\n"].concat()
+}
+
+#[test]
+fn a_scale_is_refused_in_every_encoding_and_quantity_column() {
+    // Shift-JIS, Windows-1251, Windows-1252 and GBK.
+    for scale in [&b"\x90\xe7\x89\x7e"[..], b"\xf2\xfb\xf1.", b"\x89", b"\xa2", b"\xa3\xa5"] {
+        let error = read_jobs(&create_file_with_unit(scale)[..], None).map(drop).unwrap_err();
+        assert!(error.to_string().contains("missing column limit"), "{error}");
+    }
+    let text = "job_id,beneficiary,limit,step_limit,expected_steps,memory_bytes\nj,b,9,9,,\n";
+    read_jobs(text.as_bytes(), create_program()).unwrap();
+    for (name, scale) in [("step_limit", "百万"), ("expected_steps", "%"), ("memory_bytes", "МБ")]
+    {
+        let text = text.replace(name, &format!("{name} ({scale})"));
+        let error = read_jobs(text.as_bytes(), create_program()).map(drop).unwrap_err();
+        assert!(error.to_string().starts_with("line 1: "), "{error}");
+    }
+}
