@@ -6,7 +6,7 @@
 
 **Cause.** Every release moved the job's payable height, here above the height that the export had checked.
 
-**Fix.** Since protocol version 5, a job that stays payable keeps its height, unless the release adds `--duplicate`, which the export has not checked.
+**Fix.** Since protocol version 5, a job that stays payable keeps its height. For `--duplicate`, see [duplicate-release-empties-run](duplicate-release-empties-run.md).
 `RedundantReleaseHeights` holds the height of such a release, so that it still invalidates older ones.
 
 **Cost.** One read per job of a decision, and one row per job that is released while payable.

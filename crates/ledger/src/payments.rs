@@ -2,7 +2,9 @@
 
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
 use crate::run_checks::TURN_JOB_COUNT;
-use crate::schema::{BatchRetries, EventChangeHeights, EventJoins, RedundantReleaseHeights};
+use crate::schema::{
+    BatchRetries, DuplicateReleaseHeights, EventChangeHeights, EventJoins, RedundantReleaseHeights,
+};
 use gerdt_types::limits::MAX_PAYMENT_CONTROL_COUNT;
 use gerdt_types::tables::{
     BatchEvents, DuplicatePayments, EventFirstBatches, Jobs, PaymentControls, PaymentCutoffs,
@@ -109,23 +111,24 @@ impl Ledger<'_> {
                 Refusal::NewerHold(id),
             )?;
             // A job that stays payable keeps its height, so that a running export still covers it.
-            // That export has not checked a duplicate that only this decision makes payable.
-            let allowed_duplicate = control.is_some_and(|row| row.decision.allows_duplicate());
             let kept_height = payable_height.filter(|&height| {
                 self.protocol_version >= 5
                     && height >= cutoff
-                    && (allowed_duplicate || !decision.allows_duplicate())
                     && job.get_payable_height(Some(PaymentControl { decision, height })).is_ok()
             });
-            payable_heights.push((id, kept_height));
+            let allowed_duplicate = control.is_some_and(|row| row.decision.allows_duplicate());
+            payable_heights.push((id, kept_height, allowed_duplicate));
         }
         Ok(Plan::new(move |ledger| {
             let block_height = ledger.height;
-            for (id, kept_height) in payable_heights {
+            for (id, kept_height, allowed_duplicate) in payable_heights {
                 let height = kept_height.unwrap_or(block_height);
                 ledger.put_row::<PaymentControls>(&id, &PaymentControl { decision, height });
                 if kept_height.is_some() {
                     ledger.put_row::<RedundantReleaseHeights>(&id, &block_height);
+                    if decision.allows_duplicate() && !allowed_duplicate {
+                        ledger.put_row::<DuplicateReleaseHeights>(&id, &block_height);
+                    }
                 }
             }
             Ok(())

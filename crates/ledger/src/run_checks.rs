@@ -5,7 +5,7 @@
 //! [`PaidJobs`]. Owners take turns. See `journal/duplicate-payments.md`.
 
 use crate::ledger::{Ledger, Result, get_key_range};
-use crate::schema::{DisplacedPaidJobs, RunCheckEvents, RunCheckQueues};
+use crate::schema::{DisplacedPaidJobs, DuplicateReleaseHeights, RunCheckEvents, RunCheckQueues};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::{
     BatchEvents, Batches, DuplicatePayments, EventFirstBatches, JobSpecs, Jobs, PaidJobs,
@@ -181,6 +181,13 @@ impl Ledger<'_> {
                 self.delete_row::<PaidJobs>(&key);
             }
         }
+        // The export has not checked a duplicate that was allowed after its observed height.
+        let unobserved_release_height = match runs {
+            CheckedRuns::Observed(run) if allows_duplicate => self
+                .get_row::<DuplicateReleaseHeights>(&id)?
+                .filter(|&release_height| release_height >= run.end_height),
+            _ => None,
+        };
         let get_paid_job = |key| self.get_row::<PaidJobs>(&(owner, key));
         let paid_job = match runs {
             // Of the failed jobs, only those of a version 3 run were paid.
@@ -189,7 +196,7 @@ impl Ledger<'_> {
             {
                 return Ok(spec.input.len());
             }
-            _ if allows_duplicate => None,
+            _ if allows_duplicate && unobserved_release_height.is_none() => None,
             CheckedRuns::Observed(_) => {
                 let [copy_row, event_row, name_row] =
                     keys.get_lookup_keys(first_batch).map(get_paid_job);
@@ -198,12 +205,15 @@ impl Ledger<'_> {
             }
             _ => get_paid_job(keys.version_4)?,
         };
-        match paid_job {
-            Some(paid_job) => {
+        match (paid_job, control.zip(unobserved_release_height)) {
+            (Some(_), Some((control, height))) => {
+                self.put_row::<PaymentControls>(&id, &PaymentControl { height, ..control });
+            }
+            (Some(paid_job), None) => {
                 let batch_name = self.get_existing_row::<Batches>(&paid_job.batch)?.spec.name;
                 self.put_row::<DuplicatePayments>(&(id, height), &batch_name);
             }
-            None => self.index_paid_job(owner, id, keys, first_batch.is_some())?,
+            (None, _) => self.index_paid_job(owner, id, keys, first_batch.is_some())?,
         }
         Ok(spec.input.len())
     }

@@ -121,4 +121,6 @@ define_tables! {
     /// By operator key, what each rule or issuance approval since version 5 approves (V6).
     RuleProposals = 230: gerdt_types::PublicKey => gerdt_types::RuleChange;
     IssuanceProposals = 231: gerdt_types::PublicKey => gerdt_types::Issuance;
+    /// The height of the latest release that allowed a duplicate and kept the job's payable height.
+    DuplicateReleaseHeights = 232: JobId => Height;
 }

@@ -589,3 +589,41 @@ fn no_sequence_of_true_declarations_and_runs_pays_a_job_twice() {
         }
     }
 }
+
+#[test]
+fn a_duplicate_release_during_an_export_defers_only_duplicates() {
+    let (mut chain, specs) = (create_chain(PROTOCOL_VERSION), create_specs(0..3));
+    let original = chain.insert_batch(SUBMITTER, &specs[..2], 5);
+    let batch = chain.insert_batch(SUBMITTER, &specs, 5);
+    chain.complete_observed_run(original);
+    let ids @ [early_duplicate, ..] = [0, 1, 2].map(|index| JobId { batch, index });
+    chain.decide_payment(early_duplicate, PaymentDecision::ReleaseDuplicate).unwrap();
+    let observed_height = chain.height;
+    chain.advance_blocks(1);
+    let release_height = chain.height;
+    for id in ids {
+        chain.decide_payment(id, PaymentDecision::ReleaseDuplicate).unwrap();
+    }
+    chain.advance_blocks(1);
+    let action =
+        Action::RecordObservedRun { batch, name: "run".into(), timestamp_s: 0, observed_height };
+    chain.submit_action(SUBMITTER, action).unwrap();
+    chain.advance_blocks(2);
+    let list_heights =
+        |chain: &TestChain| ids.map(|id| chain.get_row::<PaymentControls>(&id).height);
+    assert_eq!(chain.get_row::<PaymentRuns>(&(batch, hash_name("run"))).end_height, release_height);
+    assert_eq!(list_heights(&chain), [0, release_height, 0]);
+    assert!(chain.complete_observed_run(batch).is_empty());
+    assert_eq!(list_heights(&chain), [0, release_height, 0]);
+}
+
+#[test]
+fn under_version_4_every_release_moves_the_payable_height() {
+    let mut chain = create_chain(4);
+    let id = JobId { batch: chain.insert_batch(SUBMITTER, &create_specs(0..1), 5), index: 0 };
+    for allows_duplicate in [false, false, true, true] {
+        chain.advance_blocks(1);
+        chain.decide_payment(id, PaymentDecision::create_release(false, allows_duplicate)).unwrap();
+        assert_eq!(chain.get_row::<PaymentControls>(&id).height, chain.height);
+    }
+}
