@@ -95,6 +95,7 @@ impl fmt::Display for WaitReason {
 
 impl Client {
     /// Returns the missing workers and funds for which some of `jobs` wait until somebody acts.
+    /// [`WaitReason::ChallengeFunds`] delays only a job with a wrong claim.
     pub async fn fetch_shortages(
         &self,
         number: BatchNumber,
@@ -142,15 +143,25 @@ impl Client {
                     reasons.push(WaitReason::NoWatcher { verifier });
                 }
                 if capacity.funds < bond {
-                    reasons.push(WaitReason::VerifierFunds {
-                        verifier,
-                        funds: capacity.funds,
-                        bond,
+                    let (funds, can_use_lien) =
+                        (capacity.funds, self.can_use_lien(verifier).await?);
+                    let needs_bond = |id, job: &Job| {
+                        is_owed(id, job) && (!can_use_lien || job.status == JobStatus::Disputed)
+                    };
+                    reasons.push(match find_max_bond(&needs_bond).filter(|&bond| funds < bond) {
+                        Some(bond) => WaitReason::VerifierFunds { verifier, funds, bond },
+                        None => WaitReason::ChallengeFunds { verifier, funds, bond },
                     });
                 }
             }
         }
         Ok(reasons)
+    }
+
+    /// Returns whether `verifier` can confirm an undisputed trace without the funds for a bond (S8).
+    async fn can_use_lien(&self, verifier: AccountId) -> Result<bool, ClientError> {
+        Ok(self.fetch_protocol_version().await? >= 5
+            && self.get_row::<Debts>(&verifier).await?.value.unwrap_or_default() == Amount::ZERO)
     }
 
     /// Returns everything that the job of `details` is waiting for, which is nothing once it has ended.
@@ -203,9 +214,7 @@ impl Client {
             let funds = account.balance;
             let can_use_lien = funds < bond
                 && job.status != JobStatus::Disputed
-                && self.fetch_protocol_version().await? >= 5
-                && self.get_row::<Debts>(&verifier).await?.value.unwrap_or_default()
-                    == Amount::ZERO;
+                && self.can_use_lien(verifier).await?;
             reasons.extend(match capacity.max_machine_version {
                 None => Some(WaitReason::NoWatcher { verifier }),
                 Some(actual) if actual < batch.machine_version => {

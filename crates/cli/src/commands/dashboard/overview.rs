@@ -34,6 +34,8 @@ pub struct Overview {
     payments: BTreeMap<PaymentState, Total>,
     runs: BTreeMap<String, Total>,
     blockers: Vec<String>,
+    /// Conditions that block a job only if its first claim is wrong.
+    warnings: Vec<String>,
     projection: Projection,
 }
 
@@ -101,6 +103,10 @@ impl Overview {
         progress.unsettled_count = overview.unsettled_count;
         progress.is_incomplete =
             matches!(snapshot.submission, SubmissionState::Cancelled | SubmissionState::Aborted);
+        overview.warnings = (snapshot.shortages.iter().filter(|reason| is_warning(reason)))
+            .map(describe_shortage)
+            .collect();
+        progress.has_pending_lookup = overview.payments.contains_key(&PaymentState::Unexported);
         progress.is_blocked = !overview.blockers.is_empty();
         overview.projection = Projection::new(&progress, now_s, cutoff);
         overview
@@ -122,7 +128,8 @@ impl Overview {
                     spec.job_count
                 ));
             }
-            blockers.extend(snapshot.shortages.iter().map(describe_shortage));
+            let shortages = snapshot.shortages.iter().filter(|reason| !is_warning(reason));
+            blockers.extend(shortages.map(describe_shortage));
             if spec.verifiers.is_empty() {
                 blockers
                     .push("The batch has no verifier, so its jobs will need a release.".to_owned());
@@ -143,6 +150,10 @@ impl Overview {
     }
 }
 
+fn is_warning(reason: &WaitReason) -> bool {
+    matches!(reason, WaitReason::ChallengeFunds { .. })
+}
+
 fn describe_shortage(reason: &WaitReason) -> String {
     match reason {
         WaitReason::NoExecutor => "No executor takes leases.".to_owned(),
@@ -153,6 +164,9 @@ fn describe_shortage(reason: &WaitReason) -> String {
         WaitReason::VerifierFunds { verifier, funds, bond } => {
             format!("Verifier {verifier:.8} has funds of {funds}, but needs {bond} for a bond.")
         }
+        WaitReason::ChallengeFunds { verifier, funds, bond } => format!(
+            "Verifier {verifier:.8} has funds of {funds}, but needs {bond} to challenge a wrong result."
+        ),
         reason => format!("Jobs wait for {reason}."),
     }
 }

@@ -24,6 +24,8 @@ pub struct Progress {
     /// Whether jobs were aborted or cancelled. The ledger does not record when.
     pub is_incomplete: bool,
     pub has_failures: bool,
+    /// Whether it is still unknown if some jobs are ambiguous, which would block the batch.
+    pub has_pending_lookup: bool,
 }
 
 #[derive(Debug, Default, PartialEq, Serialize)]
@@ -37,6 +39,7 @@ enum Verdict {
     Blocked,
     Missed,
     Incomplete,
+    Checking,
     JobsFailed,
     Settled,
     SettledLate,
@@ -59,7 +62,11 @@ impl Projection {
     pub fn new(progress: &Progress, now_s: f64, cutoff: Time) -> Self {
         let &Progress { ref settlements, unsettled_count, is_blocked, .. } = progress;
         let Some(created_s) = progress.created_s else {
-            let verdict = if is_blocked { Verdict::Blocked } else { Verdict::Untimed };
+            let verdict = match (is_blocked, progress.has_pending_lookup) {
+                (true, _) => Verdict::Blocked,
+                (_, true) => Verdict::Checking,
+                _ => Verdict::Untimed,
+            };
             return Self { verdict, ..Self::default() };
         };
         let count_settled = |time_s| settlements.partition_point(|row| row.0 <= time_s);
@@ -93,6 +100,11 @@ impl Projection {
             _ => Verdict::AtRisk,
         };
         let verdict = match verdict {
+            Verdict::Settled | Verdict::OnTime | Verdict::Unknown
+                if progress.has_pending_lookup =>
+            {
+                Verdict::Checking
+            }
             Verdict::Settled | Verdict::OnTime if progress.has_failures => Verdict::JobsFailed,
             verdict => verdict,
         };
@@ -145,6 +157,25 @@ mod tests {
             assert_eq!((projection.verdict, projection.finish_s), expected, "at {now_s}");
             assert_eq!(projection.cutoff_s, Some(7200.0));
             assert_eq!(projection.history.last().unwrap().1, times.len());
+        }
+    }
+
+    #[test]
+    fn a_pending_lookup_replaces_every_verdict_that_is_not_red() {
+        let create_progress = || Progress {
+            created_s: Some(1000.0),
+            has_pending_lookup: true,
+            ..Progress::default()
+        };
+        for (progress, expected) in [
+            (create_progress(), Verdict::Checking),
+            (Progress { has_failures: true, ..create_progress() }, Verdict::Checking),
+            (Progress { unsettled_count: 1, ..create_progress() }, Verdict::Checking),
+            (Progress { created_s: None, ..create_progress() }, Verdict::Checking),
+            (Progress { is_blocked: true, ..create_progress() }, Verdict::Blocked),
+            (Progress { is_incomplete: true, ..create_progress() }, Verdict::Incomplete),
+        ] {
+            assert_eq!(Projection::new(&progress, 1200.0, Time::MAX).verdict, expected);
         }
     }
 

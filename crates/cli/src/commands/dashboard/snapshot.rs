@@ -177,8 +177,12 @@ impl BatchSnapshot {
         snapshot.extend_block_times(client).await?;
         // A lookup takes three proofs per job, so its results are reused.
         if let Some(previous) = previous.filter(|row| row.lookup_inputs == snapshot.lookup_inputs) {
-            let jobs =
-                snapshot.jobs.iter().filter(|(id, job)| snapshot.records.needs_lookup(*id, job));
+            // A result also depends on whether a run has excluded the job, which a release changes.
+            let jobs = snapshot.jobs.iter().filter(|(id, job)| {
+                snapshot.records.needs_lookup(*id, job)
+                    && snapshot.records.derive_state(*id, job)
+                        == previous.records.derive_state(*id, job)
+            });
             snapshot.paying_batches = jobs
                 .filter_map(|(id, _)| Some((*id, previous.paying_batches.get(id)?.clone())))
                 .collect();

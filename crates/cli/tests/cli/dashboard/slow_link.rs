@@ -78,6 +78,7 @@ async fn a_pending_lookup_shows_its_jobs_as_unexported() {
     let overview: Value = reply.error_for_status().unwrap().json().await.unwrap();
     assert_ne!(overview["payments"]["unexported"], Value::Null);
     assert_eq!(overview["payments"]["payable"], Value::Null);
+    assert_eq!(overview["projection"]["verdict"], "checking");
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use crate::disputes::UNREACHED_BLOCKS;
 use crate::support::{TestNetwork, wait_until};
 use gerdt_testkit::devnet::DevnetOptions;
 use gerdt_types::{
-    Action, Amount, BatchSpec, JobId, Parameters, Role,
+    Action, Amount, BatchEvent, BatchSpec, JobId, Parameters, Role,
     tables::{Accounts, JobSpecs},
 };
 use serde_json::Value;
@@ -88,9 +88,12 @@ async fn missing_funds_block_a_batch() {
     let (_server, url) = start_dashboard(&network, &format_cutoff(-3600)).await;
     let overview = fetch_json(&url, "batches/0").await;
     assert_eq!(overview["projection"]["verdict"], "blocked");
-    for expected in ["No executor has the funds", "has funds of 49.99, but needs"] {
-        assert!(overview["blockers"].to_string().contains(expected), "{overview}");
+    for (field, expected) in
+        [("blockers", "No executor has the funds"), ("warnings", "has funds of 49.99, but needs")]
+    {
+        assert!(overview[field].to_string().contains(expected), "{overview}");
     }
+    assert!(!overview["blockers"].to_string().contains("has funds of"), "{overview}");
 }
 
 #[tokio::test]
@@ -233,4 +236,32 @@ async fn the_clock_of_the_browser_does_not_decide_the_cutoff() {
     network.devnet.kill_nodes(|_| true).unwrap();
     browser.wait_for_text("#age .error", "old").await;
     assert_ne!(browser.get_text("#verdict").await, "cut-off missed");
+}
+
+#[tokio::test]
+async fn a_release_ends_the_ambiguity_of_an_excluded_job() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    for (seed, name) in [(1, "monday"), (2, "tuesday")] {
+        let text = format!("job_id,beneficiary,limit,steps,seed\npolicy,p,5,1000000,{seed}\n");
+        std::fs::write(network.get_file_path("jobs.csv"), text).unwrap();
+        network
+            .run_command(&format!("batch submit jobs.csv --batch-id {name} --event flood"))
+            .await;
+        network.run_command(&format!("batch wait {name}")).await;
+        network.run_command(&format!("payment export {name} --run-id a --output {name}.csv")).await;
+    }
+    let (client, owner) =
+        (network.devnet.create_client().unwrap(), network.devnet.load_submitter().unwrap());
+    // Unlike `payment declare`, the action releases no job.
+    let observed_height = client.fetch_barrier_height(&owner).await.unwrap();
+    let event = BatchEvent::Named("storm".into());
+    let action = Action::DeclareEvent { batch: 1, event, observed_height };
+    client.submit_action(&owner, action).await.unwrap();
+    let (_server, url) = start_dashboard(&network, &format_cutoff(-3600)).await;
+    let has_state =
+        async |state: &str| fetch_json(&url, "batches/1").await["payments"][state]["count"] == 1;
+    wait_until("the job is ambiguous", async || has_state("ambiguous").await).await;
+    network.run_command("payment release tuesday policy").await;
+    wait_until("the job is payable", async || has_state("payable").await).await;
 }

@@ -117,7 +117,7 @@ function renderProjection(overview, formatValue) {
   parts.push(
     cutoff_s === null ? "submitted before protocol version 4" : `cut-off ${formatTime(cutoff_s)}`,
   );
-  const problems = [...blockers];
+  const problems = [...blockers, ...overview.warnings];
   const unpaidTotals = { "are overdue": overdue, "were aborted": aborted, failed };
   for (const [outcome, total] of Object.entries(unpaidTotals)) {
     if (!total?.count) continue;
@@ -140,9 +140,8 @@ function renderProjection(overview, formatValue) {
 }
 
 /** Stale data proves nothing about jobs that were unsettled, so it cannot keep them on time. */
-export function renderVerdict({ projection, unsettled_count, payments }, isStale, nowS) {
+export function renderVerdict({ projection, unsettled_count }, isStale, nowS) {
   let { verdict } = projection;
-  if (payments.unexported && VERDICT_BADGES[verdict][0] === "ok") verdict = "checking";
   if (isStale && unsettled_count > 0 && projection.cutoff_s !== null) {
     if (nowS > projection.cutoff_s) verdict = "missed";
     else if (VERDICT_BADGES[verdict][0] !== "error") verdict = "stale";
