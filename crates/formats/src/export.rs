@@ -8,7 +8,7 @@ use crate::{
 };
 use gerdt_client::{
     BatchError, Client, ClientConfig, ClientError, Payment, PaymentExport, PaymentState,
-    RecordedRun, SubmissionState, WriteError, files::FileError, validate_complete,
+    RecordedRun, SubmissionState, WriteError, files::FileError, is_placeholder, validate_complete,
     validate_unambiguous,
 };
 use gerdt_types::{
@@ -322,7 +322,13 @@ impl<'a> Exporter<'a> {
         batch.added_count = jobs.len() as u32;
         let jobs = jobs.iter().map(|(spec, job)| (spec, job));
         let others = &export.other_payments;
-        let count_jobs = |state| others.iter().filter(|payment| payment.state == state).count();
+        let specs = jobs.clone().map(|(spec, _)| spec);
+        let placeholder_ids =
+            BTreeSet::from_iter(specs.filter(|spec| is_placeholder(spec)).map(|spec| &spec.name));
+        let count_jobs = |state| {
+            let payments = others.iter().filter(|payment| payment.state == state);
+            payments.filter(|payment| !placeholder_ids.contains(&payment.job_id)).count()
+        };
         Ok(ExportSummary {
             height: self.client.get_height(),
             is_repeat,

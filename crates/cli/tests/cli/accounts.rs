@@ -325,3 +325,66 @@ async fn cancellation_outlasts_chunks_that_are_still_arriving() {
     let (summary, rows) = (summary.unwrap(), client.fetch_jobs(1).await.unwrap().value);
     assert_eq!(rows.len(), summary.remaining_count + summary.placeholder_count);
 }
+
+/// Creates the batch `partial` from the two jobs of `complete.csv`, and adds only job `index`.
+async fn start_partial_batch(index: u32) -> TestNetwork {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    network.submit_jobs("complete", 2, 100_000).await;
+    let (client, signer) =
+        (network.devnet.create_client().unwrap(), network.devnet.load_submitter().unwrap());
+    wait_until("the batch is visible", async || client.fetch_jobs(0).await.is_ok()).await;
+    let jobs = vec![client.fetch_jobs(0).await.unwrap().value.remove(index as usize).0];
+    let spec = BatchSpec { name: "partial".into(), ..client.fetch_batch(0).await.unwrap().spec };
+    for action in
+        [Action::CreateBatch(spec), Action::AddJobs { batch: 1, first_index: index, jobs }]
+    {
+        client.submit_action(&signer, action).await.unwrap();
+    }
+    wait_until("the command's client has the same height", async || {
+        network.run_json::<Value>("status").await["height"].as_u64() >= Some(client.get_height())
+    })
+    .await;
+    network
+}
+
+#[tokio::test]
+async fn a_wait_reports_a_cancellation_and_a_repeat_cancels_nothing() {
+    for index in 0..2 {
+        let network = start_partial_batch(index).await;
+        network.run_command("batch cancel partial").await;
+        let text = network.run_command("batch wait partial").await;
+        assert!(text.contains("it was cancelled"), "{text}");
+        let summary: Value = network.run_json("batch wait partial").await;
+        assert_eq!(summary["submission_state"], "cancelled");
+        assert_eq!(summary["placeholder_count"], index);
+        let summary: Value = network.run_json("batch wait complete").await;
+        assert_eq!(summary["submission_state"], "complete");
+        let error = network.run_failing_command("batch cancel partial").await;
+        assert!(error.contains("already cancelled"), "{error}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue plan-hides-partial-batch")]
+async fn a_json_dry_run_distinguishes_a_partial_batch() {
+    let network = start_partial_batch(0).await;
+    let fetch_plan = async |name: &str| {
+        network
+            .run_json::<Value>(&format!("batch submit complete.csv --batch-id {name} --dry-run"))
+            .await
+    };
+    let (partial, complete) = (fetch_plan("partial").await, fetch_plan("complete").await);
+    assert_ne!(partial, complete, "known issue plan-hides-partial-batch");
+}
+
+#[tokio::test]
+async fn summaries_count_no_placeholder() {
+    let network = start_partial_batch(1).await;
+    network.run_command("batch cancel partial").await;
+    network.run_command("batch wait partial").await;
+    let summary: Value = network.run_json("payment export partial --run-id a --output a.csv").await;
+    assert_eq!(summary["failed_count"], 0);
+    let summary: Value = network.run_json("evidence export partial --output partial.bin").await;
+    assert_eq!([&summary["job_count"], &summary["failed_count"]], [1, 0]);
+}

@@ -29,7 +29,8 @@ impl Client {
         signer: &Signer,
         number: BatchNumber,
     ) -> Result<CancelledBatch, BatchError> {
-        let spec = self.fetch_batch(number).await?.spec;
+        let batch = self.fetch_batch(number).await?;
+        let (was_complete, spec) = (super::validate_complete(&batch).is_ok(), batch.spec);
         // No job can have the digest of all jobs in its name, so these names are free.
         let name_prefix = format!("{PLACEHOLDER_PREFIX}{}-", hex::encode(&spec.jobs_digest.0[..8]));
         // A running submission makes attempts fail until one of the two has completed the batch.
@@ -44,11 +45,14 @@ impl Client {
         }
         let rows = self.scan_rows::<JobSpecs>(&number).await?.value;
         let remaining_count = rows.iter().filter(|(_, job)| !is_placeholder(job)).count();
-        // `CancelBatch` replaces the digest, so a repeat counts no placeholder as newly cancelled.
         let retained_count =
             rows.iter().filter(|(_, job)| !job.name.starts_with(&name_prefix)).count();
         Ok(CancelledBatch {
-            cancelled_count: spec.job_count as usize - retained_count,
+            cancelled_count: if was_complete {
+                0
+            } else {
+                spec.job_count as usize - retained_count
+            },
             remaining_count,
             placeholder_count: rows.len() - remaining_count,
         })

@@ -202,8 +202,9 @@ pub(super) async fn read_records(
     }
     let submission_state =
         SubmissionState::classify_batch(&batch, jobs.iter().map(|(spec, job)| (spec, job)));
-    let count_jobs =
-        |predicate: fn(&Job) -> bool| jobs.iter().filter(|row| predicate(&row.1)).count();
+    let count_jobs = |predicate: fn(&Job) -> bool| {
+        jobs.iter().filter(|(spec, job)| !crate::is_placeholder(spec) && predicate(job)).count()
+    };
     let unexported = payments.iter().filter(|payment| payment.run_id.is_none());
     let summary = EvidenceSummary {
         chain_id,
@@ -211,7 +212,7 @@ pub(super) async fn read_records(
         batch_id: batch.spec.name,
         height,
         submission_state,
-        job_count: jobs.len(),
+        job_count: count_jobs(|_| true),
         aborted_count: count_jobs(|job| job.status == JobStatus::Aborted),
         failed_count: count_jobs(Job::has_failed),
         unverified_count: count_jobs(|job| job.settlement.iter().any(|row| !row.is_verified)),

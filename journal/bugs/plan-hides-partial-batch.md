@@ -1,0 +1,11 @@
+# A plan does not reveal a partial batch
+
+**Found by** the tester of clients' requests, a model.
+
+**Symptom.** `batch submit --dry-run --json` and Python's `plan_batch` give null for a partial batch, as for a complete one. The text form tells them apart.
+
+**Cause.** `plan_batch` projects only a batch that does not exist.
+
+**Open.** Release 0.4.0 documents `None` for every existing batch, so another value would break programs that follow it. No fix was attempted.
+
+**Test.** `a_json_dry_run_distinguishes_a_partial_batch`, which is expected to fail.
