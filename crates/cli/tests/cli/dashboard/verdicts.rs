@@ -82,6 +82,8 @@ async fn missing_funds_block_a_batch() {
             .unwrap();
     }
     network.submit_jobs("night", 1, 100_000).await;
+    // Another process has submitted, so this client could read a balance from before its last fees.
+    client.fetch_barrier_height(&owner).await.unwrap();
     let account = client.get_row::<Accounts>(&owner.get_account()).await.unwrap().value.unwrap();
     transfer_funds(recipient.get_account(), account.balance - Amount::from_units(50)).await;
 
