@@ -2,7 +2,7 @@
 
 use super::inbox::Inbox;
 use crate::Node;
-use crate::rpc::{ApiError, MemoryBudget, STATE_CHUNK_THREAD_COUNT, decode_request};
+use crate::rpc::{ApiError, MemoryBudget, PollExemption, STATE_CHUNK_THREAD_COUNT, decode_request};
 use axum::extract::{Request, State};
 use axum::{Router, response::Response, routing::post};
 use gerdt_types::start_state::{
@@ -75,7 +75,9 @@ async fn handle_chunk(
 ) -> Result<Response, ApiError> {
     let mut reservation = endpoint.budget.create_reservation();
     let (chunk, encoding) = decode_request(request, &mut reservation).await?;
+    let exemption = PollExemption::new();
     let permit = reservation.run_evictable_wait(endpoint.threads.clone().acquire_owned()).await?;
+    drop(exemption);
     let accept_chunk = move || {
         let _permit = permit;
         (endpoint.accept_chunk(&chunk), reservation)

@@ -2,6 +2,7 @@
 
 use super::ApiError;
 use super::connections::{BufferSlot, Connection, MAX_UNCOUNTED_BYTES};
+use super::polling::{PollExemption, register_eviction};
 use futures::future::join;
 use gerdt_types::api::UNMETERED_BYTES;
 use parking_lot::Mutex;
@@ -150,6 +151,7 @@ impl Reservation {
         else {
             return false;
         };
+        let _exemption = PollExemption::new();
         // It queues first, so that no other request takes the bytes that the evictions free.
         let acquisition = join(
             self.budget.free_bytes.clone().acquire_many_owned(additional_bytes as u32),
@@ -174,6 +176,7 @@ impl Reservation {
     /// free its buffer and the reservation.
     pub(super) fn allow_eviction(&self, eviction: &CancellationToken) {
         if let held_bytes @ 1.. = self.permit.num_permits() {
+            register_eviction(eviction);
             let (source, eviction) = (self.requester.source, eviction.clone());
             let entry = BodyEntry { source, held_bytes, eviction };
             self.budget.evictable_bodies.lock().insert(self.number, entry);

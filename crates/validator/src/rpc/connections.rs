@@ -5,7 +5,7 @@
 //! request is the next to be served.
 
 use super::credentials::{GroupKey, list_group_keys};
-use super::fairness::SourceQuota;
+use super::{fairness::SourceQuota, polling::PollExemption};
 use gerdt_types::{AccountId, PublicKey, api::Credential};
 use parking_lot::Mutex;
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -349,6 +349,7 @@ impl Connection {
                 }
             }
             let _position = queue.positions.try_acquire().ok()?;
+            let _exemption = PollExemption::new();
             let _head_guard = queue.head_lock.lock().await;
             while is_full() {
                 queue.slot_release.notified().await;

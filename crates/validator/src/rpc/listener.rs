@@ -40,6 +40,9 @@ const MAX_BULK_CONNECTION_COUNT: usize = 512;
 /// The evicted connections whose descriptors may still be open. If the listener waited for each, it
 /// would accept one connection per scheduler round.
 const MAX_CLOSING_CONNECTION_COUNT: usize = 128;
+/// The polls without a permit in which a connection can complete its handshake and its first head.
+/// Its group is unknown until then, so it would wait behind every connection without a credential.
+const INITIAL_EXEMPT_POLL_COUNT: usize = 8;
 
 /// Returns an IPv4 `address`, or the /64 prefix of an IPv6 one: a host controls all of that prefix.
 fn get_source(address: IpAddr) -> IpAddr {
@@ -57,6 +60,8 @@ struct GroupSelector {
     last_verified: Option<Credential>,
     /// The last request's path below the address, and its quota.
     last_group: Option<(Option<[GroupKey; 2]>, Arc<SourceQuota>)>,
+    /// What remains of [`INITIAL_EXEMPT_POLL_COUNT`].
+    exempt_poll_count: usize,
 }
 
 impl GroupSelector {
@@ -74,14 +79,19 @@ impl GroupSelector {
         quota.clone()
     }
 
-    /// Returns the last request's quota. A new connection has that of requests without a credential.
-    fn prepare_poll(&self) -> Arc<SourceQuota> {
+    /// Returns the last request's quota. A new connection has none for `exempt_poll_count` polls,
+    /// and then that of requests without a credential.
+    fn prepare_poll(&mut self) -> Option<Arc<SourceQuota>> {
         match &self.last_group {
-            Some((_, quota)) => quota.clone(),
+            Some((_, quota)) => Some(quota.clone()),
             None => {
-                // A handshake waits for several permits, so it would become older than every busy connection.
+                // A handshake takes several polls, so it would become older than every busy connection.
                 self.connection.reset_age();
-                self.address_quota.clone().open_child(GroupKey::Account(None))
+                if self.exempt_poll_count > 0 {
+                    self.exempt_poll_count -= 1;
+                    return None;
+                }
+                Some(self.address_quota.clone().open_child(GroupKey::Account(None)))
             }
         }
     }
@@ -171,12 +181,14 @@ pub(super) async fn serve_streams(
         let mut stream = TimeoutWriter::new(stream);
         stream.set_timeout(Some(WRITE_TIMEOUT));
         let (router, may_keep_buffer) = (router.clone(), tasks.len() < MAX_BULK_CONNECTION_COUNT);
+        let is_exempt = acceptor.is_none() || quota.try_exempt_handshake();
         let selector = Arc::new(Mutex::new(GroupSelector {
             verifier: verifier.clone(),
             connection: connection.clone(),
             address_quota: quota,
             last_verified: None,
             last_group: None,
+            exempt_poll_count: if is_exempt { INITIAL_EXEMPT_POLL_COUNT } else { 0 },
         }));
         let poll_selector = selector.clone();
         let requester =

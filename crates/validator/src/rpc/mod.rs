@@ -18,6 +18,7 @@ pub(crate) use body::{Encoding, decode_limited_request, decode_request};
 pub(crate) use budget::{EvictionScope, MemoryBudget};
 pub(crate) use error::ApiError;
 pub use listener::serve_connections;
+pub(crate) use polling::PollExemption;
 pub(crate) use routes::wait_for_min_height;
 pub use tls::TlsConfig;
 

@@ -2,19 +2,23 @@
 //!
 //! The runtime schedules tasks, so an address would get a share for each of its connections. Instead
 //! each poll of a connection needs a permit of its group. That covers all work outside the work
-//! queues: TLS handshakes, parsing, credentials and decoding.
+//! queues, such as parsing, credentials and decoding, except for a new connection's first polls.
 
 use super::fairness::SourceQuota;
-use std::{cell::Cell, pin::Pin, sync::Arc, task::Poll};
+use std::cell::{Cell, RefCell};
+use std::{pin::Pin, sync::Arc, task::Poll};
+use tokio_util::sync::CancellationToken;
 
 tokio::task_local! {
     /// The current connection's number of [`PollExemption`]s.
     static EXEMPTION_COUNT: Cell<usize>;
+    /// The current connection's last argument of [`register_eviction`].
+    static EVICTION: RefCell<CancellationToken>;
 }
 
-/// While it exists, the current connection is polled without a permit. A request in a work queue
-/// would otherwise keep that queue's thread idle while it waits for one.
-pub(super) struct PollExemption(());
+/// While it exists, the current connection is polled without a permit. Each wait in a queue that
+/// groups share needs one: its head would otherwise block the queue while it waits for a permit.
+pub(crate) struct PollExemption(());
 
 impl PollExemption {
     pub fn new() -> Self {
@@ -29,20 +33,31 @@ impl Drop for PollExemption {
     }
 }
 
-/// Runs `connection`, each poll of it with a permit of the quota that `get_quota` returns.
+/// Once `eviction` is cancelled, the current connection gets one poll without a permit, in which it
+/// frees the memory that another group waits for.
+pub(super) fn register_eviction(eviction: &CancellationToken) {
+    let _ = EVICTION.try_with(|token| token.replace(eviction.clone()));
+}
+
+/// Runs `connection`, each poll of it with a permit of the quota that `get_quota` returns, if any.
 pub(super) async fn poll_with_permits<T>(
     mut connection: Pin<&mut impl Future<Output = T>>,
-    get_quota: impl Fn() -> Arc<SourceQuota>,
+    get_quota: impl Fn() -> Option<Arc<SourceQuota>>,
 ) -> T {
     let run_connection = async move {
         loop {
-            let poll = if EXEMPTION_COUNT.with(Cell::get) > 0 {
-                futures::poll!(&mut connection)
-            } else {
-                let quota = get_quota();
-                let _permits = quota.acquire_poll_permits().await;
+            let poll = if EXEMPTION_COUNT.with(Cell::get) == 0
+                && let Some(quota) = get_quota()
+            {
+                let eviction = EVICTION.with(|token| token.borrow().clone());
+                let permits = eviction.run_until_cancelled(quota.acquire_poll_permits()).await;
+                if permits.is_none() {
+                    EVICTION.with(RefCell::take);
+                }
                 // Held across a yield, the permits bound the group's polls per scheduler round.
                 tokio::task::yield_now().await;
+                futures::poll!(&mut connection)
+            } else {
                 futures::poll!(&mut connection)
             };
             match poll {
@@ -52,5 +67,5 @@ pub(super) async fn poll_with_permits<T>(
             }
         }
     };
-    EXEMPTION_COUNT.scope(Cell::new(0), run_connection).await
+    EXEMPTION_COUNT.scope(Cell::new(0), EVICTION.scope(RefCell::default(), run_connection)).await
 }

@@ -1,5 +1,6 @@
 use super::*;
-use crate::rpc::fairness::{WorkKind, WorkQueues};
+use crate::rpc::fairness::{EXEMPT_HANDSHAKES_PER_SECOND, WorkKind, WorkQueues};
+use crate::rpc::{EvictionScope, MemoryBudget, decode_request};
 use gerdt_store::{MemoryDisk, Store, StoreConfig};
 use gerdt_types::tables::{Accounts, Authorizations, Table};
 use gerdt_types::{Account, Amount, Changes, Genesis, SecretKey, encode};
@@ -259,7 +260,7 @@ async fn a_request_in_a_work_queue_needs_no_poll_permit() {
         (oneshot::channel(), oneshot::channel::<()>());
     let block_thread = move || Ok((start_sender.send(()), blocker.blocking_recv()));
     let request = pin!(queues.run_task(WorkKind::SmallProof, &quota, block_thread));
-    let mut connection = pin!(poll_with_permits(request, || quota.clone()));
+    let mut connection = pin!(poll_with_permits(request, || Some(quota.clone())));
     tokio::select! {
         _ = &mut connection => panic!("the task ended before its release"),
         result = start => result.unwrap(),
@@ -268,6 +269,131 @@ async fn a_request_in_a_work_queue_needs_no_poll_permit() {
     let _all_permits = Vec::from_iter(std::iter::from_fn(acquire_permits));
     drop(release);
     assert!(timeout(IDLE_TIMEOUT, connection).await.unwrap().is_ok());
+}
+
+/// The runtime has one thread, so the count does not depend on its speed.
+#[tokio::test]
+async fn a_new_connection_does_not_wait_behind_those_without_a_credential() {
+    let (path_sender, mut paths) = tokio::sync::mpsc::unbounded_channel();
+    let router = Router::new().fallback(async move |uri: hyper::Uri| _ = path_sender.send(uri));
+    let listener = crate::rpc::create_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let (flood, mut streams) = (format_request("/flood", None).repeat(64), Vec::new());
+    for _ in 0..2 * FLOOD_CONNECTION_COUNT {
+        streams.push(send_requests(&listener, 1, &flood).await);
+    }
+    let (address, verifier) = (listener.local_addr().unwrap(), Some(create_verifier().into()));
+    tokio::spawn(serve_streams(listener, None, verifier, router, 1000, NonZeroUsize::MIN));
+    let mut receive_uri = async || timeout(IDLE_TIMEOUT, paths.recv()).await.unwrap().unwrap();
+    for _ in 0..2 * streams.len() {
+        receive_uri().await;
+    }
+    let request = format_request("/read", Some(create_credential(WATCHER, WATCHER, "a")));
+    let mut stream = std::net::TcpStream::connect(address).unwrap();
+    std::io::Write::write_all(&mut stream, request.as_bytes()).unwrap();
+    let mut flood_count = 0;
+    while receive_uri().await.path() != "/read" {
+        flood_count += 1;
+    }
+    assert!(flood_count < streams.len() / 2, "{flood_count}");
+}
+
+#[test]
+fn exempt_polls_end_at_their_limit_or_the_first_request() {
+    for (has_request, expected) in [(false, [true, true, false]), (true, [false; 3])] {
+        let mut selector = GroupSelector {
+            verifier: None,
+            connection: Connection::default(),
+            address_quota: SourceQuota::new(NonZeroUsize::MIN).into(),
+            last_verified: None,
+            last_group: None,
+            exempt_poll_count: 2,
+        };
+        if has_request {
+            selector.select_quota(None);
+        }
+        assert_eq!([(); 3].map(|()| selector.prepare_poll().is_none()), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_address_has_a_limited_rate_of_exempt_handshakes() {
+    let quota = SourceQuota::new(NonZeroUsize::MIN);
+    for _ in 0..2 {
+        let exempt_count = (0..5000).filter(|_| quota.try_exempt_handshake()).count();
+        assert_eq!(exempt_count, EXEMPT_HANDSHAKES_PER_SECOND);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
+/// Polls `request` as a connection until it is pending. Then runs both it and `other_request`, while
+/// the former's group has no poll permit, and returns the latter's output.
+async fn run_beside_blocked_group<T>(
+    request: impl Future,
+    other_request: impl Future<Output = T>,
+) -> T {
+    use futures::FutureExt;
+    let quota = Arc::new(SourceQuota::new(NonZeroUsize::MIN));
+    let (start_sender, start) = oneshot::channel();
+    let request = pin!(async {
+        start_sender.send(()).unwrap();
+        request.await;
+        std::future::pending::<Infallible>().await
+    });
+    let run_other_request = async {
+        start.await.unwrap();
+        let acquire_permits = || quota.acquire_poll_permits().now_or_never();
+        let _all_permits = Vec::from_iter(std::iter::from_fn(acquire_permits));
+        other_request.await
+    };
+    tokio::select! {
+        biased;
+        output = run_other_request => output,
+        never = poll_with_permits(request, || Some(quota.clone())) => match never {},
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_does_not_wait_for_the_poll_permit_of_another_in_the_slot_queue() {
+    use crate::rpc::connections::MAX_BUFFERING_CONNECTION_COUNT;
+    let (table, mut numbers) = (ConnectionTable::default(), 0..);
+    let mut add_connection = |host: u8| {
+        let (source, number) = ([127, 0, 0, host].into(), numbers.next().unwrap());
+        table.add_connection(source, number, CancellationToken::new(), NonZeroUsize::MIN).0
+    };
+    let slots = Vec::from_iter(
+        (0..MAX_BUFFERING_CONNECTION_COUNT).map(|_| add_connection(2).acquire_buffer_slot()),
+    );
+    let (blocked_connection, start) = (add_connection(2), tokio::time::Instant::now());
+    let upload = async {
+        drop(slots);
+        add_connection(1).wait_for_buffer_slot().await
+    };
+    run_beside_blocked_group(blocked_connection.wait_for_buffer_slot(), upload).await;
+    assert_eq!(start.elapsed(), Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_evicted_body_frees_its_memory_without_a_poll_permit() {
+    let budget = MemoryBudget::new(1000);
+    let [mut evicted, mut other] = [(); 2].map(|()| budget.create_reservation());
+    assert!(evicted.try_resize(UNMETERED_BYTES + 1000));
+    let request = async move { evicted.run_evictable_wait(std::future::pending::<()>()).await };
+    let growth = other.reserve_bytes(UNMETERED_BYTES + 1, EvictionScope::LargerSourcesAndOwn);
+    assert!(run_beside_blocked_group(request, growth).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_leaves_the_memory_queue_without_a_poll_permit() {
+    let budget = MemoryBudget::new(1000);
+    let [mut evicted, mut queued, mut other] = [(); 3].map(|()| budget.create_reservation());
+    assert!(evicted.try_resize(UNMETERED_BYTES + 500));
+    evicted.allow_eviction(&CancellationToken::new());
+    let request = queued.reserve_bytes(UNMETERED_BYTES + 1000, EvictionScope::LargerSourcesAndOwn);
+    let growth = async {
+        tokio::time::sleep(IDLE_TIMEOUT).await;
+        other.try_resize(UNMETERED_BYTES + 500)
+    };
+    assert!(run_beside_blocked_group(request, growth).await);
 }
 
 #[tokio::test]
@@ -345,7 +471,6 @@ async fn a_read_whose_task_has_started_outlasts_a_newer_connection() {
 
 #[tokio::test]
 async fn an_unread_reply_loses_its_memory_and_its_connection_to_another_address() {
-    use crate::rpc::{MemoryBudget, decode_request};
     const BUDGET_BYTES: usize = 32 << 20;
     let budget = MemoryBudget::new(BUDGET_BYTES);
     let send_zeros = async move |request: axum::extract::Request| {
