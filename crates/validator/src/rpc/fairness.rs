@@ -285,21 +285,31 @@ mod tests {
             .map(|account| address_quota.clone().open_child(GroupKey::Account(account)))
     }
 
-    #[tokio::test]
-    async fn accounts_take_turns_within_the_turns_of_their_address() {
+    /// With one blocking thread, which runs no task during a poll, completions are observed in order.
+    #[test]
+    fn accounts_take_turns_within_the_turns_of_their_address() {
         let queues = WorkQueues::new(NonZeroUsize::MIN);
         let [anonymous, account] = create_sibling_quotas();
         let address_quota = account.parent.clone().unwrap().0;
         let quotas = [anonymous, account, SourceQuota::new(NonZeroUsize::MIN).into()];
         let (sender, receiver) = std::sync::mpsc::channel();
+        let poll_lock = Arc::new(Mutex::new(()));
         let mut tasks = join_all([0, 0, 0, 0, 1, 2, 2].map(|index| {
-            let sender = sender.clone();
-            queues.run_task(WorkKind::SmallProof, &quotas[index], move || Ok(sender.send(index)))
+            let (sender, poll_lock) = (sender.clone(), poll_lock.clone());
+            let record_index = move || {
+                let _guard = poll_lock.lock();
+                Ok(sender.send(index))
+            };
+            queues.run_task(WorkKind::SmallProof, &quotas[index], record_index)
         }));
-        let busy_thread = queues.0[WorkKind::SmallProof as usize].acquire().await;
+        let busy_thread = queues.0[WorkKind::SmallProof as usize].try_acquire().unwrap();
         assert!((&mut tasks).now_or_never().is_none());
         drop(busy_thread);
-        tasks.await;
+        let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build();
+        runtime.unwrap().block_on(std::future::poll_fn(move |context| {
+            let _guard = poll_lock.lock();
+            tasks.poll_unpin(context)
+        }));
         assert_eq!(Vec::from_iter(receiver.try_iter())[..3], [0, 2, 1]);
         drop(quotas);
         assert!(address_quota.children.lock().is_empty());
