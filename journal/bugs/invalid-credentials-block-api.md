@@ -12,6 +12,6 @@ A request in a work queue needs none, because it would keep a thread idle while 
 
 **Rejected.** Caching failures: a client can vary the credential.
 
-**Cost.** A request waits for about three more scheduler rounds. A new connection counts as one without a credential until its first request is read.
+**Cost.** A request waits for about three more scheduler rounds. The permits caused two bugs, for [new connections](new-connection-waits-behind-keyless-group.md) and [shared queues](slot-queue-waits-for-poll-permit.md).
 
 **Tests.** `pipelined_invalid_credentials_get_the_share_of_one_group`, `a_request_in_a_work_queue_needs_no_poll_permit`.
