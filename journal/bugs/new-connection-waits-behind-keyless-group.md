@@ -8,7 +8,7 @@ The watcher's reads timed out, and a false payout became final.
 **Cause.** Until its first head was parsed, a connection waited for a permit of the group without a credential. That group gets 8 polls per scheduler round, and the other addresses made a round long.
 
 **Fix.** Up to 8 polls before the first request need no permit. Over TLS that applies to 1,024 connections per address and second: a handshake costs far more than an accept,
-so one address could otherwise overflow the listen backlog of all. Further handshakes take turns. A handshake precedes the credential, so no rule can prefer a watcher's to others of its address.
+so one address could otherwise overflow the listen backlog of all. [Further handshakes still wait](handshake-flood-delays-watcher.md).
 
 **Rejected.** A group for new connections: unfinished heads would fill its queue too.
 

@@ -276,6 +276,7 @@ async fn a_request_in_a_work_queue_needs_no_poll_permit() {
 async fn a_new_connection_does_not_wait_behind_those_without_a_credential() {
     let (path_sender, mut paths) = tokio::sync::mpsc::unbounded_channel();
     let router = Router::new().fallback(async move |uri: hyper::Uri| _ = path_sender.send(uri));
+    crate::rpc::raise_descriptor_limit(crate::rpc::MIN_DESCRIPTOR_COUNT).unwrap();
     let listener = crate::rpc::create_listener(([127, 0, 0, 1], 0).into()).unwrap();
     let (flood, mut streams) = (format_request("/flood", None).repeat(64), Vec::new());
     for _ in 0..2 * FLOOD_CONNECTION_COUNT {
@@ -295,6 +296,73 @@ async fn a_new_connection_does_not_wait_behind_those_without_a_credential() {
         flood_count += 1;
     }
     assert!(flood_count < streams.len() / 2, "{flood_count}");
+}
+
+/// Returns whether a watcher's first request over TLS is served before its address's busy connections
+/// have had two turns each, if `closed_count` more connections were opened in the same second.
+async fn is_handshake_served_early(closed_count: usize) -> bool {
+    use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs::default_provider};
+    // A blocking task keeps the paused clock from advancing.
+    let (_release, blocker) = oneshot::channel::<()>();
+    tokio::task::spawn_blocking(move || blocker.blocking_recv());
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, identity.cert.pem() + &identity.signing_key.serialize_pem()).unwrap();
+    let tls = crate::rpc::TlsConfig {
+        certificate_file: file.path().into(),
+        key_file: file.path().into(),
+    };
+    let mut roots = RootCertStore::empty();
+    roots.add(identity.cert.der().clone()).unwrap();
+    let builder = ClientConfig::builder_with_provider(default_provider().into());
+    let builder = builder.with_safe_default_protocol_versions().unwrap();
+    let config = Arc::new(builder.with_root_certificates(roots).with_no_client_auth());
+
+    let (path_sender, mut paths) = tokio::sync::mpsc::unbounded_channel();
+    let router = Router::new().fallback(async move |uri: hyper::Uri| _ = path_sender.send(uri));
+    crate::rpc::raise_descriptor_limit(crate::rpc::MIN_DESCRIPTOR_COUNT).unwrap();
+    let listener = crate::rpc::create_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let (address, verifier) = (listener.local_addr().unwrap(), Some(create_verifier().into()));
+    let acceptor = Some(tls.load_acceptor().unwrap());
+    tokio::spawn(serve_streams(listener, acceptor, verifier, router, 8192, NonZeroUsize::MIN));
+    let open_stream = async || {
+        let stream = TcpStream::connect(address).await.unwrap();
+        stream.set_nodelay(true).unwrap();
+        let connector = tokio_rustls::TlsConnector::from(config.clone());
+        connector.connect(address.ip().into(), stream).await.unwrap()
+    };
+    let mut streams =
+        futures::future::join_all((0..FLOOD_CONNECTION_COUNT).map(|_| open_stream())).await;
+    for _ in 0..closed_count {
+        TcpStream::connect(address).await.unwrap();
+    }
+    for stream in &mut streams {
+        stream.write_all(format_request("/flood", None).repeat(64).as_bytes()).await.unwrap();
+    }
+    let mut receive_uri = async || paths.recv().await.unwrap();
+    for _ in 0..2 * streams.len() {
+        receive_uri().await;
+    }
+    let request = format_request("/read", Some(create_credential(WATCHER, WATCHER, "a")));
+    let mut stream = open_stream().await;
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let mut flood_count = 0;
+    while receive_uri().await.path() != "/read" {
+        flood_count += 1;
+    }
+    flood_count < 2 * streams.len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_handshake_does_not_wait_behind_connections_without_a_credential() {
+    assert!(is_handshake_served_early(0).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue handshake-flood-delays-watcher")]
+async fn a_handshake_does_not_wait_after_many_others_of_its_address() {
+    let is_served_early = is_handshake_served_early(EXEMPT_HANDSHAKES_PER_SECOND).await;
+    assert!(is_served_early, "known issue handshake-flood-delays-watcher");
 }
 
 #[test]
