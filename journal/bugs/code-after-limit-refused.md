@@ -8,5 +8,6 @@
 - **Fix for rates:** [Each row is judged alone](split-remark-hides-split.md), and a rate may follow a limit of four or more digits.
 - **Second failed attempt:** A list of currency names, which [cut `1234,50 forint`](damaged-numbers-pass.md).
 - **Still open:** `042` and `12 Kerkstraat`, because `250000,042` dinars or `250000,12 kroner` is one amount.
-- **Test:** `a_rate_may_follow_the_limit_in_a_row_with_a_trailing_separator` and, expected to fail, the one after it.
+- **Test:** `a_rate_may_follow_the_limit_in_a_row_with_a_trailing_separator` and, expected to fail, the one after it
+  and the four `..._limit_of_a_single_row` tests, such as `5000,7,`.
   `a_rate_hides_no_split_limit_of_another_row` fails with the attempt.

@@ -43,7 +43,7 @@ pub use evidence::{
 };
 pub use payment::{
     DecisionSummary, EventDeclaration, Payment, PaymentExport, PaymentRecords, PaymentState,
-    RecordedRun, Withholding, format_unit_transfer_id, validate_unambiguous,
+    RecordedRun, UNCONVERTED_REVISION, Withholding, format_unit_transfer_id, validate_unambiguous,
 };
 pub use read::{RangeWatch, Verified, Watch, decode_rows};
 pub use send::{Delivery, split_by_size};

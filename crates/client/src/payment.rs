@@ -164,6 +164,9 @@ impl Client {
     }
 }
 
+/// The revision whose transfer states that a run is older than the first export with a payout unit.
+pub const UNCONVERTED_REVISION: u32 = u32::MAX;
+
 /// Returns the id of the owner's transfer to itself that records a revision of the payout unit of
 /// run `run_id`, or without one of the next runs of `batch`.
 pub fn format_unit_transfer_id(batch: BatchNumber, run_id: Option<&str>, revision: u32) -> String {

@@ -218,7 +218,7 @@ pub async fn export_payments(
     let summary = summary.map_err(ExportError::from_unwritten)?;
     if let Some(record) = unit_record.filter(|_| !request.is_preview()) {
         output.validate_content(&content).map_err(ExportError::from_unwritten)?;
-        record.save_unit(config).await?;
+        record.save_unit(config, is_repeat).await?;
     }
     output.commit(&content).map_err(ExportError::from_unwritten)?;
     Ok(summary)

@@ -93,7 +93,10 @@ pub fn reconcile_converted_payments(
     unit: Option<PayoutUnit>,
 ) -> Result<Reconciliation, FileError> {
     let (mut run_ids, mut reconciliation) = (BTreeSet::new(), Reconciliation::default());
-    let mut empty_runs = evidence.summary.runs.iter().filter(|run| run.payment_count == 0);
+    let mut runs = Vec::from_iter(&evidence.summary.runs);
+    // An empty file names no run, so those with `unit` come first.
+    runs.sort_by_key(|run| validate_run_unit(evidence, &run.run_id, unit).is_err());
+    let mut empty_runs = runs.into_iter().filter(|run| run.payment_count == 0);
     let max_bytes = (evidence.payments.len() as u64 + 1) * MAX_BYTES_PER_PAYMENT;
     let mut reconcile_file = |text: &str| {
         let text = text.strip_prefix('\u{feff}').unwrap_or(text);

@@ -58,13 +58,27 @@ static DECIMAL_COMMA_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
 static SPLIT_LIMIT: LazyLock<Regex> = LazyLock::new(|| {
     let grouped = "[0-9]{1,3},[0-9]{3}[^0-9]";
     let number = r"[0-9]+(?:[.\s'’_][0-9]{3})*,[0-9]{1,3}(?:\.[0-9]+)?";
-    Regex::new(&format!(r"^(?:{grouped}|{number}[-./:]*(?:[^-./:0-9]|$))")).expect("valid pattern")
+    let scientific = "[0-9],[0-9]+[eE][-+]?[0-9]";
+    Regex::new(&format!(r"^(?:{grouped}|{scientific}|{number}[-./:]*(?:[^-./:0-9]|$))"))
+        .expect("valid pattern")
 });
 /// A [`SPLIT_LIMIT`] that is a whole amount and a rate, because no notation makes it one number.
 static LIMIT_AND_RATE: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"^[0-9]{4,},(?:[1-9]?[0-9]\.[0-9]+|(?:[1-9][0-9]*|0)\s*[%‰])")
         .expect("valid pattern")
 });
+/// A [`SPLIT_LIMIT`] that is a whole amount and a list of numbers, a date or a UUID.
+static LIMIT_AND_TEXT: LazyLock<Regex> = LazyLock::new(|| {
+    let list = r"[0-9.]+(?: +[-+]?[0-9.]+(?:e[-+]?[0-9]+)?){2,}$";
+    let months = "jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|\
+        sep(?:t|tember)?|oct(?:ober)?|(?:nov|dec)(?:ember)?";
+    let date = format!(r"[0-3]?[0-9]\.? (?:{months})\.? [0-9]{{2}}");
+    let (uuid, pair) = ("[0-9a-f]{8}-(?:[0-9]{4}|[0-9]*[a-f])", "[0-9]{4,},[0-9.]+ [0-9.]+$");
+    Regex::new(&format!("(?i)^(?:[0-9]+,(?:{list}|{date}|{uuid})|{pair})")).expect("valid pattern")
+});
+/// A `limit` and a cell that also read as cents padded to four decimals, as SQL prints money.
+static PADDED_LIMIT: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new("^[0-9]+,[0-9]{2}00$").expect("valid pattern"));
 /// A [`SPLIT_LIMIT`] that is unlikely to be two values, even in a spreadsheet's file.
 static PROBABLE_SPLIT_LIMIT: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r",00(?:[^1-9]|$)|,0[0-9]+\.|^[0-9]{1,3},(?:0[0-9]{2}|[0-9]{3}\.)|^[0-9],[0-9]+[eE][-+]?[0-9]")
@@ -488,7 +502,8 @@ impl TableRow<'_> {
             let is_split_limit = name == "limit"
                 && self.separator == b','
                 && SPLIT_LIMIT.is_match(text)
-                && !LIMIT_AND_RATE.is_match(text);
+                && !LIMIT_AND_RATE.is_match(text)
+                && !LIMIT_AND_TEXT.is_match(text);
             let is_split_text = || match name {
                 "input" => INPUT_SUFFIX.is_match(suffix) || !NUMBER_LIST.is_match(cells[index]),
                 "beneficiary" => SPLIT_WORDS.is_match(text),
@@ -502,6 +517,7 @@ impl TableRow<'_> {
             } else if is_split_limit || (is_split_value && is_suffix_ignored) {
                 SplitKind::Number
             } else if is_split_value
+                || (name == "limit" && is_suffix_ignored && PADDED_LIMIT.is_match(text))
                 || (is_suffix_ignored && is_split_text())
                 || (!is_spaced && cells[index + 1].starts_with(b" "))
             {
@@ -534,10 +550,11 @@ struct SplitDetector {
     first_error: Option<TableError>,
     /// A spreadsheet pads the header and all rows to one length, and quotes every separator.
     has_unequal_lengths: bool,
-    /// By the index of the cell that may hold the rest of a number, and whether it has a leading zero.
-    number_errors: BTreeMap<(usize, bool), TableError>,
-    /// The cells that start with a digit in a row without a split number.
-    numeric_indexes: BTreeSet<(usize, bool)>,
+    /// By the index of the cell that may hold the rest of a number, whether it has a leading zero,
+    /// and whether it is only a number.
+    number_errors: BTreeMap<(usize, bool, bool), TableError>,
+    /// The keys of `number_errors` that a cell in a row without a split number disproves.
+    numeric_indexes: BTreeSet<(usize, bool, bool)>,
 }
 
 impl SplitDetector {
@@ -549,6 +566,7 @@ impl SplitDetector {
     ) -> Result<(), TableError> {
         self.has_unequal_lengths |= row.record.len() != row.columns.len();
         let has_leading_zero = |cell: &[u8]| matches!(cell, [b'0', b'0'..=b'9', ..]);
+        let is_number = |cell: &[u8]| cell.iter().all(|byte| matches!(byte, b'0'..=b'9' | b'.'));
         let split = row.find_split_column(schema, source);
         if let Some((name, kind)) = split
             && let Some(position) = row.find_position(name)
@@ -561,7 +579,8 @@ impl SplitDetector {
                 self.first_error.get_or_insert_with(create_error);
             }
             if kind == SplitKind::Number || self.has_unequal_lengths {
-                let key = (position.column, has_leading_zero(&row.record[position.column]));
+                let cell = &row.record[position.column];
+                let key = (position.column, has_leading_zero(cell), is_number(cell.trim_ascii()));
                 self.number_errors.entry(key).or_insert_with(create_error);
             }
         }
@@ -570,9 +589,21 @@ impl SplitDetector {
         }) {
             let cells = row.record.iter().map(<[u8]>::trim_ascii).enumerate();
             let numbers = cells.filter(|(_, cell)| cell.first().is_some_and(u8::is_ascii_digit));
-            self.numeric_indexes.extend(
-                numbers.flat_map(|(index, cell)| [(index, false), (index, has_leading_zero(cell))]),
-            );
+            for (index, cell) in numbers {
+                let is_known = matches!(row.columns.get(index), Some(Column::Known(_)));
+                // A date or a UUID is no evidence of a column of numbers.
+                let is_text = || LIMIT_AND_TEXT.is_match(&[b"0,", cell].concat());
+                if is_known || (INPUT_SUFFIX.is_match(cell) && !is_text()) {
+                    for is_padded in [false, has_leading_zero(cell)] {
+                        self.numeric_indexes.insert((index, is_padded, false));
+                        self.numeric_indexes.insert((
+                            index,
+                            is_padded,
+                            is_known || is_number(cell),
+                        ));
+                    }
+                }
+            }
         }
         self.first_error.take_if(|_| self.has_unequal_lengths).map_or(Ok(()), Err)
     }

@@ -67,6 +67,7 @@ pub(crate) fn validate_run_unit(
 ) -> Result<(), UnitError> {
     match evidence.unit_transfer_amounts.get(run_id).copied() {
         recorded if recorded == unit.map(PayoutUnit::get_transfer_amount) => Ok(()),
+        Some(_) if unit.is_none() && evidence.unconverted_run_ids.contains(run_id) => Ok(()),
         Some(_) if unit.is_none() => Err(UnitError::Unconverted(run_id.into())),
         Some(_) => Err(UnitError::EvidenceConflict(run_id.into())),
         None => Err(UnitError::Unrecorded(run_id.into())),

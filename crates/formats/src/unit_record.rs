@@ -7,7 +7,8 @@
 
 use crate::{ExportError, ExportRequest, UnitError};
 use gerdt_client::{
-    BatchError, Client, ClientConfig, ClientError, WriteError, format_unit_transfer_id,
+    BatchError, Client, ClientConfig, ClientError, UNCONVERTED_REVISION, WriteError,
+    format_unit_transfer_id,
 };
 use gerdt_types::{AccountId, Amount, BatchNumber, Refusal};
 
@@ -71,7 +72,18 @@ impl<'a> UnitRecord<'a> {
     }
 
     /// Makes the requested unit the latest revision. Call it before a file is written.
-    pub async fn save_unit(&self, config: &ClientConfig) -> Result<(), ExportError> {
+    pub async fn save_unit(
+        &self,
+        config: &ClientConfig,
+        is_repeat: bool,
+    ) -> Result<(), ExportError> {
+        let run_id = Some(&*self.request.run_id);
+        if is_repeat
+            && self.fetch_revision(run_id).await.map_err(ExportError::from_unwritten)?.0.is_none()
+        {
+            let transfer_id = format_unit_transfer_id(self.batch, run_id, UNCONVERTED_REVISION);
+            Self { amount: Amount(1), ..*self }.save_revision(config, &transfer_id).await?;
+        }
         for transfer_id in self.find_next_revision(ExportError::from_unwritten).await? {
             self.save_revision(config, &transfer_id).await?;
         }

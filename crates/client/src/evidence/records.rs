@@ -3,7 +3,7 @@
 use super::{EvidenceError, ModelSummary, transcript::PageSource, validate_equal};
 use crate::{
     BatchError, Payment, PaymentExport, PaymentState, Verified,
-    payment::{PaidJobLookup, PaymentRecords, format_unit_transfer_id},
+    payment::{PaidJobLookup, PaymentRecords, UNCONVERTED_REVISION, format_unit_transfer_id},
 };
 use crate::{ReportRow, SubmissionState, batch::ExecutionRecords};
 use gerdt_types::{
@@ -45,6 +45,8 @@ pub struct BatchEvidence {
     pub is_test_network: bool,
     /// By run id, the amount of the latest transfer that records the run's payout unit.
     pub unit_transfer_amounts: BTreeMap<String, Amount>,
+    /// The runs whose unit a repeated export has recorded, so an earlier file may have none.
+    pub unconverted_run_ids: BTreeSet<String>,
     /// The claims that the ledger had not pruned at the export.
     pub claims: Vec<TableRow<Claims>>,
     /// The dispute events that the ledger had not pruned at the export.
@@ -225,12 +227,19 @@ pub(super) async fn read_records(
         models: ModelSummary::list_models(jobs.iter().map(|(spec, _)| spec)),
     };
     let programs = read_programs(source, &jobs).await?;
-    let mut unit_transfer_amounts = BTreeMap::new();
+    let (mut unit_transfer_amounts, mut unconverted_run_ids) = (BTreeMap::new(), BTreeSet::new());
     if format_version >= 3 && genesis.validate_minor_unit().is_err() {
         for (_, run) in &runs {
-            for revision in 0.. {
+            let create_key = |revision| {
                 let transfer_id = format_unit_transfer_id(number, Some(&run.name), revision);
-                let key = (owner, owner, hash_name(&transfer_id));
+                (owner, owner, hash_name(&transfer_id))
+            };
+            if source.get_rows::<Transfers>(&[create_key(UNCONVERTED_REVISION)]).await?[0].is_some()
+            {
+                unconverted_run_ids.insert(run.name.clone());
+            }
+            for revision in 0.. {
+                let key = create_key(revision);
                 let Some(record) = source.get_rows::<Transfers>(&[key]).await?.remove(0) else {
                     break;
                 };
@@ -247,6 +256,7 @@ pub(super) async fn read_records(
         version_3_run_count,
         is_test_network: genesis.is_test_network,
         unit_transfer_amounts,
+        unconverted_run_ids,
         claims,
         events,
         machine_version: batch.spec.machine_version,

@@ -4,8 +4,8 @@ use super::{Payment, PaymentState};
 use crate::{BatchError, BatchRequest, Client, Signer, WriteError};
 use gerdt_types::{
     AccountId, Action, Amount, BatchEvent, BatchNumber, Height, JobSpec, PaidMatch,
-    PaymentDecision, Refusal,
-    tables::{BatchEvents, JobSpecs},
+    PaymentDecision, Refusal, hash_name,
+    tables::{BatchEvents, BatchNames, EventFirstBatches, JobSpecs},
 };
 use std::collections::{BTreeSet, HashMap};
 
@@ -123,7 +123,7 @@ impl Client {
         }
         let event = self.convert_declaration(owner, declaration).await?;
         match self.get_row::<BatchEvents>(&batch).await?.value {
-            None => Ok(Some(event)),
+            None => self.validate_current_name(owner, &event).await.map(|()| Some(event)),
             Some(row) if row.declaration == event => Ok(None),
             Some(_) => Err(BatchError::EventConflict(self.fetch_batch(batch).await?.spec.name)),
         }
@@ -145,7 +145,9 @@ impl Client {
             None => None,
         };
         let original = match event {
-            Some(BatchEvent::Named(_)) => return Ok(()),
+            Some(ref event @ BatchEvent::Named(_)) => {
+                return self.validate_current_name(owner, event).await;
+            }
             Some(BatchEvent::RetryOf(original)) => Some(original),
             None => None,
         };
@@ -174,6 +176,37 @@ impl Client {
         let (job_count, job_id) = (changed.len(), job.name.clone());
         let paid_in_batch = self.fetch_batch(id.batch).await?.spec.name;
         Err(BatchError::AmbiguousJobs { job_count, job_id, paid_in_batch })
+    }
+
+    /// Returns whether `event` is a name that batches of `owner` had, and none has now.
+    pub(super) async fn is_former_name(
+        &self,
+        owner: AccountId,
+        event: &BatchEvent,
+    ) -> Result<bool, BatchError> {
+        let BatchEvent::Named(name) = event else { return Ok(false) };
+        if self.get_row::<EventFirstBatches>(&(owner, hash_name(name))).await?.value.is_none() {
+            return Ok(false);
+        }
+        let names = self.scan_rows::<BatchNames>(&owner).await?.value;
+        let numbers = Vec::from_iter(names.into_iter().map(|(_, number)| number));
+        let rows = self.get_rows::<BatchEvents>(&numbers).await?.value;
+        Ok(rows.iter().flatten().all(|row| row.event != *event))
+    }
+
+    /// A former name can mean the renamed event or another one.
+    async fn validate_current_name(
+        &self,
+        owner: AccountId,
+        event: &BatchEvent,
+    ) -> Result<(), BatchError> {
+        if !self.is_former_name(owner, event).await? {
+            return Ok(());
+        }
+        let reason = "--event (Python: event) is a former name, whose batches `payment declare` has \
+            moved to another event. For a retry, pass their current name or --retry-of. For another \
+            event, pass an unused name, which `payment declare` can then change to this one";
+        Err(BatchError::InvalidBatch(reason.into()))
     }
 
     async fn convert_declaration(

@@ -112,16 +112,31 @@ impl Client {
         // A batch without a named event pays no job that any other batch has paid.
         if is_named(&change.event) && (is_changed || !confirmed.is_empty()) {
             let unnamed = change.list_others(|event| !is_named(event));
-            let payers =
+            let (payers, later_payers) =
                 self.find_possible_originals(owner, &members, &unnamed, &confirmed).await?;
             unnamed_end_batch = (&payers & &confirmed).last().map_or(0, |number| number + 1);
-            required.extend(payers.range(..unnamed_end_batch.max(batch)));
+            let older_payers = payers.range(..unnamed_end_batch.max(batch));
+            // The statement about the newest of them also covers what an older batch pays later.
+            let newest_payer = older_payers.clone().next_back().copied().unwrap_or(0);
+            required.extend(older_payers.chain(later_payers.range(..newest_payer)));
             // A statement about a payer without a name applies to the whole event.
             if !payers.is_disjoint(&required) {
                 affected = &members;
             }
             if !is_named(&former_event) {
                 required.extend(self.find_inherited_conflicts(owner, &change).await?);
+            }
+        }
+        // The ledger does not record which event had the name before.
+        if self.is_former_name(owner, &change.event).await? {
+            let mut name_keys = BTreeSet::new();
+            for &moved in &change.moved {
+                name_keys.extend(self.fetch_name_keys(moved).await?);
+            }
+            for other in change.list_others(is_named) {
+                if !self.fetch_name_keys(other).await?.is_disjoint(&name_keys) {
+                    required.insert(other);
+                }
             }
         }
         if required.is_subset(&confirmed) {
@@ -133,15 +148,15 @@ impl Client {
         })
     }
 
-    /// Returns each of `unnamed` that has paid a job of `batches`. One of `confirmed` that has a run
-    /// and is older than a payer counts without a read of its jobs.
+    /// Returns each of `unnamed` that has paid a job of `batches`, and each older one that still can.
+    /// One of `confirmed` that has a run and is older than a payer counts without a read of its jobs.
     async fn find_possible_originals(
         &self,
         owner: AccountId,
         batches: &BatchSet,
         unnamed: &BatchSet,
         confirmed: &BatchSet,
-    ) -> Result<BatchSet, BatchError> {
+    ) -> Result<(BatchSet, BatchSet), BatchError> {
         let (mut keys, mut name_keys) = (BTreeSet::new(), BTreeSet::new());
         for &batch in batches {
             for (_, spec) in self.scan_rows::<JobSpecs>(&batch).await?.value {
@@ -157,15 +172,20 @@ impl Client {
         let end_batch = payers.last().copied().unwrap_or(0);
         let candidates = Vec::from_iter((unnamed - &payers).range(..end_batch).copied());
         let cutoffs = self.get_rows::<PaymentCutoffs>(&candidates).await?.value;
+        let mut later_payers = BatchSet::new();
         for (batch, cutoff) in candidates.into_iter().zip(cutoffs) {
-            if cutoff.is_some()
-                && (confirmed.contains(&batch)
-                    || !self.fetch_job_keys(batch, &[]).await?.paid.is_disjoint(&name_keys))
-            {
+            if confirmed.contains(&batch) {
+                payers.extend(cutoff.map(|_| batch));
+                continue;
+            }
+            let jobs = self.fetch_job_keys(batch, &[]).await?;
+            if !jobs.paid.is_disjoint(&name_keys) {
                 payers.insert(batch);
+            } else if !jobs.unpaid.is_disjoint(&name_keys) {
+                later_payers.insert(batch);
             }
         }
-        Ok(&payers & unnamed)
+        Ok((&payers & unnamed, later_payers))
     }
 
     /// A first name ends each ambiguity between a moved batch and one with another name. Returns the
@@ -222,8 +242,7 @@ impl Client {
         let payments = match self.fetch_payments_with_jobs(batch, &mut jobs).await {
             // Such a batch has no run.
             Err(BatchError::Incomplete { .. }) => {
-                let specs = self.scan_rows::<JobSpecs>(&batch).await?.value;
-                keys.unpaid.extend(specs.iter().map(|(_, spec)| spec.compute_name_key()));
+                keys.unpaid = self.fetch_name_keys(batch).await?;
                 return Ok(keys);
             }
             result => result?,
@@ -240,6 +259,14 @@ impl Client {
             };
         }
         Ok(keys)
+    }
+
+    async fn fetch_name_keys(
+        &self,
+        batch: BatchNumber,
+    ) -> Result<BTreeSet<JobFingerprint>, BatchError> {
+        let specs = self.scan_rows::<JobSpecs>(&batch).await?.value;
+        Ok(specs.iter().map(|(_, spec)| spec.compute_name_key()).collect())
     }
 
     async fn fetch_batch_ids(&self, batches: &BatchSet) -> Result<Vec<String>, BatchError> {

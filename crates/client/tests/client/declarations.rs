@@ -37,7 +37,10 @@ async fn a_correction_does_not_ignore_an_older_attempt_that_has_paid() {
     let result = exchange.declare_event(3, &create_retry("attempt"), &["unrelated"]).await;
     let Err(BatchError::DeclarationSaved(cause)) = result else { panic!("{result:?}") };
     assert!(matches!(*cause, BatchError::AmbiguousJobs { .. }), "{cause:?}");
-    assert_eq!(exchange.list_separated_ids(2, &create_event("flood")).await, ["night"]);
+    assert_eq!(
+        exchange.list_separated_ids(2, &create_event("flood")).await,
+        ["unrelated", "night"]
+    );
     exchange.declare_event(2, &create_retry("night"), &[]).await.unwrap();
     assert_eq!(exchange.export_counts("retry", "run").await, (0, 2));
 }
@@ -83,7 +86,7 @@ async fn a_wrong_original_is_paid_after_a_run_has_excluded_its_job() {
     assert_eq!(exchange.export_counts("unrelated", "early").await, (0, 2));
     exchange.confirm_event(3, &create_retry("night"), &["unrelated"]).await;
     assert_eq!(exchange.fetch_states(0).await[0], PaymentState::Ambiguous);
-    exchange.declare_event(0, &create_event("storm"), &["retry"]).await.unwrap();
+    exchange.declare_event(0, &create_event("storm"), &["attempt", "retry"]).await.unwrap();
     assert_eq!(exchange.export_counts("unrelated", "run").await, (1, 1));
     assert_eq!(exchange.export_counts("night", "run").await, (0, 2));
 }
@@ -204,9 +207,12 @@ async fn a_first_name_lists_every_older_payer_without_a_name() {
     assert_eq!(exchange.export_counts("night", "run").await, (2, 0));
     decide_first_job(&exchange, 2, PaymentDecision::ReleaseUnverifiedDuplicate).await;
     assert_eq!(exchange.export_counts("attempt", "run").await, (2, 0));
-    assert_eq!(exchange.list_separated_ids(2, &create_event("storm")).await, ["night"]);
-    exchange.declare_event(3, &create_event("flood"), &["attempt"]).await.unwrap_err();
-    exchange.confirm_event(3, &create_event("flood"), &["night", "attempt"]).await;
+    assert_eq!(
+        exchange.list_separated_ids(2, &create_event("storm")).await,
+        ["unrelated", "night"]
+    );
+    exchange.declare_event(3, &create_event("flood"), &["unrelated", "attempt"]).await.unwrap_err();
+    exchange.confirm_event(3, &create_event("flood"), &["unrelated", "night", "attempt"]).await;
     assert_eq!(exchange.export_counts("retry", "run").await, (2, 0));
 }
 
@@ -221,6 +227,35 @@ async fn a_correction_is_refused_if_a_batch_has_joined_its_former_event_meanwhil
     let error = client.submit_action(&owner, action).await.unwrap_err();
     assert!(error.to_string().contains(&Refusal::NewerDeclaration(2).to_string()), "{error}");
     exchange.confirm_event(1, &create_event("flood"), &["attempt"]).await;
+}
+
+#[tokio::test]
+async fn a_retry_under_the_former_name_of_its_event_is_not_paid() {
+    let exchange = start_exchange([None, Some(create_event("flood")), None, None], "night").await;
+    exchange.declare_event(1, &create_event("flood-2027"), &[]).await.unwrap();
+    let request = create_night("late", 4, Some(create_event("flood")));
+    let error = exchange.settle_batch(&request).await.unwrap_err();
+    assert!(error.to_string().contains("is a former name"), "{error}");
+    assert_eq!(exchange.list_separated_ids(3, &create_event("flood")).await, ["night"]);
+    let request = create_night("late", 4, Some(create_event("flood-2027")));
+    exchange.settle_batch(&request).await.unwrap();
+    assert_eq!(exchange.export_counts("late", "run").await, (0, 2));
+    exchange.confirm_event(3, &create_event("flood"), &["night", "late"]).await;
+    exchange.settle_batch(&create_night("other", 5, Some(create_event("flood")))).await.unwrap();
+    assert_eq!(exchange.export_counts("other", "run").await, (1, 1));
+}
+
+#[tokio::test]
+async fn a_first_name_lists_an_older_batch_that_can_pay_later() {
+    for has_run in [false, true] {
+        let exchange = start_exchange(create_retries([None; 4]), "night").await;
+        if has_run {
+            decide_first_job(&exchange, 0, PaymentDecision::Hold).await;
+            exchange.client.record_payment_run(&create_signer(0), 0, "early").await.unwrap();
+        }
+        exchange.declare_event(3, &create_event("flood"), &["night"]).await.unwrap_err();
+        exchange.confirm_event(3, &create_event("flood"), &["unrelated", "night"]).await;
+    }
 }
 
 const BATCH_COUNT: usize = 5;

@@ -877,6 +877,34 @@ async fn evidence_refuses_the_unconverted_file_of_a_run_that_records_a_unit() {
 }
 
 #[tokio::test]
+async fn evidence_accepts_an_unconverted_file_from_before_a_repeated_export() {
+    let (exchange, signer) = (start_yen_exchange().await, create_signer(0));
+    // Release 0.3.0 records no unit.
+    for run_id in ["old", "old-empty"] {
+        exchange.client.record_payment_run(&signer, 0, run_id).await.unwrap();
+    }
+    let (payout_unit, genesis) = (Some(PayoutUnit::Minor), exchange.client.get_genesis());
+    let mut paths = Vec::new();
+    for run_id in ["old", "new-empty"] {
+        let export = ExportRequest { payout_unit, ..exchange.create_export("night", run_id) };
+        exchange.export_run(&export).await.unwrap();
+        paths.push(export.output_path);
+    }
+    let client = exchange.network.create_client();
+    let bundle = client.export_evidence(signer.get_account(), "night").await.unwrap();
+    let mut evidence = verify_evidence(&bundle, genesis).unwrap();
+    let sent_path = exchange.directory.path().join("sent.csv");
+    fs::write(&sent_path, fs::read_to_string(&paths[0]).unwrap().replace(",42,", ",0.42,"))
+        .unwrap();
+    gerdt_formats::reconcile_payments(&[sent_path], &evidence, None).unwrap();
+    let conversion = gerdt_formats::UnitConversion::new(genesis, payout_unit).unwrap();
+    conversion.convert_evidence(&mut evidence).unwrap();
+    conversion.format.run_scoped(|| {
+        gerdt_formats::reconcile_converted_payments(&paths, &evidence, None, payout_unit).unwrap()
+    });
+}
+
+#[tokio::test]
 async fn a_run_keeps_its_payout_unit_if_a_later_one_replaces_it() {
     let exchange = start_yen_exchange().await;
     let [morning, noon] =

@@ -269,3 +269,93 @@ fn a_code_or_an_address_may_follow_the_limit_in_a_row_with_a_trailing_separator(
     });
     assert!(results.iter().all(Result::is_ok), "known issue code-after-limit-refused");
 }
+
+/// Returns whether a file is accepted whose `rows` start at `limit` and end with a separator.
+fn accepts_limits(header_suffix: &str, rows: &[&str]) -> bool {
+    let rows = rows.iter().enumerate().map(|(index, cells)| format!("\nj{index},p,9,,,5,{cells},"));
+    let rows = String::from_iter(rows);
+    parse_jobs(&format!("{LEADING_COLUMNS},input,limit,zone{header_suffix}{rows}")).is_ok()
+}
+
+#[test]
+#[should_panic(expected = "known issue code-after-limit-refused")]
+fn one_digit_may_follow_the_limit_of_a_single_row() {
+    assert!(accepts_limits(",", &["5000,7"]), "known issue code-after-limit-refused");
+}
+
+#[test]
+#[should_panic(expected = "known issue code-after-limit-refused")]
+fn two_digits_may_follow_the_limit_of_a_single_row() {
+    assert!(accepts_limits(",", &["5000,25"]), "known issue code-after-limit-refused");
+}
+
+#[test]
+#[should_panic(expected = "known issue code-after-limit-refused")]
+fn three_digits_may_follow_the_limit_of_a_single_row() {
+    assert!(accepts_limits(",", &["5000,250"]), "known issue code-after-limit-refused");
+}
+
+#[test]
+#[should_panic(expected = "known issue code-after-limit-refused")]
+fn three_digits_may_follow_a_short_limit_of_a_single_row() {
+    assert!(accepts_limits(",", &["250,100"]), "known issue code-after-limit-refused");
+}
+
+#[test]
+fn a_number_list_a_date_or_a_uuid_may_follow_the_limit() {
+    let uuids = ["3f2a9c10-aa", "123e4567-e89b-12d3-a456-426614174000"];
+    for cell in ["70 1 0 1", "70 1", "7.5 -1 0", "9 Jan 2027"].into_iter().chain(uuids) {
+        for suffix in ["", ","] {
+            let header = format!("{LEADING_COLUMNS},limit,input,notes{suffix}");
+            let is_list = cell.starts_with('7');
+            if is_list || suffix == "," {
+                let jobs = parse_jobs(&format!("{header}\nj,p,9,,,5000,{cell},urgent,"));
+                assert_eq!(jobs.map(|jobs| jobs[0].limit.0), Ok(500_000), "{cell}");
+            }
+            assert!(accepts_limits(suffix, &[&format!("5000,{cell}")]), "{cell}");
+        }
+    }
+    for limit in ["1234,50 of 9000", "1234,25 EUR 2027", "1,200 000", "1,2345678E-03"] {
+        assert!(!accepts_limits(",", &[limit]), "{limit}");
+    }
+}
+
+#[test]
+fn a_split_limit_with_padded_decimals_or_an_exponent_is_refused() {
+    for (suffix, limit) in [("", "1234,5000"), ("", "1,2345E+03"), (",", "1,2345E+03")] {
+        assert!(!accepts_limits(suffix, &[limit]), "{limit}");
+    }
+    assert!(accepts_limits("", &["250000,2027"]));
+}
+
+#[test]
+fn a_remark_that_starts_with_a_digit_hides_no_split_number() {
+    for remark in ["900,2027-01-09", "900.5,2nd floor", "900,9 Jan 2027", "900,70 1 0 1"] {
+        assert!(!accepts_limits(",", &["250,500", remark]), "{remark}");
+    }
+    for remark in ["900,2027-01-09", "900,9 Jan 2027"] {
+        assert!(!accepts_limits(",", &["1234,50 EUR", remark]), "{remark}");
+    }
+    assert!(accepts_limits(",", &["5000,4 Dam", "900.5,12 Kerkstraat"]));
+}
+
+#[test]
+#[should_panic(expected = "known issue split-limit-still-passes")]
+fn a_split_limit_with_four_significant_decimals_is_refused() {
+    assert!(!accepts_limits("", &["1234,5678"]), "known issue split-limit-still-passes");
+}
+
+#[test]
+#[should_panic(expected = "known issue split-limit-still-passes")]
+fn a_split_limit_with_padded_decimals_is_refused_in_a_rectangular_file() {
+    assert!(!accepts_limits(",", &["1234,5000"]), "known issue split-limit-still-passes");
+}
+
+#[test]
+#[should_panic(expected = "known issue split-limit-still-passes")]
+fn a_numbered_remark_hides_no_split_limit_with_a_unit() {
+    assert!(
+        !accepts_limits(",", &["1234,50 EUR", "900.5,2nd floor"]),
+        "known issue split-limit-still-passes"
+    );
+}

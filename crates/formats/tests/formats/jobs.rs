@@ -515,9 +515,13 @@ fn a_number_that_became_a_date_in_an_earlier_year_is_refused() {
 #[test]
 #[should_panic(expected = "known issue reformatted-input-passes")]
 fn a_column_that_has_only_rewritten_inputs_is_refused() {
-    let is_accepted = accepts_inputs(",", "9", &["12 500", "13 750"])
-        || accepts_inputs(";", "9,00", &["03.čvc", "04.úno"]);
+    let is_accepted = accepts_inputs(",", "9", &["12 500", "13 750"]);
     assert!(!is_accepted, "known issue reformatted-input-passes");
+}
+
+#[test]
+fn a_column_of_several_rewritten_dates_is_refused() {
+    assert!(!accepts_inputs(";", "9,00", &["03.čvc", "04.úno"]));
 }
 
 #[test]

@@ -303,6 +303,7 @@ fn create_evidence(export: PaymentExport) -> BatchEvidence {
     let (payments, runs) = (export.payments, vec![((0, Hash([3; 32])), export.run)]);
     BatchEvidence {
         unit_transfer_amounts: Default::default(),
+        unconverted_run_ids: Default::default(),
         machine_version: 1,
         summary,
         report: Vec::new(),
