@@ -9,12 +9,14 @@ use gerdt_types::start_state::{
 };
 use gerdt_types::{PublicKey, Replay, SecretKey, ValidatorInfo, decode, encode, tables::Replays};
 use std::{collections::BTreeMap, time::Duration};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 const CHUNK_BYTES: usize = 1 << 20;
 /// Fills a 1 Gbit/s link at a round trip of 100 ms.
 const MAX_CONCURRENT_UPLOAD_COUNT: usize = 16;
 const OFFER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A recipient that hangs must not hold the supplier's memory for the timeout of a large state.
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 /// The first delay after a `Busy` reply. It grows, because thousands of suppliers may be waiting.
 const MIN_BUSY_DELAY: Duration = Duration::from_millis(300);
 const BUSY_BACKOFF_FACTOR: u32 = 3;
@@ -91,7 +93,7 @@ impl Client {
     ) -> Result<(), ReplyError> {
         let digest = compute_supply_digest(&self.get_chain_id(), &replay, &member.operator_key);
         let (supplier, signature) = (key.get_public_key(), key.sign_digest(&digest));
-        let mut chunk = StateChunk {
+        let chunk = StateChunk {
             replay,
             supplier,
             signature,
@@ -104,18 +106,11 @@ impl Client {
             return Ok(());
         }
         let Some(state) = load_state.await else { return Ok(()) };
-        chunk.total_bytes = state.len() as u64;
-        let upload = timeout(compute_upload_timeout(chunk.total_bytes), async {
-            for bytes in state.chunks(CHUNK_BYTES) {
-                bytes.clone_into(&mut chunk.bytes);
-                if self.post_chunk(member, &chunk).await? == StateChunkReply::Done {
-                    break;
-                }
-                chunk.offset += bytes.len() as u64;
-            }
-            Ok(())
-        });
-        upload.await.map_err(|_| ReplyError::Timeout)?
+        let post_chunk = |offset, bytes| {
+            let chunk = StateChunk { total_bytes: state.len() as u64, offset, bytes, ..chunk };
+            async move { self.post_chunk(member, &chunk).await }
+        };
+        upload_state(&state, post_chunk).await
     }
 
     /// Posts `chunk` until `member` is not busy. The caller sets the timeout.
@@ -137,10 +132,43 @@ impl Client {
     }
 }
 
+/// Passes the offset and bytes of each chunk of `state` to `post_chunk`.
+async fn upload_state<F: Future<Output = Result<StateChunkReply, ReplyError>>>(
+    state: &[u8],
+    post_chunk: impl Fn(u64, Vec<u8>) -> F,
+) -> Result<(), ReplyError> {
+    let deadline = Instant::now() + compute_upload_timeout(state.len() as u64);
+    for (index, bytes) in state.chunks(CHUNK_BYTES).enumerate() {
+        let post = post_chunk((index * CHUNK_BYTES) as u64, bytes.into());
+        let reply = timeout_at(deadline.min(Instant::now() + CHUNK_TIMEOUT), post).await;
+        if reply.map_err(|_| ReplyError::Timeout)?? == StateChunkReply::Done {
+            break;
+        }
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use gerdt_types::Hash;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_ends_soon_after_its_recipient_hangs() {
+        let state = vec![0; 100 * CHUNK_BYTES];
+        for (reply_count, expected) in [(5, (false, 11)), (100, (true, 20))] {
+            let start_time = Instant::now();
+            let post_chunk = |offset, _| async move {
+                if offset == reply_count * CHUNK_BYTES as u64 {
+                    std::future::pending::<()>().await;
+                }
+                sleep(Duration::from_millis(200)).await;
+                Ok(StateChunkReply::Continue)
+            };
+            let result = upload_state(&state, post_chunk).await;
+            assert_eq!((result.is_ok(), start_time.elapsed().as_secs()), expected);
+        }
+    }
 
     #[test]
     fn rounds_cover_the_missing_attestations_and_rotate_through_the_committee() {

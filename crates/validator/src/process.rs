@@ -60,8 +60,15 @@ pub fn run_validator_until(
         let (node, key_path) =
             (running.node.clone(), get_next_key_path(&config.consensus_key_file));
         context.child("next_key").spawn(|context| watch_next_key(context, node, key_path));
+        let min_free_bytes = u64::from(config.storage.min_free_disk_mib) << 20;
         let routes = start_storage(&storage_runtime, &running.node, &data_dir, config.storage)?;
-        running.start_replays(&context, replay_runner, thread_count, data_dir.clone())?;
+        running.start_replays(
+            &context,
+            replay_runner,
+            thread_count,
+            data_dir.clone(),
+            min_free_bytes,
+        )?;
         server.serve_node(running.node.clone(), running.service_routes.clone().merge(routes));
         let height = running.node.get_executed_state().get_height();
         tracing::info!(height, %peer_address, %rpc_address, "the validator started");

@@ -78,7 +78,8 @@ pub enum BatchError {
     DeclarationSaved(Box<BatchError>),
     #[error(
         "batch {name:?} already exists with {option} {saved}, not {requested}; omit the option to \
-         keep that, or choose another batch id"
+         keep that. Its saved jobs run in any case, so do not submit them under another batch id; \
+         `batch cancel` returns the escrow of any missing jobs"
     )]
     OptionConflict { name: String, option: &'static str, saved: u64, requested: u64 },
     #[error(

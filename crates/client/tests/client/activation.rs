@@ -209,6 +209,8 @@ async fn the_missing_jobs_of_a_version_3_batch_accept_only_the_default_rate() {
     wait_for_version_5(&exchange).await;
     let result = validate_rate("partial", 2 * default_rate).await;
     assert!(matches!(result, Err(BatchError::OptionConflict { .. })), "{result:?}");
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains("saved jobs") && message.contains("escrow"), "{message}");
     validate_rate("partial", default_rate).await.unwrap();
     validate_rate(&request.name, 2 * default_rate).await.unwrap();
 }

@@ -105,7 +105,7 @@ impl Machine {
                 let mut validator = start_node(&context, config)?;
                 // Without an HTTP server no start state arrives, so no file is created.
                 let (runner, file_directory) = (Arc::new(InlineRunner), std::env::temp_dir());
-                validator.start_replays(&context, runner, NonZeroUsize::MIN, file_directory)?;
+                validator.start_replays(&context, runner, NonZeroUsize::MIN, file_directory, 0)?;
                 if let Some(disk) = shard_disk {
                     let service = ShardService::start(&context, validator.node.clone(), disk)?;
                     let _ = shard_service.set(service);

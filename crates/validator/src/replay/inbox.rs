@@ -64,11 +64,11 @@ pub struct StateRequest {
 }
 
 impl Inbox {
-    pub fn new(capacity_bytes: u32, file_directory: PathBuf) -> Arc<Self> {
+    pub fn new(capacity_bytes: u32, file_directory: PathBuf, min_free_bytes: u64) -> Arc<Self> {
         let budget = Semaphore::new(capacity_bytes as usize).into();
         Arc::new(Self {
             budget,
-            files: StateFilePool::new(file_directory),
+            files: StateFilePool::new(file_directory, min_free_bytes),
             state: Mutex::default(),
         })
     }

@@ -57,16 +57,20 @@ struct TaskSet {
 
 impl RunningNode {
     /// Starts the replay service, which executes up to `slot_count` replays per class on `runner`.
-    /// Start states that do not fit in memory go to unnamed files in `file_directory`.
+    /// Start states that do not fit in memory go to unnamed files in `file_directory`, and leave
+    /// `min_free_bytes` of its disk free.
     pub fn start_replays(
         &mut self,
         context: &impl Runtime,
         runner: Arc<dyn ReplayRunner>,
         slot_count: NonZeroUsize,
         file_directory: PathBuf,
+        min_free_bytes: u64,
     ) -> anyhow::Result<()> {
-        let (node, inbox) =
-            (self.node.clone(), inbox::Inbox::new(INBOX_CAPACITY_BYTES, file_directory));
+        let (node, inbox) = (
+            self.node.clone(),
+            inbox::Inbox::new(INBOX_CAPACITY_BYTES, file_directory, min_free_bytes),
+        );
         let routes = routes::create_routes(node.clone(), inbox.clone());
         self.service_routes = std::mem::take(&mut self.service_routes).merge(routes);
         let client = Client::new((**node.get_genesis()).clone(), ClientOptions::default())?;

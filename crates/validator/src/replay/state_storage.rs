@@ -23,6 +23,7 @@ pub enum StartState {
 /// Allocates the files of the states that do not fit in memory.
 pub struct StateFilePool {
     directory: PathBuf,
+    min_free_bytes: u64,
     reserved_bytes: Mutex<BTreeMap<QuotaKey, u64>>,
 }
 
@@ -64,8 +65,8 @@ impl StartState {
 }
 
 impl StateFilePool {
-    pub fn new(directory: PathBuf) -> Arc<Self> {
-        Arc::new(Self { directory, reserved_bytes: Mutex::default() })
+    pub fn new(directory: PathBuf, min_free_bytes: u64) -> Arc<Self> {
+        Arc::new(Self { directory, min_free_bytes, reserved_bytes: Mutex::default() })
     }
 
     /// Returns `None` if `quota_key` has a file or the pool is full. It does no I/O.
@@ -87,14 +88,16 @@ impl StateFilePool {
         }))
     }
 
-    /// Fails if the reservations exceed half of the free space, because a full disk stops the ledger.
+    /// Fails if the reservations exceed half of the free space above `min_free_bytes`, because a
+    /// full disk stops the ledger.
     fn create_file(&self, size_bytes: u64) -> io::Result<File> {
         let statistics = rustix::fs::statvfs(&self.directory)?;
-        let free_bytes = statistics.f_bavail * statistics.f_frsize;
+        let free_bytes =
+            (statistics.f_bavail * statistics.f_frsize).saturating_sub(self.min_free_bytes);
         let reserved_bytes: u64 = self.reserved_bytes.lock().values().sum();
         if reserved_bytes > free_bytes / 2 {
             return Err(io::Error::other(format!(
-                "start states need {reserved_bytes} bytes, above half of the {free_bytes} free bytes"
+                "start states need {reserved_bytes} bytes, above half of the {free_bytes} usable bytes"
             )));
         }
         let file = tempfile::tempfile_in(&self.directory)?;
@@ -121,5 +124,20 @@ impl StateFile {
 impl Drop for StateFile {
     fn drop(&mut self) {
         self.pool.reserved_bytes.lock().remove(&self.quota_key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gerdt_types::PublicKey;
+
+    #[test]
+    fn a_state_file_does_not_use_the_disk_reserve() {
+        for (min_free_bytes, expected) in [(0, true), (u64::MAX, false)] {
+            let pool = StateFilePool::new(std::env::temp_dir(), min_free_bytes);
+            let file = pool.reserve_file((PublicKey([0; 32]), Class::Urgent), 1).unwrap();
+            assert_eq!(file.write_chunk(0, &[1]).is_ok(), expected);
+        }
     }
 }

@@ -49,7 +49,7 @@ fn create_service<E: Runtime>(
         client: Client::new(genesis, ClientOptions::default()).unwrap(),
         runner: Arc::new(InlineRunner),
         slots: slots::Slots::new(1),
-        inbox: inbox::Inbox::new(INBOX_CAPACITY_BYTES, directory.into()),
+        inbox: inbox::Inbox::new(INBOX_CAPACITY_BYTES, directory.into(), 0),
         relay_budget: Semaphore::new(RELAY_CAPACITY_BYTES),
         counters: Mutex::default(),
     }

@@ -7,7 +7,7 @@ use gerdt_types::{Hash, ReplayTarget, Signature};
 const STATE_BYTES: u64 = 4;
 
 fn create_inbox(capacity_bytes: u32) -> Arc<Inbox> {
-    Inbox::new(capacity_bytes, std::env::temp_dir())
+    Inbox::new(capacity_bytes, std::env::temp_dir(), 0)
 }
 
 fn create_quota_key(owner_index: u8) -> QuotaKey {

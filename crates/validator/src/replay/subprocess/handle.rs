@@ -134,8 +134,9 @@ mod tests {
     async fn state_file_of_several_chunks_is_sent_as_one_frame() {
         let size_bytes = 2 * STATE_CHUNK_BYTES as u64 + 2;
         let quota_key = (gerdt_types::PublicKey([1; 32]), Class::Urgent);
-        let file =
-            StateFilePool::new(std::env::temp_dir()).reserve_file(quota_key, size_bytes).unwrap();
+        let file = StateFilePool::new(std::env::temp_dir(), 0)
+            .reserve_file(quota_key, size_bytes)
+            .unwrap();
         file.write_chunk(size_bytes - 4, b"abcd").unwrap();
         let script =
             format!(r"printf '\4\0\0\0'; head -c {} | tail -c 4; read line", 4 + size_bytes);
