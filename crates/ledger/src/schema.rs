@@ -5,7 +5,7 @@ use crate::programs::Upload;
 use crate::replays::SegmentRequest;
 use crate::review::Challenge;
 use crate::scheduler::funds::ReservedJobs;
-use crate::scheduler::index::{QueueId, Share, ShareId, WorkerGroup, WorkerRank};
+use crate::scheduler::index::{QueueId, Share, ShareId, WaitStart, WorkerGroup, WorkerRank};
 use crate::scheduler::{cursors::QueuePosition, visit::BatchStall};
 use crate::stored_state::StoredState;
 use crate::timers::TimerGroup;
@@ -115,6 +115,8 @@ define_tables! {
     BatchStalls = 213: BatchNumber => BatchStall;
     /// The sum of the bonds that a verifier's standing confirmations have not posted (S8).
     Liens = 214: AccountId => u128;
+    /// The shares that may have queued jobs. Among equal loads, the earliest start is next (S6).
+    ShareWaitStarts = 215: ShareId => WaitStart;
 }
 
 define_tables! {

@@ -25,6 +25,10 @@ const MIN_PREFETCH_MS: u64 = 250;
 /// The jobs of one owner in one pool.
 pub type ShareId = (Pool, AccountId);
 
+/// The height of a share's latest lease, and that lease's order within its block. Before the first
+/// lease from its queue, the height of the first visit and 0.
+pub type WaitStart = (Height, u32);
+
 /// The order in which workers get leases: the declared time that a new job would wait for (0 with
 /// an idle core), the share of used cores, the age of the latest answer, and the height of the
 /// latest lease.

@@ -1,15 +1,18 @@
 //! Assigns queued jobs to workers at the end of a block (S1, S2, S5, S6).
 //!
 //! The share with the least load gets the next lease, for the first of its jobs that a worker can
-//! take. A default owner's share is visited when it gains a job or its workers gain a slot.
+//! take. Among equal loads, the share that has waited longest is next.
+//! A default owner's share is visited when it gains a job or its workers gain a slot.
 //! Anyone can create other shares, so each block polls a fixed number of those, in rotation.
 
 use super::Pool;
 use super::cursors::skip_first_key;
-use super::index::{ShareId, WorkerGroup};
+use super::index::{ShareId, WaitStart, WorkerGroup};
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result, get_key_range, is_planted};
-use crate::schema::{PendingGroups, PollCursor, PolledShares, Shares, WaitingOwners};
+use crate::schema::{
+    PendingGroups, PollCursor, PolledShares, ShareWaitStarts, Shares, WaitingOwners,
+};
 use gerdt_types::tables::{DefaultOwners, Table};
 use gerdt_types::{AccountId, StateRead, TableRead, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,7 +49,7 @@ pub trait ShareVisit {
 /// The scheduling of one block.
 pub struct Matching<'l, 'a> {
     pub ledger: &'l mut Ledger<'a>,
-    changed_job_count: usize,
+    pub changed_job_count: usize,
     /// Indexed by whether the share's owner is a default owner.
     skips: [Skips; 2],
 }
@@ -80,25 +83,31 @@ impl Ledger<'_> {
         let mut order = BTreeSet::new();
         for id in self.take_changed_shares()? {
             visits.insert(id, V::new(id));
-            order.insert((self.get_share_load(id)?, id));
+            order.insert((self.get_share_load(id)?, self.get_wait_start(id)?, id));
         }
         let mut matching =
             Matching { ledger: self, changed_job_count: 0, skips: Default::default() };
         while matching.changed_job_count < JOB_BUDGET {
-            let Some((_, id)) = order.pop_first() else { break };
+            let Some((.., id)) = order.pop_first() else { break };
             let visit = visits.get_mut(&id).expect("every ordered share has a visit");
             if visit.visit_next_job(&mut matching)? {
-                order.insert((matching.ledger.get_share_load(id)? + visit.get_extra_load_ms(), id));
+                let load_ms = matching.ledger.get_share_load(id)? + visit.get_extra_load_ms();
+                order.insert((load_ms, matching.ledger.get_wait_start(id)?, id));
             }
         }
         // A lease frees no slot, and a job that was moved back has been visited.
         self.changed_groups.clear();
-        order.into_iter().try_for_each(|(_, id)| self.retry_share(id, 1))
+        order.into_iter().try_for_each(|(.., id)| self.retry_share(id, 1))
     }
 
     fn get_share_load(&self, id: ShareId) -> Result<u64> {
         let share = self.get_row::<Shares>(&id)?.filter(|_| !is_planted!(SharesIgnoreLoad));
         Ok(share.map_or(0, |share| share.load_ms))
+    }
+
+    /// Version 4 stores no start, so it breaks every tie by `id`.
+    pub fn get_wait_start(&self, id: ShareId) -> Result<WaitStart> {
+        Ok(self.get_row::<ShareWaitStarts>(&id)?.unwrap_or((self.height, 0)))
     }
 
     pub fn retry_share(&mut self, id: ShareId, delay_blocks: u64) -> Result<()> {

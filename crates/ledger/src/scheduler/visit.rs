@@ -11,7 +11,7 @@ use super::index::ShareId;
 use super::matching::{Matching, RETRY_BLOCKS, ShareVisit};
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};
-use crate::schema::{BatchStalls, ResumePositions};
+use crate::schema::{BatchStalls, ResumePositions, ShareWaitStarts};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::{BatchNumber, Height, JobId};
 use std::collections::VecDeque;
@@ -67,7 +67,11 @@ impl ShareVisit for Visit {
         let run = QueuedRun { job: &job, index: job.state.get_run_index(self.id.0) };
         let workers = match &mut self.workers {
             Some(workers) => workers,
-            None => self.workers.insert(Candidates::new(matching.ledger, self.id)?),
+            None => {
+                let start = matching.ledger.get_wait_start(self.id)?;
+                matching.ledger.ensure_row::<ShareWaitStarts>(&self.id, &start)?;
+                self.workers.insert(Candidates::new(matching.ledger, self.id)?)
+            }
         };
         let worker = workers.find_worker(matching, run)?;
         if queued_id.is_none() {
@@ -114,6 +118,9 @@ impl Visit {
     fn end_queue(&mut self, matching: &mut Matching) -> Result<()> {
         if self.workers.is_none() {
             matching.forget_empty_share(self.id)?;
+            if matching.ledger.has_row::<ShareWaitStarts>(&self.id)? {
+                matching.ledger.delete_row::<ShareWaitStarts>(&self.id);
+            }
         }
         self.clear_resume_position(matching.ledger)
     }
@@ -175,6 +182,8 @@ impl Visit {
         }
         let holder = (worker.get_id(), worker.account);
         self.extra_load_ms += matching.lease_job(job, run_index, holder, wait_ms)?;
+        let start = (matching.ledger.height, matching.changed_job_count as u32);
+        matching.ledger.put_row::<ShareWaitStarts>(&self.id, &start);
         Ok(true)
     }
 

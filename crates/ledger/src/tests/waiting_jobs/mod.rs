@@ -1,5 +1,6 @@
 //! Jobs that wait for funds or for a fit worker hold up no other job, and bonds never deadlock (S5, S8).
 
+mod equal_loads;
 mod fleet;
 mod simulation;
 mod unfunded_challenges;

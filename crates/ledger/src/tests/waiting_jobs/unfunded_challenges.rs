@@ -1,6 +1,6 @@
 //! A verifier lacks the bond of [`JOB`], and also serves the owner [`EXECUTOR`] (S8).
 //!
-//! The owner of [`JOB`] has the lower key, which wins a tie of equal loads.
+//! The owner of [`JOB`] has waited longer, so it wins the first tie of equal loads.
 
 use super::*;
 

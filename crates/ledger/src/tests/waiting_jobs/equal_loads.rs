@@ -1,0 +1,99 @@
+//! Owners with equal loads get leases in round-robin order, whatever their account keys (S6).
+
+use super::*;
+
+const OWNERS: [AccountId; 3] = [get_sybil(0), get_sybil(1), get_sybil(2)];
+
+/// Returns a fleet with `worker_count` workers of `role`, each with one slot.
+fn create_fleet(protocol_version: u32, role: Role, worker_count: usize) -> Fleet {
+    let mut fleet = Fleet::new(protocol_version, &[100_000; 3]);
+    let account = if role == Role::Watcher { WATCHER } else { EXECUTOR };
+    (0..worker_count).for_each(|_| _ = fleet.start_worker(account, role, 1, 1));
+    fleet
+}
+
+/// Runs blocks until one starts leases, and returns the owners of their jobs.
+fn wait_for_leases(fleet: &mut Fleet) -> Vec<AccountId> {
+    let mut owners = Vec::new();
+    while owners.is_empty() {
+        assert!(fleet.chain.height < TIMEOUT_BLOCKS);
+        fleet.run_blocks(1);
+        for ((_, job, _), task) in fleet.chain.list_rows::<Tasks>(&()) {
+            if let Task::Execute { assigned_height, .. } = task
+                && assigned_height + 1 == fleet.chain.height
+            {
+                owners.push(fleet.chain.get_row::<Batches>(&job.batch).owner);
+            }
+        }
+    }
+    owners
+}
+
+fn submit_backlogs(fleet: &mut Fleet) {
+    for owner in OWNERS {
+        fleet.submit_batch(owner, &[SMALL_BOND; 60], &[WATCHER], 1);
+    }
+}
+
+/// Returns the number of leases of each of [`OWNERS`] in the next 6 blocks that start any.
+fn count_leases(fleet: &mut Fleet) -> [usize; 3] {
+    let owners = Vec::from_iter((0..6).flat_map(|_| wait_for_leases(fleet)));
+    OWNERS.map(|owner| owners.iter().filter(|&&other| other == owner).count())
+}
+
+#[test]
+fn owners_with_backlogs_get_equal_lease_counts_in_both_pools() {
+    for role in [Role::Executor, Role::Watcher] {
+        for worker_count in [1, 2, 4] {
+            let mut fleet = create_fleet(5, role, worker_count);
+            submit_backlogs(&mut fleet);
+            assert_eq!(count_leases(&mut fleet), [2 * worker_count; 3], "role is {role:?}");
+        }
+    }
+}
+
+#[test]
+fn the_lowest_key_wins_every_tie_until_version_5_activates() {
+    for role in [Role::Executor, Role::Watcher] {
+        let mut fleet = create_fleet(4, role, 1);
+        submit_backlogs(&mut fleet);
+        assert_eq!(count_leases(&mut fleet), [6, 0, 0], "role is {role:?}");
+        fleet.chain.activate_protocol(5);
+        assert_eq!(count_leases(&mut fleet), [2; 3], "role is {role:?}");
+    }
+}
+
+/// Two owners keep one queued job each, so their queues are empty after each of their leases.
+#[test]
+fn an_owner_gains_no_priority_by_emptying_its_queue() {
+    for role in [Role::Executor, Role::Watcher] {
+        let mut fleet = create_fleet(5, role, 1);
+        for (owner, job_count) in OWNERS.into_iter().zip([1, 1, 10]) {
+            fleet.submit_batch(owner, &vec![SMALL_BOND; job_count], &[WATCHER], 1);
+        }
+        for owner in OWNERS.repeat(3) {
+            assert_eq!(wait_for_leases(&mut fleet), [owner], "role is {role:?}");
+            // A registration makes the next block visit the pool's shares.
+            let (&worker, (account, action)) = fleet.workers.first_key_value().unwrap();
+            fleet.chain.submit_worker_action(*account, worker, action.clone()).unwrap();
+            fleet.chain.advance_blocks(1);
+            fleet.answer_tasks();
+            fleet.submit_batch(owner, &[SMALL_BOND], &[WATCHER], 1);
+        }
+    }
+}
+
+#[test]
+fn a_funded_verifier_challenges_during_the_backlog_of_an_owner_with_a_lower_or_higher_key() {
+    for [owner, other_owner] in [[OWNERS[0], OWNERS[1]], [OWNERS[1], OWNERS[0]]] {
+        let mut fleet = create_fleet(5, Role::Watcher, 0);
+        fleet.chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1, 1));
+        fleet.submit_batch(owner, &[SMALL_BOND], &[WATCHER], 1);
+        fleet.run_blocks(1);
+        fleet.chain.apply_action(EXECUTOR, create_job_claim(JOB, RIGHT_PAYOUT + 1));
+        fleet.submit_batch(other_owner, &[SMALL_BOND; 90], &[WATCHER], 1);
+        fleet.start_worker(WATCHER, Role::Watcher, 1, 1);
+        fleet.run_blocks(10);
+        assert_eq!(fleet.chain.get_job().claim_count, 2);
+    }
+}
