@@ -330,6 +330,7 @@ impl Ledger<'_> {
         }
         if let Some(schedule) = &state.schedule.0 {
             self.move_loads(old_state, &state)?;
+            self.update_unfunded_loads(id, old_state, &state)?;
             if record.has_ended() && old_record.is_some_and(|old| !old.has_ended()) {
                 self.add_outstanding_work(schedule.owner, -(state.get_check_ms() as i64))?;
             }

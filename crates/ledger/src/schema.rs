@@ -117,6 +117,12 @@ define_tables! {
     Liens = 214: AccountId => u128;
     /// The shares that may have queued jobs. Among equal loads, the earliest start is next (S6).
     ShareWaitStarts = 215: ShareId => WaitStart;
+    /// The late leases of watchers that probably repeat an unfunded challenge on an extra core (S8).
+    UnfundedLeases = 216: (JobId, WorkerId) => ();
+    /// Their part of each share's load.
+    UnfundedLoads = 217: ShareId => u64;
+    /// The shares whose latest lease was of a job that had expired, and whose bond was missing.
+    UnfundedRetries = 218: ShareId => ();
 }
 
 define_tables! {

@@ -17,7 +17,7 @@ const MAX_LATE_LEASE_COUNT: usize = 4;
 /// A lease adds its declared time to its share's load, within these bounds. A longer job holds no
 /// more than its core, and a shorter one still holds a slot for a round trip. A late lease adds the
 /// upper bound, so that an owner gains no cores by declaring too short a time (P6).
-const LEASE_LOAD_MS: std::ops::RangeInclusive<u64> = 250..=4000;
+pub const LEASE_LOAD_MS: std::ops::RangeInclusive<u64> = 250..=4000;
 
 /// The backlog per core up to which every worker gets a further lease.
 const MIN_PREFETCH_MS: u64 = 250;

@@ -11,7 +11,7 @@ use super::index::{ShareId, WaitStart, WorkerGroup};
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result, get_key_range, is_planted};
 use crate::schema::{
-    PendingGroups, PollCursor, PolledShares, ShareWaitStarts, Shares, WaitingOwners,
+    PendingGroups, PollCursor, PolledShares, ShareWaitStarts, Shares, UnfundedLoads, WaitingOwners,
 };
 use gerdt_types::tables::{DefaultOwners, Table};
 use gerdt_types::{AccountId, StateRead, TableRead, WorkerId};
@@ -102,12 +102,15 @@ impl Ledger<'_> {
 
     fn get_share_load(&self, id: ShareId) -> Result<u64> {
         let share = self.get_row::<Shares>(&id)?.filter(|_| !is_planted!(SharesIgnoreLoad));
-        Ok(share.map_or(0, |share| share.load_ms))
+        let Some(share) = share else { return Ok(0) };
+        Ok(share.load_ms - self.get_row::<UnfundedLoads>(&id)?.unwrap_or_default())
     }
 
     /// Version 4 stores no start, so it breaks every tie by `id`.
     pub fn get_wait_start(&self, id: ShareId) -> Result<WaitStart> {
-        Ok(self.get_row::<ShareWaitStarts>(&id)?.unwrap_or((self.height, 0)))
+        let start =
+            self.get_row::<ShareWaitStarts>(&id)?.filter(|_| !is_planted!(SharesIgnoreLoad));
+        Ok(start.unwrap_or((self.height, 0)))
     }
 
     pub fn retry_share(&mut self, id: ShareId, delay_blocks: u64) -> Result<()> {

@@ -11,8 +11,9 @@ use super::index::ShareId;
 use super::matching::{Matching, RETRY_BLOCKS, ShareVisit};
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};
-use crate::schema::{BatchStalls, ResumePositions, ShareWaitStarts};
+use crate::schema::{BatchStalls, ResumePositions, ShareWaitStarts, UnfundedRetries};
 use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::tables::Table;
 use gerdt_types::{BatchNumber, Height, JobId};
 use std::collections::VecDeque;
 
@@ -79,11 +80,18 @@ impl ShareVisit for Visit {
             return worker.map_or(Ok(true), |worker| self.lease_job(matching, job, worker));
         }
         if let Some(worker) = worker {
-            if !matching.ledger.defer_unfunded_run(&job, run.index, worker.machine_version)? {
+            let is_unfunded = matching.ledger.defer_unfunded_run(&job, run.index)?;
+            if !is_unfunded
+                || matching.ledger.can_retry_unfunded_run(self.id, &job, worker.machine_version)?
+            {
                 if self.lease_deferred_challenge(matching, &job)? {
                     return matching.ledger.retry_share(self.id, 1).map(|()| false);
                 }
-                return self.lease_job(matching, job, worker);
+                let is_leased = self.lease_job(matching, job, worker)?;
+                if is_leased && is_unfunded {
+                    matching.ledger.put_row::<UnfundedRetries>(&self.id, &());
+                }
+                return Ok(is_leased);
             }
             self.deferred_jobs.push_back(job_id);
             return self.pass_jobs(matching.ledger, false);
@@ -118,16 +126,19 @@ impl Visit {
     fn end_queue(&mut self, matching: &mut Matching) -> Result<()> {
         if self.workers.is_none() {
             matching.forget_empty_share(self.id)?;
-            if matching.ledger.has_row::<ShareWaitStarts>(&self.id)? {
-                matching.ledger.delete_row::<ShareWaitStarts>(&self.id);
-            }
+            self.clear_row::<ShareWaitStarts>(matching.ledger)?;
+            self.clear_row::<UnfundedRetries>(matching.ledger)?;
         }
         self.clear_resume_position(matching.ledger)
     }
 
     fn clear_resume_position(&self, ledger: &mut Ledger) -> Result<()> {
-        if ledger.has_row::<ResumePositions>(&self.id)? {
-            ledger.delete_row::<ResumePositions>(&self.id);
+        self.clear_row::<ResumePositions>(ledger)
+    }
+
+    fn clear_row<T: Table<Key = ShareId>>(&self, ledger: &mut Ledger) -> Result<()> {
+        if ledger.has_row::<T>(&self.id)? {
+            ledger.delete_row::<T>(&self.id);
         }
         Ok(())
     }
@@ -184,6 +195,7 @@ impl Visit {
         self.extra_load_ms += matching.lease_job(job, run_index, holder, wait_ms)?;
         let start = (matching.ledger.height, matching.changed_job_count as u32);
         matching.ledger.put_row::<ShareWaitStarts>(&self.id, &start);
+        self.clear_row::<UnfundedRetries>(matching.ledger)?;
         Ok(true)
     }
 

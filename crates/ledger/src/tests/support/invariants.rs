@@ -151,7 +151,23 @@ impl TestChain {
         for (id, state) in self.list_rows::<WorkerStates>(&()) {
             assert_eq!(state.backlog_ms, backlogs_ms.remove(&id).unwrap_or_default());
         }
+        self.assert_unfunded_loads();
         self.assert_worker_ranks();
+    }
+
+    fn assert_unfunded_loads(&self) {
+        let mut loads_ms = BTreeMap::<_, u64>::new();
+        for ((id, worker), ()) in self.list_rows::<UnfundedLeases>(&()) {
+            let state = self.get_job_state(id);
+            let late = state.list_late_leases().iter().find(|late| late.lease.worker == worker);
+            let pool = state.runs[usize::from(late.unwrap().run_index)].pool;
+            *loads_ms.entry((pool, state.get_schedule().owner)).or_default() +=
+                crate::scheduler::index::LEASE_LOAD_MS.end();
+        }
+        assert!(
+            loads_ms.iter().all(|(id, load_ms)| *load_ms <= self.get_row::<Shares>(id).load_ms)
+        );
+        assert!(loads_ms == BTreeMap::from_iter(self.list_rows::<UnfundedLoads>(&())));
     }
 
     pub fn assert_worker_ranks(&self) {

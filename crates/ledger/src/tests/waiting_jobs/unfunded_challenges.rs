@@ -189,3 +189,42 @@ fn a_deferred_challenge_precedes_its_owners_first_claims_which_then_continue() {
         }
     }
 }
+
+/// [`SUBMITTER`] has `large_count` lies that the verifier cannot fund, and then 4 that it can. The
+/// watcher answers every `period_blocks`. Returns the number of challenges after `period_count`
+/// periods of another owner's backlog.
+fn count_funded_challenges(large_count: usize, period_blocks: u64, period_count: usize) -> usize {
+    let mut fleet = Fleet::new(5, &[700]);
+    let bonds = [vec![LARGE_BOND; large_count], vec![SMALL_BOND; 4]].concat();
+    fleet.chain.apply_action(EXECUTOR, create_registration(Role::Executor, 16, 16));
+    fleet.submit_batch(SUBMITTER, &bonds, &ACCOUNTS[..1], 1);
+    fleet.run_blocks(1);
+    for job in (0..bonds.len()).map(get_job_id) {
+        fleet.chain.apply_action(EXECUTOR, create_job_claim(job, RIGHT_PAYOUT + 1));
+    }
+    fleet.chain.apply_action(EXECUTOR, create_registration(Role::Executor, 0, 0));
+    // The backlog stays unclaimable, so it locks no funds of the verifier.
+    start_busy_executor(&mut fleet, WATCHER);
+    fleet.submit_batch(EXECUTOR, &vec![SMALL_BOND; period_count], &ACCOUNTS[..1], 1);
+    fleet.start_worker(ACCOUNTS[0], Role::Watcher, 1, 3);
+    for _ in 0..period_count {
+        fleet.chain.advance_blocks(period_blocks);
+        fleet.answer_tasks();
+    }
+    let small_jobs = (large_count..bonds.len()).map(get_job_id);
+    small_jobs.filter(|job| fleet.chain.get_row::<Jobs>(job).claim_count == 2).count()
+}
+
+#[test]
+fn unfunded_challenges_block_no_other_job_of_their_owner() {
+    for large_count in [1, 3, 6] {
+        assert_eq!(count_funded_challenges(large_count, 1, 200), 4, "large_count is {large_count}");
+    }
+}
+
+/// An unfunded challenge's lease expires between any two leases of its owner. The funded jobs get
+/// half of that owner's leases, which is one in 4 periods.
+#[test]
+fn repeated_leases_of_unfunded_challenges_alternate_with_their_owners_other_jobs() {
+    assert_eq!(count_funded_challenges(6, 50, 48), 4);
+}
