@@ -123,6 +123,8 @@ define_tables! {
     UnfundedLoads = 217: ShareId => u64;
     /// The shares whose latest lease was of a job that had expired, and whose bond was missing.
     UnfundedRetries = 218: ShareId => ();
+    /// The leases of each watcher that have become late since its latest registration (B3).
+    LateLeaseCounts = 219: WorkerId => u32;
 }
 
 define_tables! {

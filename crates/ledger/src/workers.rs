@@ -2,6 +2,7 @@
 
 use crate::ledger::{Ledger, Plan, PlanResult, Result};
 use crate::scheduler::index::WorkerGroup;
+use crate::schema::LateLeaseCounts;
 use gerdt_types::limits::{MAX_SERVED_OWNER_COUNT, MAX_SLOT_COUNT};
 use gerdt_types::tables::{
     AccountWorkers, Authorizations, SuspensionCounts, WorkerStates, Workers,
@@ -88,7 +89,18 @@ impl Ledger<'_> {
             worker.deposit = self.compute_deposit(&worker).max(old_deposit);
         }
         let debit = worker.deposit - old_deposit;
+        // An earlier registration's payment for a slot lasts until a lease becomes late.
+        let late_count = self.get_row::<LateLeaseCounts>(&id)?.unwrap_or(0);
+        let paid_slot_count = match &old {
+            Some((old, _)) if self.protocol_version >= 5 => {
+                old.slot_count.saturating_sub(late_count)
+            }
+            _ => 0,
+        };
         let plan = Plan::new(move |ledger| {
+            if late_count > 0 {
+                ledger.delete_row::<LateLeaseCounts>(&id);
+            }
             ledger.change_bond(&account, old_deposit, worker.deposit)?;
             ledger.save_worker(id, old, (worker, state))
         });
@@ -96,7 +108,7 @@ impl Ledger<'_> {
         Ok(Plan {
             debit,
             is_prepaid: is_drain,
-            work_bytes: work_bytes * u64::from(slot_count),
+            work_bytes: work_bytes * u64::from(slot_count.saturating_sub(paid_slot_count)),
             ..plan
         })
     }
@@ -142,6 +154,15 @@ impl Ledger<'_> {
                 state.has_failed &= !is_claim_on_time;
             }),
         }
+    }
+
+    /// Makes the next registration of the watcher `id` pay for one more slot (B3).
+    pub fn record_late_watcher(&mut self, id: WorkerId) -> Result<()> {
+        if self.has_row::<Workers>(&id)? {
+            let count = self.get_row::<LateLeaseCounts>(&id)?.unwrap_or(0);
+            self.put_row::<LateLeaseCounts>(&id, &count.saturating_add(1));
+        }
+        Ok(())
     }
 
     /// Burns `penalty` from the bonded funds of `account` (B3).
@@ -192,6 +213,9 @@ impl Ledger<'_> {
         }
         if worker.is_none() {
             self.delete_row::<SuspensionCounts>(&id);
+            if self.has_row::<LateLeaseCounts>(&id)? {
+                self.delete_row::<LateLeaseCounts>(&id);
+            }
         } else if old_worker
             .zip(worker)
             .is_some_and(|(old, new)| new.is_suspended && !old.is_suspended)

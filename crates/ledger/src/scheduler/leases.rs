@@ -167,6 +167,7 @@ impl Ledger<'_> {
             Pool::Watchers(account) => {
                 if self.protocol_version >= 5 {
                     self.reserve_missing_bond(&account, job, deadline_height)?;
+                    self.record_late_watcher(worker)?;
                 }
                 (Lease { account, worker, start_height: height, deadline_height }, Amount::ZERO)
             }

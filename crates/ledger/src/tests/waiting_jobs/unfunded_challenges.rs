@@ -228,3 +228,44 @@ fn unfunded_challenges_block_no_other_job_of_their_owner() {
 fn repeated_leases_of_unfunded_challenges_alternate_with_their_owners_other_jobs() {
     assert_eq!(count_funded_challenges(6, 50, 48), 4);
 }
+
+/// The watcher registers for each pending challenge, and again after each late lease.
+#[test]
+fn registrations_during_pending_challenges_cost_less_than_the_first_one() {
+    let mut fleet = Fleet::new(5, &[50]);
+    fleet.chain.apply_action(EXECUTOR, create_registration(Role::Executor, 8, 8));
+    fleet.submit_batch(SUBMITTER, &[SMALL_BOND; 8], &ACCOUNTS[..1], 1);
+    fleet.run_blocks(1);
+    for job in (0..8).map(get_job_id) {
+        fleet.chain.apply_action(EXECUTOR, create_job_claim(job, RIGHT_PAYOUT + 1));
+    }
+    let initial_balance = fleet.chain.get_account(ACCOUNTS[0]).balance;
+    let watcher = fleet.start_worker(ACCOUNTS[0], Role::Watcher, 1000, 3);
+    let balance = fleet.chain.get_account(ACCOUNTS[0]).balance;
+    fleet.run_blocks(40);
+    assert!(fleet.chain.get_row::<SuspensionCounts>(&watcher) > 1);
+    let fees = balance - fleet.chain.get_account(ACCOUNTS[0]).balance;
+    assert!(fees < initial_balance - balance, "the registrations cost {fees}");
+}
+
+#[test]
+fn a_watchers_registration_pays_for_added_slots_and_late_leases() {
+    for (version, expected_slot_counts) in [(4, [64, 128, 128, 128]), (5, [0, 64, 32, 0])] {
+        let mut fleet = Fleet::new(version, &[]);
+        let register_watcher = |chain: &mut TestChain, slot_count| {
+            let balance = chain.get_account(WATCHER).balance;
+            chain.apply_action(WATCHER, create_registration(Role::Watcher, slot_count, slot_count));
+            balance - chain.get_account(WATCHER).balance
+        };
+        let rules = fleet.chain.genesis.parameters;
+        let base_fee = register_watcher(&mut fleet.chain, 64) - rules.compute_work_fee(128 * 64);
+        let mut fees = [64, 128].map(|count| register_watcher(&mut fleet.chain, count)).to_vec();
+        fleet.submit_batch(SUBMITTER, &[SMALL_BOND; 32], &[WATCHER], 1);
+        fleet.chain.advance_blocks(30);
+        fees.extend([128; 2].map(|count| register_watcher(&mut fleet.chain, count)));
+        assert_eq!(
+            fees,
+            expected_slot_counts.map(|count| base_fee + rules.compute_work_fee(128 * count))
+        );
+    }
+}
