@@ -1,4 +1,4 @@
-# `batch wait` reported a cancelled batch as plainly settled
+# `batch wait` reported a cancelled batch as plainly settled (open)
 
 **Found by** the tester of clients' requests, a model.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The wait tested the number of placeholders. The cancellation recognized a repeat by a digest that only `CancelBatch` replaces.
 
-**Fix.** The wait reports `submission_state` and `placeholder_count`. The cancellation of a complete batch counts no job. The summaries use `is_placeholder`.
+**Partial fix.** The cancellation of a complete batch counts no job. The summaries use `is_placeholder`.
 
-**Cost.** The wait reads every specification once, as an export does: only their digest reveals a cancellation.
+**Failed attempt.** The wait read every specification, since only their digest reveals a cancellation. That [timed out on a slow link](wait-downloads-all-inputs.md). A fix needs a record on the ledger.
 
-**Test.** `a_wait_reports_a_cancellation_and_a_repeat_cancels_nothing`, `summaries_count_no_placeholder`.
+**Test.** `a_wait_reports_a_cancellation_and_a_repeat_cancels_nothing`, `summaries_count_no_placeholder`. `a_wait_reports_a_cancellation_without_placeholders` is expected to fail.

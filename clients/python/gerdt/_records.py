@@ -103,8 +103,6 @@ class SettledBatch:
     failed_count: int
     unverified_count: int
     aborted_count: int
-    placeholder_count: int
-    submission_state: Literal["complete", "partial", "cancelled", "aborted"]
 
 
 @dataclass(frozen=True, slots=True)

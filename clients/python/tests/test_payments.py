@@ -81,7 +81,6 @@ def test_unverified_payment_needs_an_explicit_release(client):
     held_id, released_id, *_ = settle_batch(client, "unverified", no_verifier=True)
     batch = client.wait_for_batch("unverified")
     assert (batch.failed_count, batch.unverified_count) == (0, batch.job_count)
-    assert (batch.submission_state, batch.placeholder_count) == ("complete", 0)
     client.hold_payments("unverified", [held_id])
     assert client.release_payments("unverified", [], unverified=True).payment_count == 0
     assert client.release_payments("unverified", [released_id]).unverified_count == 1

@@ -1,8 +1,8 @@
 //! The settled jobs of a batch that need the owner's attention.
 
-use super::{BatchError, RETRY_DELAY, SubmissionState, is_placeholder};
+use super::{BatchError, RETRY_DELAY};
 use crate::{Client, ClientError};
-use gerdt_types::{AccountId, JobStatus};
+use gerdt_types::{AccountId, JobStatus, tables::Jobs};
 use serde::Serialize;
 
 /// A job that failed unverified is in both counts.
@@ -14,7 +14,6 @@ pub struct OutcomeCounts {
     pub aborted_count: usize,
     /// The rows that a cancellation has added. They are in no other count.
     pub placeholder_count: usize,
-    pub submission_state: SubmissionState,
 }
 
 impl Client {
@@ -46,17 +45,14 @@ impl Client {
     ) -> Result<OutcomeCounts, BatchError> {
         let scan_jobs = || async {
             let number = self.find_batch(owner, name).await?;
-            let batch = self.fetch_batch(number).await?;
-            Ok((self.fetch_saved_jobs(number, &batch).await?, batch))
+            let job_count = self.fetch_batch(number).await?.spec.job_count;
+            let mut jobs = self.scan_job_rows::<Jobs>(number, job_count).await?.value;
+            Ok((self.remove_placeholders(&mut jobs).await?, jobs))
         };
-        let (rows, batch) = retry_through_outages(scan_jobs, |_| {}).await?;
-        let rows = rows.iter().map(|(_, (spec, job))| (spec, job));
-        let (placeholders, jobs): (Vec<_>, Vec<_>) =
-            rows.clone().partition(|(spec, _)| is_placeholder(spec));
+        let (placeholder_count, jobs) = retry_through_outages(scan_jobs, |_| {}).await?;
         let settlements = jobs.iter().filter_map(|(_, job)| job.settlement.as_ref());
         Ok(OutcomeCounts {
-            placeholder_count: placeholders.len(),
-            submission_state: SubmissionState::classify_batch(&batch, rows),
+            placeholder_count,
             failed_count: jobs.iter().filter(|(_, job)| job.has_failed()).count(),
             aborted_count: jobs.iter().filter(|(_, job)| job.status == JobStatus::Aborted).count(),
             unverified_count: settlements.filter(|settlement| !settlement.is_verified).count(),

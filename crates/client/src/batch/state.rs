@@ -10,11 +10,10 @@ use serde::Serialize;
 use std::collections::HashMap;
 
 /// What has become of the jobs that a batch was created for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SubmissionState {
     /// Each is on the ledger, and runs or has run.
-    #[default]
     Complete,
     /// Some are missing, and a repeated submission adds them.
     Partial,

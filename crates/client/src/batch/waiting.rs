@@ -146,7 +146,11 @@ impl Client {
                     let (funds, can_use_lien) =
                         (capacity.funds, self.can_use_lien(verifier).await?);
                     let needs_bond = |id, job: &Job| {
-                        is_owed(id, job) && (!can_use_lien || job.status == JobStatus::Disputed)
+                        // An unfunded challenge leaves no record, except that its job is overdue.
+                        let is_overdue =
+                            job.window_deadline_height.is_some_and(|end| end < self.get_height());
+                        is_owed(id, job)
+                            && (!can_use_lien || is_overdue || job.status == JobStatus::Disputed)
                     };
                     reasons.push(match find_max_bond(&needs_bond).filter(|&bond| funds < bond) {
                         Some(bond) => WaitReason::VerifierFunds { verifier, funds, bond },

@@ -127,17 +127,10 @@ impl Client {
                 required.extend(self.find_inherited_conflicts(owner, &change).await?);
             }
         }
-        // The ledger does not record which event had the name before.
+        // The ledger does not record which event had the name before, and later submissions under
+        // the name may retry any batch.
         if self.is_former_name(owner, &change.event).await? {
-            let mut name_keys = BTreeSet::new();
-            for &moved in &change.moved {
-                name_keys.extend(self.fetch_name_keys(moved).await?);
-            }
-            for other in change.list_others(is_named) {
-                if !self.fetch_name_keys(other).await?.is_disjoint(&name_keys) {
-                    required.insert(other);
-                }
-            }
+            required.extend(change.list_others(is_named));
         }
         if required.is_subset(&confirmed) {
             return Ok(EventSeparation { remaining_batches, unnamed_end_batch });

@@ -246,6 +246,16 @@ async fn a_retry_under_the_former_name_of_its_event_is_not_paid() {
 }
 
 #[tokio::test]
+async fn a_former_name_needs_a_confirmation_for_a_batch_with_other_job_ids() {
+    let exchange = start_exchange([None, Some(create_event("flood")), None, None], "night").await;
+    exchange.declare_event(1, &create_event("flood-2027"), &[]).await.unwrap();
+    let mut request = create_night("south", 4, None);
+    request.jobs.iter_mut().for_each(|job| job.name.push_str("-south"));
+    exchange.settle_batch(&request).await.unwrap();
+    assert_eq!(exchange.list_separated_ids(4, &create_event("flood")).await, ["night"]);
+}
+
+#[tokio::test]
 async fn a_first_name_lists_an_older_batch_that_can_pay_later() {
     for has_run in [false, true] {
         let exchange = start_exchange(create_retries([None; 4]), "night").await;

@@ -197,5 +197,19 @@ async fn a_job_waits_for_the_funds_of_a_confirmation_only_before_version_5() {
                 !expected
             );
         }
+        let record = client.fetch_batch(batch).await.unwrap();
+        for (status, deadline_height, expected) in [
+            (JobStatus::Claimed, u64::MAX, protocol_version < 5),
+            (JobStatus::Claimed, 0, true),
+            (JobStatus::Disputed, u64::MAX, true),
+        ] {
+            (details.job.status, details.job.window_deadline_height) =
+                (status, Some(deadline_height));
+            let jobs = [(details.id, &details.spec, &details.job)];
+            let reasons = client.fetch_shortages(batch, &record, &jobs).await.unwrap();
+            let actual =
+                reasons.iter().any(|reason| matches!(reason, WaitReason::VerifierFunds { .. }));
+            assert_eq!(actual, expected, "{reasons:?}");
+        }
     }
 }

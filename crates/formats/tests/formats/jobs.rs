@@ -608,3 +608,10 @@ fn a_scale_is_refused_in_every_encoding_and_quantity_column() {
         assert!(error.to_string().starts_with("line 1: "), "{error}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue legacy-currency-sign-refused")]
+fn a_yen_sign_in_shift_jis_may_follow_the_heading_of_the_limit() {
+    let result = read_jobs(&create_file_with_unit(b"\x81\x8f")[..], None);
+    assert!(result.is_ok(), "known issue legacy-currency-sign-refused");
+}

@@ -3,7 +3,7 @@
 use super::BatchArgument;
 use crate::{context::Context, output::print_message, progress::Progress};
 use anyhow::{Result, bail};
-use gerdt_client::{BatchError, Client, ClientError, OutcomeCounts, SubmissionState};
+use gerdt_client::{BatchError, Client, ClientError, OutcomeCounts};
 use gerdt_types::{AccountId, Batch, tables::Jobs};
 use serde_json::json;
 use std::time::Duration;
@@ -47,13 +47,8 @@ impl Arguments {
             bail!("timeout after {timeout_s} s: {cause}");
         };
         let (Batch { settled_count, total_payout, .. }, counts) = result?;
-        let OutcomeCounts {
-            failed_count,
-            unverified_count,
-            aborted_count,
-            placeholder_count,
-            submission_state,
-        } = counts;
+        let OutcomeCounts { failed_count, unverified_count, aborted_count, placeholder_count } =
+            counts;
         let settled_count = settled_count as usize - placeholder_count;
         let currency = &client.get_genesis().currency;
         let summary = json!({
@@ -64,8 +59,6 @@ impl Arguments {
             "aborted_count": aborted_count,
             "failed_count": failed_count,
             "unverified_count": unverified_count,
-            "placeholder_count": placeholder_count,
-            "submission_state": submission_state,
         });
         context.print_data(&summary, |stdout| {
             write!(stdout, "batch {batch_id} is settled: ")?;
@@ -75,8 +68,6 @@ impl Arguments {
                     stdout,
                     "it was cancelled, and also has {placeholder_count} placeholder(s)"
                 )?;
-            } else if submission_state == SubmissionState::Cancelled {
-                writeln!(stdout, "it was cancelled, so the other jobs of its file never ran")?;
             }
             if failed_count + unverified_count + aborted_count > 0 {
                 write!(stdout, "{failed_count} failed, {unverified_count} unverified")?;

@@ -222,6 +222,13 @@ fn unfunded_challenges_block_no_other_job_of_their_owner() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue on-time-unfunded-challenges-starve-owner")]
+fn unfunded_challenges_delay_no_other_job_until_their_leases_are_late() {
+    let actual = count_funded_challenges(12, 1, 64);
+    assert_eq!(actual, 4, "known issue on-time-unfunded-challenges-starve-owner");
+}
+
 /// An unfunded challenge's lease expires between any two leases of its owner. The funded jobs get
 /// half of that owner's leases, which is one in 4 periods.
 #[test]

@@ -1,0 +1,13 @@
+# A former event name came back without a confirmation
+
+**Found by** the tester of summaries, a model.
+
+**Symptom.** A paid batch was renamed from `flood`. A batch with other job ids then took that name, and a retry of the first under `flood` paid again.
+
+**Cause.** Taking a former name needed `--distinct-from` only for batches that share a job id, but it opens the name for every later submission.
+
+**Fix.** It needs the option for every other named batch.
+
+**Cost.** After many named nights, taking a former name needs many options. A new name needs none of them.
+
+**Test.** `a_former_name_needs_a_confirmation_for_a_batch_with_other_job_ids`.
