@@ -166,7 +166,9 @@ pub(super) async fn serve_streams(
         if table.count_connections() >= max_connection_count {
             table.evict_connection();
         }
-        if tasks.len() >= max_connection_count + MAX_CLOSING_CONNECTION_COUNT {
+        // A small listener may belong to a process with few descriptors.
+        let closing_count = MAX_CLOSING_CONNECTION_COUNT.min(max_connection_count / 2);
+        if tasks.len() >= max_connection_count + closing_count {
             // Waiting for a descriptor to be closed keeps their number bounded.
             if let Some(Ok(number)) = tasks.join_next().await {
                 table.remove_connection(number);
