@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use gerdt_vm::float::NAN_BOX;
-use gerdt_vm::instruction::register::{F0, SP};
+use gerdt_vm::instruction::register::F0;
 use gerdt_vm::instruction::{Condition, Operation, Register};
 use gerdt_vm::{Cpu, Instruction, Status, execute_step};
 
@@ -150,8 +150,8 @@ fn execute_extension(
         Instruction::Atomic { operation, byte_count, rs1, rs2, .. } => {
             operation.execute_access(byte_count, [rs1, rs2].map(read_register), cpu, memory).ok()
         }
-        Instruction::AdjustStack { operation, rs2, .. } => {
-            operation.adjust_stack(read_register(SP), read_register(rs2))
+        Instruction::AdjustStack { operation, rs1, rs2, .. } => {
+            operation.adjust_stack(read_register(rs1), read_register(rs2))
         }
         _ => None,
     }
@@ -166,8 +166,7 @@ fn convert_instruction(index: usize, instruction: Instruction) -> DecodedInstruc
         Jalr { rd, rs1, offset } | Load { rd, rs1, offset, .. } => (rd, rs1, 0, offset),
         Store { rs1, rs2, offset, .. } => (0, rs1, rs2, offset),
         OpImm { rd, rs1, immediate, .. } => (rd, rs1, 0, immediate),
-        Op { rd, rs1, rs2, .. } => (rd, rs1, rs2, 0),
-        AdjustStack { rd, rs2, .. } => (rd, SP, rs2, 0),
+        Op { rd, rs1, rs2, .. } | AdjustStack { rd, rs1, rs2, .. } => (rd, rs1, rs2, 0),
         Float(instruction) => (instruction.rd, instruction.sources[0], instruction.sources[1], 0),
         Atomic { rd, rs1, rs2, .. } => (rd, rs1, rs2, 0),
         Csr(instruction) => (instruction.rd, instruction.rs1, 0, 0),

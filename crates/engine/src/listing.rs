@@ -26,13 +26,15 @@ impl Listing {
             Some((program.read_code(pc, length as usize)? as u32, length))
         };
         while program.read_code(pc, 2).is_some() {
-            let (instruction, length) = match fetch_encoding(pc) {
-                Some((bits, length)) => {
-                    let fetch_next = || fetch_encoding(pc + length).map(|(bits, _)| bits);
-                    (version.decode_with_lookahead(bits, fetch_next), length)
-                }
+            let (mut instruction, length) = match fetch_encoding(pc) {
+                Some((bits, length)) => (version.decode_instruction(bits), length),
                 None => (Instruction::Illegal, 2),
             };
+            if let Instruction::Op { operation, rd, rs1, rs2 } = instruction
+                && version.is_stack_allocation(operation, rd, pc + length, fetch_encoding)
+            {
+                instruction = Instruction::AdjustStack { operation, rd, rs1, rs2 };
+            }
             listing
                 .indices
                 .extend(&[listing.addresses.len() as u32, u32::MAX][..length as usize / 2]);

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use crate::float::{FloatOperation, Format};
-use crate::instruction::register::{F0, SP};
+use crate::instruction::register::F0;
 use crate::instruction::{AtomicOperation, FloatInstruction, Instruction, Operation, Register};
 
 const REGISTER_NAMES: [&str; 64] = [
@@ -128,8 +128,9 @@ impl fmt::Display for Instruction {
             }
             Self::Store { rs1, rs2, offset, .. } => (vec![rs2], format_address(rs1, offset)),
             Self::OpImm { rd, rs1, immediate, .. } => (vec![rd, rs1], immediate.to_string()),
-            Self::Op { rd, rs1, rs2, .. } => (vec![rd, rs1], format_registers(&[rs2])),
-            Self::AdjustStack { rd, rs2, .. } => (vec![rd, SP], format_registers(&[rs2])),
+            Self::Op { rd, rs1, rs2, .. } | Self::AdjustStack { rd, rs1, rs2, .. } => {
+                (vec![rd, rs1], format_registers(&[rs2]))
+            }
             Self::Float(FloatInstruction { operation, rounding, rd, sources, .. }) => {
                 let mut operands = format_registers(&sources[..operation.get_operand_count()]);
                 if let Some(rounding) = rounding.filter(|_| operation.has_rounding()) {

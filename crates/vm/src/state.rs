@@ -236,13 +236,13 @@ impl Cpu {
         hash_value(&MACHINE_KEY, &(self, memory_root))
     }
 
-    /// Whether `byte_count` bytes of an instruction can be fetched at `pc`.
+    /// Whether `byte_count` bytes of an instruction can be fetched at `address`.
     #[inline]
-    pub fn can_fetch(&self, byte_count: u64) -> bool {
+    pub fn can_fetch(&self, address: u64, byte_count: u64) -> bool {
         let alignment = self.get_version().get_instruction_alignment();
-        self.pc.is_multiple_of(alignment)
-            && self.is_addressable(self.pc, byte_count)
-            && self.pc + byte_count.saturating_sub(alignment) < self.code_end
+        address.is_multiple_of(alignment)
+            && self.is_addressable(address, byte_count)
+            && address + byte_count.saturating_sub(alignment) < self.code_end
     }
 
     /// Whether the guest may read `byte_count` bytes at `address`.

@@ -72,10 +72,10 @@ pub fn execute_step(cpu: &mut Cpu, memory: &mut impl Memory) {
 /// Returns the next pc, or a terminal status with registers and memory unchanged.
 #[inline(always)]
 fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, Status> {
-    let (bits, length) = fetch_encoding(cpu, memory, 0)?;
+    let (bits, length) = fetch_encoding(cpu, memory, cpu.pc)?;
     let (pc, next_pc) = (cpu.pc, cpu.pc + length);
-    let fetch_next = || fetch_encoding(cpu, memory, length).ok().map(|(bits, _)| bits);
-    match cpu.get_version().decode_with_lookahead(bits, fetch_next) {
+    let version = cpu.get_version();
+    match version.decode_instruction(bits) {
         Instruction::Lui { rd, immediate } => cpu.set_register(rd, immediate as u64),
         Instruction::Auipc { rd, immediate } => cpu.set_register(rd, add_offset(pc, immediate)),
         Instruction::Jal { rd, offset } => {
@@ -112,13 +112,16 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
             cpu.set_register(rd, operation.compute_value(cpu.get_register(rs1), immediate as u64));
         }
         Instruction::Op { operation, rd, rs1, rs2 } => {
-            cpu.set_register(
-                rd,
-                operation.compute_value(cpu.get_register(rs1), cpu.get_register(rs2)),
-            );
+            let (left, right) = (cpu.get_register(rs1), cpu.get_register(rs2));
+            let is_overflow = operation.adjust_stack(left, right).is_none()
+                && version.is_stack_allocation(operation, rd, next_pc, |address| {
+                    fetch_encoding(cpu, memory, address).ok()
+                });
+            trap_unless(!is_overflow, Trap::StackOverflow)?;
+            cpu.set_register(rd, operation.compute_value(left, right));
         }
-        Instruction::AdjustStack { operation, rd, rs2 } => {
-            let value = operation.adjust_stack(cpu.get_register(SP), cpu.get_register(rs2));
+        Instruction::AdjustStack { operation, rd, rs1, rs2 } => {
+            let value = operation.adjust_stack(cpu.get_register(rs1), cpu.get_register(rs2));
             cpu.set_register(rd, value.ok_or(Status::Trapped(Trap::StackOverflow))?);
         }
         Instruction::Float(instruction) => {
@@ -157,20 +160,20 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
     Ok(next_pc)
 }
 
-/// Returns the encoding of the instruction `offset` bytes after the pc, and its length in bytes.
+/// Returns the encoding of the instruction at `address`, and its length in bytes.
 #[inline(always)]
 pub(crate) fn fetch_encoding(
     cpu: &Cpu,
     memory: &mut impl Memory,
-    offset: u64,
+    address: u64,
 ) -> Result<(u32, u64), Status> {
-    trap_unless(cpu.can_fetch(offset + 2), Trap::FetchFault)?;
-    let parcel = memory.fetch_parcel(cpu.pc + offset);
+    trap_unless(cpu.can_fetch(address, 2), Trap::FetchFault)?;
+    let parcel = memory.fetch_parcel(address);
     if cpu.get_version().get_instruction_length(parcel) == 2 {
         return Ok((parcel, 2));
     }
-    trap_unless(cpu.can_fetch(offset + 4), Trap::FetchFault)?;
-    Ok((parcel | memory.fetch_parcel(cpu.pc + offset + 2) << 16, 4))
+    trap_unless(cpu.can_fetch(address, 4), Trap::FetchFault)?;
+    Ok((parcel | memory.fetch_parcel(address + 2) << 16, 4))
 }
 
 #[inline(always)]
@@ -347,11 +350,12 @@ impl Condition {
 impl Operation {
     /// Computes `sp` after [`Instruction::AdjustStack`], or `None` if the frame ends below the stack.
     ///
-    /// A `stack_pointer` below [`INPUT_BASE`] belongs to a stack in RAM, whose bounds only the program knows.
+    /// If `left` and `right` are below [`INPUT_BASE`], the stack is in RAM, and only the program knows its bounds.
     #[inline(always)]
-    pub fn adjust_stack(self, stack_pointer: u64, operand: u64) -> Option<u64> {
-        let value = self.compute_value(stack_pointer, operand);
-        ((stack_pointer as i64) < INPUT_BASE as i64 || value as i64 >= v2::STACK_BASE as i64)
+    pub fn adjust_stack(self, left: u64, right: u64) -> Option<u64> {
+        let value = self.compute_value(left, right);
+        ((left as i64).max(right as i64) < INPUT_BASE as i64
+            || value as i64 >= v2::STACK_BASE as i64)
             .then_some(value)
     }
 

@@ -81,7 +81,7 @@ impl Witness {
     pub fn get_instruction_word(&self) -> Option<u32> {
         let Self::Running { cpu, memory_root, proofs } = self else { return None };
         let mut memory = PartialMemory::new(*memory_root, |index| find_proof(proofs, index));
-        fetch_encoding(cpu, &mut memory, 0)
+        fetch_encoding(cpu, &mut memory, cpu.pc)
             .ok()
             .filter(|_| !proofs.is_empty())
             .map(|(bits, _)| bits)

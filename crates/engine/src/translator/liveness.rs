@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 
 use gerdt_vm::Instruction;
 use gerdt_vm::instruction::Register;
-use gerdt_vm::instruction::register::SP;
 
 use super::ir::{PC, REGISTER_COUNT, RegisterMask, Target, Tree, list_bits};
 use crate::listing::get_target_index;
@@ -56,8 +55,9 @@ impl Flow {
         let (destination, read_mask) = match instruction {
             Lui { rd, .. } | Auipc { rd, .. } | Jal { rd, .. } => (rd, 0),
             Load { rd, rs1, .. } | OpImm { rd, rs1, .. } => (rd, 1 << rs1),
-            Op { rd, rs1, rs2, .. } | Atomic { rd, rs1, rs2, .. } => (rd, 1 << rs1 | 1 << rs2),
-            AdjustStack { rd, rs2, .. } => (rd, 1 << SP | 1 << rs2),
+            Op { rd, rs1, rs2, .. }
+            | AdjustStack { rd, rs1, rs2, .. }
+            | Atomic { rd, rs1, rs2, .. } => (rd, 1 << rs1 | 1 << rs2),
             Store { rs1, rs2, .. } | Branch { rs1, rs2, .. } => (0, 1 << rs1 | 1 << rs2),
             Float(float) => {
                 (float.rd, float.sources.iter().fold(0, |mask, source| mask | 1 << source))

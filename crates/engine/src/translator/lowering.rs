@@ -2,7 +2,7 @@
 
 use gerdt_vm::Instruction;
 use gerdt_vm::float::Format;
-use gerdt_vm::instruction::register::{F0, RA, SP};
+use gerdt_vm::instruction::register::{F0, RA};
 use gerdt_vm::instruction::{Condition, Operation, Register};
 use gerdt_vm::layout::v2::STACK_BASE;
 use gerdt_vm::layout::{INPUT_BASE, PROGRAM_BASE};
@@ -309,8 +309,8 @@ impl TreeLowering<'_> {
                     ),
                 )
             }
-            Instruction::AdjustStack { operation, rd, rs2 } => {
-                (rd, self.lower_stack_adjustment(operation, rs2))
+            Instruction::AdjustStack { operation, rd, rs1, rs2 } => {
+                (rd, self.lower_stack_adjustment(operation, [rs1, rs2]))
             }
             Instruction::Load { byte_count, is_signed, rd, rs1, offset } => {
                 let address = self.lower_address(rs1, offset);
@@ -359,11 +359,13 @@ impl TreeLowering<'_> {
     }
 
     /// Returns the new `sp`. An overflow faults on a load from the null guard, which otherwise reads the code.
-    fn lower_stack_adjustment(&mut self, operation: Operation, rs2: Register) -> Value {
-        let operands = [SP, rs2].map(|register| self.read_register(register));
+    fn lower_stack_adjustment(&mut self, operation: Operation, sources: [Register; 2]) -> Value {
+        let operands = sources.map(|register| self.read_register(register));
         let builder = &mut self.builder;
         let value = builder.add_operation(operation, operands, None);
-        let is_in_ram = builder.apply_constant(Operation::Slt, operands[0], INPUT_BASE);
+        let ram_flags =
+            operands.map(|operand| builder.apply_constant(Operation::Slt, operand, INPUT_BASE));
+        let is_in_ram = builder.add_operation(Operation::And, ram_flags, None);
         let is_below_stack = builder.apply_constant(Operation::Slt, value, STACK_BASE);
         let is_in_stack = builder.apply_constant(Operation::Xor, is_below_stack, 1);
         let is_valid = builder.add_operation(Operation::Or, [is_in_ram, is_in_stack], None);

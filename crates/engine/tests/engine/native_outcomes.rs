@@ -250,25 +250,23 @@ fn no_array_of_clang_skips_the_gap_below_the_stack_without_the_sdk() {
 /// Without optimization, clang subtracts from a copy of `sp`.
 #[test]
 #[ignore = "needs clang and gcc-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue stock-frame-skips-stack-guard")]
 fn no_array_of_a_clang_debug_build_skips_the_gap_below_the_stack_without_the_sdk() {
     let elf = compile_stack_with_plain_clang("-O0", "tests/stack.c");
     assert!(run_model(&elf, "16000000 1").is_ok());
     // This frame ends in the heap.
     let actual = run_model(&elf, "2050000000 1");
-    assert!(actual.is_err(), "known issue stock-frame-skips-stack-guard");
+    assert_eq!(actual, Err(Status::Trapped(Trap::StackOverflow)));
 }
 
 /// clang spills the array's address between the subtraction and the move to `sp`.
 #[test]
 #[ignore = "needs clang and gcc-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue stock-frame-skips-stack-guard")]
 fn no_spilled_array_of_clang_skips_the_gap_below_the_stack_without_the_sdk() {
     let elf = compile_stack_with_plain_clang("-O2", "tests/spilled_arrays.c");
     assert_eq!(run_model(&elf, "100 100 1000").as_deref(), Ok("4200"));
     // This array ends in the heap.
     let actual = run_model(&elf, "16000 16000 1000");
-    assert!(actual.is_err(), "known issue stock-frame-skips-stack-guard");
+    assert_eq!(actual, Err(Status::Trapped(Trap::StackOverflow)));
 }
 
 #[test]

@@ -19,18 +19,22 @@ fn frames_of_every_size_agree_after_translation() {
         (RAM_BASE + 8192, 4096, false),
     ] {
         for allocation in [
-            [addi(T1, T0, 0), sub(SP, SP, T1), addi(ZERO, ZERO, 0)],
-            [sub(T1, ZERO, T0), add(SP, SP, T1), addi(ZERO, ZERO, 0)],
-            [addi(T1, T0, 0), sub(T1, SP, T1), addi(SP, T1, 0)],
-            [sub(T1, ZERO, T0), add(A1, T1, SP), add(SP, ZERO, A1)],
+            vec![addi(T1, T0, 0), sub(SP, SP, T1), addi(ZERO, ZERO, 0)],
+            vec![sub(T1, ZERO, T0), add(SP, SP, T1), addi(ZERO, ZERO, 0)],
+            vec![addi(T1, T0, 0), sub(T1, SP, T1), addi(SP, T1, 0)],
+            vec![sub(T1, ZERO, T0), add(A1, T1, SP), add(SP, ZERO, A1)],
+            vec![addi(A1, SP, 0), sub(A1, A1, T0), addi(SP, A1, 0)],
+            vec![addi(A1, SP, 0), sub(T1, ZERO, T0), add(T1, T1, A1), addi(SP, T1, 0)],
+            vec![sub(T1, SP, T0), andi(A1, T1, -64), addi(T1, ZERO, 0), addi(SP, A1, 0)],
+            vec![sub(A1, SP, T0), jal(ZERO, 8), addi(A1, ZERO, 0), addi(SP, A1, 0)],
         ] {
             // The loop allocates 0 bytes 2^16 times, and then `frame_bytes`. It accesses no frame.
             let code = [
                 load_immediate(SP, stack_pointer),
                 load_immediate(A0, frame_bytes),
                 vec![addi(A2, A2, 1), srli(T0, A2, 16), sltu(T0, ZERO, T0), mul(T0, T0, A0)],
-                allocation.to_vec(),
-                vec![add(SP, SP, T0), jal(ZERO, -32)],
+                allocation.clone(),
+                vec![add(SP, SP, T0), jal(ZERO, -20 - 4 * allocation.len() as i32)],
             ];
             let elf = build_extended_elf(&code.concat(), &[]);
             let jobs = create_jobs(&elf, 700_000);

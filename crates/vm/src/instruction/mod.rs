@@ -1,5 +1,6 @@
 //! Instructions and their decoders.
 
+mod allocation;
 mod compressed;
 pub(crate) mod extensions;
 
@@ -145,10 +146,11 @@ pub enum Instruction {
         rs2: Register,
     },
     /// `add sp, sp, rs2` or `sub sp, sp, rs2` in machine version 3, where they trap on a stack overflow.
-    /// `rd` is another register if the next instruction moves it to `sp`.
+    /// An engine also uses it for each instruction that satisfies [`MachineVersion::is_stack_allocation`].
     AdjustStack {
         operation: Operation,
         rd: Register,
+        rs1: Register,
         rs2: Register,
     },
     Float(FloatInstruction),
@@ -194,38 +196,10 @@ impl MachineVersion {
                 rd: register::SP,
                 rs1: register::SP,
                 rs2,
-            }) if self >= Self::V3 => Instruction::AdjustStack { operation, rd: register::SP, rs2 },
-            _ => instruction.unwrap_or(Instruction::Illegal),
-        }
-    }
-
-    /// Like [`Self::decode_instruction`], and recognizes clang's allocation `sub rd, sp, rs2; mv sp, rd`, or that with `add`.
-    ///
-    /// `fetch_next` returns the next instruction's encoding. It is called only for a sum or difference of `sp` in version 3.
-    #[inline(always)]
-    pub fn decode_with_lookahead(
-        self,
-        bits: u32,
-        fetch_next: impl FnOnce() -> Option<u32>,
-    ) -> Instruction {
-        use Instruction::{AdjustStack, Op, OpImm};
-        use Operation::{Add, Sub};
-        use register::{SP, ZERO};
-        let instruction = self.decode_instruction(bits);
-        match instruction {
-            Op { operation: operation @ (Add | Sub), rd, rs1: SP, rs2 }
-            | Op { operation: operation @ Add, rd, rs1: rs2, rs2: SP }
-                if self >= Self::V3 && rd != ZERO =>
-            {
-                let moves = [
-                    OpImm { operation: Add, rd: SP, rs1: rd, immediate: 0 },
-                    Op { operation: Add, rd: SP, rs1: ZERO, rs2: rd },
-                ];
-                let is_allocation =
-                    fetch_next().is_some_and(|bits| moves.contains(&self.decode_instruction(bits)));
-                if is_allocation { AdjustStack { operation, rd, rs2 } } else { instruction }
+            }) if self >= Self::V3 => {
+                Instruction::AdjustStack { operation, rd: register::SP, rs1: register::SP, rs2 }
             }
-            _ => instruction,
+            _ => instruction.unwrap_or(Instruction::Illegal),
         }
     }
 }

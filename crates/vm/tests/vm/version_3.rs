@@ -132,3 +132,53 @@ fn a_frame_that_ends_in_ram_traps_only_from_version_3() {
     let coroutine = [add(SP, ZERO, A0), addi(A0, ZERO, 64), sub(SP, SP, A0)];
     assert_eq!(run_code(&coroutine), [Status::Halted; 2]);
 }
+
+/// Runs `code` after a subtraction from `sp` that gives `a1` the address in RAM that `a0` has.
+fn run_after_subtraction(padding_count: usize, code: &[u32]) -> Status {
+    let code = [
+        &vec![addi(ZERO, ZERO, 0); padding_count][..],
+        &load_immediate(A0, RAM_END - 64),
+        &[sub(A1, SP, A0), sub(A1, SP, A1)],
+        code,
+    ];
+    check_all_steps(&mut create_job(MachineVersion::V3, &code.concat(), 1, 1)).status
+}
+
+#[test]
+fn a_subtraction_traps_only_if_its_result_reaches_the_stack_pointer() {
+    for (code, is_overflow) in [
+        (vec![sd(A1, SP, -8)], true),
+        (vec![addi(A2, ZERO, -64), and(A1, A2, A1)], true),
+        (vec![addi(A2, A1, 0), addi(A1, ZERO, 0), andi(A1, A2, -64)], true),
+        (vec![addi(A1, A0, 0)], false),
+        (vec![sd(A0, SP, -8), ld(A1, SP, -8)], false),
+        (vec![beq(ZERO, ZERO, 8)], false),
+        (vec![jal(ZERO, 8)], false),
+    ] {
+        let expected =
+            if is_overflow { Status::Trapped(Trap::StackOverflow) } else { Status::Halted };
+        let actual = run_after_subtraction(0, &[&code[..], &[addi(SP, A1, 0)]].concat());
+        assert_eq!(actual, expected, "{code:x?}");
+    }
+    for offset in [-1 << 20, 1 << 19] {
+        assert_eq!(
+            run_after_subtraction(0, &[jal(ZERO, offset)]),
+            Status::Trapped(Trap::FetchFault)
+        );
+    }
+}
+
+#[test]
+fn the_longest_lookahead_has_a_valid_witness_at_every_offset_in_a_leaf() {
+    let create_padding = |count| vec![addi(ZERO, ZERO, 0); count];
+    let code = [
+        create_padding(30),
+        vec![jal(ZERO, 4 * 161)],
+        create_padding(160 + 31),
+        vec![addi(SP, A1, 0)],
+    ];
+    for padding_count in 0..gerdt_vm::layout::LEAF_BYTES as usize / 4 {
+        let actual = run_after_subtraction(padding_count, &code.concat());
+        assert_eq!(actual, Status::Trapped(Trap::StackOverflow), "{padding_count}");
+    }
+}

@@ -1,7 +1,6 @@
 //! Confirms, by another algorithm than the translator's, which registers may be wrong at an exit.
 
 use gerdt_vm::Instruction;
-use gerdt_vm::instruction::register::SP;
 
 use crate::translator::ir::{PC, RegisterMask};
 use crate::translator::liveness::CONVERGENCE_STEPS;
@@ -21,8 +20,9 @@ fn summarize_instruction(code: &[Instruction], index: usize) -> Summary {
         Load { rd, rs1, .. } | OpImm { rd, rs1, .. } => ([rs1, 0, 0], rd, [4, 4]),
         Float(instruction) => (instruction.sources, instruction.rd, [4, 4]),
         Csr(instruction) => ([instruction.rs1, 0, 0], instruction.rd, [4, 4]),
-        Op { rd, rs1, rs2, .. } | Atomic { rd, rs1, rs2, .. } => ([rs1, rs2, 0], rd, [4, 4]),
-        AdjustStack { rd, rs2, .. } => ([SP, rs2, 0], rd, [4, 4]),
+        Op { rd, rs1, rs2, .. }
+        | AdjustStack { rd, rs1, rs2, .. }
+        | Atomic { rd, rs1, rs2, .. } => ([rs1, rs2, 0], rd, [4, 4]),
         Store { rs1, rs2, .. } => ([rs1, rs2, 0], 0, [4, 4]),
         Branch { rs1, rs2, offset, .. } => ([rs1, rs2, 0], 0, [4, offset]),
         Jal { rd, offset } => ([0, 0, 0], rd, [offset; 2]),

@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use gerdt_vm::Instruction;
 use gerdt_vm::float::Format;
-use gerdt_vm::instruction::register::{F0, SP};
+use gerdt_vm::instruction::register::F0;
 use gerdt_vm::instruction::{Condition, Operation, Register};
 use gerdt_vm::layout::v2::STACK_BASE;
 use gerdt_vm::layout::{INPUT_BASE, PROGRAM_BASE};
@@ -174,16 +174,20 @@ impl Guest {
                 terms.apply_operation(operation, self.read_register(rs1), self.read_register(rs2)),
             ),
             // A load that faults exactly if the instruction traps stands for the trap.
-            Instruction::AdjustStack { operation, rd, rs2 } => {
-                let old = self.read_register(SP);
-                let word = terms.apply_operation(operation, old, self.read_register(rs2));
-                let [is_in_ram, is_in_stack] =
-                    [(Condition::Lt, old, INPUT_BASE), (Condition::Ge, word, STACK_BASE)].map(
-                        |(condition, left, right)| {
-                            let bit = terms.test_condition(condition, left, Word::Constant(right));
-                            terms.widen_bit(bit)
-                        },
-                    );
+            Instruction::AdjustStack { operation, rd, rs1, rs2 } => {
+                let (left, right) = (self.read_register(rs1), self.read_register(rs2));
+                let word = terms.apply_operation(operation, left, right);
+                let [is_left_in_ram, is_right_in_ram, is_in_stack] = [
+                    (Condition::Lt, left, INPUT_BASE),
+                    (Condition::Lt, right, INPUT_BASE),
+                    (Condition::Ge, word, STACK_BASE),
+                ]
+                .map(|(condition, value, bound)| {
+                    let bit = terms.test_condition(condition, value, Word::Constant(bound));
+                    terms.widen_bit(bit)
+                });
+                let is_in_ram =
+                    terms.apply_operation(Operation::And, is_left_in_ram, is_right_in_ram);
                 let is_valid = terms.apply_or(is_in_ram, is_in_stack);
                 let base =
                     terms.apply_constant(Operation::Sll, is_valid, PROGRAM_BASE.ilog2().into());

@@ -3,7 +3,7 @@
 //! It assumes that every iteration computes them as the sample's first one does.
 
 use gerdt_vm::Instruction;
-use gerdt_vm::instruction::register::{F0, SP};
+use gerdt_vm::instruction::register::F0;
 use gerdt_vm::instruction::{FloatInstruction, Operation, Register};
 
 use crate::interpreter::Observation;
@@ -166,8 +166,10 @@ fn convert_arithmetic(instruction: Instruction, pc: u64) -> Option<Statement> {
     use Operand::Constant;
     let read = |register| if register == 0 { Constant(0) } else { Operand::Register(register) };
     let (destination, operation, operands) = match instruction {
-        Instruction::Op { operation, rd, rs1, rs2 } => (rd, operation, [read(rs1), read(rs2)]),
-        Instruction::AdjustStack { operation, rd, rs2 } => (rd, operation, [read(SP), read(rs2)]),
+        Instruction::Op { operation, rd, rs1, rs2 }
+        | Instruction::AdjustStack { operation, rd, rs1, rs2 } => {
+            (rd, operation, [read(rs1), read(rs2)])
+        }
         Instruction::OpImm { operation, rd, rs1, immediate } => {
             (rd, operation, [read(rs1), Constant(immediate as u64)])
         }
