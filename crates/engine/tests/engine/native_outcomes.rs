@@ -775,12 +775,39 @@ fn a_mapping_under_another_name_is_checked_in_every_source() {
 
 #[test]
 #[ignore = "needs gcc-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue truncation-checks-miss-sdk-builds")]
 fn a_load_of_absent_bytes_from_a_writable_mapping_fails_the_job() {
-    let elf = compile_reader("-O2");
-    assert_eq!(read_element(&elf, "writable", 499).as_deref(), Ok("3"));
-    let actual = read_element(&elf, "writable", 500);
-    assert!(actual.is_err(), "known issue truncation-checks-miss-sdk-builds");
+    assert_absent_element_fails(&["writable"]);
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_writable_mapping_is_checked_until_the_model_writes_past_the_end_of_the_file() {
+    for option in ["-O0", "-O2", "-D_FORTIFY_SOURCE=2", "-D_FILE_OFFSET_BITS=64"] {
+        let elf =
+            compile_guest("gerdt-cc", &[option, "tests/writable_data.c", "tests/clear_element.c"]);
+        for method in ["load", "update", "second"] {
+            assert_eq!(read_element(&elf, method, 499).as_deref(), Ok("3"), "{option} {method}");
+            let expected = Err(Status::Trapped(ABSENT_DATA.to_trap()));
+            assert_eq!(read_element(&elf, method, 500), expected, "{option} {method}");
+        }
+        for method in ["sentinel", "call", "memset", "sscanf", "sprintf", "reuse", "terminator"] {
+            assert_eq!(read_element(&elf, method, 500).as_deref(), Ok("0"), "{option} {method}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_separately_compiled_source_may_append_a_sentinel_to_a_writable_mapping() {
+    for (environment, is_checked) in [("", false), ("GERDT_MAPS_DATA=2", true)] {
+        let script = format!(
+            r#"{environment} sdk/gerdt-cc -c tests/clear_element.c -o "$0.o" &&
+            sdk/gerdt-cc tests/writable_data.c "$0.o" -o "$0" && rm "$0.o""#
+        );
+        let elf = build_file(Command::new("bash").args(["-c", &script]));
+        assert_eq!(read_element(&elf, "call", 500).as_deref(), Ok("0"), "{environment}");
+        assert_eq!(read_element(&elf, "load", 500).is_err(), is_checked, "{environment}");
+    }
 }
 
 #[test]

@@ -1,0 +1,1 @@
+void clear_element(double *elements, long index) { elements[index] = 0; }
