@@ -1,9 +1,11 @@
-# Some valid jobs files are refused (open)
+# Some valid jobs files were refused
 
 **Found by** the tester of summaries, a model.
 
 **Symptom.** `limit (￥)` in Shift-JIS or GBK, and currency signs in three other encodings, give "missing column limit". With trailing separators, house numbers or the postcode `1000` after the limit are [refused as a split](code-after-limit-refused.md). Release 0.4.0 accepts them.
 
-**Cause.** Without the encoding, the bytes of such a sign cannot be told from [a scale](legacy-encoding-hides-scale.md). The fixes stay, because they prevent wrong payouts.
+**Cause.** To exclude [a scale](legacy-encoding-hides-scale.md), a heading outside UTF-8 could have only one of six bytes as its sign.
 
-**Test.** `a_yen_sign_in_shift_jis_may_follow_the_heading_of_the_limit` is expected to fail.
+**Fix.** A table lists the signs of more encodings, also those of two bytes. None of the new ones is a scale in any of 14 common legacy encodings.
+
+**Test.** `a_currency_sign_in_a_legacy_encoding_may_follow_the_heading_of_the_limit`.

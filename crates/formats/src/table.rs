@@ -7,7 +7,7 @@ use iso_currency::Currency;
 use regex::bytes::Regex;
 use serde::Serialize;
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    collections::{BTreeMap, HashMap, VecDeque},
     fmt::Display,
     io::{self, Read, Write},
     sync::LazyLock,
@@ -27,6 +27,32 @@ const QUANTITY_COLUMNS: [&str; 6] =
     ["limit", "step_limit", "expected_steps", "memory_bytes", "steps", "result_bytes"];
 static CURRENCY_SIGN: LazyLock<regex::Regex> =
     LazyLock::new(|| regex::Regex::new(r"[\p{Sc}--¤]").expect("valid pattern"));
+const LEGACY_CURRENCY_SIGNS: &[(&[u8], char)] = &[
+    // Windows-1252.
+    (b"\x80", '€'),
+    (b"\xa3", '£'),
+    (b"\xa5", '¥'),
+    // Windows-1251, ISO 8859-15 and Mac OS Roman.
+    (b"\x88", '€'),
+    (b"\xa4", '€'),
+    (b"\xdb", '€'),
+    // The DOS code pages 437, 850 and 858.
+    (b"\x9c", '£'),
+    (b"\xd5", '€'),
+    // Windows-874.
+    (b"\xdf", '฿'),
+    // Shift-JIS.
+    (b"\x81\x8f", '￥'),
+    (b"\x81\x90", '＄'),
+    (b"\x81\x92", '￡'),
+    // EUC-JP.
+    (b"\xa1\xef", '￥'),
+    // GBK.
+    (b"\xa3\xa4", '￥'),
+    (b"\xa1\xe7", '＄'),
+    // EUC-KR.
+    (b"\xa3\xdc", '￦'),
+];
 /// A title such as `Total: 1,250,000.00 EUR`, whose only commas group digits.
 static LABELLED_AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"^[^,]+: [^0-9,]*[1-9][0-9]{0,2}(?:,[0-9]{3})+(?:\.[0-9]+)?[^0-9,]*,*$")
@@ -79,11 +105,6 @@ static LIMIT_AND_TEXT: LazyLock<Regex> = LazyLock::new(|| {
 /// A `limit` and a cell that also read as cents padded to four decimals, as SQL prints money.
 static PADDED_LIMIT: LazyLock<Regex> =
     LazyLock::new(|| Regex::new("^[0-9]+,[0-9]{2}00$").expect("valid pattern"));
-/// A [`SPLIT_LIMIT`] that is unlikely to be two values, even in a spreadsheet's file.
-static PROBABLE_SPLIT_LIMIT: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r",00(?:[^1-9]|$)|,0[0-9]+\.|^[0-9]{1,3},(?:0[0-9]{2}|[0-9]{3}\.)|^[0-9],[0-9]+[eE][-+]?[0-9]")
-        .expect("valid pattern")
-});
 /// Two cells that also read as one name, such as `Acme,Ltd`.
 static SPLIT_WORDS: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"\p{L}\.?[,;|]\p{L}").expect("valid pattern"));
@@ -173,19 +194,25 @@ impl CellPosition<'_> {
     }
 }
 
-/// Decodes UTF-8, or ASCII with no-break spaces and one currency sign of a single-byte encoding.
+/// Decodes UTF-8, or ASCII with no-break spaces and one of [`LEGACY_CURRENCY_SIGNS`].
 /// Any other bytes can be a scale: GBK encodes `％` as Windows-1252 does `£¥`.
 fn decode_heading(heading: &[u8]) -> Option<String> {
     if let Ok(text) = str::from_utf8(heading) {
         return Some(text.into());
     }
-    let characters = heading.iter().map(|&byte| match byte {
-        ..0x80 | 0xa0 | 0xa3 | 0xa5 => Some(char::from(byte)),
-        // Windows-1252, Windows-1251, ISO 8859-15 and Mac OS Roman.
-        0x80 | 0x88 | 0xa4 | 0xdb => Some('€'),
-        _ => None,
-    });
-    characters.collect::<Option<String>>().filter(|text| CURRENCY_SIGN.find_iter(text).count() <= 1)
+    let decode_ascii = |bytes: &[u8]| -> Option<String> {
+        bytes
+            .iter()
+            .map(|&byte| matches!(byte, ..0x80 | 0xa0).then_some(char::from(byte)))
+            .collect()
+    };
+    decode_ascii(heading).or_else(|| {
+        LEGACY_CURRENCY_SIGNS.iter().find_map(|&(bytes, sign)| {
+            let index = heading.windows(bytes.len()).position(|window| window == bytes)?;
+            let (prefix, suffix) = (&heading[..index], &heading[index + bytes.len()..]);
+            Some(format!("{}{sign}{}", decode_ascii(prefix)?, decode_ascii(suffix)?))
+        })
+    })
 }
 
 impl Schema {
@@ -512,19 +539,18 @@ impl TableRow<'_> {
             let is_split_number = GROUPED_NUMBER.is_match(text)
                 || (name == "input" && DECIMAL_COMMA_NUMBER.is_match(text));
             let is_split_value = is_split_number && name != "job_id";
-            let kind = if is_split_limit && PROBABLE_SPLIT_LIMIT.is_match(text) {
-                SplitKind::ProbableLimit
-            } else if is_split_limit || (is_split_value && is_suffix_ignored) {
-                SplitKind::Number
-            } else if is_split_value
-                || (name == "limit" && is_suffix_ignored && PADDED_LIMIT.is_match(text))
-                || (is_suffix_ignored && is_split_text())
-                || (!is_spaced && cells[index + 1].starts_with(b" "))
-            {
-                SplitKind::Other
-            } else {
-                is_split_number.then_some(SplitKind::Id)?
-            };
+            let is_padded_limit = name == "limit" && PADDED_LIMIT.is_match(text);
+            let kind =
+                if is_split_limit || (is_suffix_ignored && (is_split_value || is_padded_limit)) {
+                    SplitKind::Number
+                } else if is_split_value
+                    || (is_suffix_ignored && is_split_text())
+                    || (!is_spaced && cells[index + 1].starts_with(b" "))
+                {
+                    SplitKind::Other
+                } else {
+                    is_split_number.then_some(SplitKind::Id)?
+                };
             Some((name, kind))
         });
         splits.max_by_key(|&(_, kind)| kind)
@@ -534,14 +560,13 @@ impl TableRow<'_> {
 /// What two cells also read as. Each kind is refused in more files than the previous one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum SplitKind {
-    /// A `job_id` with digit groups. It is refused if both of the next two conditions hold.
+    /// A `job_id` with digit groups. It is refused if the lines differ in length, and no other row
+    /// has a number after its `job_id`.
     Id,
     /// Refused if the lines differ in length.
     Other,
-    /// Also refused if no unambiguous row has a number in the second cell's column.
-    Number,
     /// Always refused.
-    ProbableLimit,
+    Number,
 }
 
 /// Refuses a row that has a second reading, by its [`SplitKind`].
@@ -550,11 +575,10 @@ struct SplitDetector {
     first_error: Option<TableError>,
     /// A spreadsheet pads the header and all rows to one length, and quotes every separator.
     has_unequal_lengths: bool,
-    /// By the index of the cell that may hold the rest of a number, whether it has a leading zero,
-    /// and whether it is only a number.
-    number_errors: BTreeMap<(usize, bool, bool), TableError>,
-    /// The keys of `number_errors` that a cell in a row without a split number disproves.
-    numeric_indexes: BTreeSet<(usize, bool, bool)>,
+    /// By whether the cell after `job_id` has a leading zero.
+    id_errors: BTreeMap<bool, TableError>,
+    /// The largest key of `id_errors` that a row without a split disproves.
+    max_disproved_key: Option<bool>,
 }
 
 impl SplitDetector {
@@ -565,52 +589,32 @@ impl SplitDetector {
         source: &[u8],
     ) -> Result<(), TableError> {
         self.has_unequal_lengths |= row.record.len() != row.columns.len();
-        let has_leading_zero = |cell: &[u8]| matches!(cell, [b'0', b'0'..=b'9', ..]);
-        let is_number = |cell: &[u8]| cell.iter().all(|byte| matches!(byte, b'0'..=b'9' | b'.'));
-        let split = row.find_split_column(schema, source);
-        if let Some((name, kind)) = split
-            && let Some(position) = row.find_position(name)
-        {
-            let create_error = || position.create_error(SPLIT_VALUE);
-            if kind == SplitKind::ProbableLimit {
-                return Err(create_error());
+        let create_error = |name| row.create_cell_error(name, SPLIT_VALUE);
+        let suffix =
+            row.find_position("job_id").and_then(|position| row.record.get(position.column));
+        let suffix = suffix.unwrap_or_default().trim_ascii();
+        let has_leading_zero = matches!(suffix, [b'0', b'0'..=b'9', ..]);
+        match row.find_split_column(schema, source) {
+            Some((name, SplitKind::Number)) => return Err(create_error(name)),
+            Some((name, SplitKind::Other)) => {
+                self.first_error.get_or_insert_with(|| create_error(name));
             }
-            if kind != SplitKind::Id {
-                self.first_error.get_or_insert_with(create_error);
+            Some((name, SplitKind::Id)) if self.has_unequal_lengths => {
+                self.id_errors.entry(has_leading_zero).or_insert_with(|| create_error(name));
             }
-            if kind == SplitKind::Number || self.has_unequal_lengths {
-                let cell = &row.record[position.column];
-                let key = (position.column, has_leading_zero(cell), is_number(cell.trim_ascii()));
-                self.number_errors.entry(key).or_insert_with(create_error);
+            _ if !suffix.is_empty()
+                && suffix.iter().all(|byte| matches!(byte, b'0'..=b'9' | b'.')) =>
+            {
+                self.max_disproved_key = self.max_disproved_key.max(Some(has_leading_zero));
             }
-        }
-        if split.is_none_or(|(_, kind)| {
-            kind == SplitKind::Other || (kind == SplitKind::Id && !self.has_unequal_lengths)
-        }) {
-            let cells = row.record.iter().map(<[u8]>::trim_ascii).enumerate();
-            let numbers = cells.filter(|(_, cell)| cell.first().is_some_and(u8::is_ascii_digit));
-            for (index, cell) in numbers {
-                let is_known = matches!(row.columns.get(index), Some(Column::Known(_)));
-                // A date or a UUID is no evidence of a column of numbers.
-                let is_text = || LIMIT_AND_TEXT.is_match(&[b"0,", cell].concat());
-                if is_known || (INPUT_SUFFIX.is_match(cell) && !is_text()) {
-                    for is_padded in [false, has_leading_zero(cell)] {
-                        self.numeric_indexes.insert((index, is_padded, false));
-                        self.numeric_indexes.insert((
-                            index,
-                            is_padded,
-                            is_known || is_number(cell),
-                        ));
-                    }
-                }
-            }
+            _ => {}
         }
         self.first_error.take_if(|_| self.has_unequal_lengths).map_or(Ok(()), Err)
     }
 
     fn validate_file(mut self) -> Result<(), TableError> {
-        self.number_errors.retain(|index, _| !self.numeric_indexes.contains(index));
-        self.number_errors.into_values().next().map_or(Ok(()), Err)
+        self.id_errors.retain(|&key, _| Some(key) > self.max_disproved_key);
+        self.id_errors.into_values().next().map_or(Ok(()), Err)
     }
 }
 

@@ -610,8 +610,13 @@ fn a_scale_is_refused_in_every_encoding_and_quantity_column() {
 }
 
 #[test]
-#[should_panic(expected = "known issue legacy-currency-sign-refused")]
-fn a_yen_sign_in_shift_jis_may_follow_the_heading_of_the_limit() {
-    let result = read_jobs(&create_file_with_unit(b"\x81\x8f")[..], None);
-    assert!(result.is_ok(), "known issue legacy-currency-sign-refused");
+fn a_currency_sign_in_a_legacy_encoding_may_follow_the_heading_of_the_limit() {
+    let read_unit = |unit: &[u8]| read_jobs(&create_file_with_unit(unit)[..], None).ok();
+    let expected = Some(read_unit(b"").unwrap());
+    // Shift-JIS, GBK, EUC-KR, Windows-874 and code page 850.
+    for sign in [&b"\x81\x8f"[..], b"\xa3\xa4", b"\xa3\xdc", b"\xdf", b"\x9c"] {
+        assert!(read_unit(sign) == expected, "{sign:x?}");
+        // A thousand in Shift-JIS.
+        assert!(read_unit(&[sign, b"\x90\xe7"].concat()).is_none(), "{sign:x?}");
+    }
 }
