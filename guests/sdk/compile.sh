@@ -90,7 +90,7 @@ if [ "$machine_version" = 1 ]; then
         "-Wl,--wrap="{malloc,calloc,realloc,memalign,aligned_alloc,free,__adddf3,__subdf3,__muldf3,__divdf3,sqrt})
 else
     export GERDT_ASSEMBLER=riscv64-linux-gnu-as GERDT_CHECKS_READS=1
-    sources+=("$sdk_directory"/{absent_bytes,float_traps,ilogb,signed_char,writable_mappings}.c)
+    sources+=("$sdk_directory"/{absent_bytes,float_traps,ilogb,packed_elements,signed_char,writable_mappings}.c)
     link_options+=("-Wl,--wrap="{localeconv,{i,l}logb{,f,l}} "-Wl,--defsym=_ZNKSt5ctypeIwE8do_widenEc=gerdt_widen_char"
         "-Wl,--defsym=_ZNKSt5ctypeIcE"{8do_widenEc,9do_narrowEcc}"=gerdt_copy_char"
         "-Wl,--defsym=_ZNKSt5ctypeIcE10do_to"{upperEc=gerdt_convert_to_upper,lowerEc=gerdt_convert_to_lower})

@@ -156,7 +156,7 @@ bool has_only_conditional_uses(tree result, int phi_depth) {
     basic_block block = gimple_bb(SSA_NAME_DEF_STMT(result));
     calculate_dominance_info(CDI_POST_DOMINATORS);
     for (gimple *use : uses.statements)
-        if (dominated_by_p(CDI_POST_DOMINATORS, block, gimple_bb(use)))
+        if (!is_element_marker(use) && dominated_by_p(CDI_POST_DOMINATORS, block, gimple_bb(use)))
             return false;
     for (PhiArgument use : uses.phi_arguments) {
         edge source = use.source;
@@ -195,6 +195,12 @@ void insert_check(gimple *intrinsic) {
     insert_failure_if_zero(position, is_valid, builtin_decl_explicit(BUILT_IN_TRAP));
 }
 
+void add_marker_condition(gimple *marker, tree is_valid) {
+    gimple_stmt_iterator position = gsi_for_stmt(marker);
+    gimple_call_set_arg(marker, 1, insert_value(position, fold_build2(BIT_AND_EXPR, boolean_type_node, gimple_call_arg(marker, 1), is_valid)));
+    update_stmt(marker);
+}
+
 void defer_check(gimple *intrinsic) {
     gimple_stmt_iterator position = gsi_for_stmt(intrinsic);
     tree is_valid = insert_value(position, create_validity_test(intrinsic)), trap = builtin_decl_explicit(BUILT_IN_TRAP);
@@ -208,7 +214,10 @@ void defer_check(gimple *intrinsic) {
     list_checks(gimple_get_lhs(intrinsic), is_valid, 0, checks);
     free_dominance_info(CDI_POST_DOMINATORS);
     for (const Check &check : checks)
-        insert_failure_if_zero(check.statement ? gsi_for_stmt(check.statement) : gsi_start_bb(split_edge(check.source)), check.is_valid, trap);
+        if (check.statement && is_element_marker(check.statement))
+            add_marker_condition(check.statement, check.is_valid);
+        else
+            insert_failure_if_zero(check.statement ? gsi_for_stmt(check.statement) : gsi_start_bb(split_edge(check.source)), check.is_valid, trap);
 }
 
 } // namespace

@@ -82,6 +82,7 @@ int plugin_init(plugin_name_args *plugin, plugin_gcc_version *version) {
     lang_hooks.gimplify_expr = gimplify_expression;
     register_pass_info passes[] = {
         {new Pass(record_discarded_reads, 0), "cfg", 1, PASS_POS_INSERT_BEFORE},
+        {new Pass(mark_packed_elements, 0), "cfg", 1, PASS_POS_INSERT_BEFORE},
         // Here every function's callees are recorded, and no wrapper of _FORTIFY_SOURCE is inlined yet.
         {new Pass(check_discarded_reads, TODO_update_ssa), "ssa", 1, PASS_POS_INSERT_AFTER},
         // These run after the optimizations, so that they prevent none.

@@ -47,6 +47,10 @@ void check_cast(tree expression, gimple_seq *prefix);
 // deferred_checks.cpp
 void defer_premature_checks(function *body);
 
+// packs.cpp
+bool is_element_marker(gimple *statement);
+void mark_packed_elements(function *body);
+
 // reads.cpp
 void record_callee(tree call);
 void report_load_checks(void *event_data, void *user_data);

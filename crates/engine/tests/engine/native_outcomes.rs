@@ -536,15 +536,29 @@ fn a_scalar_nan_that_where_masks_everywhere_does_not_fail_the_job() {
 fn assert_nan_is_unused(elf: &[u8], number_case: (&str, &str), nan_case: (&str, &str)) {
     assert_eq!(run_model(elf, number_case.0).as_deref(), Ok(number_case.1));
     let actual = run_model(elf, nan_case.0);
-    assert_eq!(actual.as_deref(), Ok(nan_case.1), "known issue unused-nan-fails-job");
+    assert_eq!(actual.as_deref(), Ok(nan_case.1));
 }
 
 #[test]
 #[ignore = "needs gfortran-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue unused-nan-fails-job")]
 fn a_nan_that_pack_drops_does_not_fail_the_job() {
     let elf = compile_guest("gerdt-fortran", &FORTRAN_SOURCES);
     assert_nan_is_unused(&elf, ("pack_max 2 0", "5.0\\n"), ("pack_max nan 0", "3.0\\n"));
+}
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu"]
+fn an_invalid_element_fails_the_job_exactly_if_pack_selects_it() {
+    for option in ["-O0", "-Og", "-O2", "-O3", "-fcheck=bounds"] {
+        let elf =
+            compile_guest("gerdt-fortran", &[option, "-fchecking", "tests/packed_arrays.f90"]);
+        for name in "max single floor nint short sign matrix vector allocate section".split(' ') {
+            let actual = ["1 2", "nan 1"].map(|input| run_model(&elf, &format!("{name} {input}")));
+            assert_eq!(actual, [6, 8].map(|sum| Ok(format!("{sum}.0\\n"))), "{option} {name}");
+            assert_failed_checks(&elf, &[&format!("{name} nan 2")]);
+        }
+        assert_failed_checks(&elf, &["associate nan 1"]);
+    }
 }
 
 #[test]
