@@ -27,37 +27,51 @@ static void fail_if_data(int descriptor) {
         gerdt_fail_absent_data();
 }
 
-/* A text may be read into a larger buffer of zeros, which then terminate it. It has no byte above `max_text_byte`. */
-static void check_count(int descriptor, const uint8_t *bytes, size_t byte_count, size_t expected_count, uint8_t max_text_byte) {
+enum text_encoding { NO_ENCODING, UTF8_ENCODING, ANY_ENCODING };
+
+/* Whether each byte above 127 belongs to a complete sequence of UTF-8. */
+static bool is_utf8(const uint8_t *bytes, size_t byte_count) {
+    int continuation_count = 0;
+    for (size_t index = 0; index < byte_count; index++) {
+        uint8_t byte = bytes[index];
+        if (continuation_count ? byte >> 6 != 2 : byte >= 0x80 && (byte < 0xc2 || byte > 0xf4))
+            return false;
+        continuation_count = continuation_count ? continuation_count - 1 : (byte >= 0xc2) + (byte >= 0xe0) + (byte >= 0xf0);
+    }
+    return !continuation_count;
+}
+
+/* A text may be read into a larger buffer of zeros, which then terminate it. `NO_ENCODING` excludes a text. */
+static void check_count(int descriptor, const uint8_t *bytes, size_t byte_count, size_t expected_count, enum text_encoding encoding) {
     if (byte_count >= expected_count)
         return;
-    bool is_text = byte_count > 0;
+    bool is_text = byte_count > 0 && (encoding == ANY_ENCODING || (encoding == UTF8_ENCODING && is_utf8(bytes, byte_count)));
     for (size_t index = 0; index < byte_count; index++)
-        is_text &= bytes[index] <= max_text_byte && (bytes[index] >= ' ' || isspace(bytes[index]));
+        is_text &= bytes[index] >= ' ' || isspace(bytes[index]);
     if (!is_text)
         fail_if_data(descriptor);
 }
 
-#define DEFINE_READS(prefix, max_text_byte)                                                                           \
+#define DEFINE_READS(prefix, encoding)                                                                                \
     size_t prefix##fread(void *buffer, size_t element_bytes, size_t element_count, FILE *file) {                      \
         size_t expected_count = element_bytes * element_count, byte_count = fread(buffer, 1, expected_count, file);   \
-        check_count(fileno(file), buffer, byte_count, expected_count, max_text_byte);                                 \
+        check_count(fileno(file), buffer, byte_count, expected_count, encoding);                                      \
         return element_bytes ? byte_count / element_bytes : 0;                                                        \
     }                                                                                                                 \
     ssize_t prefix##read(int descriptor, void *buffer, size_t byte_count) {                                           \
         ssize_t result = read(descriptor, buffer, byte_count);                                                        \
-        check_count(descriptor, buffer, result, byte_count, max_text_byte);                                           \
+        check_count(descriptor, buffer, result, byte_count, encoding);                                                \
         return result;                                                                                                \
     }                                                                                                                 \
     ssize_t prefix##pread(int descriptor, void *buffer, size_t byte_count, off_t offset) {                            \
         ssize_t result = pread(descriptor, buffer, byte_count, offset);                                               \
-        check_count(descriptor, buffer, result, byte_count, max_text_byte);                                           \
+        check_count(descriptor, buffer, result, byte_count, encoding);                                                \
         return result;                                                                                                \
     }
 
-DEFINE_READS(gerdt_checked_, UINT8_MAX)
-DEFINE_READS(gerdt_checked_ascii_, INT8_MAX)
-DEFINE_READS(gerdt_checked_binary_, 0)
+DEFINE_READS(gerdt_checked_, ANY_ENCODING)
+DEFINE_READS(gerdt_checked_utf8_, UTF8_ENCODING)
+DEFINE_READS(gerdt_checked_binary_, NO_ENCODING)
 
 /* `buffer` is a pointer to void, so only several elements with the size of a number rule out a text. */
 size_t gerdt_checked_untyped_fread(void *buffer, size_t element_bytes, size_t element_count, FILE *file) {

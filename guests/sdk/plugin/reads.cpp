@@ -93,7 +93,7 @@ const char *select_read_prefix(gimple *call, const char *name) {
         return "gerdt_checked_binary_";
     // gcc has removed casts of pointers, so `type` may only align a text, or be the header before one.
     bool holds_reals = contains_type(type, is_real) && !contains_type(type, is_byte) && !follows_header(buffer, type);
-    return holds_reals ? "gerdt_checked_ascii_" : "gerdt_checked_";
+    return holds_reals ? "gerdt_checked_utf8_" : "gerdt_checked_";
 }
 
 tree match_operand(tree *operand, int *, void *value) { return *operand == value ? *operand : NULL_TREE; }

@@ -969,3 +969,17 @@ fn a_non_ascii_text_may_be_read_into_an_array_of_reals() {
     let actual = run_model_with_data(&elf, "real_text 0", text);
     assert_eq!(actual.as_deref(), Ok("12"), "known issue cast-text-buffer-fails-job");
 }
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_utf8_text_may_be_read_into_an_array_of_reals() {
+    let elf = compile_reader("-O2");
+    for text in ["12 Köln\n", "12 €", "12 𠮷田\n"] {
+        let actual = run_model_with_data(&elf, "real_text 0", text.as_bytes());
+        assert_eq!(actual.as_deref(), Ok("12"), "{text}");
+    }
+    for bytes in [0.1f64.to_le_bytes(), *b"3333\xc3333", *b"3333333\xc3"] {
+        let actual = run_model_with_data(&elf, "read 1", &bytes);
+        assert_eq!(actual, Err(Status::Trapped(ABSENT_DATA.to_trap())), "{bytes:x?}");
+    }
+}
