@@ -17,6 +17,7 @@
   to a library, or a byte there that is not zero. A program with a source whose stores are unchecked gets no check.
 - **Cost:** A command whose sources do not all map the file compiles twice. A discarded read loses the buffer check of `_FORTIFY_SOURCE`.
   With a writable mapping, each load and store through a pointer has a further check: a tight loop took 49% more steps.
+  A rebuilt model that relies on the zeros after the file fails, as it does with a read-only mapping.
 - **Tests:** `a_mapping_under_another_name_is_checked_in_every_source`, `a_short_read_whose_result_the_model_discards_fails_the_job`,
   `a_discarded_short_read_of_binary_data_without_control_bytes_fails_the_job`, `a_load_of_absent_bytes_from_a_writable_mapping_fails_the_job`,
   the two after it and, expected to fail, `a_discarded_short_read_of_a_grid_of_bytes_fails_the_job`.
