@@ -9,6 +9,7 @@ use crate::hooks::{ConsensusHooks, broadcast_vote};
 use crate::leader_monitor::LeaderMonitor;
 use crate::network::{ConnectionCheck, MAILBOX_SIZE, Oracle, Sender};
 use crate::observer::{ObservedReporter, Observer};
+use crate::parent_chain::ParentChain;
 use crate::timeouts::{TimeoutScale, ViewTimeouts};
 use crate::{Application, Runtime, handle::SharedState, pacer::Pacer, wire::Digest};
 use crate::{guard::scheme::Scheme, wrapped_context::WrappedContext};
@@ -50,14 +51,22 @@ pub(crate) struct EngineConfig<E: Runtime> {
     pub scheme: Scheme,
     pub floor: Floor<Scheme, Digest>,
     pub highest_certificate: Option<Certificate>,
+    pub parent_chain: Arc<ParentChain>,
     /// For votes, certificates and certificate requests.
     pub channels: [EpochChannel<E>; 3],
 }
 
 impl<A: Application> EngineFactory<A> {
     pub fn start_engine<E: Runtime>(&self, context: E, config: EngineConfig<E>) -> Handle<()> {
-        let EngineConfig { epoch, committee, scheme, floor, highest_certificate, channels } =
-            config;
+        let EngineConfig {
+            epoch,
+            committee,
+            scheme,
+            floor,
+            highest_certificate,
+            parent_chain,
+            channels,
+        } = config;
         let pacer = Arc::new(Pacer::new(self.shared.block_interval, context.current()));
         let rules = BlockRules {
             application: self.application.clone(),
@@ -85,6 +94,7 @@ impl<A: Application> EngineFactory<A> {
             shared: self.shared.clone(),
             committee: committee.clone(),
             pacer,
+            parent_chain,
             timeout_scale: self.timeout_scale.clone(),
         };
         let simplex_config = simplex::Config {

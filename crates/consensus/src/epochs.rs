@@ -8,6 +8,7 @@ use crate::committee::to_public_key;
 use crate::engine::{EngineConfig, EngineFactory, get_vote_partition};
 use crate::epoch_router::{EpochRouter, UnroutedVotes};
 use crate::guard::{VotePermission, scheme::Scheme, survey::Surveyor, tip::Tip};
+use crate::parent_chain::ParentChain;
 use crate::stall_monitor::StallMonitor;
 use crate::{Application, ConsensusError, Runtime, VotingState};
 use crate::{membership::Membership, observer::Activity, wire::Digest};
@@ -87,6 +88,8 @@ impl<E: Runtime, A: Application> EpochRunner<E, A> {
             None => self.catch_up(epoch).await,
         };
         *permission = Some(granted);
+        let certified_view = tip.certificate.as_ref().map(|value| value.view().get());
+        let parent_chain = Arc::<ParentChain>::default();
         let config = EngineConfig {
             epoch,
             committee,
@@ -96,17 +99,27 @@ impl<E: Runtime, A: Application> EpochRunner<E, A> {
                 None => Floor::Genesis(self.fetch_first_parent(epoch).await),
             },
             highest_certificate: tip.certificate,
+            parent_chain: parent_chain.clone(),
             channels: self.router.open_channels(epoch).await?,
         };
         prepare_proposal_cache(&self.factory.marshal, shared, epoch).await;
         let context = self.context.child("engine").with_attribute("epoch", epoch);
         let engine = self.factory.start_engine(context, config);
-        let EngineFactory { timeout_scale, is_connected, .. } = &self.factory;
+        let EngineFactory { timeout_scale, is_connected, marshal, .. } = &self.factory;
         let monitor =
             StallMonitor { epoch, shared, surveyor: &self.surveyor, timeout_scale, is_connected };
+        let report_state = async {
+            if let Some(view) = certified_view {
+                select! {
+                    _ = parent_chain.restore_blocks(&self.context, marshal, shared, view) => {},
+                    _ = monitor.run_checks(&self.context, VotingState::Recovering) => {},
+                }
+            }
+            monitor.run_checks(&self.context, VotingState::Voting).await
+        };
         select! {
             _ = engine.abort_on_drop().join() => {},
-            _ = monitor.run_checks(&self.context) => {},
+            _ = report_state => {},
         }
         Ok(())
     }

@@ -26,8 +26,10 @@ impl ConsensusHandle {
     /// that it knows to be final. A disconnected validator knows of no later ones.
     pub fn is_caught_up(&self) -> bool {
         let status = self.0.status.lock();
-        matches!(status.voting, VotingState::Voting | VotingState::Disconnected { .. })
-            && status.is_execution_current()
+        matches!(
+            status.voting,
+            VotingState::Voting | VotingState::Recovering | VotingState::Disconnected { .. }
+        ) && status.is_execution_current()
     }
 
     /// Returns the validators of the current epoch.

@@ -37,6 +37,7 @@ mod network_time;
 mod node;
 mod observer;
 mod pacer;
+mod parent_chain;
 mod peer_channel;
 mod peer_set;
 pub mod runtime;

@@ -1,6 +1,7 @@
 //! Follows an engine's certificates and its evidence of equivocation.
 
 use crate::committee::{Certificate, Committee};
+use crate::parent_chain::ParentChain;
 use crate::{Equivocation, Runtime, handle::SharedState, pacer::Pacer, timeouts::TimeoutScale};
 use crate::{guard::scheme::Scheme, leader_monitor::LeaderMonitor, wire::Digest};
 use commonware_actor::Feedback;
@@ -18,11 +19,13 @@ pub(crate) struct Observer<E> {
     pub shared: Arc<SharedState>,
     pub committee: Arc<Committee>,
     pub pacer: Arc<Pacer>,
+    pub parent_chain: Arc<ParentChain>,
     pub timeout_scale: Arc<TimeoutScale>,
 }
 
 impl<E: Runtime> Observer<E> {
     fn observe_activity(&self, activity: &Activity) {
+        self.parent_chain.record_activity(activity);
         match activity {
             Activity::Notarization(value) => {
                 self.record_certificate(Certificate::Notarization(value.clone()))

@@ -21,17 +21,18 @@ pub(crate) struct StallMonitor<'a, E: Runtime> {
 
 impl<E: Runtime> StallMonitor<'_, E> {
     /// Updates the [`VotingState`], and queries the peers during a stall, until the future is dropped.
-    pub async fn run_checks(&self, context: &E) {
+    /// It reports `normal_state` unless it finds the cause of a stall.
+    pub async fn run_checks(&self, context: &E, normal_state: VotingState) {
         let mut previous_height = None;
         loop {
             let height = self.shared.get_status().executed_height;
             let state = if previous_height.replace(height) == Some(height) {
                 self.surveyor.broadcast_request(self.epoch);
-                self.diagnose_stall()
+                self.diagnose_stall().unwrap_or_else(|| normal_state.clone())
             } else {
                 // A reply names no epoch, so these may refer to the previous one.
                 self.surveyor.later_epoch_peers.lock().clear();
-                VotingState::Voting
+                normal_state.clone()
             };
             if let VotingState::Disconnected { .. } = state {
                 self.timeout_scale.reset_network_doublings(context.current());
@@ -41,7 +42,7 @@ impl<E: Runtime> StallMonitor<'_, E> {
         }
     }
 
-    fn diagnose_stall(&self) -> VotingState {
+    fn diagnose_stall(&self) -> Option<VotingState> {
         let committee = self.shared.get_committee(self.epoch);
         let validators = &committee.validators;
         let later_epoch_count = (self.surveyor.later_epoch_peers.lock().iter())
@@ -50,16 +51,14 @@ impl<E: Runtime> StallMonitor<'_, E> {
         let has_later_set =
             self.shared.get_verifier().get_changes().len() > committee.index as usize;
         if has_later_set || later_epoch_count > validators.get_max_faulty_count() {
-            return VotingState::CatchingUp;
+            return Some(VotingState::CatchingUp);
         }
         let connected_count = (validators.0.iter())
             .map(|validator| decode_key(&validator.operator_key.0))
             .filter(|key| *key == self.shared.local_key || (self.is_connected)(key))
             .count();
         let quorum_count = validators.get_quorum_count();
-        match connected_count < quorum_count {
-            true => VotingState::Disconnected { connected_count, quorum_count },
-            false => VotingState::Voting,
-        }
+        (connected_count < quorum_count)
+            .then_some(VotingState::Disconnected { connected_count, quorum_count })
     }
 }

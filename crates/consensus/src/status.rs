@@ -66,6 +66,8 @@ pub enum VotingState {
         connected_count: usize,
         quorum_count: usize,
     },
+    /// The engine runs, but lacks a notarized block or a certificate that its next block needs.
+    Recovering,
     Voting,
 }
 
@@ -84,6 +86,9 @@ impl fmt::Display for VotingState {
                 formatter,
                 "not voting: {connected_count} of {quorum_count} required validators are connected"
             ),
+            Self::Recovering => {
+                write!(formatter, "recovering: fetching blocks that are not final yet")
+            }
             Self::Voting => write!(formatter, "voting"),
         }
     }

@@ -33,6 +33,7 @@ fn evidence_counts_only_if_the_accused_signed_both_votes_on_this_chain() {
             shared: shared.clone(),
             committee: committee.clone(),
             pacer: Pacer::new(interval, now).into(),
+            parent_chain: Arc::default(),
             timeout_scale: TimeoutScale::new(ViewTimeouts::new(interval).leader, now).into(),
         };
         let accused = create_signer(&committee, 0);

@@ -1,6 +1,6 @@
 //! Amnesia: a validator returns with its key and an old or empty disk, in the middle of a view.
 
-use crate::cluster::{Cluster, create_genesis, run_cluster};
+use crate::cluster::{Cluster, Node, create_genesis, run_cluster};
 use gerdt_consensus::simulation::{DiskImage, VoteRecorder};
 use gerdt_consensus::{PublishedVote, VoteKind, VotingState};
 use std::sync::Arc;
@@ -110,4 +110,53 @@ fn the_network_starts_and_restarts_with_f_validators_down() {
             cluster.nodes.iter_mut().for_each(|node| node.host.cut_power());
         }
     });
+}
+
+/// Erases nodes 2 and 3 while node 0 is down, so only node 1 holds what follows the last final block.
+/// Node 1 then fails as soon as one of them reports that it votes.
+async fn check_recovery_from_only_holder(cluster: &mut Cluster) {
+    for node in &mut cluster.nodes[2..] {
+        node.erase_data();
+        node.restart();
+    }
+    cluster.sleep_ms(10).await;
+    let is_voting = |node: &Node| node.get_handle().get_status().voting == VotingState::Voting;
+    cluster.wait_until(|| cluster.nodes[2..].iter().any(is_voting)).await;
+    cluster.nodes[1].host.kill_process();
+    cluster.nodes[0].restart();
+    cluster.wait_for_blocks(3).await;
+}
+
+async fn wait_for_views(cluster: &Cluster, view_count: u64) {
+    let handle = cluster.nodes[1].get_handle();
+    let view = handle.get_status().view + view_count;
+    cluster.wait_until(|| handle.get_status().view >= view).await;
+}
+
+/// Over one rotation of leaders, the highest certificate is a notarization or a nullification.
+#[test]
+fn an_erased_validator_reports_voting_only_with_the_last_notarized_block() {
+    for view_count in 4..8 {
+        run_cluster(6, create_genesis(4, 1000), async |cluster| {
+            cluster.nodes[0].host.kill_process();
+            cluster.wait_for_blocks(2).await;
+            wait_for_views(cluster, view_count).await;
+            check_recovery_from_only_holder(cluster).await;
+        });
+    }
+}
+
+/// The restart leaves one block notarized but not final, and its child follows two nullified views.
+#[test]
+fn an_erased_validator_reports_voting_only_with_the_ancestors_of_that_block() {
+    for view_count in 4..8 {
+        run_cluster(6, create_genesis(4, 1000), async |cluster| {
+            cluster.nodes[0].host.kill_process();
+            cluster.wait_for_blocks(2).await;
+            wait_for_views(cluster, view_count).await;
+            cluster.nodes[2].restart();
+            wait_for_views(cluster, 3).await;
+            check_recovery_from_only_holder(cluster).await;
+        });
+    }
 }
