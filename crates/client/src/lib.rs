@@ -47,7 +47,7 @@ pub use payment::{
 };
 pub use read::{RangeWatch, Verified, Watch, decode_rows};
 pub use send::{Delivery, split_by_size};
-pub use start_state::OfferHistory;
+pub use start_state::{OfferHistory, StateSource};
 pub use status::{NetworkStatus, ValidatorHealth};
 pub use storage::*;
 pub use transport::{InvalidRpcUrl, parse_rpc_url};

@@ -8,7 +8,7 @@ use gerdt_types::start_state::{
     compute_upload_timeout,
 };
 use gerdt_types::{PublicKey, Replay, SecretKey, ValidatorInfo, decode, encode, tables::Replays};
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 const CHUNK_BYTES: usize = 1 << 20;
@@ -21,6 +21,24 @@ const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_BUSY_DELAY: Duration = Duration::from_millis(300);
 const BUSY_BACKOFF_FACTOR: u32 = 3;
 const MAX_REPLY_BYTES: usize = 4096;
+
+/// An encoded start state. Clones share its bytes.
+pub trait StateSource: Clone {
+    fn get_size_bytes(&self) -> usize;
+
+    /// Returns `None` if the bytes are lost, which ends the upload.
+    fn read_range(&self, range: Range<usize>) -> impl Future<Output = Option<Vec<u8>>> + Send;
+}
+
+impl StateSource for Bytes {
+    fn get_size_bytes(&self) -> usize {
+        self.len()
+    }
+
+    async fn read_range(&self, range: Range<usize>) -> Option<Vec<u8>> {
+        Some(self[range].into())
+    }
+}
 
 /// The offers that one supplier has made of one start state.
 #[derive(Default)]
@@ -56,12 +74,12 @@ impl OfferHistory {
 impl Client {
     /// Makes one round of offers of a start state to committee members that have not attested
     /// `replay`. `load_state` is polled only if a member asks for the state.
-    pub async fn offer_start_state(
+    pub async fn offer_start_state<S: StateSource>(
         &self,
         key: &SecretKey,
         replay: ReplayKey,
         history: &mut OfferHistory,
-        load_state: impl Future<Output = Option<Bytes>>,
+        load_state: impl Future<Output = Option<S>>,
     ) -> Result<(), ClientError> {
         let row = self.get_row::<Replays>(&replay).await?;
         let Some(record) = row.value else { return Ok(()) };
@@ -84,12 +102,12 @@ impl Client {
         Ok(())
     }
 
-    async fn supply_member(
+    async fn supply_member<S: StateSource>(
         &self,
         key: &SecretKey,
         replay: ReplayKey,
         member: &ValidatorInfo,
-        load_state: impl Future<Output = Option<Bytes>>,
+        load_state: impl Future<Output = Option<S>>,
     ) -> Result<(), ReplyError> {
         let digest = compute_supply_digest(&self.get_chain_id(), &replay, &member.operator_key);
         let (supplier, signature) = (key.get_public_key(), key.sign_digest(&digest));
@@ -107,7 +125,8 @@ impl Client {
         }
         let Some(state) = load_state.await else { return Ok(()) };
         let post_chunk = |offset, bytes| {
-            let chunk = StateChunk { total_bytes: state.len() as u64, offset, bytes, ..chunk };
+            let chunk =
+                StateChunk { total_bytes: state.get_size_bytes() as u64, offset, bytes, ..chunk };
             async move { self.post_chunk(member, &chunk).await }
         };
         upload_state(&state, post_chunk).await
@@ -134,12 +153,16 @@ impl Client {
 
 /// Passes the offset and bytes of each chunk of `state` to `post_chunk`.
 async fn upload_state<F: Future<Output = Result<StateChunkReply, ReplyError>>>(
-    state: &[u8],
+    state: &impl StateSource,
     post_chunk: impl Fn(u64, Vec<u8>) -> F,
 ) -> Result<(), ReplyError> {
-    let deadline = Instant::now() + compute_upload_timeout(state.len() as u64);
-    for (index, bytes) in state.chunks(CHUNK_BYTES).enumerate() {
-        let post = post_chunk((index * CHUNK_BYTES) as u64, bytes.into());
+    let size_bytes = state.get_size_bytes();
+    let deadline = Instant::now() + compute_upload_timeout(size_bytes as u64);
+    for offset in (0..size_bytes).step_by(CHUNK_BYTES) {
+        let read = state.read_range(offset..size_bytes.min(offset + CHUNK_BYTES));
+        let bytes = timeout(CHUNK_TIMEOUT, read).await.map_err(|_| ReplyError::Timeout)?;
+        let Some(bytes) = bytes else { break };
+        let post = post_chunk(offset as u64, bytes);
         let reply = timeout_at(deadline.min(Instant::now() + CHUNK_TIMEOUT), post).await;
         if reply.map_err(|_| ReplyError::Timeout)?? == StateChunkReply::Done {
             break;
@@ -155,7 +178,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_upload_ends_soon_after_its_recipient_hangs() {
-        let state = vec![0; 100 * CHUNK_BYTES];
+        let state = Bytes::from(vec![0; 100 * CHUNK_BYTES]);
         for (reply_count, expected) in [(5, (false, 11)), (100, (true, 20))] {
             let start_time = Instant::now();
             let post_chunk = |offset, _| async move {

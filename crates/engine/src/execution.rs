@@ -243,7 +243,19 @@ impl Execution {
         step: u64,
         cancellation: &Cancellation,
     ) -> Result<Vec<u8>, EngineError> {
-        self.run.inspect_state(step, cancellation, Instance::export_state)
+        let mut bytes = Vec::new();
+        self.write_state(step, cancellation, &mut bytes)?.expect("writing to a Vec cannot fail");
+        Ok(bytes)
+    }
+
+    /// Like [`Self::export_state`], but passes the bytes to `output`, whose error is the inner one.
+    pub fn write_state(
+        &self,
+        step: u64,
+        cancellation: &Cancellation,
+        output: &mut dyn std::io::Write,
+    ) -> Result<std::io::Result<()>, EngineError> {
+        self.run.inspect_state(step, cancellation, |instance| instance.write_state(output))
     }
 }
 

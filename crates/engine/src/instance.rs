@@ -169,8 +169,8 @@ impl Instance {
         gerdt_vm::read_standard_error(&self.cpu, self.memory.update_tree())
     }
 
-    pub fn export_state(&mut self) -> Vec<u8> {
-        gerdt_vm::export_state(&self.cpu, self.memory.update_tree())
+    pub fn write_state(&mut self, mut output: &mut dyn std::io::Write) -> std::io::Result<()> {
+        gerdt_vm::write_state(&self.cpu, self.memory.update_tree(), &mut output)
     }
 
     /// Returns an upper bound on the memory of this machine's written pages, or of its snapshot.

@@ -70,7 +70,7 @@ pub use state::{
 };
 pub use step::{EXIT_SYSCALL, Memory, execute_step, split_access};
 pub use transfer::{
-    ImportedState, StateError, compute_max_state_bytes, export_state, import_state,
+    ImportedState, StateError, compute_max_state_bytes, export_state, import_state, write_state,
 };
 pub use version::{MACHINE_VERSION, MachineVersion};
 pub use witness::{MAX_WITNESS_BYTES, Witness, WitnessError, create_witness, verify_step};

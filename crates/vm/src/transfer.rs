@@ -3,7 +3,9 @@
 //! The format is the borsh encoding of the machine version, the [`Cpu`], and the non-zero writable leaves by
 //! ascending index. Read-only memory is not sent: the receiver has it from the job.
 
-use borsh::BorshDeserialize;
+use std::io::{self, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::layout::{LEAF_BYTES, PAGE_BYTES};
 use crate::merkle::{Leaf, LeafTree, MemoryTree, PAGE_LEVEL, get_zero_hash};
@@ -49,23 +51,40 @@ pub const fn compute_max_state_bytes(version: MachineVersion, memory_bytes: u64)
     leaf_count.saturating_mul(4 + LEAF_BYTES).saturating_add(4 + max_cpu_bytes + 4)
 }
 
+/// Serializes a state without collecting its leaves.
+struct StateEncoder<'a, T>(&'a Cpu, &'a T);
+
+impl<T: MemoryTree> BorshSerialize for StateEncoder<'_, T> {
+    fn serialize<W: Write>(&self, output: &mut W) -> io::Result<()> {
+        let &Self(cpu, tree) = self;
+        let mut leaves = cpu
+            .get_writable_ranges()
+            .into_iter()
+            .flat_map(|range| range.start / PAGE_BYTES..range.end / PAGE_BYTES)
+            .filter(|&page_index| {
+                tree.get_node(PAGE_LEVEL, page_index) != get_zero_hash(PAGE_LEVEL)
+            })
+            .flat_map(|page_index| page_index << PAGE_LEVEL..(page_index + 1) << PAGE_LEVEL)
+            .map(|index| (index as u32, tree.get_leaf(index)))
+            .filter(|(_, leaf)| **leaf != ZERO_LEAF);
+        (cpu.get_version() as u32, cpu, leaves.clone().count() as u32).serialize(output)?;
+        leaves.try_for_each(|leaf| leaf.serialize(output))
+    }
+}
+
 /// Encodes the state that `cpu`, which must have a job's limits, and `tree` form.
 pub fn export_state(cpu: &Cpu, tree: &impl MemoryTree) -> Vec<u8> {
-    let leaves: Vec<(u32, &Leaf)> = cpu
-        .get_writable_ranges()
-        .into_iter()
-        .flat_map(|range| range.start / PAGE_BYTES..range.end / PAGE_BYTES)
-        .filter(|&page_index| tree.get_node(PAGE_LEVEL, page_index) != get_zero_hash(PAGE_LEVEL))
-        .flat_map(|page_index| page_index << PAGE_LEVEL..(page_index + 1) << PAGE_LEVEL)
-        .map(|index| (index as u32, tree.get_leaf(index)))
-        .filter(|(_, leaf)| **leaf != ZERO_LEAF)
-        .collect();
-    let state = (cpu.get_version() as u32, cpu, leaves);
+    let state = StateEncoder(cpu, tree);
     // A growing buffer is copied, which can double the memory of a state.
     let mut bytes =
         Vec::with_capacity(borsh::object_length(&state).expect("a state's length fits usize"));
     borsh::to_writer(&mut bytes, &state).expect("writing to a Vec cannot fail");
     bytes
+}
+
+/// Like [`export_state`], but needs no memory that grows with the state.
+pub fn write_state(cpu: &Cpu, tree: &impl MemoryTree, output: &mut impl Write) -> io::Result<()> {
+    StateEncoder(cpu, tree).serialize(output)
 }
 
 /// Decodes untrusted `bytes` as a state of the job that starts at `initial_cpu`. Each state has one encoding.

@@ -11,6 +11,7 @@ mod core_queue;
 mod daemon;
 mod downloads;
 mod error;
+mod file_thread;
 mod game;
 mod independent;
 mod plan;

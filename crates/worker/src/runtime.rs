@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 
 use crate::downloads::{DownloadCache, JobFile};
+use crate::file_thread::FileThread;
 use crate::game::GameResources;
 use crate::supply::SupplyPermits;
 use crate::{WorkerError, core_queue::CoreQueue, results::ResultBuffer, sweep::Sweep};
@@ -61,6 +62,7 @@ pub struct WorkerRuntime {
     load_pool: ComputePool,
     pub(crate) core_queue: Option<CoreQueue>,
     pub(crate) supply_permits: SupplyPermits,
+    pub(crate) state_file_thread: Arc<FileThread>,
     pub(crate) data_lease_permits: Semaphore,
     pub(crate) sweep: Sweep,
     pub(crate) games: GameResources,
@@ -97,6 +99,7 @@ impl WorkerRuntime {
             pool: ComputePool::new(thread_count),
             load_pool: ComputePool::new(thread_count),
             supply_permits: SupplyPermits::new(),
+            state_file_thread: FileThread::new().into(),
             data_lease_permits: Semaphore::new(DATA_LEASES_PER_THREAD * thread_count.get()),
             sweep: Sweep::default(),
             games: GameResources::default(),

@@ -1,22 +1,24 @@
 //! Supplies the start state of a segment that validators replay (D5).
 
+mod exported_state;
+
 use std::time::Duration;
 
 use gerdt_client::OfferHistory;
-use gerdt_engine::{Cancellation, EngineError, Execution};
 use gerdt_types::ReplayTarget;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{TaskContext, TaskOutput, WorkerError};
+use exported_state::ExportedState;
 
 /// The delay between rounds doubles this many times.
 const MAX_DOUBLING_COUNT: u32 = 3;
-/// Exported start states in memory at a time.
+/// Exported start states at a time.
 const MAX_SUPPLIED_STATE_COUNT: usize = 2;
 /// Only one of those states belongs to a job with more memory.
 const MAX_SMALL_MEMORY_BYTES: u64 = 128 << 20;
 
-/// Bounds the exported start states in memory.
+/// Bounds the exported start states.
 pub(crate) struct SupplyPermits {
     all_states: Semaphore,
     large_states: Semaphore,
@@ -40,23 +42,25 @@ impl SupplyPermits {
     }
 }
 
-/// Offers the result of `export_state` to the committee of `target`, in rounds, until the ledger
+/// Offers the state at `step` to the committee of `target`, in rounds, until the ledger
 /// deletes the task. The state is not kept between rounds: exporting it again costs one snapshot.
 pub async fn supply_state(
     context: &TaskContext,
     target: ReplayTarget,
-    export_state: impl FnOnce(&Execution, &Cancellation) -> Result<Vec<u8>, EngineError>
-    + Copy
-    + Send
-    + 'static,
+    step: u64,
 ) -> Result<TaskOutput, WorkerError> {
     let client = &context.runtime.client;
     let (mut history, mut round_index) = (OfferHistory::default(), 0);
     loop {
         let load_state = async move {
-            let result = context.run_engine(export_state).await;
+            let mut state = ExportedState::new(context.runtime.state_file_thread.clone());
+            let export = context.run_engine(move |execution, cancellation| {
+                let result = execution.write_state(step, cancellation, &mut state)?;
+                result.expect("writing to an ExportedState cannot fail");
+                Ok(state.into_source())
+            });
             let log_error = |error: &_| tracing::warn!(%error, "cannot export a start state");
-            result.inspect_err(log_error).ok().map(Into::into)
+            export.await.inspect_err(log_error).ok()
         };
         let permits =
             context.runtime.supply_permits.acquire_permits(context.spec.memory_bytes).await;
@@ -89,18 +93,5 @@ mod tests {
         assert!(permits.acquire_permits(MAX_SMALL_MEMORY_BYTES).now_or_never().is_some());
         drop(first);
         assert!(second.now_or_never().is_some());
-    }
-
-    /// The machines of a busy worker use all documented memory except its base of 35 MiB.
-    #[test]
-    #[should_panic(expected = "known issue start-states-exceed-worker-memory")]
-    fn exported_states_fit_in_the_base_memory() {
-        let permits = SupplyPermits::new();
-        let acquire_permits = || permits.acquire_permits(LARGE_MEMORY_BYTES).now_or_never();
-        let state_count = Vec::from_iter(std::iter::from_fn(acquire_permits)).len() as u64;
-        assert!(
-            state_count * LARGE_MEMORY_BYTES <= 35 << 20,
-            "known issue start-states-exceed-worker-memory"
-        );
     }
 }

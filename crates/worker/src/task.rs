@@ -80,10 +80,7 @@ pub async fn perform_task(context: TaskContext) -> Result<TaskOutput, WorkerErro
         Task::SupplyState { segment_index, start_hash, .. } => {
             let step = context.get_start_step(segment_index);
             let target = ReplayTarget::Segment { segment_index, start_hash };
-            let supply = supply_state(&context, target, move |execution, cancellation| {
-                execution.export_state(step, cancellation)
-            });
-            supply.await
+            supply_state(&context, target, step).await
         }
     }
 }

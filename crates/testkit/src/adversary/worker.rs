@@ -169,10 +169,7 @@ impl WorkerHooks for WorkerBehavior {
             // The initial state is well-formed, so only the check of its hash can reject it.
             let target =
                 ReplayTarget::Segment { segment_index: *segment_index, start_hash: *start_hash };
-            let supply = supply_state(&context, target, |execution, cancellation| {
-                execution.export_state(0, cancellation)
-            });
-            return supply.await;
+            return supply_state(&context, target, 0).await;
         }
         let is_lease = matches!(context.task, Task::Execute { .. });
         let delay = match is_lease {

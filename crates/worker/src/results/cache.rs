@@ -4,11 +4,12 @@
 //! memory nor a second execution. A thread of its own does every file operation, so a stalled `TMPDIR`
 //! delays no claim or move.
 
+use crate::file_thread::FileThread;
 use gerdt_types::{JobId, limits::MAX_RESULT_BYTES};
 use lru::LruCache;
 use parking_lot::Mutex;
 use std::io::{self, Write};
-use std::sync::{Arc, LazyLock, mpsc};
+use std::sync::Arc;
 use std::{fs::File, num::NonZeroUsize, os::unix::fs::FileExt, time::Duration};
 
 /// Two results of the usual size. Further and larger ones go to files.
@@ -19,15 +20,13 @@ pub const MAX_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 /// A result whose read takes longer counts as lost.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 
-type FileOperation = Box<dyn FnOnce() + Send>;
-
 /// It may lose a result, when it is full or after a disk error. The caller then computes it again.
 pub struct ResultCache {
     memory_bytes: usize,
     /// Limits the results that await their write.
     max_pending_bytes: usize,
     entries: Arc<Mutex<Entries>>,
-    operations: LazyLock<mpsc::Sender<FileOperation>>,
+    file_thread: FileThread,
 }
 
 struct Entries {
@@ -42,12 +41,6 @@ enum ResultFile {
     Pending(Arc<Vec<u8>>),
     /// It is unlinked, so closing it can block too.
     Written(Arc<File>),
-}
-
-fn start_file_thread() -> mpsc::Sender<FileOperation> {
-    let (sender, operations) = mpsc::channel::<FileOperation>();
-    std::thread::spawn(move || operations.into_iter().for_each(|operation| operation()));
-    sender
 }
 
 fn write_temporary_file(bytes: &[u8]) -> io::Result<File> {
@@ -81,17 +74,13 @@ impl ResultCache {
             memory_bytes: thread_count * MEMORY_BYTES_PER_THREAD,
             max_pending_bytes: (thread_count + 1) * MAX_RESULT_BYTES as usize,
             entries: Arc::new(entries.into()),
-            operations: LazyLock::new(start_file_thread),
+            file_thread: FileThread::new(),
         }
-    }
-
-    fn push_operation(&self, operation: impl FnOnce() + Send + 'static) {
-        self.operations.send(Box::new(operation)).expect("the result cache's thread panicked");
     }
 
     fn close_file(&self, entry: Option<(JobId, (ResultFile, usize))>) {
         if let Some((_, (ResultFile::Written(file), _))) = entry {
-            self.push_operation(move || drop(file));
+            self.file_thread.push_operation(move || drop(file));
         }
     }
 
@@ -108,7 +97,7 @@ impl ResultCache {
             *pending_bytes += result.len();
             let (result, entries) = (Arc::new(result), self.entries.clone());
             self.close_file(files.push(job, (ResultFile::Pending(result.clone()), result.len())));
-            self.push_operation(move || write_pending_result(&entries, job, &result));
+            self.file_thread.push_operation(move || write_pending_result(&entries, job, &result));
         }
     }
 
@@ -128,8 +117,8 @@ impl ResultCache {
             (ResultFile::Written(file), size_bytes) => (file, size_bytes),
         };
         drop(entries);
-        let (sender, receiver) = mpsc::channel();
-        self.push_operation(move || {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        self.file_thread.push_operation(move || {
             let mut result = vec![0; size_bytes];
             _ = sender.send(file.read_exact_at(&mut result, 0).map(|()| result));
         });
@@ -162,8 +151,8 @@ mod tests {
         let jobs = (0..100).map(|index| JobId { batch: 0, index });
         let create_result = |job: JobId| vec![job.index as u8; 1 << 20];
         let is_readable = |job: &JobId| cache.load_result(*job) == Some(create_result(*job));
-        let (stall_sender, stall) = mpsc::channel::<()>();
-        cache.push_operation(move || _ = stall.recv());
+        let (stall_sender, stall) = std::sync::mpsc::channel::<()>();
+        cache.file_thread.push_operation(move || _ = stall.recv());
         jobs.clone().for_each(|job| cache.insert_result(job, create_result(job)));
         cache.retain_results(|job| job.index > 0);
         let count_written = || {
@@ -173,8 +162,8 @@ mod tests {
         assert_eq!((jobs.clone().filter(is_readable).count(), count_written()), (4 + 63, 0));
 
         drop(stall_sender);
-        let (sender, completion) = mpsc::channel();
-        cache.push_operation(move || sender.send(()).unwrap());
+        let (sender, completion) = std::sync::mpsc::channel();
+        cache.file_thread.push_operation(move || sender.send(()).unwrap());
         completion.recv().unwrap();
         assert_eq!((jobs.filter(is_readable).count(), count_written()), (4 + 63, 63));
         assert_eq!(cache.entries.lock().pending_bytes, 0);
