@@ -27,9 +27,10 @@ No price stops it without evidence of a job's duration. An honest watcher of slo
 heights, and the ledger sees steps but no time. If these extensions are free or refunded, the stranger gets every job of a night replayed
 for nothing, against P6. If the owner pays, the stranger drains the owner.
 
-**Untried.**
-- The 16th extension already forces a replay. Its attested duration could move the cost to the owner.
-- A deterministic cost model, with weighted steps, in a new machine version.
-- A limit on extension prices per owner and unit of time, so that one payment extends the owner's whole queue. It needs a check against P6.
+**Also rejected, not implemented.**
+- A refund from the owner if the replay after the 16th extension is slow. The owner would choose a job that needs 15, which cost 88% as much.
+- One payment that extends an owner's whole queue. A stranger would delay a night for the price of one job, and its 16th extension would have to replay every job.
+
+**Untried.** A deterministic cost model, with weighted steps, in a new machine version.
 
 **Tests.** The worker's `slow_jobs` module. `a_claimed_slow_job_costs_the_watcher_only_transaction_fees` is expected to fail.

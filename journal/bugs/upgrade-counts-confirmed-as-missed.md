@@ -6,7 +6,8 @@
 
 **Cause.** Release 0.4.0 deletes a trace at the settlement, and saves no verdict.
 
-**Open.** A confirmed job and a missed one leave the same `data_dir` and the same ledger. Of the two counts, only `missed` claims
+**Open.** A confirmed job and a missed one leave the same `data_dir` and the same ledger. Let the execution end one poll before the settlement, or one
+poll after it. Neither run sends a transaction, and both leave the same height file and no trace, so no later release can count both correctly. Of the two counts, only `missed` claims
 no check that did not happen. The upgrade steps say when to upgrade.
 
 Leaving such jobs uncounted would let `--batch-id` succeed after a real miss. Executing them again would confirm jobs that nobody checked in time.

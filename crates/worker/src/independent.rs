@@ -11,6 +11,7 @@ mod discovery;
 mod executions;
 mod extensions;
 mod inputs;
+mod min_bonds;
 mod prefetch;
 mod resume;
 mod trace_writer;
@@ -102,6 +103,8 @@ struct WatchedJob {
     trace_write: Option<WriteStatus>,
     /// What an earlier process has found, if the job had settled by then.
     saved_verdict: Option<Verdict>,
+    /// Present from the first poll.
+    added_height: Option<Height>,
     /// Whether a trace stood at the latest poll, if there was one.
     has_claim: Option<bool>,
     deadline_height: watch::Sender<Option<Height>>,
@@ -311,6 +314,7 @@ impl Watcher {
         let (mut changed_ids, mut new_jobs) = (Vec::new(), BTreeSet::new());
         for (id, record) in decode_rows::<Jobs>(&rows.value.concat())? {
             let Some(job) = self.jobs.get_mut(&id) else { continue };
+            job.added_height = Some(record.added_height);
             job.has_claim = Some(record.defender.is_some());
             job.deadline_height.send_replace(record.window_deadline_height);
             // The saved trace of a settled job is verified by an execution attempt.
@@ -399,7 +403,10 @@ impl Watcher {
             // Due jobs can be read first. Their terms then estimate those of the unread jobs.
             if job.claim_sender.is_none() && (due_height.is_none() || self.has_unread_jobs) {
                 backlog.max_replay_share = backlog.max_replay_share.max(Some(terms.replay_share));
-                backlog.oldest_job.get_or_insert(id);
+            }
+            if job.claim_sender.is_none() {
+                backlog.replay_shares.insert(terms.replay_share);
+                backlog.admissions.extend(job.added_height.map(|height| (height, id)));
             }
         }
         self.backlog.send_replace((backlog, permissions));
@@ -503,6 +510,7 @@ impl From<SelectedJob> for WatchedJob {
             trace,
             trace_write: None,
             saved_verdict: verdict,
+            added_height: None,
             has_claim: None,
             deadline_height: watch::Sender::new(None),
             due_heights: BTreeSet::new(),

@@ -1,6 +1,7 @@
 //! Divides an independent watcher's balance between bonds and extensions (C10).
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gerdt_types::limits::MAX_EXTENSION_COUNT;
 use gerdt_types::{Action, Amount, Height, JobId, JobTerms};
@@ -14,8 +15,10 @@ pub(super) struct Backlog {
     /// The largest replay share among the jobs that are neither due nor found to be lies.
     /// While some jobs are unread, the due jobs count too.
     pub max_replay_share: Option<Amount>,
-    /// The first of those jobs. A rule change may have lowered `min_bond` since its admission.
-    pub oldest_job: Option<JobId>,
+    /// The replay shares of all jobs that are not found to be lies.
+    pub replay_shares: BTreeSet<Amount>,
+    /// One of those jobs for each height of admission, which determines their `min_bond` (V5).
+    pub admissions: BTreeMap<Height, JobId>,
     /// The lies whose challenge is not on the ledger yet.
     pub lies: Vec<BacklogJob>,
     /// The unexecuted jobs that are due.
@@ -141,12 +144,13 @@ impl Budget {
         let fee_reserve: u64 = remaining_counts.map(|count| self.compute_fee_increase(count)).sum();
         let lie_share = funded_lies.iter().map(|lie| lie.terms.replay_share).max();
         let max_share = lie_share.max(backlog.max_replay_share).unwrap_or_default();
-        let reserves = [
-            self.compute_reserve(max_share).saturating_add(fee_reserve),
-            self.compute_full_cost(max_share),
-            self.compute_full_cost(lie_share.unwrap_or_default()),
-        ];
-        let bond_reserve = reserves.into_iter().find(|&reserve| reserve <= funds).unwrap_or(0);
+        // An unaffordable job must not hide the affordable ones.
+        let shares = (funded_lies.iter().map(|lie| lie.terms.replay_share))
+            .chain(backlog.replay_shares.iter().copied())
+            .chain([max_share]);
+        let reserves = (shares.map(|share| self.compute_full_cost(share)))
+            .chain([self.compute_reserve(max_share).saturating_add(fee_reserve)]);
+        let bond_reserve = reserves.filter(|&reserve| reserve <= funds).max().unwrap_or(0);
 
         // The fee margin is an estimate, so a claim that can harm no other lie is always sent.
         let can_harm = funded_lies.len() > 1 || bond_reserve > 0;

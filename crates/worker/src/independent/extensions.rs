@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout_at};
 use super::budget::{Backlog, Budget, SpendingPlan};
 use super::challenges::RESEND_INTERVAL;
 use super::create_job_ranges;
+use super::min_bonds::MinBondCache;
 use crate::{requests::send_actions, view::CHALLENGE_ATTEMPT};
 
 /// Whether the claim on each lie of a [`Backlog`] may be sent.
@@ -31,18 +32,14 @@ pub(super) struct FundingState {
 }
 
 impl FundingState {
-    /// Replaces the estimates in `backlog` by what the ledger charges (V5). Returns the `min_bond`
-    /// for a later lie, whose job may be admitted already or under `current_min_bond`.
-    fn apply_job_states(&self, backlog: &mut Backlog, current_min_bond: Amount) -> Amount {
+    /// Replaces the estimates in `backlog` by what the ledger charges (V5).
+    fn apply_job_states(&self, backlog: &mut Backlog, current_min_bond: Amount) {
         for job in backlog.lies.iter_mut().chain(&mut backlog.unexecuted_jobs) {
             if let Some(state) = self.job_states.get(&job.id) {
                 (job.terms, job.earlier_count) = (state.get_terms(), state.get_extension_count());
                 job.min_bond = state.get_min_bond().or(Some(current_min_bond));
             }
         }
-        let oldest_min_bond =
-            backlog.oldest_job.and_then(|id| self.job_states.get(&id)?.get_min_bond());
-        current_min_bond.max(oldest_min_bond.unwrap_or_default())
     }
 }
 
@@ -75,10 +72,12 @@ pub(super) async fn fetch_funding_state(
     })
 }
 
+#[derive(Default)]
 struct SpendingPlanner {
     core_count: u64,
     /// The account's `fees_paid` when this process first read it.
     initial_fees: OnceLock<Amount>,
+    min_bonds: MinBondCache,
 }
 
 impl SpendingPlanner {
@@ -108,8 +107,9 @@ impl SpendingPlanner {
         let lie_ids = Vec::from_iter(backlog.lies.iter().map(|lie| lie.id));
         let mut counted_ids = lie_ids.clone();
         counted_ids.extend(backlog.unexecuted_jobs.iter().map(|job| job.id));
-        counted_ids.extend(backlog.oldest_job);
+        counted_ids.extend(self.min_bonds.list_unread_jobs(&backlog.admissions));
         counted_ids.sort_unstable();
+        counted_ids.dedup();
         let (version, rules, chain, funding) = tokio::try_join!(
             client.get_row::<ActiveProtocolVersion>(&()),
             client.fetch_parameters(),
@@ -119,7 +119,12 @@ impl SpendingPlanner {
         if version.value.unwrap_or(client.get_genesis().protocol_version) < 5 {
             return Ok(SpendingPlan::default());
         }
-        let min_bond = funding.apply_job_states(&mut backlog, rules.min_bond);
+        funding.apply_job_states(&mut backlog, rules.min_bond);
+        // A job without a stored value is priced by the current one.
+        let find_min_bond =
+            |id| Some(funding.job_states.get(&id)?.get_min_bond().unwrap_or_default());
+        let min_bond =
+            rules.min_bond.max(self.min_bonds.update_maximum(&backlog.admissions, find_min_bond));
         let claims = funding.claim_lists;
         // A challenge that is newer than the backlog has already lowered the balance.
         let own_claims = claims.iter().flatten().filter(|(_, claim)| claim.account == account);
@@ -139,7 +144,7 @@ pub(super) async fn repeat_extensions(
     core_count: u64,
     backlogs: watch::Receiver<(Backlog, ClaimPermissions)>,
 ) {
-    let planner = SpendingPlanner { core_count, initial_fees: OnceLock::new() };
+    let planner = SpendingPlanner { core_count, ..SpendingPlanner::default() };
     let [lies, unexecuted_jobs] = [PlanScope::Lies, PlanScope::UnexecutedJobs]
         .map(|scope| repeat_plans(&client, &signer, &planner, scope, backlogs.clone()));
     tokio::join!(lies, unexecuted_jobs);
@@ -257,7 +262,7 @@ mod tests {
 
     #[test]
     fn new_fees_exclude_bonds_withdrawals_and_earlier_fees() {
-        let planner = SpendingPlanner { core_count: 1, initial_fees: OnceLock::new() };
+        let planner = SpendingPlanner { core_count: 1, ..SpendingPlanner::default() };
         for (balance, bonded, fees_paid, expected) in [
             (100_000, 0, 500, 0),
             (40_000, 60_000, 500, 0),

@@ -98,22 +98,32 @@ async fn a_bond_leaves_the_extensions_of_a_job_that_is_not_admitted_yet() {
     assert_bond_leaves_reserve(1, None).await;
 }
 
+/// Applies the rule change that follows `change_count` others.
+fn change_min_bond(fixture: &Fixture, change_count: u32, min_bond: Amount) {
+    let chain = &fixture.network.chain;
+    let parameters = Parameters { min_bond, ..chain.lock().genesis.parameters };
+    for seed in 100..103 {
+        let (recipient, amount) = (create_signer(seed).get_account(), Amount::from_units(10));
+        let name = format!("fees-{seed}-{change_count}");
+        fixture.apply_actions(OWNER, [Action::NamedTransfer { name, recipient, amount }]);
+        let change = RuleChange::create_empty(change_count, parameters);
+        fixture.apply_actions(seed, [Action::ApproveRules(change.into())]);
+    }
+    let row = chain.lock().get_state().get_row::<tables::ActiveParameters>(&());
+    assert_eq!(row.unwrap(), Some((change_count + 1, parameters)));
+}
+
 async fn assert_bond_leaves_reserve(job_count: usize, new_min_bond: Option<Amount>) {
     let (fixture, specs) = start_chain(1050).await;
-    let chain = &fixture.network.chain;
     fixture.apply_actions(OWNER, create_batch_actions(0, &specs[..job_count]));
     if let Some(min_bond) = new_min_bond {
-        let parameters = Parameters { min_bond, ..chain.lock().genesis.parameters };
-        for seed in 100..103 {
-            let (recipient, amount) = (create_signer(seed).get_account(), Amount::from_units(10));
-            let name = format!("fees-{seed}");
-            fixture.apply_actions(OWNER, [Action::NamedTransfer { name, recipient, amount }]);
-            let change = RuleChange::create_empty(0, parameters);
-            fixture.apply_actions(seed, [Action::ApproveRules(change.into())]);
-        }
-        let row = chain.lock().get_state().get_row::<tables::ActiveParameters>(&());
-        assert_eq!(row.unwrap(), Some((1, parameters)));
+        change_min_bond(&fixture, 0, min_bond);
     }
+    assert_lie_leaves_balance(&fixture, create_genesis().parameters.min_bond).await;
+}
+
+async fn assert_lie_leaves_balance(fixture: &Fixture, min_balance: Amount) {
+    let chain = &fixture.network.chain;
     fixture.claim_payout(JOB, 7);
     let deadline_height = fixture.get_job(JOB).window_deadline_height.unwrap();
     let mut watcher = fixture.start_watcher(&[]).await;
@@ -126,10 +136,7 @@ async fn assert_bond_leaves_reserve(job_count: usize, new_min_bond: Option<Amoun
     fixture.include_next(|action| action.get_job() == Some(JOB)).await;
     let (chain, account) = (chain.lock(), create_signer(WATCHER).get_account());
     let balance = chain.get_state().get_row::<tables::Accounts>(&account).unwrap().unwrap().balance;
-    assert!(
-        balance >= chain.genesis.parameters.min_bond,
-        "the balance {balance} is below the price of all extensions"
-    );
+    assert!(balance >= min_balance, "the balance {balance} is below the price of all extensions");
 }
 
 #[tokio::test]
@@ -201,4 +208,16 @@ async fn assert_backlog_leaves_reserve(is_last_job_readable: bool) {
 #[tokio::test]
 async fn a_lower_min_bond_does_not_lower_the_reserve_for_an_admitted_job() {
     assert_bond_leaves_reserve(2, Some(Amount::from_units(10))).await;
+}
+
+#[tokio::test]
+async fn the_reserve_covers_a_job_that_was_admitted_between_a_rise_and_a_fall_of_min_bond() {
+    let (fixture, specs) = start_chain(1200).await;
+    let min_bond = create_genesis().parameters.min_bond;
+    let high_min_bond = Amount(4 * min_bond.0);
+    fixture.apply_actions(OWNER, create_batch_actions(0, &specs));
+    change_min_bond(&fixture, 0, high_min_bond);
+    fixture.apply_actions(OWNER, create_batch_actions(1, &specs[..1]));
+    change_min_bond(&fixture, 1, min_bond);
+    assert_lie_leaves_balance(&fixture, high_min_bond).await;
 }

@@ -92,10 +92,10 @@ fn no_found_lie_is_final_if_the_balance_covers_the_extensions_of_all() {
         let rng = &mut StdRng::seed_from_u64(seed);
         let (lie_count, fee) = (rng.random_range(1..5), rng.random_range(0..30));
         let backlog = Backlog {
-            oldest_job: None,
             max_replay_share: rng.random_bool(0.5).then_some(Amount::ZERO),
             lies: create_random_jobs(0..lie_count, rng),
             unexecuted_jobs: create_random_jobs(10..rng.random_range(10..20), rng),
+            ..Backlog::default()
         };
         let surplus = rng.random_range(0..20_000u64) >> rng.random_range(0..16);
         let mut budget = create_budget(u64::from(lie_count) * (2560 + 16 * fee) + surplus, fee);
@@ -111,10 +111,10 @@ fn unexecuted_jobs_leave_the_extensions_of_a_later_lie_and_their_fees() {
         let mut budget = create_budget(2 * (2560 + 16 * fee) + rng.random_range(0..5000), fee);
         let unexecuted_jobs = create_random_jobs(1..rng.random_range(2..100), rng);
         let backlog = Backlog {
-            oldest_job: None,
             max_replay_share: Some(Amount::ZERO),
             unexecuted_jobs,
             lies: Vec::new(),
+            ..Backlog::default()
         };
         simulate_windows(&mut budget, backlog, rng);
         let backlog = Backlog { lies: create_random_jobs(0..1, rng), ..Backlog::default() };
@@ -156,8 +156,8 @@ fn an_unaffordable_bond_does_not_release_the_funds_of_another() {
         let backlog = Backlog {
             lies,
             unexecuted_jobs: vec![create_job(2, 6400)],
-            oldest_job: None,
             max_replay_share: Some(Amount::ZERO),
+            ..Backlog::default()
         };
         let plan = Budget { new_fees: 2560, ..create_budget(balance, 0) }.plan_spending(backlog);
         assert_eq!(list_extended_indexes(&plan), expected);
@@ -191,10 +191,10 @@ fn extensions_need_enough_cores_and_leave_funds_for_a_challenge() {
         (2, 2, Some(0), 1, 10, &[0]),
     ] {
         let backlog = Backlog {
-            oldest_job: None,
             max_replay_share: replay_share.map(Amount),
             lies: jobs[..lie_count].into(),
             unexecuted_jobs: jobs[lie_count..].into(),
+            ..Backlog::default()
         };
         let new_fees = u64::next_multiple_of(balance, 10_000) - balance;
         let budget = Budget { new_fees, core_count, watch_cores, ..create_budget(balance, 0) };
@@ -203,10 +203,10 @@ fn extensions_need_enough_cores_and_leave_funds_for_a_challenge() {
 
     // A withdrawal or a bond lowers the reserve.
     let backlog = Backlog {
-        oldest_job: None,
         max_replay_share: Some(Amount(99_999)),
         unexecuted_jobs: jobs,
         lies: Vec::new(),
+        ..Backlog::default()
     };
     for balance in [100_000, 40_000] {
         assert_eq!(create_budget(balance, 0).plan_spending(backlog.clone()).extensions.len(), 3);
@@ -232,10 +232,10 @@ fn unexecuted_jobs_leave_the_highest_surcharge_on_a_found_lie_and_a_later_one() 
         let mut budget = Budget { max_extension_fee: 60, ..create_budget(12_000, 1) };
         let (lie, is_found) = (create_job(0, 100_000), rng.random_bool(0.5));
         let backlog = Backlog {
-            oldest_job: None,
             max_replay_share: (!is_found).then_some(Amount::ZERO),
             lies: Vec::from_iter(is_found.then_some(BacklogJob { due_height: None, ..lie })),
             unexecuted_jobs: vec![create_job(1, 6400)],
+            ..Backlog::default()
         };
         while !budget.plan_spending(backlog.clone()).extensions.is_empty() {
             assert!(pay_extension(&mut budget, &mut backlog.unexecuted_jobs[0].clone()));
@@ -251,6 +251,20 @@ fn a_lie_is_extended_if_a_surcharge_makes_its_claim_unaffordable() {
     let lies = vec![BacklogJob { claim_size_kib: 32, ..create_job(0, 3200) }];
     let (backlog, rng) = (Backlog { lies, ..Backlog::default() }, &mut StdRng::seed_from_u64(0));
     assert_eq!(simulate_windows(&mut create_budget(3300, 10), backlog, rng), 0);
+}
+
+#[test]
+fn an_unaffordable_job_does_not_hide_the_reserve_for_an_affordable_one() {
+    let backlog = Backlog {
+        lies: vec![create_job(0, 20_000)],
+        max_replay_share: Some(Amount(99_999)),
+        replay_shares: [0, 8000, 99_999].map(Amount).into(),
+        ..Backlog::default()
+    };
+    for (balance, expected) in [(25_000, 1), (40_000, 0)] {
+        let plan = create_budget(balance, 1).plan_spending(backlog.clone());
+        assert_eq!(plan.deferred_claims.len(), expected, "balance {balance}");
+    }
 }
 
 #[test]
