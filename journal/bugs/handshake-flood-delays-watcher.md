@@ -2,7 +2,7 @@
 
 **Open. Found by** a model, by reading, as the remainder of [another bug](new-connection-waits-behind-keyless-group.md). Only a unit test has shown it.
 
-**Symptom.** Beyond 1,024 new HTTPS connections a second from its address, a watcher's handshake waits behind that address's connections without a credential.
+**Symptom.** Once handshakes take [a quarter of a thread's time](exempt-handshakes-fill-listen-backlog.md), a watcher's waits behind its address's connections without a credential.
 If hundreds of other addresses are busy too, it can time out, so a lie can become final.
 
 **Cause.** A handshake precedes the credential, so the listener cannot tell the watcher's from the others.

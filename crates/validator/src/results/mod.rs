@@ -28,7 +28,7 @@ pub(crate) use data_files::DataFileStore;
 pub use repair_planner::{RepairPlan, RepairPlanner};
 pub use shard_store::{HolderPosition, ShardStore};
 
-use crate::Node;
+use crate::{Node, rpc::CONCURRENT_READ_COUNT};
 use admission::Reservations;
 use anyhow::Context;
 use faults::run_until_fault;
@@ -47,8 +47,8 @@ use std::{convert::Infallible, io, num::NonZeroU32, time::Duration};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 use tokio::time::{MissedTickBehavior, interval};
+use tokio_util::task::AbortOnDropHandle;
 
-const CONCURRENT_READ_COUNT: usize = 2;
 /// On a contended core, a consensus or execution thread gets nine times the CPU time of this service.
 const STORAGE_NICENESS: i32 = 10;
 /// The final blocks that may await execution when an upload or a repair starts.
@@ -235,13 +235,14 @@ impl Service {
         }))
     }
 
-    /// Runs `work`, which waits for the disk, off the service's thread.
+    /// Runs `work`, which waits for the disk, off the service's thread. Dropping the future
+    /// cancels `work` unless it has started.
     async fn run_blocking<T: Send + 'static>(
         self: &Arc<Self>,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
         let service = self.clone();
-        match tokio::task::spawn_blocking(move || work(&service)).await {
+        match AbortOnDropHandle::new(tokio::task::spawn_blocking(move || work(&service))).await {
             Ok(output) => output,
             // The runtime is stopping, and drops the caller next.
             Err(_) => std::future::pending().await,

@@ -9,11 +9,13 @@ use super::uploads::{
 };
 use super::{Holders, Service};
 use crate::rpc::{
-    ApiError, Encoding, EvictionScope, MemoryBudget, decode_limited_request, wait_for_min_height,
+    ApiError, Encoding, EvictionScope, MemoryBudget, SourceQuota, decode_limited_request,
+    wait_for_min_height,
 };
 use axum::routing::{MethodRouter, post};
 use axum::{
-    Router, extract::Request, http::StatusCode, middleware::map_response, response::Response,
+    Extension, Router, extract::Request, http::StatusCode, middleware::map_response,
+    response::Response,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::storage::{
@@ -29,6 +31,7 @@ use gerdt_types::{
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
 
 /// The largest result or shard, after an almost full batch.
 const MAX_BODY_BYTES: usize = MAX_RESULT_BYTES as usize + 2 * SHARD_BATCH_BYTES;
@@ -58,6 +61,8 @@ pub(super) fn create_refusal(status: StatusCode, reason: impl Into<String>) -> H
 
 /// The body of a storage request.
 trait StorageRequest: BorshDeserialize + BorshSerialize + DeserializeOwned + Send + 'static {
+    const IS_DOWNLOAD: bool = false;
+
     /// Returns the height that a large body waits for.
     fn get_upload_height(&self) -> Option<Height> {
         None
@@ -70,8 +75,14 @@ trait StorageRequest: BorshDeserialize + BorshSerialize + DeserializeOwned + Sen
 
 impl StorageRequest for ResultOffer {}
 impl StorageRequest for ShardOffer {}
-impl StorageRequest for Vec<EncodingNumber> {}
-impl StorageRequest for ChunkId {}
+
+impl StorageRequest for Vec<EncodingNumber> {
+    const IS_DOWNLOAD: bool = true;
+}
+
+impl StorageRequest for ChunkId {
+    const IS_DOWNLOAD: bool = true;
+}
 
 impl StorageRequest for ResultUpload {
     fn get_upload_height(&self) -> Option<Height> {
@@ -142,16 +153,16 @@ where
     F: Future<Output = Result<Output, HandlerError>> + Send + 'static,
 {
     let budget = Arc::new(MemoryBudget::new(ENDPOINT_BUDGET_BYTES));
-    post(move |request: Request| async move {
+    post(move |Extension(quota): Extension<Arc<SourceQuota>>, request: Request| async move {
         let mut reservation = budget.create_reservation();
         let (input, _) =
             decode_limited_request::<Input>(request, &mut reservation, max_body_bytes).await?;
-        reservation.reserve_decoded_bytes(input.estimate_decoded_bytes()).await?;
+        let input_bytes = input.estimate_decoded_bytes();
+        reservation.reserve_decoded_bytes(input_bytes).await?;
         if let Some(min_height) = input.get_upload_height() {
             wait_for_min_height(&service.node, &reservation, min_height, UPLOAD_TIMEOUT).await?;
         }
-        // The task owns the reservation, because it outlives a request that is cancelled.
-        let task = runtime.spawn(async move {
+        let create_response = async move {
             let outcome = handle_request(service.clone(), input).await;
             match outcome {
                 Ok(output) => {
@@ -168,8 +179,17 @@ where
                     Err(ApiError::from_unavailable(crate::Unavailable::Stopping))
                 }
             }
-        });
-        task.await.map_err(ApiError::from_unavailable)?
+        };
+        let task = async {
+            let task = runtime.spawn(create_response);
+            // Only the budget bounds the tasks that outlive a cancelled request.
+            match input_bytes > 2 * UNMETERED_BYTES {
+                true => task.await,
+                false => AbortOnDropHandle::new(task).await,
+            }
+        };
+        let outcome = if Input::IS_DOWNLOAD { quota.run_download(task).await } else { task.await };
+        outcome.map_err(ApiError::from_unavailable)?
     })
 }
 

@@ -16,7 +16,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::{num::NonZeroUsize, time::Duration};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
-use tokio::time::Instant;
 
 /// The concurrent requests of one [`SourceQuota`]: a long poll and a submission for each of 2,048 workers.
 const MAX_SOURCE_REQUEST_COUNT: usize = 4096;
@@ -25,9 +24,8 @@ const MAX_SOURCE_REQUEST_COUNT: usize = 4096;
 const EVICTION_DELAY: Duration = Duration::from_secs(1);
 /// The connections of one [`SourceQuota`] that are scheduled for a poll, per runtime thread.
 const POLL_PERMITS_PER_THREAD: usize = 4;
-/// The TLS handshakes of one address that need no poll permit. A handshake costs far more than an
-/// accept, so an unlimited number would let one address overflow the listen backlog.
-pub(super) const EXEMPT_HANDSHAKES_PER_SECOND: usize = 1024;
+/// The downloads that read from disk at once, and those of one [`SourceQuota`] that may queue for it.
+pub(crate) const CONCURRENT_READ_COUNT: usize = 2;
 
 tokio::task_local! {
     /// The current request's key in [`SourceQuota::requests`].
@@ -66,9 +64,8 @@ pub struct SourceQuota {
     next_request_number: AtomicU64,
     queue_positions: [Semaphore; 5],
     wide_proof_positions: Semaphore,
+    download_positions: Semaphore,
     poll_permits: Semaphore,
-    /// The start of the current one-second window, and the number of TLS handshakes in it.
-    handshake_window: Mutex<(Instant, usize)>,
     thread_count: NonZeroUsize,
     /// The quota of the enclosing group, and this one's key in its `children`.
     parent: Option<(Arc<SourceQuota>, GroupKey)>,
@@ -104,8 +101,8 @@ impl SourceQuota {
             next_request_number: AtomicU64::new(0),
             queue_positions: create_thread_permits(thread_count),
             wide_proof_positions: Semaphore::new(thread_count.get()),
+            download_positions: Semaphore::new(CONCURRENT_READ_COUNT),
             poll_permits: Semaphore::new(POLL_PERMITS_PER_THREAD * thread_count.get()),
-            handshake_window: Mutex::new((Instant::now(), 0)),
             thread_count,
             parent: None,
             children: Mutex::default(),
@@ -113,7 +110,7 @@ impl SourceQuota {
     }
 
     /// Returns the quota of the subgroup `key`, which lasts while a connection holds it.
-    pub fn open_child(self: Arc<Self>, key: GroupKey) -> Arc<Self> {
+    pub(super) fn open_child(self: Arc<Self>, key: GroupKey) -> Arc<Self> {
         let mut children = self.children.lock();
         children.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
             let mut child = Self::new(self.thread_count);
@@ -141,14 +138,11 @@ impl SourceQuota {
         self.acquire_permits(|quota| &quota.poll_permits).await
     }
 
-    /// Counts a TLS handshake, and returns whether it is within [`EXEMPT_HANDSHAKES_PER_SECOND`].
-    pub(super) fn try_exempt_handshake(&self) -> bool {
-        let (start_time, handshake_count) = &mut *self.handshake_window.lock();
-        if start_time.elapsed() >= Duration::from_secs(1) {
-            (*start_time, *handshake_count) = (Instant::now(), 0);
-        }
-        *handshake_count += 1;
-        *handshake_count <= EXEMPT_HANDSHAKES_PER_SECOND
+    /// Runs `download` with one of this group's positions in the queue of disk reads.
+    pub async fn run_download<T>(&self, download: impl Future<Output = T>) -> T {
+        let _exemption = PollExemption::new();
+        let _positions = self.acquire_permits(|quota| &quota.download_positions).await;
+        download.await
     }
 
     /// Runs `request`. At the limit it evicts the address's oldest one: if it were refused instead,

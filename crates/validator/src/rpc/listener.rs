@@ -5,6 +5,7 @@
 
 use super::connections::{Connection, ConnectionTable, MAX_UNCOUNTED_BYTES};
 use super::credentials::{CredentialVerifier, GroupKey, list_group_keys};
+use super::handshakes::HandshakeAcceptor;
 use super::{budget::Requester, fairness::SourceQuota, polling::poll_with_permits};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, serve::Listener};
@@ -24,7 +25,6 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::{convert::Infallible, num::NonZeroUsize, pin::pin, sync::Arc, time::Duration};
 use tokio::{net::TcpListener, task::JoinSet, time::timeout};
 use tokio_io_timeout::TimeoutWriter;
-use tokio_rustls::TlsAcceptor;
 use tokio_util::{either::Either, sync::CancellationToken, task::AbortOnDropHandle};
 
 /// The time within which a connection must send its next request's headers.
@@ -137,7 +137,7 @@ pub async fn serve_connections(
 /// Like [`serve_connections`], over TLS if there is an `acceptor`. Without a `verifier` it ignores credentials.
 pub(super) async fn serve_streams(
     mut listener: TcpListener,
-    acceptor: Option<TlsAcceptor>,
+    acceptor: Option<HandshakeAcceptor>,
     verifier: Option<Arc<CredentialVerifier>>,
     router: Router,
     max_connection_count: usize,
@@ -183,7 +183,7 @@ pub(super) async fn serve_streams(
         let mut stream = TimeoutWriter::new(stream);
         stream.set_timeout(Some(WRITE_TIMEOUT));
         let (router, may_keep_buffer) = (router.clone(), tasks.len() < MAX_BULK_CONNECTION_COUNT);
-        let is_exempt = acceptor.is_none() || quota.try_exempt_handshake();
+        let is_exempt = acceptor.as_ref().is_none_or(HandshakeAcceptor::has_exempt_time);
         let selector = Arc::new(Mutex::new(GroupSelector {
             verifier: verifier.clone(),
             connection: connection.clone(),
@@ -203,7 +203,7 @@ pub(super) async fn serve_streams(
         let connection = async move {
             let stream = match acceptor {
                 Some(acceptor) => Either::Left(Box::new(
-                    timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??,
+                    timeout(HANDSHAKE_TIMEOUT, acceptor.accept_stream(stream, is_exempt)).await??,
                 )),
                 None => Either::Right(stream),
             };

@@ -7,6 +7,7 @@ mod connections;
 mod credentials;
 mod error;
 mod fairness;
+mod handshakes;
 mod listener;
 mod moves;
 mod openapi;
@@ -17,6 +18,7 @@ mod tls;
 pub(crate) use body::{Encoding, decode_limited_request, decode_request};
 pub(crate) use budget::{EvictionScope, MemoryBudget};
 pub(crate) use error::ApiError;
+pub(crate) use fairness::{CONCURRENT_READ_COUNT, SourceQuota};
 pub use listener::serve_connections;
 pub(crate) use polling::PollExemption;
 pub(crate) use routes::wait_for_min_height;
@@ -42,7 +44,7 @@ const RPC_NICENESS: i32 = 4;
 pub(crate) struct RpcServer {
     runtime: Runtime,
     listener: Option<tokio::net::TcpListener>,
-    acceptor: Option<tokio_rustls::TlsAcceptor>,
+    acceptor: Option<handshakes::HandshakeAcceptor>,
     thread_count: NonZeroUsize,
     max_connection_count: usize,
 }

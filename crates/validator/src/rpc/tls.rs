@@ -1,9 +1,9 @@
 //! The certificate of the HTTP API.
 
+use super::handshakes::HandshakeAcceptor;
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use std::{path::PathBuf, sync::Arc};
-use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::crypto::aws_lc_rs::{Ticketer, default_provider};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem, pem::PemObject};
@@ -19,7 +19,7 @@ pub struct TlsConfig {
 }
 
 impl TlsConfig {
-    pub(crate) fn load_acceptor(&self) -> Result<TlsAcceptor> {
+    pub(crate) fn load_acceptor(&self) -> Result<HandshakeAcceptor> {
         let (certificate_path, key_path) =
             (self.certificate_file.display(), self.key_file.display());
         let chain = CertificateDer::pem_file_iter(&self.certificate_file)
@@ -41,7 +41,7 @@ impl TlsConfig {
         .with_context(|| format!("cannot use the key {key_path} with {certificate_path}"))?;
         // Thousands of workers reconnect after each idle period. The default cache resumes only 256.
         config.ticketer = Ticketer::new()?;
-        Ok(Arc::new(config).into())
+        Ok(HandshakeAcceptor::new(Arc::new(config).into()))
     }
 }
 

@@ -4,6 +4,7 @@ mod api;
 mod back_pressure;
 mod bootstrap;
 mod cluster;
+mod downloads;
 mod fixture;
 mod fuzzing;
 mod replication;

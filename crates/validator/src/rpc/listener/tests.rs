@@ -1,5 +1,6 @@
 use super::*;
-use crate::rpc::fairness::{EXEMPT_HANDSHAKES_PER_SECOND, WorkKind, WorkQueues};
+use crate::rpc::fairness::{WorkKind, WorkQueues};
+use crate::rpc::handshakes::MAX_BURST_TIME;
 use crate::rpc::{EvictionScope, MemoryBudget, decode_request};
 use gerdt_store::{MemoryDisk, Store, StoreConfig};
 use gerdt_types::tables::{Accounts, Authorizations, Table};
@@ -299,8 +300,8 @@ async fn a_new_connection_does_not_wait_behind_those_without_a_credential() {
 }
 
 /// Returns whether a watcher's first request over TLS is served before its address's busy connections
-/// have had two turns each, if `closed_count` more connections were opened in the same second.
-async fn is_handshake_served_early(closed_count: usize) -> bool {
+/// have had one request each, if other handshakes have just taken `handshake_time`.
+async fn is_handshake_served_early(handshake_time: Duration) -> bool {
     use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs::default_provider};
     // A blocking task keeps the paused clock from advancing.
     let (_release, blocker) = oneshot::channel::<()>();
@@ -323,8 +324,9 @@ async fn is_handshake_served_early(closed_count: usize) -> bool {
     crate::rpc::raise_descriptor_limit(crate::rpc::MIN_DESCRIPTOR_COUNT).unwrap();
     let listener = crate::rpc::create_listener(([127, 0, 0, 1], 0).into()).unwrap();
     let (address, verifier) = (listener.local_addr().unwrap(), Some(create_verifier().into()));
-    let acceptor = Some(tls.load_acceptor().unwrap());
-    tokio::spawn(serve_streams(listener, acceptor, verifier, router, 8192, NonZeroUsize::MIN));
+    let acceptor = tls.load_acceptor().unwrap();
+    let tls = Some(acceptor.clone());
+    tokio::spawn(serve_streams(listener, tls, verifier, router, 8192, NonZeroUsize::MIN));
     let open_stream = async || {
         let stream = TcpStream::connect(address).await.unwrap();
         stream.set_nodelay(true).unwrap();
@@ -333,9 +335,6 @@ async fn is_handshake_served_early(closed_count: usize) -> bool {
     };
     let mut streams =
         futures::future::join_all((0..FLOOD_CONNECTION_COUNT).map(|_| open_stream())).await;
-    for _ in 0..closed_count {
-        TcpStream::connect(address).await.unwrap();
-    }
     for stream in &mut streams {
         stream.write_all(format_request("/flood", None).repeat(64).as_bytes()).await.unwrap();
     }
@@ -344,24 +343,26 @@ async fn is_handshake_served_early(closed_count: usize) -> bool {
         receive_uri().await;
     }
     let request = format_request("/read", Some(create_credential(WATCHER, WATCHER, "a")));
+    acceptor.refill_exempt_time();
+    acceptor.charge_exempt_time(handshake_time);
     let mut stream = open_stream().await;
     stream.write_all(request.as_bytes()).await.unwrap();
     let mut flood_count = 0;
     while receive_uri().await.path() != "/read" {
         flood_count += 1;
     }
-    flood_count < 2 * streams.len()
+    flood_count < streams.len()
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_handshake_does_not_wait_behind_connections_without_a_credential() {
-    assert!(is_handshake_served_early(0).await);
+    assert!(is_handshake_served_early(MAX_BURST_TIME / 2).await);
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue handshake-flood-delays-watcher")]
 async fn a_handshake_does_not_wait_after_many_others_of_its_address() {
-    let is_served_early = is_handshake_served_early(EXEMPT_HANDSHAKES_PER_SECOND).await;
+    let is_served_early = is_handshake_served_early(MAX_BURST_TIME).await;
     assert!(is_served_early, "known issue handshake-flood-delays-watcher");
 }
 
@@ -380,16 +381,6 @@ fn exempt_polls_end_at_their_limit_or_the_first_request() {
             selector.select_quota(None);
         }
         assert_eq!([(); 3].map(|()| selector.prepare_poll().is_none()), expected);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_address_has_a_limited_rate_of_exempt_handshakes() {
-    let quota = SourceQuota::new(NonZeroUsize::MIN);
-    for _ in 0..2 {
-        let exempt_count = (0..5000).filter(|_| quota.try_exempt_handshake()).count();
-        assert_eq!(exempt_count, EXEMPT_HANDSHAKES_PER_SECOND);
-        tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }
 
