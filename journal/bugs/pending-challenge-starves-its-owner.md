@@ -10,4 +10,5 @@
 - **Rejected:** Deferring a job after its second expiry. An honest one would wait for its owner's whole backlog again.
 - **Cost:** Three small tables. The ledger cannot tell such a challenge from a slow job. So while a verifier lacks their bonds, an owner's
   slow jobs can take more than an equal share of its watchers' cores. An owner without a lease still gets the next ones in rotation.
+  [The watcher's list](on-time-unfunded-challenges-starve-owner.md) has since replaced that guess.
 - **Tests:** `unfunded_challenges_block_no_other_job_of_their_owner`, `repeated_leases_of_unfunded_challenges_alternate_with_their_owners_other_jobs`.

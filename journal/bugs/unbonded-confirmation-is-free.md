@@ -22,6 +22,10 @@ Debts are collected between transactions. Collecting at each credit would take a
 **Limit.** An account that owns nothing and is abandoned never pays its debt. The honest parties share only the part that the balance
 covered, beside the bond of the trace's first claim.
 
+No rule removes this limit and keeps the fixes above. An account cannot lose more than it owns, so the ledger would have to refuse or ignore
+its confirmation. A right and a false confirmation look the same until a challenge, so that would apply to both.
+`a_verifier_without_one_batchs_bond_verifies_both_batches` requires that a right one counts from an account with 720 against a bond of 1,100.
+
 **Cost.** A transfer makes one more read, and its estimated time rises from 10 to 13 µs. A lien costs two writes. Statements have a new
 kind, `debt`, which release 0.4.0 shows as `unrecorded_in`.
 

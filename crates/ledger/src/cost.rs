@@ -48,6 +48,7 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         | Action::Watermark(_) => 30,
         Action::CreateRatedBatch { rates, .. } => 30 + 2 * rates.len() as u64,
         Action::RegisterExecutor { owners, .. } => 30 + 4 * owners.len() as u64,
+        Action::RegisterWatcher { pending_jobs, .. } => 30 + 40 * pending_jobs.len() as u64,
         Action::AbortJobs { job_count, .. } => {
             20 + 80 * u64::from(*job_count.min(&MAX_ABORTED_JOB_COUNT))
         }

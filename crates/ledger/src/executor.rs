@@ -200,6 +200,22 @@ impl Ledger<'_> {
                 let capacity = (slot_count, core_count);
                 self.plan_registration(body, Role::Executor, capacity, machine_version, owners)
             }
+            Action::RegisterWatcher {
+                slot_count,
+                core_count,
+                machine_version,
+                ref pending_jobs,
+            } => {
+                let (capacity, owners) = ((slot_count, core_count), BTreeSet::new());
+                let plan = self.plan_registration(
+                    body,
+                    Role::Watcher,
+                    capacity,
+                    machine_version,
+                    &owners,
+                )?;
+                self.plan_pending_leases(plan, body.signer, pending_jobs)
+            }
             Action::UploadProgram { program, chunk_index, chunk_count, ref bytes } => {
                 self.plan_upload(body, *id, program, chunk_index, chunk_count, bytes)
             }
@@ -297,6 +313,7 @@ impl Ledger<'_> {
         match body.action {
             Action::RegisterWorker { .. }
             | Action::RegisterExecutor { .. }
+            | Action::RegisterWatcher { .. }
             | Action::ReleaseSlots { .. }
             | Action::Claim { .. }
             | Action::ExtendWindow { .. }

@@ -117,7 +117,7 @@ define_tables! {
     Liens = 214: AccountId => u128;
     /// The shares that may have queued jobs. Among equal loads, the earliest start is next (S6).
     ShareWaitStarts = 215: ShareId => WaitStart;
-    /// The late leases of watchers that probably repeat an unfunded challenge on an extra core (S8).
+    /// The leases that their watchers' registrations have listed as pending (S8).
     UnfundedLeases = 216: (JobId, WorkerId) => ();
     /// Their part of each share's load.
     UnfundedLoads = 217: ShareId => u64;
@@ -125,6 +125,8 @@ define_tables! {
     UnfundedRetries = 218: ShareId => ();
     /// The leases of each watcher that have become late since its latest registration (B3).
     LateLeaseCounts = 219: WorkerId => u32;
+    /// The shares with a newly pending challenge, whose next job is one that the verifier can bond.
+    FundedPriorities = 220: ShareId => ();
 }
 
 define_tables! {

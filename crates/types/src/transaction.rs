@@ -132,6 +132,14 @@ wire_types! {
             observed_height: Height,
             separation: crate::EventSeparation,
         },
+        /// `RegisterWorker` for a watcher that has executed `pending_jobs` and is repeating their
+        /// claims. Until its leases of them end, those add nothing to their owners' loads (S8).
+        RegisterWatcher {
+            slot_count: u32,
+            core_count: u32,
+            machine_version: u32,
+            pending_jobs: Vec<JobId>,
+        },
     }
 
     /// The signed part of a transaction.

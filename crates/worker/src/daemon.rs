@@ -125,7 +125,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                 skip_outage(result)?.map(|update| self.apply_update(update)).transpose()?;
             }
             Event::Registered(result) => {
-                (self.view.is_registering, self.view.is_version_checked) = (false, true);
+                self.view.finish_registration(matches!(result, Ok(Some(_))));
                 if let Some(Registration { height, machine_version, core_count }) = result? {
                     // Only protocol version 5 accepts machine version 3.
                     self.view.registered_core_count = (machine_version >= 3).then_some(core_count);
@@ -193,9 +193,10 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
         for effect in effects {
             match effect {
                 Effect::Register(capacity) => {
-                    self.view.is_registering = true;
+                    let pending_jobs = self.view.start_registration();
+                    let machine_version = self.hooks.get_machine_version();
                     self.push_future(
-                        register_worker(client, signer, capacity, self.hooks.get_machine_version())
+                        register_worker(client, signer, capacity, machine_version, pending_jobs)
                             .map(Event::Registered),
                     );
                 }

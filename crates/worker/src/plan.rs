@@ -79,27 +79,19 @@ fn plan_registration(view: &View) -> Option<Effect> {
             .map(|_| Effect::Register(Capacity { slot_count: 0, ..capacity.clone() }));
     }
     // A pending challenge keeps its lease, and with it the reserve for its bond, but uses no core (S8).
-    let extra_count = match (capacity.role, view.registered_core_count) {
-        (Role::Watcher, Some(_)) => {
-            view.tasks.values().filter(|state| is_pending_challenge(state)).count()
-        }
-        _ => 0,
-    };
-    let extra_count = (extra_count as u32).min(MAX_SLOT_COUNT.saturating_sub(capacity.core_count));
+    let pending_count =
+        view.tasks.values().filter(|state| view.is_pending_challenge(state)).count();
+    let extra_count =
+        (pending_count as u32).min(MAX_SLOT_COUNT.saturating_sub(capacity.core_count));
     let core_count = capacity.core_count + extra_count;
     let slot_count =
         capacity.slot_count + extra_count.min(MAX_SLOT_COUNT.saturating_sub(capacity.slot_count));
     // Every start registers, because that is where the ledger checks the machine version.
     let is_required = view.registration_height.is_none()
         || active_worker.is_none_or(|worker| worker.is_suspended)
-        || view.registered_core_count.is_some_and(|count| count != core_count);
+        || view.registered_core_count.is_some_and(|count| count != core_count)
+        || !view.list_unreported_jobs().is_empty();
     is_required.then(|| Effect::Register(Capacity { slot_count, core_count, ..capacity.clone() }))
-}
-
-/// Returns whether a watcher's challenge still occupies a slot after its first send.
-fn is_pending_challenge(state: &TaskState) -> bool {
-    matches!(state.task, Task::Execute { occupies_slot: true, .. })
-        && state.last_send.is_some_and(|send| send.attempt == CHALLENGE_ATTEMPT)
 }
 
 fn plan_spec_fetch(view: &View) -> Option<Effect> {

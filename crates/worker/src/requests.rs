@@ -56,6 +56,7 @@ pub(crate) async fn register_worker(
     signer: &Signer,
     Capacity { role, slot_count, core_count, mut owners }: Capacity,
     mut machine_version: u32,
+    pending_jobs: Vec<JobId>,
 ) -> Result<Option<Registration>, WorkerError> {
     let protocol_version = loop {
         match skip_outage(client.fetch_protocol_version().await)? {
@@ -73,6 +74,10 @@ pub(crate) async fn register_worker(
     }
     let register = |machine_version| {
         let action = match owners.clone() {
+            _ if !pending_jobs.is_empty() => {
+                let pending_jobs = pending_jobs.clone();
+                Action::RegisterWatcher { slot_count, core_count, machine_version, pending_jobs }
+            }
             owners if owners.is_empty() => {
                 Action::RegisterWorker { role, slot_count, core_count, machine_version }
             }

@@ -72,6 +72,8 @@ pub(crate) struct TaskState {
     pub progress: Progress,
     /// The latest send since `task` last changed.
     pub last_send: Option<SendRecord>,
+    /// Whether a registration has listed the job as pending since then (S8).
+    pub is_reported: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -119,7 +121,8 @@ impl View {
         let mut obsolete_tasks = std::mem::take(&mut self.tasks);
         let mut old_specs = std::mem::take(&mut self.specs);
         for (id, task) in rows {
-            let mut state = TaskState { task, progress: Progress::New, last_send: None };
+            let mut state =
+                TaskState { task, progress: Progress::New, last_send: None, is_reported: false };
             match obsolete_tasks.remove(&id) {
                 Some(old) if old.task == state.task => state = old,
                 // The flags of an execution change what is sent, but not what is computed.
@@ -180,6 +183,37 @@ impl View {
     /// it from then on, even a job that runs to its step limit ends before the expiry (P8).
     pub fn has_unfinished_late_lease(&self) -> bool {
         self.late_leases.iter().any(|id| !matches!(self.tasks[id].progress, Progress::Done(_)))
+    }
+
+    /// Returns whether a watcher's challenge still occupies a slot after its first send, on a ledger
+    /// that reserves its bond (S8).
+    pub fn is_pending_challenge(&self, state: &TaskState) -> bool {
+        self.capacity.as_ref().is_some_and(|capacity| capacity.role == Role::Watcher)
+            && self.registered_core_count.is_some()
+            && matches!(state.task, Task::Execute { occupies_slot: true, .. })
+            && state.last_send.is_some_and(|send| send.attempt == CHALLENGE_ATTEMPT)
+    }
+
+    /// Returns the jobs of the pending challenges that no registration has listed.
+    pub fn list_unreported_jobs(&self) -> Vec<JobId> {
+        let tasks = self.tasks.iter().filter(|(_, state)| self.is_pending_challenge(state));
+        tasks.filter(|(_, state)| !state.is_reported).map(|(id, _)| id.0).collect()
+    }
+
+    /// Returns the jobs that the registration lists.
+    pub fn start_registration(&mut self) -> Vec<JobId> {
+        self.is_registering = true;
+        let jobs = self.list_unreported_jobs();
+        for &job in &jobs {
+            self.tasks.entry((job, TaskKey::Execute)).and_modify(|state| state.is_reported = true);
+        }
+        jobs
+    }
+
+    /// Unless the registration `is_accepted`, the next one lists every pending challenge.
+    pub fn finish_registration(&mut self, is_accepted: bool) {
+        (self.is_registering, self.is_version_checked) = (false, true);
+        self.tasks.values_mut().for_each(|state| state.is_reported &= is_accepted);
     }
 
     pub fn has_unfinished_execution(&self) -> bool {

@@ -1,15 +1,12 @@
 //! The funds from which an account's executors and watchers post bonds (S2, S8).
 
 use super::Pool;
-use super::index::{LEASE_LOAD_MS, ShareId};
-use crate::job::{JobEntry, JobState};
+use super::index::ShareId;
+use crate::job::JobEntry;
 use crate::ledger::{Ledger, PlanError, Result};
-use crate::schema::{
-    AccountDeposits, UnfundedLeases, UnfundedLoads, UnfundedRetries, VerifierReserves,
-};
-use gerdt_types::tables::{AccountWorkers, Accounts, Debts, WorkerStates};
+use crate::schema::{AccountDeposits, UnfundedRetries, VerifierReserves};
+use gerdt_types::tables::{AccountWorkers, Accounts, Debts};
 use gerdt_types::{AccountId, Amount, Height, JobId, Role};
-use std::iter::repeat;
 
 /// The transactions of a watcher for which its account's bonds leave the minimum fee. Otherwise a
 /// suspended one could not register, and make the claims that those bonds wait for.
@@ -166,47 +163,5 @@ impl Ledger<'_> {
             && job.state.rival_count == 0
             && !self.has_row::<Debts>(&verifier)?
             && !self.has_row::<UnfundedRetries>(&id)?)
-    }
-
-    /// Applies a change of the late leases of the job `id` to [`UnfundedLoads`]. An unfunded challenge
-    /// uses no core, so it must not rank its owner behind the others (S6).
-    pub fn update_unfunded_loads(
-        &mut self,
-        id: JobId,
-        old: Option<&JobState>,
-        new: &JobState,
-    ) -> Result<()> {
-        if self.protocol_version < 5 {
-            return Ok(());
-        }
-        let (old_leases, new_leases) =
-            (old.map_or(&[][..], JobState::list_late_leases), new.list_late_leases());
-        let ended = old_leases.iter().filter(|late| !new_leases.contains(late));
-        let started = new_leases.iter().filter(|late| !old_leases.contains(late));
-        for (late, is_new) in ended.zip(repeat(false)).chain(started.zip(repeat(true))) {
-            let pool = new.runs[usize::from(late.run_index)].pool;
-            let Pool::Watchers(verifier) = pool else { continue };
-            let (key, share) = ((id, late.lease.worker), (pool, new.get_schedule().owner));
-            let is_unfunded = match is_new {
-                true => {
-                    new.leader.is_some()
-                        && self.get_row::<Accounts>(&verifier)?.unwrap_or_default().balance
-                            < new.terms.bond
-                        && self.get_existing_row::<WorkerStates>(&key.1)?.machine_version
-                            >= MIN_EXTRA_CORE_MACHINE_VERSION
-                }
-                false => self.has_row::<UnfundedLeases>(&key)?,
-            };
-            if is_unfunded {
-                self.set_row::<UnfundedLeases>(&key, is_new.then_some(&()));
-                let (old_ms, core_ms) = (
-                    self.get_row::<UnfundedLoads>(&share)?.unwrap_or_default(),
-                    LEASE_LOAD_MS.end(),
-                );
-                let load_ms = if is_new { old_ms + core_ms } else { old_ms - core_ms };
-                self.set_row::<UnfundedLoads>(&share, (load_ms > 0).then_some(&load_ms));
-            }
-        }
-        Ok(())
     }
 }

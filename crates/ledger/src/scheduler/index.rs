@@ -146,6 +146,14 @@ impl Schedule {
         LEASE_LOAD_MS.end() - self.get_load_ms()
     }
 
+    /// Returns what the lease of `worker` adds to its share's load.
+    pub fn get_lease_load_ms(&self, worker: WorkerId) -> u64 {
+        match self.late_leases.iter().any(|late| late.lease.worker == worker) {
+            true => *LEASE_LOAD_MS.end(),
+            false => self.get_load_ms(),
+        }
+    }
+
     pub fn count_late_leases(&self, run_index: usize) -> usize {
         self.late_leases.iter().filter(|late| usize::from(late.run_index) == run_index).count()
     }

@@ -28,8 +28,8 @@ const PENALTY_FEE_FACTOR: u64 = 2;
 const MAX_EXCLUSIVE_LEASE_COUNT: u8 = 2;
 /// The idle watchers that one late lease suspends.
 const MAX_PROBED_WATCHER_COUNT: usize = 1024;
-/// What each job in a slot release counts as (B3).
-const RELEASE_WORK_BYTES: u64 = 64;
+/// What each job in a slot release or a watcher's registration counts as (B3).
+pub(super) const RELEASE_WORK_BYTES: u64 = 64;
 
 impl Assignment {
     /// Returns the assignment of a job's first executor, whose `lease` no expiry has doubled.

@@ -109,7 +109,7 @@ impl Ledger<'_> {
     /// Version 4 stores no start, so it breaks every tie by `id`.
     pub fn get_wait_start(&self, id: ShareId) -> Result<WaitStart> {
         let start =
-            self.get_row::<ShareWaitStarts>(&id)?.filter(|_| !is_planted!(SharesIgnoreLoad));
+            self.get_row::<ShareWaitStarts>(&id)?.filter(|_| !is_planted!(SharesIgnoreWaitTime));
         Ok(start.unwrap_or((self.height, 0)))
     }
 

@@ -13,6 +13,7 @@ pub mod index;
 mod leases;
 pub mod matching;
 pub mod overruns;
+mod pending;
 pub mod visit;
 
 use crate::job::JobEntry;

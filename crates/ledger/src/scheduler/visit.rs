@@ -11,7 +11,9 @@ use super::index::ShareId;
 use super::matching::{Matching, RETRY_BLOCKS, ShareVisit};
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};
-use crate::schema::{BatchStalls, ResumePositions, ShareWaitStarts, UnfundedRetries};
+use crate::schema::{
+    BatchStalls, FundedPriorities, ResumePositions, ShareWaitStarts, UnfundedRetries,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::Table;
 use gerdt_types::{BatchNumber, Height, JobId};
@@ -41,6 +43,8 @@ pub struct Visit {
     pass_count: usize,
     /// The jobs that are leased only if no other job is left, in their order.
     deferred_jobs: VecDeque<JobId>,
+    /// The first job that has yielded to a funded one. It is leased if the walk finds none.
+    yielding_job: Option<JobId>,
     /// The batch of the latest lease.
     leased_batch: Option<BatchNumber>,
     extra_load_ms: u64,
@@ -54,14 +58,37 @@ impl ShareVisit for Visit {
             workers: None,
             pass_count: 0,
             deferred_jobs: VecDeque::new(),
+            yielding_job: None,
             leased_batch: None,
             extra_load_ms: 0,
         }
     }
 
     fn visit_next_job(&mut self, matching: &mut Matching) -> Result<bool> {
+        if self.advance_queue(matching)? {
+            return Ok(true);
+        }
+        if let (Some(id), Some(workers)) = (self.yielding_job, &mut self.workers) {
+            let job = matching.ledger.load_job(id)?;
+            let run = QueuedRun { job: &job, index: job.state.get_run_index(self.id.0) };
+            if let Some(worker) = workers.find_worker(matching, run)? {
+                self.lease_job(matching, job, worker)?;
+            }
+        }
+        Ok(false)
+    }
+
+    fn get_extra_load_ms(&self) -> u64 {
+        self.extra_load_ms
+    }
+}
+
+impl Visit {
+    fn advance_queue(&mut self, matching: &mut Matching) -> Result<bool> {
         let queued_id = self.queue.take_job(matching.ledger)?;
-        let Some(job_id) = queued_id.or_else(|| self.deferred_jobs.pop_front()) else {
+        let take_deferred_job =
+            || self.deferred_jobs.pop_front().filter(|_| self.yielding_job.is_none());
+        let Some(job_id) = queued_id.or_else(take_deferred_job) else {
             return self.end_queue(matching).map(|()| false);
         };
         let job = matching.ledger.load_job(job_id)?;
@@ -81,6 +108,13 @@ impl ShareVisit for Visit {
         }
         if let Some(worker) = worker {
             let is_unfunded = matching.ledger.defer_unfunded_run(&job, run.index)?;
+            if !is_unfunded && matching.ledger.yields_to_funded_job(self.id, &job)? {
+                if self.yielding_job.is_none() {
+                    self.yielding_job = Some(job_id);
+                    matching.ledger.retry_share(self.id, 1)?;
+                }
+                return self.pass_jobs(matching.ledger, false);
+            }
             if !is_unfunded
                 || matching.ledger.can_retry_unfunded_run(self.id, &job, worker.machine_version)?
             {
@@ -117,16 +151,11 @@ impl ShareVisit for Visit {
         self.pass_jobs(matching.ledger, offer.max_balance.is_none())
     }
 
-    fn get_extra_load_ms(&self) -> u64 {
-        self.extra_load_ms
-    }
-}
-
-impl Visit {
     fn end_queue(&mut self, matching: &mut Matching) -> Result<()> {
         if self.workers.is_none() {
             matching.forget_empty_share(self.id)?;
             self.clear_row::<ShareWaitStarts>(matching.ledger)?;
+            self.clear_row::<FundedPriorities>(matching.ledger)?;
             self.clear_row::<UnfundedRetries>(matching.ledger)?;
         }
         self.clear_resume_position(matching.ledger)
@@ -190,6 +219,10 @@ impl Visit {
             && ledger.has_row::<BatchStalls>(&batch)?
         {
             ledger.delete_row::<BatchStalls>(&batch);
+        }
+        if run_index > 0 && job.state.runs[run_index].expiry_count == 0 {
+            self.yielding_job = None;
+            self.clear_row::<FundedPriorities>(ledger)?;
         }
         let holder = (worker.get_id(), worker.account);
         self.extra_load_ms += matching.lease_job(job, run_index, holder, wait_ms)?;

@@ -68,8 +68,10 @@ pub enum Fault {
     LastExtensionCloses,
     /// T4 needs f+1 watermarks instead of 2f+1.
     MinorityExpiresDeadlines,
-    /// S6 serves owners in the order of their keys.
+    /// S6 serves owners in round-robin order, whatever their loads.
     SharesIgnoreLoad,
+    /// S6 serves owners with equal loads in the order of their keys.
+    SharesIgnoreWaitTime,
     /// S4 fines a lease as soon as it is late.
     LateLeaseExpires,
     /// S1 lets a verifier's executor lease and claim its jobs.

@@ -111,6 +111,15 @@ impl RandomChain {
                 let owners = [self.choose_account()].into();
                 Action::RegisterExecutor { slot_count, core_count, machine_version, owners }
             }
+            false
+                if role == Role::Watcher
+                    && machine_version == 3
+                    && self.chain.get_protocol_version() >= 5 =>
+            {
+                let tasks = self.chain.list_rows::<Tasks>(&()).into_iter();
+                let pending_jobs = tasks.map(|((_, job, _), _)| job).collect();
+                Action::RegisterWatcher { slot_count, core_count, machine_version, pending_jobs }
+            }
             false => Action::RegisterWorker { role, slot_count, core_count, machine_version },
         };
         let is_authorized = self.random.random_ratio(7, 8);

@@ -6,11 +6,13 @@
 
 use super::support::*;
 use super::{Fault, PLANTED_FAULT};
+use crate::scheduler::RunStage;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use std::cmp::Ordering;
 
-/// Sorts before the honest owner, so it wins every tie.
+/// Sorts before the honest owner, so it would win every tie by key.
 const HOSTILE_OWNER: AccountId = SUBMITTER;
 const HONEST_OWNER: AccountId = get_sybil(9);
 const HONEST_BATCH: BatchNumber = 0;
@@ -19,6 +21,8 @@ const CORE_COUNT: u32 = 4;
 const JOB_STEPS: u64 = 4000;
 /// A job's declared time. It may take four times as long, which is its step limit.
 const JOB_BLOCKS: u64 = 4;
+/// The load of a lease that is late, or that has taken an idle core in the current block.
+const CORE_LOAD_MS: u64 = 4000;
 const RIGHT_PAYOUT: u64 = 0;
 /// Each of an honest job's turns on the honest executor's cores can follow one hostile lease.
 const MAX_DELAY_BLOCKS: u64 = 700;
@@ -29,6 +33,8 @@ struct Simulation {
     program: Hash,
     is_verifier_alive: bool,
     run_blocks: Vec<u64>,
+    /// The heights of the hostile and the honest owner's latest leases to executors.
+    lease_heights: [Height; 2],
 }
 
 fn create_jobs(program: Hash, job_count: usize) -> Vec<JobSpec> {
@@ -56,7 +62,14 @@ impl Simulation {
         chain.add_worker(WATCHER, get_worker(0), create_registration(Role::Executor, 2, 2));
         chain.apply_action(EXECUTOR, create_registration(Role::Executor, CORE_COUNT, CORE_COUNT));
         let run_blocks = (0..JOB_COUNT).map(|_| random.random_range(1..=4 * JOB_BLOCKS)).collect();
-        Self { is_verifier_alive: random.random(), chain, random, program, run_blocks }
+        Self {
+            is_verifier_alive: random.random(),
+            chain,
+            random,
+            program,
+            run_blocks,
+            lease_heights: [0; 2],
+        }
     }
 
     fn act_as_hostile_owner(&mut self) {
@@ -121,6 +134,38 @@ impl Simulation {
         }
     }
 
+    /// S6: checks the hostile owner's last lease of the latest block against a waiting honest job.
+    fn find_order_violation(&mut self) -> Option<&'static str> {
+        let (mut loads_ms, old_heights) = ([0; 2], self.lease_heights);
+        let (height, mut has_hostile_lease) = (self.chain.height - 1, false);
+        for (id, state) in self.chain.list_job_states() {
+            let index = usize::from(id.batch == HONEST_BATCH);
+            loads_ms[index] += CORE_LOAD_MS * state.list_late_leases().len() as u64;
+            match state.runs[0].stage {
+                RunStage::Assigned(lease) if lease.height == height => {
+                    // The verifier's executor cannot take an honest job, and may have been last.
+                    if lease.worker != get_worker(0) {
+                        loads_ms[index] += CORE_LOAD_MS;
+                        has_hostile_lease |= index == 0;
+                    }
+                    self.lease_heights[index] = height;
+                }
+                RunStage::Assigned(_) => loads_ms[index] += state.get_schedule().run_ms,
+                _ => {}
+            }
+        }
+        let is_waiting = |(_, job): &(JobId, Job)| job.lease.is_none() && job.claim_count == 0;
+        if !has_hostile_lease || !self.chain.list_rows::<Jobs>(&HONEST_BATCH).iter().any(is_waiting)
+        {
+            return None;
+        }
+        match (loads_ms[0] - CORE_LOAD_MS).cmp(&loads_ms[1]) {
+            Ordering::Greater => Some("S6: load"),
+            Ordering::Equal if old_heights[0] > self.lease_heights[1] => Some("S6: wait time"),
+            _ => None,
+        }
+    }
+
     fn find_job_violation(&self, index: usize) -> Option<&'static str> {
         let (id, rules) = (get_job_id(index), &self.chain.genesis.parameters);
         let job = self.chain.get_row::<Jobs>(&id);
@@ -142,6 +187,9 @@ impl Simulation {
     fn find_violation(mut self) -> Option<&'static str> {
         for _ in 0..3000 {
             self.chain.advance_blocks(1);
+            if let Some(rule) = self.find_order_violation() {
+                return Some(rule);
+            }
             self.act_as_hostile_owner();
             self.act_as_sybils();
             self.act_as_honest_parties();
@@ -183,7 +231,8 @@ fn hostile_owner_and_executors_violate_no_property() {
 #[test]
 fn hostile_owner_and_executors_find_each_planted_fault() {
     for (fault, expected) in [
-        (Fault::SharesIgnoreLoad, "P6"),
+        (Fault::SharesIgnoreLoad, "S6: load"),
+        (Fault::SharesIgnoreWaitTime, "S6: wait time"),
         (Fault::WindowIgnoresQueue, "P7"),
         (Fault::LateLeaseExpires, "P8"),
         (Fault::VerifierExecutes, "P9"),

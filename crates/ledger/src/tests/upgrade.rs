@@ -34,7 +34,7 @@ impl TestChain {
         self.end_block(self.get_proposer(), [false; 4], transactions);
     }
 
-    fn get_protocol_version(&self) -> u32 {
+    pub fn get_protocol_version(&self) -> u32 {
         self.genesis.load_protocol_version(&self.state).unwrap()
     }
 }

@@ -96,9 +96,31 @@ fn watcher_registers_an_extra_core_while_its_challenge_is_pending() {
         get_task_mut(&mut view, 0).last_send = Some(view.create_send_record(attempt));
         view.registered_core_count = registered_core_count;
         assert_eq!(plan_registration(&view), expected);
+        if expected.is_some() {
+            view.start_registration();
+            view.finish_registration(true);
+        }
     }
     view.replace_tasks([]);
     assert_eq!(plan_registration(&view), Some(Effect::Register(CAPACITY)));
+}
+
+/// The second lease replaces the first, so the core count does not change.
+#[test]
+fn watcher_lists_each_pending_lease_until_a_registration_is_accepted() {
+    let (mut view, id) = (create_view([]), create_task_id(0));
+    view.registered_core_count = Some(2);
+    for height in [1, 50] {
+        view.replace_tasks([(id, create_lease(height, true, Some(Hash([9; 32]))))]);
+        assert_eq!(view.list_unreported_jobs(), []);
+        get_task_mut(&mut view, 0).last_send = Some(view.create_send_record(CHALLENGE_ATTEMPT));
+        for is_accepted in [false, true] {
+            assert!(plan_registration(&view).is_some());
+            assert_eq!(view.start_registration(), [id.0]);
+            view.finish_registration(is_accepted);
+        }
+        assert_eq!(plan_registration(&view), None);
+    }
 }
 
 #[test]

@@ -160,9 +160,19 @@ impl TestChain {
         for ((id, worker), ()) in self.list_rows::<UnfundedLeases>(&()) {
             let state = self.get_job_state(id);
             let late = state.list_late_leases().iter().find(|late| late.lease.worker == worker);
-            let pool = state.runs[usize::from(late.unwrap().run_index)].pool;
-            *loads_ms.entry((pool, state.get_schedule().owner)).or_default() +=
-                crate::scheduler::index::LEASE_LOAD_MS.end();
+            let (run, load_ms) = match late {
+                Some(late) => (&state.runs[usize::from(late.run_index)], 4000),
+                None => (
+                    state
+                        .runs
+                        .iter()
+                        .find(|run| run.stage.get_slot_owner() == Some(worker))
+                        .unwrap(),
+                    state.get_schedule().run_ms.clamp(250, 4000),
+                ),
+            };
+            assert!(run.pool != Pool::Executors);
+            *loads_ms.entry((run.pool, state.get_schedule().owner)).or_default() += load_ms;
         }
         assert!(
             loads_ms.iter().all(|(id, load_ms)| *load_ms <= self.get_row::<Shares>(id).load_ms)
@@ -257,8 +267,40 @@ impl TestChain {
         let bond = job.state.terms.bond;
         if debit < bond && job.find_lease(account).is_none() {
             assert!(ledger.protocol_version >= 5 && job.state.rival_count == 0);
-            assert!(ledger.get_confirmation_balance(&account).unwrap() < bond);
+            let workers = self.list_rows::<Workers>(&()).into_iter().map(|row| row.1);
+            let workers = Vec::from_iter(workers.filter(|worker| worker.account == account));
+            let has_watcher = workers.iter().any(|worker| worker.role == Role::Watcher);
+            let fee_margin = Amount(u64::from(has_watcher) * 1024 * ledger.rules.min_fee_per_kib.0);
+            let Account { balance, bonded, .. } = self.get_account(account);
+            let funds = balance + bonded - workers.iter().map(|worker| worker.deposit).sum();
+            let reserve = self.compute_expected_reserve(account, funds);
+            assert!(
+                balance < bond + reserve + fee_margin,
+                "a balance of {balance} covers a bond of {bond}, a reserve of {reserve} and {fee_margin} for fees"
+            );
         }
+    }
+
+    /// S8: returns the largest bond that `verifier` has lacked for an unexpired reserve. A listed
+    /// job counts while `verifier` can challenge it with `funds`.
+    fn compute_expected_reserve(&self, verifier: AccountId, funds: Amount) -> Amount {
+        let (amount, end_height, jobs) =
+            self.find_row::<VerifierReserves>(&verifier).unwrap_or_default();
+        let mut reserves = vec![(amount, end_height)];
+        for (id, end_height) in jobs {
+            let Some(state) = self.find_job_state(id) else { continue };
+            let claims = self.list_rows::<Claims>(&id);
+            if !self.get_row::<Jobs>(&id).has_ended()
+                && !state.is_window_closed()
+                && claims.iter().any(|(_, claim)| claim.eliminated_by.is_none())
+                && claims.iter().all(|(_, claim)| claim.account != verifier)
+                && state.terms.bond <= funds
+            {
+                reserves.push((state.terms.bond, end_height));
+            }
+        }
+        reserves.retain(|&(_, end_height)| self.height <= end_height);
+        reserves.into_iter().map(|(amount, _)| amount).max().unwrap_or_default()
     }
 
     fn assert_no_orphan_rows(&self, unsettled: &BTreeSet<JobId>) {

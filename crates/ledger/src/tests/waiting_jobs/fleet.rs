@@ -1,6 +1,6 @@
 //! Honest workers that execute each job in two blocks, on accounts with chosen funds.
 
-use crate::schema::ChainStates;
+use crate::schema::{ChainStates, UnfundedLeases};
 use crate::tests::support::*;
 use std::collections::BTreeMap;
 
@@ -119,17 +119,16 @@ impl Fleet {
         self.replay_disputed_jobs();
     }
 
-    /// Like the daemon, a watcher of machine version 3 adds a core for each refused challenge.
+    /// Like the daemon, a watcher of machine version 3 adds a core for each refused challenge, and lists its job.
     fn register_extra_cores(&mut self) {
         let right_digest = create_synthetic_trace(100, 64, RIGHT_PAYOUT).compute_digest();
         for (&id, (account, registration)) in &self.workers {
-            let mut action = registration.clone();
             let Action::RegisterWorker {
                 role: Role::Watcher,
-                machine_version: 3..,
-                slot_count,
-                core_count,
-            } = &mut action
+                machine_version: machine_version @ 3..,
+                mut slot_count,
+                mut core_count,
+            } = *registration
             else {
                 continue;
             };
@@ -137,12 +136,21 @@ impl Fleet {
                 matches!(*task, Task::Execute { assigned_height, occupies_slot: true, leading_trace: Some(digest), .. }
                     if digest != right_digest && self.chain.height >= assigned_height + RUN_BLOCKS)
             };
-            let extra_count =
-                self.chain.list_tasks(id).into_iter().filter(is_pending).count() as u32;
-            *slot_count += extra_count;
-            *core_count += extra_count;
-            if self.chain.find_row::<Workers>(&id).is_some_and(|row| row.core_count != *core_count)
+            let tasks = self.chain.list_rows::<Tasks>(&id).into_iter();
+            let mut pending_jobs =
+                Vec::from_iter(tasks.filter(|row| is_pending(&row.1)).map(|row| row.0.1));
+            slot_count += pending_jobs.len() as u32;
+            core_count += pending_jobs.len() as u32;
+            pending_jobs.retain(|&job| self.chain.find_row::<UnfundedLeases>(&(job, id)).is_none());
+            if self.chain.find_row::<Workers>(&id).is_some_and(|row| row.core_count != core_count)
+                || !pending_jobs.is_empty()
             {
+                let action = Action::RegisterWatcher {
+                    slot_count,
+                    core_count,
+                    machine_version,
+                    pending_jobs,
+                };
                 _ = self.chain.submit_worker_action(*account, id, action);
             }
         }

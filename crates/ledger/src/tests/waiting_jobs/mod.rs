@@ -3,6 +3,7 @@
 mod equal_loads;
 mod fleet;
 mod simulation;
+mod understated_times;
 mod unfunded_challenges;
 
 use super::support::*;

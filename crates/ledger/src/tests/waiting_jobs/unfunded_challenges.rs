@@ -3,6 +3,7 @@
 //! The owner of [`JOB`] has waited longer, so it wins the first tie of equal loads.
 
 use super::*;
+use crate::{scheduler::Pool, schema::UnfundedLoads};
 
 /// Machine versions of watchers without and with an extra core for each pending challenge.
 const WATCHER_VERSIONS: [u32; 2] = [1, 3];
@@ -196,7 +197,10 @@ fn a_deferred_challenge_precedes_its_owners_first_claims_which_then_continue() {
 fn count_funded_challenges(large_count: usize, period_blocks: u64, period_count: usize) -> usize {
     let mut fleet = Fleet::new(5, &[700]);
     let bonds = [vec![LARGE_BOND; large_count], vec![SMALL_BOND; 4]].concat();
-    fleet.chain.apply_action(EXECUTOR, create_registration(Role::Executor, 16, 16));
+    fleet.chain.apply_action(
+        EXECUTOR,
+        create_registration(Role::Executor, bonds.len() as u32, bonds.len() as u32),
+    );
     fleet.submit_batch(SUBMITTER, &bonds, &ACCOUNTS[..1], 1);
     fleet.run_blocks(1);
     for job in (0..bonds.len()).map(get_job_id) {
@@ -223,10 +227,73 @@ fn unfunded_challenges_block_no_other_job_of_their_owner() {
 }
 
 #[test]
-#[should_panic(expected = "known issue on-time-unfunded-challenges-starve-owner")]
 fn unfunded_challenges_delay_no_other_job_until_their_leases_are_late() {
-    let actual = count_funded_challenges(12, 1, 64);
-    assert_eq!(actual, 4, "known issue on-time-unfunded-challenges-starve-owner");
+    assert_eq!(count_funded_challenges(12, 1, 64), 4);
+}
+
+#[test]
+fn more_unfunded_challenges_than_one_block_passes_over_hide_no_funded_one() {
+    assert_eq!(count_funded_challenges(2 * PASS_BUDGET, 1, 100), 4);
+}
+
+/// The search for a funded job finds none, and the honest claims need no funds.
+#[test]
+fn confirmations_against_a_lien_continue_after_a_pending_challenge() {
+    for job_count in [8, 4 * PASS_BUDGET] {
+        let mut fleet = create_false_claim(&[700], &ACCOUNTS[..1]);
+        fleet.chain.is_audited = job_count == 8;
+        let slot_count = job_count as u32;
+        fleet
+            .chain
+            .apply_action(EXECUTOR, create_registration(Role::Executor, slot_count, slot_count));
+        let batch = fleet.submit_batch(SUBMITTER, &vec![800; job_count], &ACCOUNTS[..1], 1);
+        fleet.run_blocks(1);
+        for index in 0..slot_count {
+            fleet
+                .chain
+                .apply_action(EXECUTOR, create_job_claim(JobId { batch, index }, RIGHT_PAYOUT));
+        }
+        fleet.start_worker(ACCOUNTS[0], Role::Watcher, 1, 3);
+        // After the block of the first lease, the lie and each of 8 confirmations take 2 blocks.
+        fleet.run_blocks(1 + 2 * 9);
+        for index in 0..8 {
+            assert_eq!(
+                fleet.chain.get_row::<Jobs>(&JobId { batch, index }).claim_count,
+                2,
+                "job {index} of {job_count}"
+            );
+        }
+    }
+}
+
+/// Until its watcher lists it, a late lease may be that of a slow job.
+#[test]
+fn only_a_lease_that_its_own_watcher_lists_is_omitted_from_the_load() {
+    let mut fleet = create_false_claim(&[700], &ACCOUNTS[..1]);
+    let watcher = fleet.start_worker(ACCOUNTS[0], Role::Watcher, 1, 3);
+    let chain = &mut fleet.chain;
+    while chain.get_job_state(JOB).list_late_leases().is_empty() {
+        assert!(chain.height < TIMEOUT_BLOCKS, "the watcher's lease does not become late");
+        chain.advance_blocks(1);
+    }
+    let create_action = |pending_jobs| Action::RegisterWatcher {
+        slot_count: 2,
+        core_count: 2,
+        machine_version: 3,
+        pending_jobs,
+    };
+    let result =
+        chain.submit_action(WATCHER, create_action(vec![JOB; limits::MAX_SLOT_COUNT as usize + 1]));
+    assert!(matches!(result, Err(Refusal::OutOfRange { .. })), "{result:?}");
+    let action = create_action(vec![JOB, get_job_id(7), JOB]);
+    chain.apply_action(WATCHER, action.clone());
+    assert!(chain.list_rows::<UnfundedLoads>(&()).is_empty());
+    chain.submit_worker_action(ACCOUNTS[0], watcher, action).unwrap();
+    assert_eq!(chain.get_row::<UnfundedLoads>(&(Pool::Watchers(ACCOUNTS[0]), SUBMITTER)), 4000);
+    chain.advance_to_height(
+        chain.get_job_state(JOB).list_late_leases()[0].lease.deadline_height + 10,
+    );
+    assert!(chain.list_rows::<UnfundedLoads>(&()).is_empty());
 }
 
 /// An unfunded challenge's lease expires between any two leases of its owner. The funded jobs get
