@@ -84,7 +84,7 @@ class Client:
     ) -> BatchPlan | None:
         """Make the checks of `submit_batch` and project the batch, without spending anything.
 
-        Return `None` if the batch exists already. `list_batches` shows whether it is complete.
+        Return `None` if the batch is complete. Of a partial batch, project the missing jobs.
         """
         plan = decode_json(self._native.plan_batch(batch_id, create_table(jobs, options)))
         if plan is None:

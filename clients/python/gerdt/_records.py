@@ -78,6 +78,7 @@ class BatchPlan:
         "window", "executor_cores", "verifier_cores", "verifier_funds", "watch_cores"
     ]
     machine_version: int
+    added_count: int | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -103,6 +104,7 @@ class SettledBatch:
     failed_count: int
     unverified_count: int
     aborted_count: int
+    is_cancelled: bool = False
 
 
 @dataclass(frozen=True, slots=True)

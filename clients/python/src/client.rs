@@ -163,7 +163,10 @@ impl NativeClient {
     fn plan_batch(&self, py: Python<'_>, batch_id: String, table: JobTable) -> PyResult<String> {
         let context = self.context.clone();
         self.runtime.run_future(py, async move {
-            let (.., plan) = context.plan_submission(batch_id, table).await?;
+            let (signer, request, _, mut plan) = context.plan_submission(batch_id, table).await?;
+            if plan.is_none() {
+                plan = context.client.plan_missing_jobs(signer.get_account(), &request).await?;
+            }
             Ok(encode_json(&plan))
         })
     }

@@ -127,7 +127,9 @@ impl From<ExportError> for Error {
             | Unit(_)
             | PastDate { .. } => Self::new::<InvalidInputError>(error),
             NoPayableJob | OnlyCopies(_) => Self::new::<NotReadyError>(error),
-            EmptyRun(_) | Unconfirmed(BatchError::Write(WriteError::Refused(_))) => {
+            EmptyRun(_)
+            | HeldRun { .. }
+            | Unconfirmed(BatchError::Write(WriteError::Refused(_))) => {
                 Self::new::<RefusedError>(error)
             }
             Batch(_) | Unrecorded(_) | Unconfirmed(_) | Unwritten(_) => {

@@ -83,8 +83,8 @@ pub struct ExportSummary {
     pub other_run_ids: BTreeSet<String>,
 }
 
-/// An export failed. Only [`Self::Unconfirmed`], [`Self::Unwritten`] and [`Self::EmptyRun`] can
-/// leave a run on the ledger.
+/// An export failed. Only [`Self::Unconfirmed`], [`Self::Unwritten`], [`Self::EmptyRun`] and
+/// [`Self::HeldRun`] can leave a run on the ledger.
 #[derive(Debug, thiserror::Error)]
 pub enum ExportError {
     #[error(transparent)]
@@ -111,6 +111,8 @@ pub enum ExportError {
     OnlyCopies(String),
     #[error("run {0:?} has no payment and pain.001 requires one; there is nothing to send")]
     EmptyRun(String),
+    #[error("run {run_id:?} has no payment and pain.001 requires one; {reason}")]
+    HeldRun { run_id: String, reason: String },
     #[error(transparent)]
     Batch(#[from] BatchError),
     #[error("cannot confirm the run; repeat the export with the same run id: {0}")]
@@ -181,6 +183,11 @@ pub async fn export_payments(
         run = client.fetch_payment_run(batch, run_id).await?;
         if run.is_none() {
             validate_unambiguous(&preview.other_payments)?;
+            if *format == PaymentFormat::Pain001 && preview.payments.is_empty() {
+                let reason = exporter.describe_holds(batch, &preview.other_payments).await?;
+                let error = reason.map_or(ExportError::NoPayableJob, ExportError::OnlyCopies);
+                return Err(ExportError::from_unrecorded(error));
+            }
             let content =
                 exporter.render_preview(&preview).map_err(ExportError::from_unrecorded)?;
             output.validate_vacant().map_err(ExportError::from_unrecorded)?;
@@ -189,6 +196,10 @@ pub async fn export_payments(
                 return exporter.create_summary(batch, preview, &jobs, false).await;
             }
             let signer = signer.map_or_else(|| config.load_signer(), Ok)?;
+            // Evidence takes a run without a unit for one of release 0.3.0.
+            if let Some(record) = &unit_record {
+                record.save_next_revision(config, ExportError::from_unrecorded).await?;
+            }
             let result = client.record_observed_run(&signer, batch, run_id, observed_height).await;
             let recorded: RecordedRun = result.map_err(convert_write_error)?;
             (run, is_repeat) = (Some(recorded.run), recorded.is_repeat);
@@ -211,7 +222,11 @@ pub async fn export_payments(
     }
     // A concurrent run can take every payment. Repeating the export would never help then.
     if *format == PaymentFormat::Pain001 && export.payments.is_empty() {
-        return Err(ExportError::EmptyRun(run_id.clone()));
+        let reason = exporter.describe_holds(batch, &export.other_payments).await;
+        return Err(match reason.map_err(ExportError::from_unwritten)? {
+            Some(reason) => ExportError::HeldRun { run_id: run_id.clone(), reason },
+            None => ExportError::EmptyRun(run_id.clone()),
+        });
     }
     let content = exporter.render_file(&export, true).map_err(ExportError::from_unwritten)?;
     let summary = exporter.create_summary(batch, export, &jobs, is_repeat).await;
@@ -287,10 +302,6 @@ impl<'a> Exporter<'a> {
         is_recorded: bool,
     ) -> Result<Vec<u8>, ExportError> {
         let Self { client, request, bank_details, debtor, conversion } = *self;
-        if request.format == PaymentFormat::Pain001 && export.payments.is_empty() {
-            let reason = describe_held_copies(&export.other_payments);
-            return Err(reason.map_or(ExportError::NoPayableJob, ExportError::OnlyCopies));
-        }
         let notice = match is_recorded && !request.is_preview() {
             true => client.get_genesis().is_test_network.then_some(Notice::TestNetwork),
             false => Some(Notice::Preview),
@@ -304,6 +315,23 @@ impl<'a> Exporter<'a> {
         })
     }
 
+    /// Returns why an export under protocol version 3 holds some of `payments`.
+    async fn describe_holds(
+        &self,
+        batch: BatchNumber,
+        payments: &[Payment],
+    ) -> Result<Option<String>, BatchError> {
+        let unfinished = self.client.find_unfinished_export(batch, payments).await?;
+        let unfinished_reason = unfinished.map(|(job_id, batch_id)| {
+            format!(
+                "job {job_id:?} is held, and an unfinished export of batch {batch_id:?} covers its copy; \
+                 repeat that export if it was interrupted"
+            )
+        });
+        let reasons = describe_held_copies(payments).into_iter().chain(unfinished_reason);
+        Ok(reasons.reduce(|first, second| format!("{first}; {second}")))
+    }
+
     async fn create_summary(
         &self,
         batch: BatchNumber,
@@ -311,13 +339,7 @@ impl<'a> Exporter<'a> {
         jobs: &[(JobSpec, Job)],
         is_repeat: bool,
     ) -> Result<ExportSummary, ExportError> {
-        let unfinished = self.client.find_unfinished_export(batch, &export.other_payments).await?;
-        let unfinished_reason = unfinished.map(|(job_id, batch_id)| {
-            format!(
-                "job {job_id:?} is held, and an unfinished export of batch {batch_id:?} covers its copy; \
-                 repeat that export if it was interrupted"
-            )
-        });
+        let hold_reason = self.describe_holds(batch, &export.other_payments).await?;
         let mut batch = self.client.fetch_batch(batch).await?;
         batch.added_count = jobs.len() as u32;
         let jobs = jobs.iter().map(|(spec, job)| (spec, job));
@@ -345,10 +367,7 @@ impl<'a> Exporter<'a> {
             ambiguous_count: count_jobs(PaymentState::Ambiguous),
             unexported_count: count_jobs(PaymentState::Unexported),
             ambiguity: validate_unambiguous(others).err().map(|error| error.to_string()),
-            hold_reason: describe_held_copies(others)
-                .into_iter()
-                .chain(unfinished_reason)
-                .reduce(|first, second| format!("{first}; {second}")),
+            hold_reason,
             submission_state: SubmissionState::classify_batch(&batch, jobs),
             other_run_ids: others.iter().filter_map(|payment| payment.run_id.clone()).collect(),
             run_id: export.run.name,

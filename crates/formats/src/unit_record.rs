@@ -36,12 +36,12 @@ impl<'a> UnitRecord<'a> {
     /// or for its first file the batch, has the other unit, unless the request replaces it.
     pub async fn find_next_revision(
         &self,
-        wrap_read_error: fn(ClientError) -> ExportError,
+        wrap_read_error: fn(BatchError) -> ExportError,
     ) -> Result<Vec<String>, ExportError> {
         let mut transfer_ids = Vec::new();
         for run_id in [Some(&*self.request.run_id), None] {
             let (latest_amount, transfer_id) =
-                self.fetch_revision(run_id).await.map_err(wrap_read_error)?;
+                self.fetch_revision(run_id).await.map_err(|error| wrap_read_error(error.into()))?;
             match (
                 latest_amount.map(|amount| amount == self.amount),
                 self.request.replaces_payout_unit,
@@ -82,10 +82,20 @@ impl<'a> UnitRecord<'a> {
             && self.fetch_revision(run_id).await.map_err(ExportError::from_unwritten)?.0.is_none()
         {
             let transfer_id = format_unit_transfer_id(self.batch, run_id, UNCONVERTED_REVISION);
-            Self { amount: Amount(1), ..*self }.save_revision(config, &transfer_id).await?;
+            let marker = Self { amount: Amount(1), ..*self };
+            marker.save_revision(config, &transfer_id, ExportError::from_unwritten).await?;
         }
-        for transfer_id in self.find_next_revision(ExportError::from_unwritten).await? {
-            self.save_revision(config, &transfer_id).await?;
+        self.save_next_revision(config, ExportError::from_unwritten).await
+    }
+
+    /// Sends the transfers of [`Self::find_next_revision`].
+    pub async fn save_next_revision(
+        &self,
+        config: &ClientConfig,
+        wrap_error: fn(BatchError) -> ExportError,
+    ) -> Result<(), ExportError> {
+        for transfer_id in self.find_next_revision(wrap_error).await? {
+            self.save_revision(config, &transfer_id, wrap_error).await?;
         }
         Ok(())
     }
@@ -94,6 +104,7 @@ impl<'a> UnitRecord<'a> {
         &self,
         config: &ClientConfig,
         transfer_id: &str,
+        wrap_error: fn(BatchError) -> ExportError,
     ) -> Result<(), ExportError> {
         let signer = config.key_file.as_ref().map(|_| config.load_signer()).transpose()?;
         let signer = (signer.filter(|signer| signer.get_account() == self.owner))
@@ -103,7 +114,7 @@ impl<'a> UnitRecord<'a> {
             Err(WriteError::Refused(Refusal::TransferConflict(_))) => {
                 Err(self.create_conflict_error())
             }
-            Err(error) => Err(ExportError::from_unwritten(BatchError::Write(error))),
+            Err(error) => Err(wrap_error(BatchError::Write(error))),
         }
     }
 

@@ -9,8 +9,8 @@ use gerdt_types::limits::{
     MAX_BATCH_JOB_COUNT, MAX_RULE_ENTRY_COUNT, MAX_SMALL_INPUT_BYTES, MAX_VERIFIER_COUNT,
 };
 use gerdt_types::tables::{
-    BatchNames, Batches, DataFiles, DeclaredRates, JobHeaders, JobNames, JobSpecs, Jobs,
-    SubmitterAuthorizations, Table,
+    BatchNames, Batches, CancelledBatches, DataFiles, DeclaredRates, JobHeaders, JobNames,
+    JobSpecs, Jobs, SubmitterAuthorizations, Table,
 };
 use gerdt_types::{
     AccountId, Amount, Batch, BatchNumber, BatchSpec, Hash, JobId, JobSpec, Refusal, StateRead,
@@ -182,6 +182,9 @@ impl Ledger<'_> {
             batch.escrow -= refund;
             ledger.put_row::<Batches>(&number, &batch);
             ledger.delete_row::<UnallocatedLimits>(&number);
+            if ledger.protocol_version >= 5 {
+                ledger.put_row::<CancelledBatches>(&number, &());
+            }
             ledger.update_account(&owner, |account| account.balance += refund)
         });
         Ok(Plan { conflict_key: Some(hash_value("cancellation slot", &number)), ..plan })

@@ -353,9 +353,12 @@ async fn a_wait_reports_a_cancellation_and_a_repeat_cancels_nothing() {
     for index in 0..2 {
         let network = start_partial_batch(index).await;
         network.run_command("batch cancel partial").await;
-        if index > 0 {
-            let text = network.run_command("batch wait partial").await;
-            assert!(text.contains("it was cancelled, and also has 1 placeholder"), "{text}");
+        let text = network.run_command("batch wait partial").await;
+        let expected = ["so the other jobs", "and also has 1 placeholder"][index as usize];
+        assert!(text.contains(&format!("it was cancelled, {expected}")), "{text}");
+        for (batch_id, expected) in [("partial", true), ("complete", false)] {
+            let summary: Value = network.run_json(&format!("batch wait {batch_id}")).await;
+            assert_eq!(summary["is_cancelled"], expected);
         }
         let error = network.run_failing_command("batch cancel partial").await;
         assert!(error.contains("already cancelled"), "{error}");
@@ -363,16 +366,6 @@ async fn a_wait_reports_a_cancellation_and_a_repeat_cancels_nothing() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue wait-hides-cancellation")]
-async fn a_wait_reports_a_cancellation_without_placeholders() {
-    let network = start_partial_batch(0).await;
-    network.run_command("batch cancel partial").await;
-    let text = network.run_command("batch wait partial").await;
-    assert!(text.contains("it was cancelled"), "known issue wait-hides-cancellation: {text}");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue plan-hides-partial-batch")]
 async fn a_json_dry_run_distinguishes_a_partial_batch() {
     let network = start_partial_batch(0).await;
     let fetch_plan = async |name: &str| {
@@ -381,7 +374,9 @@ async fn a_json_dry_run_distinguishes_a_partial_batch() {
             .await
     };
     let (partial, complete) = (fetch_plan("partial").await, fetch_plan("complete").await);
-    assert_ne!(partial, complete, "known issue plan-hides-partial-batch");
+    assert_eq!(complete, Value::Null);
+    assert_eq!([&partial["job_count"], &partial["added_count"]], [1, 1]);
+    assert_eq!(partial["total_limit"], "0.00");
 }
 
 #[tokio::test]

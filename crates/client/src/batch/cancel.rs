@@ -4,7 +4,7 @@ use super::BatchError;
 use crate::{Client, ClientError, Signer, WriteError, program::CHUNK_BYTES, split_by_size};
 use gerdt_types::{
     Action, Amount, BatchNumber, JobSpec, Refusal, TableRow,
-    tables::{JobSpecs, Jobs},
+    tables::{JobHeaders, JobSpecs, Jobs},
 };
 
 /// The attempts in which the batch gains no job. Each lasts at least a block.
@@ -67,7 +67,10 @@ impl Client {
         let candidates = jobs
             .iter()
             .filter(|(_, job)| job.settlement.iter().all(|row| row.outcome.step_count <= 1));
-        let ids = Vec::from_iter(candidates.map(|(id, _)| *id));
+        let mut ids = Vec::from_iter(candidates.map(|(id, _)| *id));
+        // Only a job with a large input has a header, and a placeholder has no input.
+        let headers = self.read_job_rows::<JobHeaders>(&ids).await?;
+        ids.retain(|id| headers.binary_search_by_key(id, |(id, _)| *id).is_err());
         let mut specs = self.read_job_rows::<JobSpecs>(&ids).await?;
         specs.retain(|(_, spec)| is_placeholder(spec));
         jobs.retain(|(id, _)| specs.binary_search_by_key(id, |(id, _)| *id).is_err());

@@ -2,7 +2,10 @@
 
 use super::{BatchError, RETRY_DELAY};
 use crate::{Client, ClientError};
-use gerdt_types::{AccountId, JobStatus, tables::Jobs};
+use gerdt_types::{
+    AccountId, JobStatus,
+    tables::{CancelledBatches, Jobs},
+};
 use serde::Serialize;
 
 /// A job that failed unverified is in both counts.
@@ -14,6 +17,8 @@ pub struct OutcomeCounts {
     pub aborted_count: usize,
     /// The rows that a cancellation has added. They are in no other count.
     pub placeholder_count: usize,
+    /// Before protocol version 5, only placeholders reveal a cancellation.
+    pub is_cancelled: bool,
 }
 
 impl Client {
@@ -47,12 +52,15 @@ impl Client {
             let number = self.find_batch(owner, name).await?;
             let job_count = self.fetch_batch(number).await?.spec.job_count;
             let mut jobs = self.scan_job_rows::<Jobs>(number, job_count).await?.value;
-            Ok((self.remove_placeholders(&mut jobs).await?, jobs))
+            let is_truncated = self.get_row::<CancelledBatches>(&number).await?.value.is_some();
+            Ok((is_truncated, self.remove_placeholders(&mut jobs).await?, jobs))
         };
-        let (placeholder_count, jobs) = retry_through_outages(scan_jobs, |_| {}).await?;
+        let (is_truncated, placeholder_count, jobs) =
+            retry_through_outages(scan_jobs, |_| {}).await?;
         let settlements = jobs.iter().filter_map(|(_, job)| job.settlement.as_ref());
         Ok(OutcomeCounts {
             placeholder_count,
+            is_cancelled: is_truncated || placeholder_count > 0,
             failed_count: jobs.iter().filter(|(_, job)| job.has_failed()).count(),
             aborted_count: jobs.iter().filter(|(_, job)| job.status == JobStatus::Aborted).count(),
             unverified_count: settlements.filter(|settlement| !settlement.is_verified).count(),

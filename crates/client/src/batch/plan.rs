@@ -4,7 +4,7 @@ use super::capacity::VerifierCapacity;
 use super::{BatchError, BatchRequest, FundsEstimate, pricing::Pricing, validate_complete};
 use crate::Client;
 use gerdt_types::tables::{ActiveProtocolVersion, OutstandingWork};
-use gerdt_types::{AccountId, Amount, Hash, Height, JobSpec};
+use gerdt_types::{AccountId, Amount, BatchSpec, Hash, Height, JobSpec};
 use gerdt_vm::SharedData;
 use serde::Serialize;
 use std::fmt;
@@ -17,11 +17,13 @@ const BOND_TURNOVER_BLOCKS: u64 = 4;
 /// A batch whose last window closes later than this needs its owner's confirmation.
 const MAX_UNCONFIRMED_CLOSE_S: u64 = 24 * 3600;
 
-/// The projection of a batch that has not been submitted.
+/// The projection of the jobs that a submission would add.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct BatchPlan {
     pub height: Height,
     pub job_count: usize,
+    /// The other jobs, if the batch exists. Its limits are then in escrow, so `funds` omits them.
+    pub added_count: Option<u32>,
     pub machine_version: u32,
     pub rates: Vec<PlannedRate>,
     /// The declared time of all jobs on one core.
@@ -217,6 +219,46 @@ impl Client {
         data: Option<&SharedData>,
     ) -> Result<Option<BatchPlan>, BatchError> {
         let machine_version = self.choose_machine_version(request).await?;
+        let estimate_funds = self.validate_submission(account, request, data);
+        self.project_jobs(account, request, machine_version, estimate_funds).await
+    }
+
+    /// Projects the jobs that the existing batch of `request` lacks, after [`Client::plan_batch`]
+    /// has returned `None`. Returns `None` if the batch is complete.
+    pub async fn plan_missing_jobs(
+        &self,
+        account: AccountId,
+        request: &BatchRequest,
+    ) -> Result<Option<BatchPlan>, BatchError> {
+        let number = self.find_batch(account, &request.name).await?;
+        let batch = self.fetch_batch(number).await?;
+        if validate_complete(&batch).is_ok() {
+            return Ok(None);
+        }
+        let is_added = self.fetch_added_flags(number, &request.jobs).await?;
+        let jobs = request.jobs.iter().zip(is_added).filter(|row| !row.1).map(|row| row.0.clone());
+        let remainder = BatchRequest {
+            jobs: jobs.collect(),
+            verifiers: request.verifiers.clone(),
+            rates: self.fetch_batch_pricing(number).await?.declared_rates,
+            ..Default::default()
+        };
+        let spec = BatchSpec { total_limit: Amount::ZERO, ..batch.spec };
+        let estimate_funds =
+            async { Ok(Some(self.estimate_funds(account, &remainder, &spec, None).await?)) };
+        let plan = self.project_jobs(account, &remainder, spec.machine_version, estimate_funds);
+        let added_count = Some((request.jobs.len() - remainder.jobs.len()) as u32);
+        Ok(plan.await?.map(|plan| BatchPlan { added_count, ..plan }))
+    }
+
+    /// Returns `None` if `estimate_funds` does.
+    async fn project_jobs(
+        &self,
+        account: AccountId,
+        request: &BatchRequest,
+        machine_version: u32,
+        estimate_funds: impl Future<Output = Result<Option<FundsEstimate>, BatchError>>,
+    ) -> Result<Option<BatchPlan>, BatchError> {
         let fetch_capacities = async {
             Ok(tokio::try_join!(
                 self.fetch_pricing(request.rates.clone()),
@@ -227,7 +269,7 @@ impl Client {
             )?)
         };
         let (funds, (pricing, version, outstanding, executors, verifiers)) =
-            tokio::try_join!(self.validate_submission(account, request, data), fetch_capacities)?;
+            tokio::try_join!(estimate_funds, fetch_capacities)?;
         let Some(funds) = funds else { return Ok(None) };
 
         let (parameters, jobs) = (&pricing.parameters, &request.jobs);
@@ -259,6 +301,7 @@ impl Client {
         Ok(Some(BatchPlan {
             height: outstanding.height,
             job_count: jobs.len(),
+            added_count: None,
             machine_version,
             rates: list_planned_rates(&pricing, jobs.iter()),
             work_s: work_ms as f64 / 1e3,

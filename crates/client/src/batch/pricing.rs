@@ -13,7 +13,7 @@ pub(crate) struct Pricing {
     /// Earlier versions have no rates, prepaid claims or aborts.
     pub has_version_4: bool,
     quorum_count: usize,
-    declared_rates: BTreeMap<Hash, u64>,
+    pub declared_rates: BTreeMap<Hash, u64>,
     caps: BTreeMap<Hash, u64>,
 }
 

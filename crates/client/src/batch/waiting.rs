@@ -147,8 +147,10 @@ impl Client {
                         (capacity.funds, self.can_use_lien(verifier).await?);
                     let needs_bond = |id, job: &Job| {
                         // An unfunded challenge leaves no record, except that its job is overdue.
-                        let is_overdue =
-                            job.window_deadline_height.is_some_and(|end| end < self.get_height());
+                        let is_overdue = job.status == JobStatus::Claimed
+                            && job
+                                .window_deadline_height
+                                .is_some_and(|end| end < self.get_height());
                         is_owed(id, job)
                             && (!can_use_lien || is_overdue || job.status == JobStatus::Disputed)
                     };

@@ -20,6 +20,7 @@ use gerdt_types::{
     api::QueryReply,
     certificate::{FinalityError, FinalityProof, FinalityVerifier},
     decode, encode,
+    limits::MAX_BUNDLE_BYTES,
     proof::ProofError,
     tables::{PendingPaymentRuns, Table},
 };
@@ -34,8 +35,6 @@ use std::{
 use transcript::{Recorder, Replayer};
 
 const MAGIC: &[u8; 15] = b"gerdt evidence\n";
-/// A bundle is verified in memory. A million jobs with short inputs take under 1 GiB.
-const MAX_BUNDLE_BYTES: u64 = 4 << 30;
 /// Version 1 lacks the payment runs of protocol version 4, and version 2 the owner's paid jobs.
 const FORMAT_VERSION: u32 = 3;
 

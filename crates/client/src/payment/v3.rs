@@ -24,15 +24,12 @@ impl Client {
         }
         self.submit_barrier(signer).await?;
         let owner = signer.get_account();
+        // The ticket precedes the reads of other batches, so the later of two exports sees the
+        // earlier one, even if its own batch does not exist yet.
+        let id = format_ticket_id(batch, self.get_row::<PaymentCutoffs>(&batch).await?.value);
+        let ticket = (self.transfer_funds(signer, &id, owner, Amount(1)).await?.height, batch);
         let copies = self.find_copies(owner, batch).await?;
-        // The ticket precedes the reads of payments, so the later of two exports sees the earlier one.
-        let mut ticket = None;
-        if !copies.is_empty() {
-            let id = format_ticket_id(batch, self.get_row::<PaymentCutoffs>(&batch).await?.value);
-            ticket =
-                Some((self.transfer_funds(signer, &id, owner, Amount(1)).await?.height, batch));
-        }
-        let copies = self.find_paid_copies(owner, copies, ticket).await?;
+        let copies = self.find_paid_copies(owner, copies, Some(ticket)).await?;
         let is_excluded = |payment: &Payment| match payment.state {
             PaymentState::Failed => payment.payout > Amount::ZERO,
             PaymentState::Payable | PaymentState::Unsettled => copies.contains_key(&payment.job_id),
@@ -107,8 +104,8 @@ impl Client {
         Ok(copies)
     }
 
-    /// Returns, by the name of a job, the batch among `copies` that has paid it. A payable job counts
-    /// as paid if its batch has a ticket before `ticket`, and no run since.
+    /// Returns, by the name of a job, the batch among `copies` that has paid it. A payable or
+    /// unsettled job counts as paid if its batch has a ticket before `ticket`, and no run since.
     async fn find_paid_copies(
         &self,
         owner: AccountId,
@@ -127,7 +124,8 @@ impl Client {
             let payments = self.fetch_payments_with_jobs(other, &mut Vec::new()).await?;
             for Payment { job_id, state, .. } in payments {
                 let is_paid = state == PaymentState::Exported
-                    || (is_earlier && state == PaymentState::Payable);
+                    || (is_earlier
+                        && matches!(state, PaymentState::Payable | PaymentState::Unsettled));
                 if is_paid && copy_names.contains(&job_id) {
                     names.insert(job_id, batch_id.clone());
                 }

@@ -214,3 +214,26 @@ async fn the_missing_jobs_of_a_version_3_batch_accept_only_the_default_rate() {
     validate_rate("partial", default_rate).await.unwrap();
     validate_rate(&request.name, 2 * default_rate).await.unwrap();
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue unchanged-rate-refused-after-upgrade")]
+async fn an_interrupted_submission_of_version_3_accepts_its_own_rate_after_the_activation() {
+    let exchange = Exchange::start(Genesis { protocol_version: 3, ..create_genesis() }).await;
+    let (client, owner, mut request) = (&exchange.client, create_signer(0), create_request(2));
+    request.rates = [(request.jobs[0].program, 700_000_000)].into();
+    let chain = &exchange.network.chain;
+    chain.lock().is_stopped = true;
+    let produce_batch_block = async {
+        while chain.lock().get_state().get_row::<Batches>(&0).unwrap().is_none() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            chain.lock().produce_block();
+        }
+    };
+    tokio::select! {
+        result = client.submit_batch(&owner, &request, drop) => panic!("{result:?}"),
+        () = produce_batch_block => activate_version_5(&mut chain.lock()),
+    }
+    wait_for_version_5(&exchange).await;
+    let result = client.validate_saved_rates(owner.get_account(), &request).await;
+    assert_eq!(result, Ok(()), "known issue unchanged-rate-refused-after-upgrade");
+}

@@ -86,6 +86,12 @@ async fn a_wrong_original_is_paid_after_a_run_has_excluded_its_job() {
     assert_eq!(exchange.export_counts("unrelated", "early").await, (0, 2));
     exchange.confirm_event(3, &create_retry("night"), &["unrelated"]).await;
     assert_eq!(exchange.fetch_states(0).await[0], PaymentState::Ambiguous);
+    match exchange.declare_event(0, &create_event("storm"), &["retry"]).await {
+        Err(BatchError::UnconfirmedSeparation { other_ids, .. }) => {
+            assert_eq!(other_ids, ["attempt"]);
+        }
+        result => panic!("expected UnconfirmedSeparation, got {result:?}"),
+    }
     exchange.declare_event(0, &create_event("storm"), &["attempt", "retry"]).await.unwrap();
     assert_eq!(exchange.export_counts("unrelated", "run").await, (1, 1));
     assert_eq!(exchange.export_counts("night", "run").await, (0, 2));

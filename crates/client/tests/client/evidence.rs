@@ -1,7 +1,7 @@
 //! No alteration of an evidence bundle verifies.
 
 use crate::{batches::*, mock::*};
-use gerdt_client::{Client, EvidenceError, verify_evidence};
+use gerdt_client::{BatchRequest, Client, EvidenceError, verify_evidence};
 use gerdt_types::{api::QueryReply, certificate::FinalityProof, *};
 use gerdt_vm::assembler::{A1, ZERO, addi, build_elf, exit_program, store_payout};
 use std::sync::Arc;
@@ -182,4 +182,46 @@ async fn invalid_certificate_of_a_cached_header_is_not_exported() {
     network.set_primary_fault(&client, Fault::Forge(forgery));
     let bytes = export_bundle(&client).await.unwrap();
     assert_eq!(verify_evidence(&bytes, client.get_genesis()).unwrap().summary.job_count, 2);
+}
+
+/// Returns the bytes of proofs per job in the bundle of a payable batch, whose owner has paid another.
+async fn measure_job_bytes(job_count: u32) -> u64 {
+    let mut genesis = create_genesis();
+    genesis.parameters.base_lease_blocks = 100_000;
+    let network = Network::start_with_genesis(genesis).await;
+    let (client, owner, executor) = (network.create_client(), create_signer(0), create_signer(1));
+    let (role, machine_version) = (Role::Executor, gerdt_vm::MACHINE_VERSION);
+    let (slot_count, core_count) = (job_count, job_count);
+    let action = Action::RegisterWorker { role, slot_count, core_count, machine_version };
+    client.submit_action(&executor, action).await.unwrap();
+    for (batch, name) in [(0, "paid"), (1, "night")] {
+        let mut request = BatchRequest { name: name.into(), ..create_request(job_count) };
+        request.jobs.iter_mut().for_each(|job| job.name.push_str(name));
+        client.submit_batch(&owner, &request, drop).await.unwrap();
+        let trace = TraceReference::Full(compute_trace(&request).into());
+        let mut rows = client.watch_rows::<tables::Jobs>(&batch);
+        while rows.wait_for_update().await.unwrap().value.iter().any(|row| row.1.lease.is_none()) {}
+        let claims = (0..job_count).map(|index| Action::Claim {
+            job: JobId { batch, index },
+            trace: trace.clone(),
+            shards: None,
+        });
+        client.submit_actions(&executor, claims.collect()).await;
+        run_with_timeout(client.wait_for_batch(batch, |_| {})).await.unwrap();
+        client.release_all_unverified(&owner, batch).await.unwrap();
+    }
+    client.record_payment_run(&owner, 0, "run").await.unwrap();
+    let bundle = export_bundle(&client).await.unwrap();
+    (bundle.len() - create_request(1).programs[0].len()) as u64 / u64::from(job_count)
+}
+
+#[tokio::test]
+async fn the_bundle_of_the_largest_payable_batch_is_within_the_limit() {
+    let (small_bytes, large_bytes) =
+        (measure_job_bytes(1 << 7).await, measure_job_bytes(1 << 9).await);
+    // Each doubling of the jobs adds one level to every proof.
+    let doubling_count = u64::from(limits::MAX_BATCH_JOB_COUNT.next_power_of_two().ilog2() - 9);
+    let job_bytes = large_bytes + doubling_count * (large_bytes - small_bytes) / 2;
+    let bundle_bytes = job_bytes * u64::from(limits::MAX_BATCH_JOB_COUNT);
+    assert!(bundle_bytes <= limits::MAX_BUNDLE_BYTES, "bundle_bytes is {bundle_bytes}");
 }

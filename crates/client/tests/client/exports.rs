@@ -44,6 +44,11 @@ impl Exchange {
 
     /// Makes the jobs of `batch` at `indexes` payable.
     async fn settle_jobs(&self, batch: BatchNumber, request: &BatchRequest, indexes: &[u32]) {
+        self.finalize_jobs(batch, request, indexes).await;
+        self.release_jobs(batch, indexes).await;
+    }
+
+    async fn finalize_jobs(&self, batch: BatchNumber, request: &BatchRequest, indexes: &[u32]) {
         let client = &self.client;
         for &index in indexes {
             let jobs = vec![request.jobs[index as usize].clone()];
@@ -58,8 +63,11 @@ impl Exchange {
         while rows.wait_for_update().await.unwrap().value[0].1.settled_count < indexes.len() as u32
         {
         }
+    }
+
+    async fn release_jobs(&self, batch: BatchNumber, indexes: &[u32]) {
         let (owner, decision) = (create_signer(0), PaymentDecision::ReleaseUnverified);
-        client.control_payments(&owner, batch, indexes, decision, Height::MAX).await.unwrap();
+        self.client.control_payments(&owner, batch, indexes, decision, Height::MAX).await.unwrap();
     }
 
     pub async fn settle_batch(&self, request: &BatchRequest) -> Result<BatchNumber, BatchError> {
@@ -496,10 +504,10 @@ async fn a_run_of_version_3_holds_a_loss_that_settled_at_the_limit() {
 }
 
 /// Returns the payments of concurrent exports of both batches, each of which makes its checks before the
-/// other's run is in a block. The block before the runs has `late_transactions`.
+/// other's run is in a block. `late_change` runs between those checks and the runs.
 async fn count_concurrent_payments(
     exchange: &Exchange,
-    late_transactions: Vec<Transaction>,
+    late_change: impl Future<Output = ()>,
 ) -> usize {
     let chain = &exchange.network.chain;
     chain.lock().is_stopped = true;
@@ -516,9 +524,11 @@ async fn count_concurrent_payments(
             }
             chain.produce_block();
         }
+        chain.lock().excluded_transactions.extend(runs.values().cloned());
+        late_change.await;
         let mut chain = chain.lock();
-        chain.mempool.extend(late_transactions);
         chain.produce_block();
+        chain.excluded_transactions.clear();
         (chain.mempool, chain.is_stopped) = (runs.into_values().collect(), false);
     };
     let (first, second, ()) = tokio::join!(
@@ -531,7 +541,27 @@ async fn count_concurrent_payments(
 
 #[tokio::test]
 async fn concurrent_runs_of_version_3_pay_a_job_once() {
-    assert_eq!(count_concurrent_payments(&start_version_3_copies().await, Vec::new()).await, 3);
+    assert_eq!(count_concurrent_payments(&start_version_3_copies().await, async {}).await, 3);
+}
+
+#[tokio::test]
+async fn runs_of_version_3_pay_a_job_once_if_it_settles_after_their_checks() {
+    let mut genesis = Genesis { protocol_version: 3, ..create_genesis() };
+    genesis.parameters.base_lease_blocks = 100_000;
+    let exchange = Exchange::start(genesis).await;
+    let requests = [create_night("night", 0, None), create_night("retry", 1, None)];
+    for request in &requests {
+        let batch = exchange.client.submit_batch(&create_signer(0), request, drop).await.unwrap();
+        exchange.release_jobs(batch.number, &[0, 1]).await;
+    }
+    let settle_batches = async {
+        exchange.network.chain.lock().is_stopped = false;
+        tokio::join!(
+            exchange.finalize_jobs(0, &requests[0], &[0, 1]),
+            exchange.finalize_jobs(1, &requests[1], &[0, 1])
+        );
+    };
+    assert_eq!(count_concurrent_payments(&exchange, settle_batches).await, 3);
 }
 
 #[tokio::test]
@@ -550,7 +580,8 @@ async fn runs_of_version_3_pay_a_job_once_if_it_becomes_payable_after_their_chec
             Action::ControlPayments { batch, job_indexes: vec![1], decision, observed_height };
         releases.push(exchange.client.sign_action(&owner, release));
     }
-    let mut payment_count = count_concurrent_payments(&exchange, releases).await;
+    let send_releases = async { exchange.network.chain.lock().mempool.extend(releases) };
+    let mut payment_count = count_concurrent_payments(&exchange, send_releases).await;
     for batch_id in ["night", "retry"] {
         payment_count += exchange.export_counts(batch_id, "later").await.0;
     }
@@ -566,6 +597,56 @@ async fn an_export_of_version_3_names_the_interrupted_export_for_which_it_holds_
     let summary = exchange.export_run(&exchange.create_export("retry", "run")).await.unwrap();
     assert_eq!((summary.payment_count, summary.held_count), (1, 1));
     assert!(summary.hold_reason.unwrap().contains("unfinished export of batch \"night\""));
+    assert_eq!(exchange.export_counts("night", "run").await.0, 2);
+}
+
+#[tokio::test]
+async fn pain001_of_version_3_names_the_interrupted_export_for_which_it_holds_all_jobs() {
+    let exchange = Exchange::start(Genesis { protocol_version: 3, ..create_genesis() }).await;
+    for name in ["first", "night"] {
+        exchange.settle_batch(&create_night(name, 0, None)).await.unwrap();
+    }
+    let (client, owner) = (&exchange.client, create_signer(0));
+    client
+        .transfer_funds(&owner, "export-ticket-0-0", owner.get_account(), Amount(1))
+        .await
+        .unwrap();
+    for run_id in ["run", "run", "later"] {
+        let export = ExportRequest { run_id: run_id.into(), ..exchange.create_bank_export() };
+        let error = exchange.export_run(&export).await.unwrap_err().to_string();
+        assert!(error.contains("unfinished export of batch \"first\""), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn a_stalled_run_of_version_3_and_a_later_batch_pay_a_job_once() {
+    let exchange = Exchange::start(Genesis { protocol_version: 3, ..create_genesis() }).await;
+    exchange.settle_batch(&create_night("night", 0, None)).await.unwrap();
+    let chain = &exchange.network.chain;
+    chain.lock().is_stopped = true;
+    let remove_run = async {
+        loop {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            let mut chain = chain.lock();
+            let is_run = |item: &mut Transaction| {
+                matches!(item.body.action, Action::RecordPaymentRun { .. })
+            };
+            if let Some(run) = chain.mempool.extract_if(.., is_run).last() {
+                return run;
+            }
+            chain.produce_block();
+        }
+    };
+    let run = tokio::select! {
+        counts = exchange.export_counts("night", "run") => panic!("the export has ended: {counts:?}"),
+        run = remove_run => run,
+    };
+    chain.lock().excluded_transactions.push(run.clone());
+    chain.lock().is_stopped = false;
+    exchange.settle_batch(&create_night("retry", 1, None)).await.unwrap();
+    assert_eq!(exchange.export_counts("retry", "run").await.0, 1);
+    chain.lock().excluded_transactions.clear();
+    chain.lock().mempool.push(run);
     assert_eq!(exchange.export_counts("night", "run").await.0, 2);
 }
 
@@ -902,6 +983,34 @@ async fn evidence_accepts_an_unconverted_file_from_before_a_repeated_export() {
     conversion.format.run_scoped(|| {
         gerdt_formats::reconcile_converted_payments(&paths, &evidence, None, payout_unit).unwrap()
     });
+}
+
+#[tokio::test]
+async fn evidence_refuses_the_unconverted_file_of_an_interrupted_export() {
+    let exchange = start_yen_exchange().await;
+    let payout_unit = Some(PayoutUnit::Minor);
+    let export = ExportRequest { payout_unit, ..exchange.create_export("night", "run") };
+    let chain = &exchange.network.chain;
+    chain.lock().is_stopped = true;
+    let produce_run_block = async {
+        while chain.lock().get_state().get_row::<PaymentCutoffs>(&0).unwrap().is_none() {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            chain.lock().produce_block();
+        }
+    };
+    tokio::select! {
+        result = exchange.export_run(&export) => panic!("the export has ended: {result:?}"),
+        () = produce_run_block => chain.lock().is_stopped = false,
+    }
+    assert!(exchange.export_run(&export).await.unwrap().is_repeat);
+    assert_eq!(list_accepted_units(&exchange, "run").await, [PayoutUnit::Minor]);
+    let text = fs::read_to_string(&export.output_path).unwrap();
+    fs::write(&export.output_path, text.replace(",42,", ",0.42,")).unwrap();
+    let (owner, genesis) = (create_signer(0).get_account(), exchange.client.get_genesis());
+    let bundle = exchange.network.create_client().export_evidence(owner, "night").await.unwrap();
+    let evidence = verify_evidence(&bundle, genesis).unwrap();
+    let result = gerdt_formats::reconcile_payments(&[export.output_path], &evidence, None);
+    assert!(result.unwrap_err().to_string().contains("--payout-unit"));
 }
 
 #[tokio::test]

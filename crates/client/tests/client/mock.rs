@@ -44,6 +44,8 @@ pub struct Chain {
     /// By height.
     pub states: Vec<(Header, Snapshot)>,
     pub mempool: Vec<Transaction>,
+    /// No block includes these.
+    pub excluded_transactions: Vec<Transaction>,
     /// The certified validator set changes.
     pub changes: Vec<FinalityProof>,
     store: Store,
@@ -96,6 +98,7 @@ impl Chain {
             clock_offset_ms: 0,
             states: Vec::new(),
             mempool: Vec::new(),
+            excluded_transactions: Vec::new(),
             changes: Vec::new(),
             store: Store::open_on_disk(MemoryDisk::default(), Default::default()).unwrap(),
         };
@@ -146,6 +149,7 @@ impl Chain {
 
     pub fn produce_block(&mut self) {
         let header = self.create_header(self.get_height() + 1);
+        self.mempool.retain(|item| !self.excluded_transactions.contains(item));
         let transactions = [std::mem::take(&mut self.mempool), self.create_watermarks()].concat();
         let block = Block { header, transactions };
         self.commit_state(&apply_block(&self.genesis, self.get_state(), &block).unwrap());

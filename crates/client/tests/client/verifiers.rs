@@ -201,6 +201,8 @@ async fn a_job_waits_for_the_funds_of_a_confirmation_only_before_version_5() {
         for (status, deadline_height, expected) in [
             (JobStatus::Claimed, u64::MAX, protocol_version < 5),
             (JobStatus::Claimed, 0, true),
+            (JobStatus::Queued, 0, protocol_version < 5),
+            (JobStatus::Leased, 0, protocol_version < 5),
             (JobStatus::Disputed, u64::MAX, true),
         ] {
             (details.job.status, details.job.window_deadline_height) =

@@ -1,9 +1,10 @@
 //! A cancelled or aborted batch is never reported as saved.
 
-use crate::{batches::create_request, funds::create_empty_batch, mock::*};
+use crate::{batches::create_request, exports::Exchange, funds::create_empty_batch, mock::*};
 use gerdt_client::{BatchError, BatchRequest, Client, verify_evidence};
 use gerdt_types::*;
-use std::time::Duration;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{sync::Arc, time::Duration};
 
 fn create_addition(request: &BatchRequest, first_index: u32) -> Action {
     Action::AddJobs {
@@ -109,4 +110,54 @@ async fn placeholders_need_no_data_file_in_an_audit() {
     assert!(evidence.validate_model(None, data).is_err());
     evidence.jobs[2].0.data = data;
     assert_eq!(evidence.validate_model(None, data), Ok(()));
+}
+
+/// Returns whether a wait for a settled or aborted batch receives a reply with a job's input.
+async fn detect_input_download(protocol_version: u32, is_aborted: bool) -> bool {
+    const INPUT_BYTES: usize = 20_000;
+    let exchange = Exchange::start(Genesis { protocol_version, ..create_genesis() }).await;
+    let mut request = create_request(2);
+    request.jobs.iter_mut().for_each(|job| job.input = vec![1; INPUT_BYTES]);
+    if is_aborted {
+        exchange.client.submit_batch(&create_signer(0), &request, drop).await.unwrap();
+        exchange.client.abort_batch(&create_signer(0), 0).await.unwrap();
+    } else {
+        exchange.settle_batch(&request).await.unwrap();
+    }
+    let max_reply_bytes = Arc::new(AtomicUsize::new(0));
+    let gauge = max_reply_bytes.clone();
+    exchange.network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
+        let reply = encode(&chain.create_reply(chain.get_height(), query));
+        gauge.fetch_max(reply.len(), Relaxed);
+        reply
+    })));
+    let (client, owner) = (exchange.network.create_client(), create_signer(0).get_account());
+    client.wait_for_named_batch(owner, "night", |_| {}).await.unwrap();
+    client.wait_for_outcome_counts(owner, "night").await.unwrap();
+    max_reply_bytes.load(Relaxed) >= INPUT_BYTES
+}
+
+#[tokio::test]
+async fn a_wait_downloads_no_large_input() {
+    for (protocol_version, is_aborted) in [(4, false), (5, false), (5, true)] {
+        let has_download = detect_input_download(protocol_version, is_aborted).await;
+        assert!(!has_download, "protocol_version {protocol_version}, is_aborted {is_aborted}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue wait-downloads-aborted-inputs")]
+async fn a_wait_downloads_no_large_input_of_an_aborted_job_of_version_4() {
+    assert!(!detect_input_download(4, true).await, "known issue wait-downloads-aborted-inputs");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue wait-hides-cancellation")]
+async fn a_wait_reports_a_cancellation_of_version_4_without_placeholders() {
+    let genesis = Genesis { protocol_version: 4, ..create_genesis() };
+    let client = Network::start_with_genesis(genesis).await.create_client();
+    create_partial_batch(&client, &create_request(2), &[0]).await;
+    client.cancel_batch(&create_signer(0), 0).await.unwrap();
+    let counts = client.wait_for_outcome_counts(create_signer(0).get_account(), "night").await;
+    assert!(counts.unwrap().is_cancelled, "known issue wait-hides-cancellation");
 }

@@ -211,6 +211,8 @@ define_tables! {
     /// Since version 5, [`JobSpecs`] with an empty `input`, for each job whose input is larger than
     /// [`limits::MAX_SMALL_INPUT_BYTES`] (C1).
     JobHeaders = 90: JobId => JobSpec;
+    /// Since version 5, the batches that `CancelBatch` has truncated (B5).
+    CancelledBatches = 91: BatchNumber => ();
     /// The commitment for machine version 3 of each RV64GC program that is prepared for it (C1).
     Machine3Programs = 120: Hash => gerdt_vm::ProgramCommitment;
     /// The part of its slashed bonds and penalties that each account has not paid yet (S8).

@@ -8,9 +8,7 @@ use crate::{
     commands::payment::EventArguments, context::Context, output::print_message, progress::Progress,
 };
 use anyhow::{Result, bail};
-use gerdt_client::{
-    BatchError, BatchRequest, Client, FundsEstimate, SubmittedBatch, validate_complete,
-};
+use gerdt_client::{BatchError, BatchRequest, Client, FundsEstimate, SubmittedBatch};
 use gerdt_formats::{JobList, choose_rates};
 use gerdt_types::{AccountId, Amount, tables::Accounts};
 use gerdt_vm::MachineVersion;
@@ -77,17 +75,20 @@ impl Arguments {
             client.validate_saved_rates(account, &request).await?;
         }
         if self.dry_run {
-            let mut completeness = Ok(());
-            if plan.is_none() {
-                let number = client.find_batch(account, &request.name).await?;
-                completeness = validate_complete(&client.fetch_batch(number).await?);
-            }
-            return context.print_data(&plan, |stdout| match (&plan, &completeness) {
-                (Some(plan), _) => write_plan(stdout, plan, &genesis.currency),
-                (None, Ok(())) => writeln!(stdout, "batch {} exists with these jobs", request.name),
-                (None, Err(error)) => {
-                    writeln!(stdout, "batch {} exists, but {error}", request.name)
+            let plan = match plan {
+                None => client.plan_missing_jobs(account, &request).await?,
+                plan => plan,
+            };
+            return context.print_data(&plan, |stdout| {
+                let Some(plan) = &plan else {
+                    return writeln!(stdout, "batch {} exists with these jobs", request.name);
+                };
+                if let Some(added_count) = plan.added_count {
+                    let job_count = request.jobs.len() as u32;
+                    let error = BatchError::Incomplete { added_count, job_count };
+                    writeln!(stdout, "batch {} exists, but {error}", request.name)?;
                 }
+                write_plan(stdout, plan, &genesis.currency)
             });
         }
         if let Some(plan) = &plan {

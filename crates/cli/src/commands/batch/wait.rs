@@ -47,8 +47,13 @@ impl Arguments {
             bail!("timeout after {timeout_s} s: {cause}");
         };
         let (Batch { settled_count, total_payout, .. }, counts) = result?;
-        let OutcomeCounts { failed_count, unverified_count, aborted_count, placeholder_count } =
-            counts;
+        let OutcomeCounts {
+            failed_count,
+            unverified_count,
+            aborted_count,
+            placeholder_count,
+            is_cancelled,
+        } = counts;
         let settled_count = settled_count as usize - placeholder_count;
         let currency = &client.get_genesis().currency;
         let summary = json!({
@@ -59,6 +64,7 @@ impl Arguments {
             "aborted_count": aborted_count,
             "failed_count": failed_count,
             "unverified_count": unverified_count,
+            "is_cancelled": is_cancelled,
         });
         context.print_data(&summary, |stdout| {
             write!(stdout, "batch {batch_id} is settled: ")?;
@@ -68,6 +74,8 @@ impl Arguments {
                     stdout,
                     "it was cancelled, and also has {placeholder_count} placeholder(s)"
                 )?;
+            } else if is_cancelled {
+                writeln!(stdout, "it was cancelled, so the other jobs of its file never ran")?;
             }
             if failed_count + unverified_count + aborted_count > 0 {
                 write!(stdout, "{failed_count} failed, {unverified_count} unverified")?;
