@@ -119,6 +119,7 @@ impl Ledger<'_> {
         let unallocated_limit =
             self.validate_job_specs(number, batch.spec.machine_version, specs, &name_hashes)?;
         let states = self.create_job_states(number, &batch, specs)?;
+        self.validate_job_closes(number, &batch, specs, &states)?;
         let fees: Amount = states.iter().map(|state| state.terms.execution_fee).sum();
         let compute_claim_fee =
             |spec| self.rules.compute_claim_fee(spec, batch.spec.verifiers.len());

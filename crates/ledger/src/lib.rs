@@ -32,6 +32,7 @@ mod job;
 mod job_rows;
 mod job_sets;
 mod lanes;
+mod late_close;
 mod ledger;
 mod overlay;
 mod payments;

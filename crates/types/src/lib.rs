@@ -21,6 +21,7 @@ mod ids;
 mod inclusion;
 mod job;
 mod keys;
+pub mod late_close;
 mod limited_list;
 pub mod limits;
 mod names;

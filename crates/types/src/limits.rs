@@ -23,8 +23,8 @@ pub const MAX_NAME_BYTES: usize = 128;
 pub const MAX_SMALL_INPUT_BYTES: usize = 512;
 /// Jobs in one batch.
 pub const MAX_BATCH_JOB_COUNT: u32 = 1_000_000;
-/// An evidence bundle is verified in memory. A million payable jobs with short inputs take 5 GiB.
-pub const MAX_BUNDLE_BYTES: u64 = 4 << 30;
+/// An evidence bundle is verified in memory. A million payable jobs with short inputs take under 4 GiB.
+pub const MAX_BUNDLE_BYTES: u64 = 8 << 30;
 /// Steps of one job: about a day of one core.
 pub const MAX_STEP_LIMIT: u64 = 1 << 46;
 /// Extensions of one job's window, of which the last requests a whole replay (C10).

@@ -90,7 +90,7 @@ async fn an_oversized_file_is_refused_without_reading_it() {
         ("batch report night --config key.toml", "limit of 1048576 bytes"),
         ("genesis verify huge", "limit of 67108864 bytes"),
         ("evidence verify huge --genesis genesis.json", "not an evidence bundle"),
-        ("evidence verify bundle --genesis genesis.json", "limit of 4294967296 bytes"),
+        ("evidence verify bundle --genesis genesis.json", "limit of 8589934592 bytes"),
     ] {
         let error = network.run_failing_command(arguments).await;
         assert!(error.contains(expected), "{arguments}: {error}");

@@ -6,6 +6,7 @@
 use super::order::{list_missing_ranges, plan_index_ranges};
 use super::{BatchError, BatchRequest, pricing::Pricing};
 use crate::{Client, ClientError, Signer, program::CHUNK_BYTES};
+use gerdt_types::late_close::{LATE_CLOSE_REASON, format_confirmation_id};
 use gerdt_types::storage::{DataManifest, hash_data_commitment};
 use gerdt_types::tables::{Accounts, DataFiles, DataUploads, Programs};
 use gerdt_types::{
@@ -17,6 +18,8 @@ use gerdt_types::{
 const ENVELOPE_BYTES: usize = 160;
 /// A fee falls from its cap to the minimum within this many blocks that have capacity (B3).
 const FEE_DECAY_BLOCKS: u64 = 64;
+/// A validator that lags can repeat the refusal of a late close, or hide its cause.
+const MAX_LATE_REFUSAL_COUNT: u32 = 8;
 
 /// The balance that a submission needs, and the balance that the account has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -148,6 +151,7 @@ impl Client {
         let jobs = &request.jobs;
         // The number of added jobs, and the height since which it has not changed.
         let mut stall = None;
+        let mut late_refusal_count = 0;
         loop {
             if !allows_late_close {
                 self.validate_resumed_close(signer.get_account(), request).await?;
@@ -156,6 +160,19 @@ impl Client {
             {
                 Err(BatchError::Write(error)) => match error.get_refusal() {
                     Some(&Refusal::InsufficientFunds { required, .. }) => required,
+                    Some(Refusal::InvalidJob { reason, .. })
+                        if reason == LATE_CLOSE_REASON
+                            && late_refusal_count < MAX_LATE_REFUSAL_COUNT =>
+                    {
+                        late_refusal_count += 1;
+                        if allows_late_close {
+                            let id = format_confirmation_id(batch);
+                            self.transfer_funds(signer, &id, signer.get_account(), Amount(1))
+                                .await?;
+                        }
+                        tokio::time::sleep(super::RETRY_DELAY).await;
+                        continue;
+                    }
                     _ => return Err(error.into()),
                 },
                 result => return result,

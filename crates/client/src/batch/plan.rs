@@ -3,6 +3,7 @@
 use super::capacity::VerifierCapacity;
 use super::{BatchError, BatchRequest, FundsEstimate, pricing::Pricing, validate_complete};
 use crate::Client;
+use gerdt_types::late_close::MAX_UNCONFIRMED_CLOSE_S;
 use gerdt_types::tables::{ActiveProtocolVersion, OutstandingWork};
 use gerdt_types::{AccountId, Amount, BatchSpec, Hash, Height, JobSpec};
 use gerdt_vm::SharedData;
@@ -14,8 +15,6 @@ const LATENCY_BLOCKS: u64 = 10;
 /// Before version 5 a verifier waits for funds. It then claims after the window, so its bond returns
 /// this soon.
 const BOND_TURNOVER_BLOCKS: u64 = 4;
-/// A batch whose last window closes later than this needs its owner's confirmation.
-const MAX_UNCONFIRMED_CLOSE_S: u64 = 24 * 3600;
 
 /// The projection of the jobs that a submission would add.
 #[derive(Clone, Debug, PartialEq, Serialize)]

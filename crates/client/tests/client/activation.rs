@@ -85,10 +85,33 @@ async fn a_declaration_does_not_release_a_duplicate_of_version_4_unconfirmed() {
     assert_eq!(exchange.client.get_row::<BatchEvents>(&batch).await.unwrap().value, None);
 }
 
-/// Activates version 5 after the plan of a batch: before its submission, or with `is_in_flight`
-/// while its first jobs are in the mempool.
-async fn assert_no_late_close(is_in_flight: bool) {
-    let genesis = Genesis { protocol_version: 3, ..create_genesis() };
+fn reduce_watch_cores(chain: &mut Chain) {
+    let parameters = Parameters { watch_cores: 64, ..chain.genesis.parameters };
+    let action = Action::ApproveRules(RuleChange::create_empty(0, parameters).into());
+    let (chain_id, expiry) =
+        (chain.genesis.compute_chain_id(), Expiry { height: chain.get_height() + 1, salt: 0 });
+    for key in (100..103).map(|seed| create_signer(seed).key) {
+        chain.mempool.push(Transaction::sign(&chain_id, &key, None, Some(expiry), action.clone()));
+    }
+    chain.produce_block();
+}
+
+/// Calls `change_rules` after the plan of a batch: before its submission, or with `is_in_flight`
+/// while its first jobs are in the mempool. Returns whether a window closes after over a day, and
+/// the submission's result.
+async fn submit_across_change(
+    protocol_version: u32,
+    change_rules: fn(&mut Chain),
+    is_in_flight: bool,
+    allows_late_close: bool,
+) -> (bool, Result<(), BatchError>) {
+    let mut genesis = Genesis { protocol_version, ..create_genesis() };
+    if protocol_version > 3 {
+        genesis.parameters.watch_cores = 1000;
+        genesis
+            .balances
+            .extend((100..103).map(|seed| (create_signer(seed).get_account(), BALANCE)));
+    }
     let day_blocks = 86_400_000 / genesis.parameters.block_interval_ms;
     let step_count = genesis.parameters.steps_per_block * day_blocks / 8;
     let network = Network::start_with_genesis(genesis).await;
@@ -101,7 +124,7 @@ async fn assert_no_late_close(is_in_flight: bool) {
     let plan = client.plan_batch(owner.get_account(), &request, None).await.unwrap();
     plan.unwrap().validate_close().unwrap();
     network.chain.lock().is_stopped = true;
-    let activate_version = async {
+    let apply_change = async {
         loop {
             {
                 let mut chain = network.chain.lock();
@@ -111,7 +134,7 @@ async fn assert_no_late_close(is_in_flight: bool) {
                     .any(|item| matches!(item.body.action, Action::AddJobs { .. }));
                 if has_jobs || !is_in_flight {
                     let pending = std::mem::take(&mut chain.mempool);
-                    activate_version_5(&mut chain);
+                    change_rules(&mut chain);
                     (chain.mempool, chain.is_stopped) = (pending, false);
                     return;
                 }
@@ -120,26 +143,38 @@ async fn assert_no_late_close(is_in_flight: bool) {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
-    let ((), result) =
-        tokio::join!(activate_version, client.submit_checked_batch(&owner, &request, false, drop));
+    let ((), result) = tokio::join!(
+        apply_change,
+        client.submit_checked_batch(&owner, &request, allows_late_close, drop)
+    );
     let jobs = client.scan_rows::<Jobs>(&()).await.unwrap().value;
     let max_height = Some(client.get_height() + day_blocks);
-    assert!(
-        jobs.iter().all(|(_, job)| job.window_deadline_height <= max_height),
-        "known issue running-submission-closes-late"
-    );
-    assert!(matches!(result, Err(BatchError::ResumedLateClose { .. })), "{result:?}");
+    (jobs.iter().any(|(_, job)| job.window_deadline_height > max_height), result.map(drop))
 }
 
 #[tokio::test]
 async fn an_activation_after_the_plan_causes_no_unconfirmed_late_close() {
-    assert_no_late_close(false).await;
+    let outcome = submit_across_change(3, activate_version_5, false, false).await;
+    assert!(matches!(outcome, (false, Err(BatchError::ResumedLateClose { .. }))), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn a_running_submission_gets_no_unconfirmed_late_close() {
+    for (version, change) in [(3, activate_version_5 as fn(&mut Chain)), (5, reduce_watch_cores)] {
+        let outcome = submit_across_change(version, change, true, false).await;
+        assert!(
+            matches!(outcome, (false, Err(BatchError::ResumedLateClose { .. }))),
+            "{outcome:?}"
+        );
+        assert_eq!(submit_across_change(version, change, true, true).await, (true, Ok(())));
+    }
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue running-submission-closes-late")]
-async fn a_running_submission_gets_no_unconfirmed_late_close() {
-    assert_no_late_close(true).await;
+async fn a_running_submission_of_version_4_gets_no_unconfirmed_late_close() {
+    let (has_late_close, _) = submit_across_change(4, reduce_watch_cores, true, false).await;
+    assert!(!has_late_close, "known issue running-submission-closes-late");
 }
 
 /// Returns a chain that has stopped in the block of its activation. Of the batch `night`, job 0 is

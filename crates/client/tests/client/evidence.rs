@@ -222,6 +222,8 @@ async fn the_bundle_of_the_largest_payable_batch_is_within_the_limit() {
     // Each doubling of the jobs adds one level to every proof.
     let doubling_count = u64::from(limits::MAX_BATCH_JOB_COUNT.next_power_of_two().ilog2() - 9);
     let job_bytes = large_bytes + doubling_count * (large_bytes - small_bytes) / 2;
-    let bundle_bytes = job_bytes * u64::from(limits::MAX_BATCH_JOB_COUNT);
+    // Release 0.4.0 had room for inputs of this length.
+    let input_bytes = 3000;
+    let bundle_bytes = (job_bytes + input_bytes) * u64::from(limits::MAX_BATCH_JOB_COUNT);
     assert!(bundle_bytes <= limits::MAX_BUNDLE_BYTES, "bundle_bytes is {bundle_bytes}");
 }
