@@ -59,6 +59,33 @@ async fn aborted_and_cancelled_batches_are_incomplete() {
 }
 
 #[tokio::test]
+async fn missing_funds_of_an_overdue_verifier_block_a_batch() {
+    let parameters = Parameters { base_lease_blocks: UNREACHED_BLOCKS, ..Parameters::for_devnet() };
+    let options =
+        DevnetOptions { executor_count: 1, watcher_count: 0, parameters, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    let (client, owner) =
+        (network.devnet.create_client().unwrap(), network.devnet.load_submitter().unwrap());
+    let role = Role::Watcher;
+    let action = Action::RegisterWorker { role, slot_count: 1, core_count: 1, machine_version: 3 };
+    client.submit_action(&owner, action).await.unwrap();
+    network.submit_jobs("night", 1, 100_000).await;
+    client.fetch_barrier_height(&owner).await.unwrap();
+    let account = client.get_row::<Accounts>(&owner.get_account()).await.unwrap().value.unwrap();
+    let recipient = gerdt_types::SecretKey::from_seed([2; 32]).get_public_key();
+    let amount = account.balance - Amount::from_units(50);
+    client.submit_action(&owner, Action::Transfer { recipient, amount }).await.unwrap();
+
+    let (_server, url) = start_dashboard(&network, &format_cutoff(-3600)).await;
+    wait_until("the verifier's funds block the batch", async || {
+        let overview = fetch_json(&url, "batches/0").await;
+        overview["projection"]["verdict"] == "blocked"
+            && overview["blockers"].to_string().contains("has funds of 49.99, but needs")
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn missing_funds_block_a_batch() {
     let parameters = Parameters { base_lease_blocks: UNREACHED_BLOCKS, ..Parameters::for_devnet() };
     let options =
