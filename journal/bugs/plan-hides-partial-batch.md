@@ -6,6 +6,8 @@
 
 **Cause.** `plan_batch` projects only a batch that does not exist.
 
-**Open.** Release 0.4.0 documents `None` for every existing batch, so another value would break programs that follow it. No fix was attempted.
+**Fix.** A partial batch has the plan of its missing jobs, with `added_count`.
 
-**Test.** `a_json_dry_run_distinguishes_a_partial_batch`, which is expected to fail.
+**Cost.** Release 0.4.0 documents `None` for every existing batch, so the changelog has a step.
+
+**Test.** `a_json_dry_run_distinguishes_a_partial_batch`.

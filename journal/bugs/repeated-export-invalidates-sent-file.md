@@ -5,5 +5,5 @@
 - **Cause:** The repetition records a unit, which bound all files of the run. An empty file was matched to the first empty run.
 - **Fix:** A repetition that records a run's first unit also records that the run is older, and evidence then accepts its unconverted file too.
   An empty file is matched to a run with its unit first.
-- **Cost:** One more transfer. A run whose first export was interrupted before it recorded the unit looks like one of 0.3.0, so evidence accepts its unconverted file as well.
+- **Cost:** One more transfer. It caused [interrupted-export-verifies-unconverted](interrupted-export-verifies-unconverted.md).
 - **Test:** `evidence_accepts_an_unconverted_file_from_before_a_repeated_export`.

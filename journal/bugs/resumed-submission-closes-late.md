@@ -10,9 +10,10 @@
 
 **Cost.** A few reads. An incomplete batch that needed `--allow-late-close` needs it again.
 
-**Open: running-submission-closes-late.** The check is repeated after the uploads and after each wait for funds, at a few more reads per submission
-(`an_activation_after_the_plan_causes_no_unconfirmed_late_close`). An activation or a rule change while the jobs are being sent is not noticed.
-Up to 4 MiB of them are pending at once, so a check between transactions would help little.
-Only a bound inside `AddJobs`, which is a new transaction format, would exclude that race.
+**Remainder: running-submission-closes-late.** The check is repeated after the uploads and after each wait for funds, at a few more reads per submission
+(`an_activation_after_the_plan_causes_no_unconfirmed_late_close`). That cannot cover the jobs in flight, up to 4 MiB. A bound in a new action would miss those that were signed before the activation,
+so version 5 itself refuses late jobs of a batch that is older than the rules (C6). A named transfer confirms them, which release 0.4.0 can send too.
+It costs two reads per `AddJobs`. The race remains under version 4, whose rules are released.
 
-**Tests.** `a_batch_that_cannot_close_within_a_day_needs_a_confirmation`, and the expected failure `a_running_submission_gets_no_unconfirmed_late_close`.
+**Tests.** `a_batch_that_cannot_close_within_a_day_needs_a_confirmation`, `a_running_submission_gets_no_unconfirmed_late_close`.
+`a_running_submission_of_version_4_gets_no_unconfirmed_late_close` is expected to fail.

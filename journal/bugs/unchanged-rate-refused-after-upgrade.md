@@ -8,6 +8,7 @@
 
 **Fix.** The error advises omitting the option, and names the saved jobs and the escrow. Accepting the command would ignore the rate in silence again.
 
-**Cost.** That repeat needs a changed command.
+**Open.** That repeat needs a changed command. The ledger cannot tell it from one with a new rate, unless the first attempt records its rate in a named transfer, which is untried.
+`an_interrupted_submission_of_version_3_accepts_its_own_rate_after_the_activation` is expected to fail.
 
 **Test.** `the_missing_jobs_of_a_version_3_batch_accept_only_the_default_rate`.

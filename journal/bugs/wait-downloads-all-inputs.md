@@ -6,4 +6,6 @@
 
 **Cause.** A fix of [a hidden cancellation](wait-hides-cancellation.md) read every specification.
 
-**Fix.** That part was undone. There is no test of its own.
+**Fix.** That part was undone.
+
+**Test.** `a_wait_downloads_no_large_input`.
