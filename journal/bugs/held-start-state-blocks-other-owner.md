@@ -6,7 +6,10 @@
   largest possible state to be free, 113 MiB by default.
 - **Fix:** A state that the inbox cannot hold goes to an unnamed file in `data_dir`, one per owner and class. The segment takes 1.0 s.
   Charging the actual size would only have raised the blocking size.
-- **Cost:** Up to 64 open files, within half of the free disk space. Without that space the segment is recomputed.
+- **Cost:** Up to half of the free disk space. Without that space the segment is recomputed.
 - **Test:** `held_states_block_only_their_own_owner_and_class`.
-- **Open (many-owners-block-start-states):** Slow replays of 32 to 64 owners can hold every file, and fewer can use the space of a small
-  disk. `held_states_of_many_owners_do_not_block_another_owner` is expected to fail. Evicting waiting states was not attempted.
+- **Second fix (many-owners-block-start-states):** Each state had a file, so a limit of 64 bounded the descriptors, and 32 owners could hold
+  them all with small states. The states are now regions of one sparse file, without such a limit. Releasing one punches a hole; a file system
+  without holes keeps that space for later states. Test: `held_states_of_many_owners_do_not_block_another_owner`.
+- **Open (full-disk-blocks-start-states):** Large held states can still use all of that space.
+  `states_that_fill_the_disk_quota_do_not_block_another_owner` is expected to fail. Evicting waiting states was not attempted.

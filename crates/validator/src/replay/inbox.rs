@@ -1,7 +1,7 @@
 //! Receives start states with one attempt for each supplier (D5).
 //!
-//! A state that the shared memory cannot hold goes to the file of its owner and class, so it does
-//! not wait for the replays of others.
+//! A state that the shared memory cannot hold goes to the disk, one for each owner and class, so it
+//! does not wait for the replays of others.
 
 use super::state_storage::{QuotaKey, StartState, StateFile, StateFilePool};
 use gerdt_types::start_state::{ReplayKey, StateChunk, StateChunkReply, compute_upload_timeout};

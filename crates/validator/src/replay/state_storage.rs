@@ -1,16 +1,17 @@
-//! Holds start states in memory or in unnamed files.
+//! Holds start states in memory or in regions of one unnamed sparse file.
 
 use super::queue::Class;
 use bytes::Bytes;
 use gerdt_types::AccountId;
 use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, fallocate};
 use std::sync::{Arc, OnceLock};
 use std::{collections::BTreeMap, fs::File, io, ops::Range, os::unix::fs::FileExt, path::PathBuf};
 
-/// Bounds the file descriptors of start states.
-pub const MAX_STATE_FILE_COUNT: usize = 64;
+/// Regions share no block of the file system, so each can be released completely.
+const REGION_ALIGNMENT_BYTES: u64 = 1 << 20;
 
-/// The owner and the class of a replay. Each pair has at most one file.
+/// The owner and the class of a replay. Each pair has at most one [`StateFile`].
 pub type QuotaKey = (AccountId, Class);
 
 /// A complete but unverified start state. Clones share the contents.
@@ -20,19 +21,22 @@ pub enum StartState {
     File(Arc<StateFile>),
 }
 
-/// Allocates the files of the states that do not fit in memory.
+/// Allocates the regions of the states that do not fit in memory.
 pub struct StateFilePool {
     directory: PathBuf,
     min_free_bytes: u64,
-    reserved_bytes: Mutex<BTreeMap<QuotaKey, u64>>,
+    file: OnceLock<File>,
+    regions: Mutex<BTreeMap<QuotaKey, Range<u64>>>,
 }
 
-/// A file that its first write creates. Dropping it releases its disk space and its quota.
+/// A region of the pool's file. Dropping it releases its disk space and its quota.
 pub struct StateFile {
     pool: Arc<StateFilePool>,
     quota_key: QuotaKey,
+    offset: u64,
     size_bytes: u64,
-    file: OnceLock<File>,
+    /// Set by the first write that finds enough disk space.
+    admission: OnceLock<()>,
 }
 
 impl StartState {
@@ -53,7 +57,7 @@ impl StartState {
         };
         let read_bytes = move || {
             let mut bytes = vec![0; range.len()];
-            file.open_file()?.read_exact_at(&mut bytes, range.start as u64)?;
+            file.open_file()?.read_exact_at(&mut bytes, file.offset + range.start as u64)?;
             Ok(bytes.into())
         };
         tokio::task::spawn_blocking(read_bytes).await?
@@ -66,64 +70,90 @@ impl StartState {
 
 impl StateFilePool {
     pub fn new(directory: PathBuf, min_free_bytes: u64) -> Arc<Self> {
-        Arc::new(Self { directory, min_free_bytes, reserved_bytes: Mutex::default() })
+        Arc::new(Self {
+            directory,
+            min_free_bytes,
+            file: OnceLock::new(),
+            regions: Mutex::default(),
+        })
     }
 
-    /// Returns `None` if `quota_key` has a file or the pool is full. It does no I/O.
+    /// Returns `None` if `quota_key` has a region. It does no I/O.
     pub fn reserve_file(
         self: &Arc<Self>,
         quota_key: QuotaKey,
         size_bytes: u64,
     ) -> Option<Arc<StateFile>> {
-        let mut reserved_bytes = self.reserved_bytes.lock();
-        if reserved_bytes.len() == MAX_STATE_FILE_COUNT || reserved_bytes.contains_key(&quota_key) {
+        let mut regions = self.regions.lock();
+        if regions.contains_key(&quota_key) {
             return None;
         }
-        reserved_bytes.insert(quota_key, size_bytes);
-        Some(Arc::new(StateFile {
-            pool: self.clone(),
-            quota_key,
-            size_bytes,
-            file: OnceLock::new(),
-        }))
+        let offset = find_free_offset(regions.values(), size_bytes);
+        regions.insert(quota_key, offset..offset + size_bytes);
+        let (pool, admission) = (self.clone(), OnceLock::new());
+        Some(Arc::new(StateFile { pool, quota_key, offset, size_bytes, admission }))
     }
 
     /// Fails if the reservations exceed half of the free space above `min_free_bytes`, because a
     /// full disk stops the ledger.
-    fn create_file(&self, size_bytes: u64) -> io::Result<File> {
+    fn check_free_space(&self) -> io::Result<()> {
         let statistics = rustix::fs::statvfs(&self.directory)?;
         let free_bytes =
             (statistics.f_bavail * statistics.f_frsize).saturating_sub(self.min_free_bytes);
-        let reserved_bytes: u64 = self.reserved_bytes.lock().values().sum();
+        let reserved_bytes: u64 =
+            self.regions.lock().values().map(|region| region.end - region.start).sum();
         if reserved_bytes > free_bytes / 2 {
             return Err(io::Error::other(format!(
                 "start states need {reserved_bytes} bytes, above half of the {free_bytes} usable bytes"
             )));
         }
-        let file = tempfile::tempfile_in(&self.directory)?;
-        file.set_len(size_bytes)?;
-        Ok(file)
+        Ok(())
     }
+}
+
+/// Returns the lowest aligned offset at which `size_bytes` overlap none of `regions`.
+fn find_free_offset<'a>(regions: impl Iterator<Item = &'a Range<u64>>, size_bytes: u64) -> u64 {
+    let mut regions = Vec::from_iter(regions);
+    regions.sort_by_key(|region| (region.start, region.end));
+    let mut offset = 0;
+    for region in regions {
+        if offset + size_bytes <= region.start {
+            break;
+        }
+        offset = region.end.next_multiple_of(REGION_ALIGNMENT_BYTES);
+    }
+    offset
 }
 
 impl StateFile {
     /// Blocking.
     pub fn write_chunk(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.open_file()?.write_all_at(bytes, offset)
+        self.open_file()?.write_all_at(bytes, self.offset + offset)
     }
 
     fn open_file(&self) -> io::Result<&File> {
-        if let Some(file) = self.file.get() {
+        if self.admission.get().is_none() {
+            self.pool.check_free_space()?;
+            self.admission.get_or_init(|| ());
+        }
+        if let Some(file) = self.pool.file.get() {
             return Ok(file);
         }
-        let file = self.pool.create_file(self.size_bytes)?;
-        Ok(self.file.get_or_init(|| file))
+        let file = tempfile::tempfile_in(&self.pool.directory)?;
+        Ok(self.pool.file.get_or_init(|| file))
     }
 }
 
 impl Drop for StateFile {
     fn drop(&mut self) {
-        self.pool.reserved_bytes.lock().remove(&self.quota_key);
+        if let (Some(()), Some(file)) = (self.admission.get(), self.pool.file.get()) {
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            let length = self.size_bytes.next_multiple_of(REGION_ALIGNMENT_BYTES);
+            if let Err(error) = fallocate(file, flags, self.offset, length) {
+                tracing::warn!(%error, length, "cannot release the disk space of a start state");
+            }
+        }
+        self.pool.regions.lock().remove(&self.quota_key);
     }
 }
 
@@ -131,6 +161,42 @@ impl Drop for StateFile {
 mod tests {
     use super::*;
     use gerdt_types::PublicKey;
+    use std::os::unix::fs::MetadataExt;
+
+    #[tokio::test]
+    async fn dropping_a_state_releases_its_disk_space_and_keeps_the_others() {
+        let pool = StateFilePool::new(std::env::temp_dir(), 0);
+        let write_state = |index: u8, size_bytes: usize| {
+            let quota_key = (PublicKey([index; 32]), Class::Urgent);
+            let file = pool.reserve_file(quota_key, size_bytes as u64).unwrap();
+            let bytes = vec![index; size_bytes];
+            file.write_chunk(0, &bytes).unwrap();
+            (StartState::File(file), bytes)
+        };
+        let mut states = vec![write_state(1, 5), write_state(2, 2 << 20), write_state(3, 1 << 20)];
+        states.remove(1);
+        states.extend([write_state(4, (2 << 20) + 1), write_state(5, 1), write_state(6, 1 << 20)]);
+        states.remove(0);
+        for (state, expected) in states {
+            assert!(state.read_bytes().await.unwrap() == expected);
+        }
+        let metadata = pool.file.get().unwrap().metadata().unwrap();
+        assert_eq!(metadata.len(), (6 << 20) + 1);
+        assert!(metadata.blocks() * 512 < REGION_ALIGNMENT_BYTES);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue full-disk-blocks-start-states")]
+    fn states_that_fill_the_disk_quota_do_not_block_another_owner() {
+        let pool = StateFilePool::new(std::env::temp_dir(), 0);
+        let [_large_file, small_file] = [(0, 1 << 62), (1, 1)].map(|(index, size_bytes)| {
+            pool.reserve_file((PublicKey([index; 32]), Class::Urgent), size_bytes).unwrap()
+        });
+        assert!(
+            small_file.write_chunk(0, &[1]).is_ok(),
+            "known issue full-disk-blocks-start-states"
+        );
+    }
 
     #[test]
     fn a_state_file_does_not_use_the_disk_reserve() {

@@ -1,5 +1,5 @@
 use super::*;
-use crate::replay::{queue::Class, state_storage::MAX_STATE_FILE_COUNT};
+use crate::replay::queue::Class;
 use StateChunkReply::{Busy, Continue, Done};
 use futures::{FutureExt, future::BoxFuture};
 use gerdt_types::{Hash, ReplayTarget, Signature};
@@ -125,15 +125,12 @@ async fn held_states_block_only_their_own_owner_and_class() {
     assert!(upload_state(&inbox, quota_key).is_some());
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue many-owners-block-start-states")]
-async fn held_states_of_many_owners_do_not_block_another_owner() {
+#[test]
+fn held_states_of_many_owners_do_not_block_another_owner() {
     let inbox = create_inbox(128);
     let upload_for_owner = |index| upload_state(&inbox, create_quota_key(index));
-    let _states = Vec::from_iter(
-        (0..=MAX_STATE_FILE_COUNT as u8).map(|index| upload_for_owner(index).unwrap()),
-    );
-    assert!(upload_for_owner(u8::MAX).is_some(), "known issue many-owners-block-start-states");
+    let _states = Vec::from_iter((0..u8::MAX).map(|index| upload_for_owner(index).unwrap()));
+    assert!(upload_for_owner(u8::MAX).is_some());
 }
 
 #[tokio::test]
