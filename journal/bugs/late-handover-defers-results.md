@@ -13,5 +13,7 @@
 - **Limit** (`lagging-header-defers-results`): A voter may lag finality by 16 blocks, so it can miss the approval if the 16 blocks before the header are not final either.
   A validity rule would cover that but could halt the chain, because those blocks may become final only through that header.
   `a_last_header_that_misses_a_complete_handover_defers_no_result` is expected to fail.
+- **To try:** Let a completion count only for the last header of its own epoch, and reopen the handover after that. Every state from the header's
+  on then gives one answer. `find_approved_validators` needs the header's height, and each reader of `ValidatorChanges` must accept a deleted row.
 - **Tests:** `a_confirmation_in_the_last_block_of_an_epoch_defers_no_result_in_the_next`, `no_handover_completes_in_the_last_32_blocks_of_a_long_epoch`,
   `a_last_header_that_misses_a_final_approval_does_not_delay_the_change`.

@@ -17,6 +17,8 @@ const MAX_CONCURRENT_UPLOAD_COUNT: usize = 16;
 const OFFER_TIMEOUT: Duration = Duration::from_secs(5);
 /// A recipient that hangs must not hold the supplier's memory for the timeout of a large state.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+/// No retry of a chunk starts later than this after its first attempt.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The first delay after a `Busy` reply. It grows, because thousands of suppliers may be waiting.
 const MIN_BUSY_DELAY: Duration = Duration::from_millis(300);
 const BUSY_BACKOFF_FACTOR: u32 = 3;
@@ -119,7 +121,7 @@ impl Client {
             offset: 0,
             bytes: Vec::new(),
         };
-        let offer = timeout(OFFER_TIMEOUT, self.post_chunk(member, &chunk));
+        let offer = timeout(OFFER_TIMEOUT, retry_while_busy(|| self.post_chunk(member, &chunk)));
         if offer.await.map_err(|_| ReplyError::Timeout)?? == StateChunkReply::Done {
             return Ok(());
         }
@@ -132,22 +134,29 @@ impl Client {
         upload_state(&state, post_chunk).await
     }
 
-    /// Posts `chunk` until `member` is not busy. The caller sets the timeout.
     async fn post_chunk(
         &self,
         member: &ValidatorInfo,
         chunk: &StateChunk,
     ) -> Result<StateChunkReply, ReplyError> {
-        let (body, mut delay) = (Bytes::from(encode(chunk)), MIN_BUSY_DELAY);
-        loop {
-            let post =
-                self.post_bytes(&member.rpc_url, START_STATE_PATH, body.clone(), MAX_REPLY_BYTES);
-            match decode(&post.await?)? {
-                StateChunkReply::Busy => sleep(delay).await,
-                reply => return Ok(reply),
-            }
-            delay *= BUSY_BACKOFF_FACTOR;
+        let body = Bytes::from(encode(chunk));
+        let reply = self.post_bytes(&member.rpc_url, START_STATE_PATH, body, MAX_REPLY_BYTES);
+        Ok(decode(&reply.await?)?)
+    }
+}
+
+/// Repeats `post` after each `Busy` reply. Every attempt has the whole [`CHUNK_TIMEOUT`].
+async fn retry_while_busy<F: Future<Output = Result<StateChunkReply, ReplyError>>>(
+    post: impl Fn() -> F,
+) -> Result<StateChunkReply, ReplyError> {
+    let (retry_deadline, mut delay) = (Instant::now() + BUSY_TIMEOUT, MIN_BUSY_DELAY);
+    loop {
+        match timeout(CHUNK_TIMEOUT, post()).await.map_err(|_| ReplyError::Timeout)?? {
+            StateChunkReply::Busy if Instant::now() + delay < retry_deadline => sleep(delay).await,
+            StateChunkReply::Busy => return Err(ReplyError::Timeout),
+            reply => return Ok(reply),
         }
+        delay *= BUSY_BACKOFF_FACTOR;
     }
 }
 
@@ -157,16 +166,21 @@ async fn upload_state<F: Future<Output = Result<StateChunkReply, ReplyError>>>(
     post_chunk: impl Fn(u64, Vec<u8>) -> F,
 ) -> Result<(), ReplyError> {
     let size_bytes = state.get_size_bytes();
-    let deadline = Instant::now() + compute_upload_timeout(size_bytes as u64);
+    // Like the recipient's, it starts when the first chunk is accepted.
+    let mut deadline = None;
     for offset in (0..size_bytes).step_by(CHUNK_BYTES) {
         let read = state.read_range(offset..size_bytes.min(offset + CHUNK_BYTES));
         let bytes = timeout(CHUNK_TIMEOUT, read).await.map_err(|_| ReplyError::Timeout)?;
         let Some(bytes) = bytes else { break };
-        let post = post_chunk(offset as u64, bytes);
-        let reply = timeout_at(deadline.min(Instant::now() + CHUNK_TIMEOUT), post).await;
-        if reply.map_err(|_| ReplyError::Timeout)?? == StateChunkReply::Done {
+        let post = retry_while_busy(|| post_chunk(offset as u64, bytes.clone()));
+        let reply = match deadline {
+            Some(deadline) => timeout_at(deadline, post).await.map_err(|_| ReplyError::Timeout)?,
+            None => post.await,
+        };
+        if reply? == StateChunkReply::Done {
             break;
         }
+        deadline.get_or_insert(Instant::now() + compute_upload_timeout(size_bytes as u64));
     }
     Ok(())
 }
@@ -188,6 +202,24 @@ mod tests {
                 sleep(Duration::from_millis(200)).await;
                 Ok(StateChunkReply::Continue)
             };
+            let result = upload_state(&state, post_chunk).await;
+            assert_eq!((result.is_ok(), start_time.elapsed().as_secs()), expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn busy_replies_do_not_shorten_the_timeouts_of_an_upload() {
+        // The retries would exceed the chunk's timeout, exceed the upload's timeout, and never end.
+        for (chunk_count, post_s, busy_count, expected) in
+            [(1, 4, 2, (true, 13)), (8, 1, 3, (true, 14)), (1, 1, u32::MAX, (false, 7))]
+        {
+            let (start_time, post_count) = (Instant::now(), std::cell::Cell::new(0));
+            let post_chunk = |_, _| async {
+                sleep(Duration::from_secs(post_s)).await;
+                let is_busy = post_count.replace(post_count.get() + 1) < busy_count;
+                Ok(if is_busy { StateChunkReply::Busy } else { StateChunkReply::Continue })
+            };
+            let state = Bytes::from(vec![0; chunk_count * CHUNK_BYTES]);
             let result = upload_state(&state, post_chunk).await;
             assert_eq!((result.is_ok(), start_time.elapsed().as_secs()), expected);
         }
