@@ -6,8 +6,8 @@
 
 **Cause.** Taking a former name needed `--distinct-from` only for batches that share a job id, but it opens the name for every later submission.
 
-**Fix.** It needs the option for every other named batch.
+**Fix.** [The ledger refuses a former name](rename-races-with-submission.md). Requiring the option for every other named batch [failed](former-name-ignores-unnamed-payer.md).
 
-**Cost.** After many named nights, taking a former name needs many options. A new name needs none of them.
+**Cost.** A former name cannot be used again.
 
-**Test.** `a_former_name_needs_a_confirmation_for_a_batch_with_other_job_ids`.
+**Test.** `a_former_name_is_refused_for_a_batch_with_other_job_ids`.

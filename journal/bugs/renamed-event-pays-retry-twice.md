@@ -4,6 +4,6 @@
 - **Symptom:** A paid night was renamed from `flood` to `flood-2027-01`. A retry with `--event flood` paid again.
 - **Cause:** The rename removes the payments from the former name, which then counted as a new event.
 - **Rejected:** Keeping the former name as an alias. After a wrong name, the same commands submit another event, whose payment would be omitted.
-- **Fix:** `batch submit` refuses a name that no batch has any more. `payment declare` takes it with `--distinct-from` for each named batch that shares a job id.
-- **Cost:** A submission under a used name reads the event of each of the owner's batches. Reusing a former name, even to undo a rename, reads the jobs of all named batches.
+- **Fix:** [The ledger refuses](rename-races-with-submission.md) a name that no batch has any more. Checks in the client alone failed three times.
+- **Cost:** A former name cannot be used again.
 - **Test:** `a_retry_under_the_former_name_of_its_event_is_not_paid`.

@@ -5,7 +5,7 @@ use crate::ledger::{Ledger, Plan, PlanResult, Result};
 use crate::scheduler::RunStage;
 use crate::schema::JobStates;
 use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_BATCH_JOB_COUNT};
-use gerdt_types::tables::{Batches, JobSpecs, Jobs};
+use gerdt_types::tables::{Batches, Jobs};
 use gerdt_types::{AccountId, Amount, BatchNumber, JobId, JobStatus, validate_range};
 
 /// What each job in the range of an abort counts as (B3).
@@ -38,7 +38,7 @@ impl Ledger<'_> {
     /// Pays the executor whose lease is on time, and returns the rest of the escrow.
     fn abort_job(&mut self, mut job: JobEntry) -> Result<()> {
         let (id, fee) = (job.id, job.state.terms.execution_fee);
-        let escrow = self.get_existing_row::<JobSpecs>(&id)?.limit + fee;
+        let escrow = self.load_job_header(id)?.limit + fee;
         let mut refund = escrow;
         if let (RunStage::Assigned(_), Some(lease)) = (job.state.runs[0].stage, job.record.lease) {
             self.pay_earnings(&lease.account, fee)?;

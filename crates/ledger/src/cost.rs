@@ -4,9 +4,12 @@
 //! with the rows and bytes that every applied transaction touches (journal/transaction-costs.md).
 
 use crate::ledger::{Ledger, Result};
-use gerdt_types::limits::MAX_ABORTED_JOB_COUNT;
+use crate::payments::MAX_RETRY_COUNT;
+use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_SERVED_OWNER_COUNT};
 use gerdt_types::storage::list_group_members;
-use gerdt_types::tables::{AcknowledgementGroups, Batches, JobSpecs, Replays, Table, Traces};
+use gerdt_types::tables::{
+    AcknowledgementGroups, Batches, JobSpecs, Replays, Table, Traces, WorkerStates,
+};
 use gerdt_types::{
     Action, Hash, Lane, MAX_VALIDATOR_COUNT, TraceReference, Transaction, get_encoded_length,
 };
@@ -26,6 +29,11 @@ const RESERVED_JOB_US: u64 = 10;
 const CERTIFICATE_US: u64 = 370;
 /// Marking one encoding as stored or overdue, and paying its fee.
 const ENCODING_US: u64 = 40;
+/// Changing one batch's event, and queuing the check of its runs.
+const DECLARED_BATCH_US: u64 = 18;
+/// Moving an executor in the ranking of one owner that it lists.
+const LISTED_OWNER_US: u64 = 4;
+const MAX_LISTING_US: u64 = LISTED_OWNER_US * MAX_SERVED_OWNER_COUNT as u64;
 /// Checking one validator's proof of possession.
 const POSSESSION_PROOF_US: u64 = 2000;
 
@@ -34,20 +42,22 @@ const POSSESSION_PROOF_US: u64 = 2000;
 pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
     let action_us = match &transaction.body.action {
         Action::Transfer { .. } | Action::ActivateProtocol { .. } => 13,
-        Action::NamedTransfer { .. }
-        | Action::AuthorizeSubmitter { .. }
-        | Action::DeclareEvent { .. }
-        | Action::DeclareLateEvent { .. }
-        | Action::RecordObservedRun { .. }
-        | Action::RecordPaymentRun { .. } => 20,
-        Action::AuthorizeWorker { .. }
-        | Action::RegisterWorker { .. }
-        | Action::CreateBatch(_)
+        Action::NamedTransfer { .. } | Action::AuthorizeSubmitter { .. } => 20,
+        Action::RecordObservedRun { .. } | Action::RecordPaymentRun { .. } => 30,
+        // Earlier declarations of the same block can give the batch its retries.
+        Action::DeclareEvent { .. } => DECLARED_BATCH_US * (MAX_RETRY_COUNT + 1) as u64,
+        Action::DeclareLateEvent { separation, .. } => {
+            DECLARED_BATCH_US * (MAX_RETRY_COUNT + 1 + separation.remaining_batches.len()) as u64
+        }
+        Action::AuthorizeWorker { .. } | Action::RegisterWorker { .. } => 30 + MAX_LISTING_US,
+        Action::CreateBatch(_)
         | Action::CancelBatch { .. }
         | Action::RegisterData(_)
         | Action::Watermark(_) => 30,
         Action::CreateRatedBatch { rates, .. } => 30 + 2 * rates.len() as u64,
-        Action::RegisterExecutor { owners, .. } => 30 + 4 * owners.len() as u64,
+        Action::RegisterExecutor { owners, .. } => {
+            30 + MAX_LISTING_US + LISTED_OWNER_US * owners.len() as u64
+        }
         Action::RegisterWatcher { pending_jobs, .. } => 30 + 40 * pending_jobs.len() as u64,
         Action::AbortJobs { job_count, .. } => {
             20 + 80 * u64::from(*job_count.min(&MAX_ABORTED_JOB_COUNT))
@@ -59,8 +69,8 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
             30 + elf_bytes / BYTES_PER_US + PROGRAM_PAGE_US * Program::get_max_page_count(elf_bytes)
         }
         Action::AddJobs { jobs, .. } => 40 + 12 * jobs.len() as u64,
-        Action::ControlPayments { job_indexes, .. } => 15 + 5 * job_indexes.len() as u64,
-        Action::ReleaseSlots { jobs } => 10 + 40 * jobs.len() as u64,
+        Action::ControlPayments { job_indexes, .. } => 15 + 9 * job_indexes.len() as u64,
+        Action::ReleaseSlots { jobs } => 10 + MAX_LISTING_US + 40 * jobs.len() as u64,
         Action::Claim { .. } | Action::ExtendWindow { .. } => 70,
         Action::AcknowledgeData { .. } => 100,
         Action::Dissect { .. } | Action::Select { .. } => 80,
@@ -106,7 +116,8 @@ impl Ledger<'_> {
             }
             Action::AddJobs { batch, jobs, .. } => {
                 let verifier_count = self.get_existing_row::<Batches>(batch)?.spec.verifiers.len();
-                VERIFIER_RUN_US * (verifier_count.saturating_sub(1) * jobs.len()) as u64
+                // The owner's share of each verifier counts as one more job.
+                VERIFIER_RUN_US * (verifier_count.saturating_sub(1) * (jobs.len() + 1)) as u64
             }
             Action::AcknowledgeShards { groups } => {
                 groups.iter().map(|group| self.estimate_tally_us(*group)).sum::<Result<_>>()?
@@ -117,12 +128,16 @@ impl Ledger<'_> {
             }
             _ => 0,
         };
-        let reserved_job_count = match transaction.body.action {
-            Action::Claim { .. } => self.get_reserve(&transaction.body.get_account())?.2.len(),
+        let claimant_us = match transaction.body.action {
+            Action::Claim { .. } => {
+                let job_count = self.get_reserve(&transaction.body.get_account())?.2.len();
+                let state = self.get_row::<WorkerStates>(&transaction.body.signer)?;
+                let owner_count = state.map_or(0, |state| state.owners.len());
+                RESERVED_JOB_US * job_count as u64 + LISTED_OWNER_US * owner_count as u64
+            }
             _ => 0,
         };
-        let reserve_us = RESERVED_JOB_US * reserved_job_count as u64;
-        Ok(estimate_base_cost_us(transaction) + state_us + reserve_us)
+        Ok(estimate_base_cost_us(transaction) + state_us + claimant_us)
     }
 
     /// Only the acknowledgement that completes a quorum updates an encoding. Each of the missing

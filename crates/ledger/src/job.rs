@@ -11,7 +11,7 @@ use crate::traces::LeadingTrace;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::MAX_EXTENSION_COUNT;
 use gerdt_types::tables::{
-    Batches, DeclaredRates, DisputeEvents, JobSpecs, Jobs, OutstandingWork, ProgramCaps,
+    Batches, DeclaredRates, DisputeEvents, JobHeaders, JobSpecs, Jobs, OutstandingWork, ProgramCaps,
 };
 use gerdt_types::{
     AccountId, Amount, Batch, BatchNumber, ClaimIndex, DisputeEvent, DisputeEventKind, Hash,
@@ -228,9 +228,14 @@ impl Ledger<'_> {
         Ok(states)
     }
 
+    /// Returns the job's specification, without its input if the job has a row in `JobHeaders`.
+    pub fn load_job_header(&self, id: JobId) -> Result<JobSpec> {
+        self.get_row::<JobHeaders>(&id)?.map_or_else(|| self.get_existing_row::<JobSpecs>(&id), Ok)
+    }
+
     fn load_initial_state(&self, id: JobId) -> Result<JobState> {
         let batch = self.get_existing_row::<Batches>(&id.batch)?;
-        let specs = [self.get_existing_row::<JobSpecs>(&id)?];
+        let specs = [self.load_job_header(id)?];
         Ok(self.create_job_states(id.batch, &batch, &specs)?.remove(0))
     }
 

@@ -7,8 +7,8 @@ use crate::schema::{
 };
 use gerdt_types::limits::MAX_PAYMENT_CONTROL_COUNT;
 use gerdt_types::tables::{
-    BatchEvents, DuplicatePayments, EventFirstBatches, Jobs, PaymentControls, PaymentCutoffs,
-    PaymentRuns, PendingPaymentRuns, Version3PaymentRuns,
+    BatchEvents, DuplicatePayments, EventBatchCounts, EventFirstBatches, Jobs, PaymentControls,
+    PaymentCutoffs, PaymentRuns, PendingPaymentRuns, Version3PaymentRuns,
 };
 use gerdt_types::{
     AccountId, BatchEvent, BatchNumber, CheckedRuns, DeclaredEvent, EventSeparation, Height, JobId,
@@ -20,7 +20,9 @@ use gerdt_types::{
 /// It pays for whole turns, because a short turn delays other owners as much as a full one.
 const JOB_WORK_BYTES: u64 = 32;
 /// The most direct and indirect retries that one declaration can update.
-const MAX_RETRY_COUNT: usize = 256;
+pub const MAX_RETRY_COUNT: usize = 256;
+/// A leader reserves the time of `MAX_RETRY_COUNT` retries for every declaration (B3).
+const MIN_DECLARATION_WORK_BYTES: u64 = 4096;
 
 fn compute_check_bytes(job_count: u32) -> u64 {
     JOB_WORK_BYTES * u64::from(job_count).max(1).next_multiple_of(TURN_JOB_COUNT as u64)
@@ -150,7 +152,13 @@ impl Ledger<'_> {
     ) -> PlanResult<'t> {
         self.get_owned_batch(owner, batch)?;
         let inherited = match declaration {
-            BatchEvent::Named(name) => validate_name("event", name).map(|()| None)?,
+            BatchEvent::Named(name) => {
+                validate_name("event", name)?;
+                // A former name can mean the renamed event or another one.
+                let batch_count = self.get_row::<EventBatchCounts>(&(owner, hash_name(name)))?;
+                require_condition(batch_count != Some(0), Refusal::FormerEventName(name.clone()))?;
+                None
+            }
             BatchEvent::RetryOf(original) => {
                 self.get_owned_batch(owner, *original)?;
                 self.get_row::<BatchEvents>(original)?
@@ -212,6 +220,12 @@ impl Ledger<'_> {
             }
         }
         let plan = Plan::new(move |ledger| {
+            // The retries of `batch` had its event too.
+            let changed_count = changed_batches.len() as u32;
+            if let Some(key) = previous.as_ref().and_then(|row| row.get_event_key(owner)) {
+                let batch_count = ledger.get_existing_row::<EventBatchCounts>(&key)?;
+                ledger.put_row::<EventBatchCounts>(&key, &(batch_count - changed_count));
+            }
             if let Some(BatchEvent::RetryOf(original)) = previous.map(|row| row.declaration) {
                 ledger.delete_row::<BatchRetries>(&(original, batch));
             }
@@ -226,6 +240,8 @@ impl Ledger<'_> {
                 let first_batch = (changed_batches.iter().copied().fold(initial, u32::min))
                     .max(separation.map_or(0, |row| row.unnamed_end_batch));
                 ledger.put_row::<EventFirstBatches>(&key, &first_batch);
+                let batch_count = ledger.get_row::<EventBatchCounts>(&key)?.unwrap_or_default();
+                ledger.put_row::<EventBatchCounts>(&key, &(batch_count + changed_count));
             }
             ledger.put_row::<BatchEvents>(&batch, &declared);
             for retry in &batches[1..] {
@@ -237,14 +253,16 @@ impl Ledger<'_> {
             if !changed_batches.is_empty() {
                 ledger.put_row::<EventJoins>(&create_join_key(&declared.event), &(height, batch));
             }
-            for number in changed_batches {
-                ledger.put_row::<EventChangeHeights>(&number, &height);
+            // A duplicate in `remaining_batches` becomes payable when its payer leaves.
+            for number in changed_batches.iter().chain(remaining_batches) {
+                ledger.put_row::<EventChangeHeights>(number, &height);
             }
             cutoffs.into_iter().try_for_each(|(number, end_height, former_event)| {
                 let runs = CheckedRuns::Published { end_height, former_event };
                 ledger.queue_run_check(owner, number, runs)
             })
         });
+        let work_bytes = work_bytes.max(MIN_DECLARATION_WORK_BYTES);
         Ok(Plan { work_bytes, conflict_key: Some(hash_value("event slot", &batch)), ..plan })
     }
 

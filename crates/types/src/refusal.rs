@@ -110,6 +110,11 @@ wire_types! {
         NewerDeclaration(BatchNumber),
         #[error("the declaration would separate batch {0} from the other batches of its event")]
         SplitEvent(BatchNumber),
+        #[error(
+            "event {0:?} is a former name, whose batches have moved to another event. For a retry, \
+             declare their current name or its original; for another event, an unused name"
+        )]
+        FormerEventName(String),
     }
 }
 

@@ -5,7 +5,7 @@ use crate::{BatchError, BatchRequest, Client, Signer, WriteError};
 use gerdt_types::{
     AccountId, Action, Amount, BatchEvent, BatchNumber, Height, JobSpec, PaidMatch,
     PaymentDecision, Refusal, hash_name,
-    tables::{BatchEvents, BatchNames, EventFirstBatches, JobSpecs},
+    tables::{BatchEvents, EventBatchCounts, JobSpecs},
 };
 use std::collections::{BTreeSet, HashMap};
 
@@ -69,6 +69,7 @@ impl Client {
         let (owner, observed_height) =
             (signer.get_account(), self.fetch_barrier_height(signer).await?);
         let event = self.convert_declaration(owner, declaration).await?;
+        self.validate_current_name(owner, &event).await?;
         let separation = self.plan_separation(owner, batch, &event, distinct_ids).await?;
         // Even an unchanged declaration is written: it invalidates every one that is still pending.
         let action = Action::DeclareLateEvent { batch, event, observed_height, separation };
@@ -178,35 +179,20 @@ impl Client {
         Err(BatchError::AmbiguousJobs { job_count, job_id, paid_in_batch })
     }
 
-    /// Returns whether `event` is a name that batches of `owner` had, and none has now.
-    pub(super) async fn is_former_name(
-        &self,
-        owner: AccountId,
-        event: &BatchEvent,
-    ) -> Result<bool, BatchError> {
-        let BatchEvent::Named(name) = event else { return Ok(false) };
-        if self.get_row::<EventFirstBatches>(&(owner, hash_name(name))).await?.value.is_none() {
-            return Ok(false);
-        }
-        let names = self.scan_rows::<BatchNames>(&owner).await?.value;
-        let numbers = Vec::from_iter(names.into_iter().map(|(_, number)| number));
-        let rows = self.get_rows::<BatchEvents>(&numbers).await?.value;
-        Ok(rows.iter().flatten().all(|row| row.event != *event))
-    }
-
-    /// A former name can mean the renamed event or another one.
+    /// Refuses a former name as the ledger would, before any other check or fee.
     async fn validate_current_name(
         &self,
         owner: AccountId,
         event: &BatchEvent,
     ) -> Result<(), BatchError> {
-        if !self.is_former_name(owner, event).await? {
-            return Ok(());
+        if let BatchEvent::Named(name) = event
+            && self.get_row::<EventBatchCounts>(&(owner, hash_name(name))).await?.value == Some(0)
+        {
+            return Err(BatchError::InvalidBatch(
+                Refusal::FormerEventName(name.clone()).to_string(),
+            ));
         }
-        let reason = "--event (Python: event) is a former name, whose batches `payment declare` has \
-            moved to another event. For a retry, pass their current name or --retry-of. For another \
-            event, pass an unused name, which `payment declare` can then change to this one";
-        Err(BatchError::InvalidBatch(reason.into()))
+        Ok(())
     }
 
     async fn convert_declaration(
@@ -216,8 +202,28 @@ impl Client {
     ) -> Result<BatchEvent, BatchError> {
         Ok(match declaration {
             EventDeclaration::Event(name) => BatchEvent::Named(name.clone()),
-            EventDeclaration::RetryOf(id) => BatchEvent::RetryOf(self.find_batch(owner, id).await?),
+            EventDeclaration::RetryOf(id) => {
+                BatchEvent::RetryOf(self.find_original(owner, id).await?)
+            }
         })
+    }
+
+    /// A submission declares its event before its first job, so until then the event is unknown.
+    async fn find_original(&self, owner: AccountId, id: &str) -> Result<BatchNumber, BatchError> {
+        let batch = self.find_batch(owner, id).await?;
+        let validate_state = || async {
+            if self.fetch_batch(batch).await?.added_count > 0
+                || self.get_row::<BatchEvents>(&batch).await?.value.is_some()
+            {
+                return Ok(());
+            }
+            Err(BatchError::InvalidBatch(format!(
+                "--retry-of (Python: retry_of) names {id:?}, whose submission has saved neither a \
+                 job nor an event; pass that submission's --event or --retry-of instead, if it had one"
+            )))
+        };
+        self.validate_with_refresh(validate_state).await?;
+        Ok(batch)
     }
 
     /// Returns what the ledger stores for `event`: a retry has the event of its original.

@@ -127,11 +127,6 @@ impl Client {
                 required.extend(self.find_inherited_conflicts(owner, &change).await?);
             }
         }
-        // The ledger does not record which event had the name before, and later submissions under
-        // the name may retry any batch.
-        if self.is_former_name(owner, &change.event).await? {
-            required.extend(change.list_others(is_named));
-        }
         if required.is_subset(&confirmed) {
             return Ok(EventSeparation { remaining_batches, unnamed_end_batch });
         }

@@ -198,7 +198,8 @@ async fn a_renamed_batch_no_longer_pays_for_its_former_event() {
     let [storm, flood] = ["storm", "flood"].map(|name| Some(create_event(name)));
     let exchange = start_exchange([storm, flood, None, None], "unrelated").await;
     exchange.declare_event(0, &create_event("flood"), &[]).await.unwrap();
-    exchange.confirm_event(1, &create_event("storm"), &["unrelated"]).await;
+    assert_former_name(exchange.declare_event(1, &create_event("storm"), &["unrelated"]).await);
+    exchange.confirm_event(1, &create_event("storm-2027"), &["unrelated"]).await;
     assert_eq!(exchange.export_counts("night", "run").await, (1, 1));
 }
 
@@ -240,25 +241,78 @@ async fn a_retry_under_the_former_name_of_its_event_is_not_paid() {
     let exchange = start_exchange([None, Some(create_event("flood")), None, None], "night").await;
     exchange.declare_event(1, &create_event("flood-2027"), &[]).await.unwrap();
     let request = create_night("late", 4, Some(create_event("flood")));
-    let error = exchange.settle_batch(&request).await.unwrap_err();
-    assert!(error.to_string().contains("is a former name"), "{error}");
-    assert_eq!(exchange.list_separated_ids(3, &create_event("flood")).await, ["night"]);
+    assert_former_name(exchange.settle_batch(&request).await);
+    assert_former_name(exchange.declare_event(3, &create_event("flood"), &["night"]).await);
     let request = create_night("late", 4, Some(create_event("flood-2027")));
     exchange.settle_batch(&request).await.unwrap();
     assert_eq!(exchange.export_counts("late", "run").await, (0, 2));
-    exchange.confirm_event(3, &create_event("flood"), &["night", "late"]).await;
-    exchange.settle_batch(&create_night("other", 5, Some(create_event("flood")))).await.unwrap();
+    exchange.settle_batch(&create_night("other", 5, Some(create_event("rain")))).await.unwrap();
     assert_eq!(exchange.export_counts("other", "run").await, (1, 1));
 }
 
 #[tokio::test]
-async fn a_former_name_needs_a_confirmation_for_a_batch_with_other_job_ids() {
+async fn a_former_name_is_refused_for_a_batch_with_other_job_ids() {
     let exchange = start_exchange([None, Some(create_event("flood")), None, None], "night").await;
     exchange.declare_event(1, &create_event("flood-2027"), &[]).await.unwrap();
     let mut request = create_night("south", 4, None);
     request.jobs.iter_mut().for_each(|job| job.name.push_str("-south"));
     exchange.settle_batch(&request).await.unwrap();
-    assert_eq!(exchange.list_separated_ids(4, &create_event("flood")).await, ["night"]);
+    assert_former_name(exchange.declare_event(4, &create_event("flood"), &["night"]).await);
+}
+
+#[track_caller]
+fn assert_former_name(result: Result<impl std::fmt::Debug, BatchError>) {
+    let error = result.unwrap_err();
+    assert!(error.to_string().contains("is a former name"), "{error}");
+}
+
+#[tokio::test]
+async fn a_name_is_former_after_its_batch_becomes_a_retry_of_an_unnamed_payer() {
+    let exchange = start_exchange([None, None, Some(create_event("flood")), None], "night").await;
+    exchange.declare_event(2, &create_retry("night"), &[]).await.unwrap();
+    assert_former_name(exchange.declare_event(0, &create_event("flood"), &[]).await);
+}
+
+#[tokio::test]
+async fn a_retry_does_not_lose_the_event_of_an_interrupted_submission() {
+    let exchange = Exchange::start(create_genesis()).await;
+    let night = create_night("night", 0, Some(create_event("flood")));
+    create_partial_batch(&exchange.client, &night, &[]).await;
+    let retry = create_night("retry", 1, Some(create_retry("night")));
+    let error = exchange.settle_batch(&retry).await.unwrap_err();
+    assert!(error.to_string().contains("neither a job nor an event"), "{error}");
+    exchange.settle_batch(&create_night("attempt", 2, Some(create_event("flood")))).await.unwrap();
+    assert_eq!(exchange.declare_event(1, &create_retry("night"), &[]).await.unwrap_err(), error);
+    exchange.declare_event(0, &create_event("flood"), &[]).await.unwrap();
+    exchange.settle_batch(&retry).await.unwrap();
+    assert_eq!(exchange.export_counts("retry", "run").await, (2, 0));
+    assert_eq!(exchange.export_counts("attempt", "run").await, (0, 2));
+}
+
+#[tokio::test]
+async fn two_corrections_that_list_each_other_succeed_as_one_retry_of_the_other() {
+    let exchange = Exchange::start(create_genesis()).await;
+    for (batch_id, input, job_ids, declaration) in [
+        ("unrelated", 0, ["a", "c"], Some(create_event("storm"))),
+        ("night", 1, ["b", "d"], Some(create_event("flood"))),
+        ("attempt", 2, ["b", "d"], None),
+        ("retry", 3, ["b", "a"], Some(create_retry("unrelated"))),
+    ] {
+        let mut request = create_night(batch_id, input, declaration);
+        request.jobs.iter_mut().zip(job_ids).for_each(|(job, id)| job.name = id.into());
+        exchange.settle_batch(&request).await.unwrap();
+    }
+    for batch_id in ["unrelated", "attempt"] {
+        assert_eq!(exchange.export_counts(batch_id, "run").await, (2, 0));
+    }
+    let original = create_retry("night");
+    assert_eq!(exchange.list_separated_ids(3, &original).await, ["unrelated", "attempt"]);
+    assert_eq!(exchange.list_separated_ids(2, &original).await, ["retry"]);
+    let result = exchange.declare_event(3, &create_retry("attempt"), &["unrelated"]).await;
+    assert!(matches!(result, Err(BatchError::DeclarationSaved(_))), "{result:?}");
+    exchange.confirm_event(2, &original, &["unrelated"]).await;
+    assert_eq!(exchange.export_counts("retry", "run").await, (1, 1));
+    assert_eq!(exchange.export_counts("night", "run").await, (0, 2));
 }
 
 #[tokio::test]
@@ -281,6 +335,8 @@ struct Model {
     exchange: Exchange,
     /// The true event of each batch.
     events: [usize; BATCH_COUNT],
+    /// The current name of each event.
+    names: [String; 2],
     /// By event.
     payment_counts: [usize; 2],
     /// The batches that have a run which excludes their job as a duplicate.
@@ -299,10 +355,19 @@ enum Scenario {
 }
 
 impl Model {
-    /// Confirms a separation only if it is true.
-    async fn declare_event(&mut self, batch: usize, declaration: EventDeclaration) {
+    fn create_name(&self, batch: usize) -> EventDeclaration {
+        create_event(&self.names[self.events[batch]])
+    }
+
+    /// Replaces a former name with an unused one, and confirms a separation only if it is true.
+    async fn declare_event(&mut self, batch: usize, mut declaration: EventDeclaration) {
         let number = batch as BatchNumber;
         let mut result = self.exchange.declare_event(number, &declaration, &[]).await;
+        if result.as_ref().is_err_and(|error| error.to_string().contains("is a former name")) {
+            self.names[self.events[batch]].push('x');
+            declaration = self.create_name(batch);
+            result = self.exchange.declare_event(number, &declaration, &[]).await;
+        }
         let get_event = |id: &String| self.events[id.parse::<usize>().unwrap()];
         if let Err(BatchError::UnconfirmedSeparation { batch_ids, other_ids }) = &result
             && batch_ids
@@ -317,7 +382,6 @@ impl Model {
 
     /// Follows the advice of [`BatchError::UnconfirmedSeparation`] for the event of `batch`.
     async fn correct_event(&mut self, batch: usize) {
-        let name = format!("event-{}", self.events[batch]);
         let (events, mut root, mut ancestor) = (self.events, batch, batch as BatchNumber);
         for _ in 0..BATCH_COUNT {
             let row = self.exchange.client.get_row::<BatchEvents>(&ancestor).await.unwrap().value;
@@ -332,7 +396,7 @@ impl Model {
         {
             self.declare_event(batch, create_retry(&root.to_string())).await;
         }
-        self.declare_event(root, create_event(&name)).await;
+        self.declare_event(root, self.create_name(root)).await;
     }
 
     async fn export_batch(&mut self, batch: usize) {
@@ -352,7 +416,7 @@ impl Model {
         let mut rows = self.exchange.client.scan_rows::<BatchEvents>(&()).await.unwrap().value;
         rows.retain(|(batch, row)| {
             row.event
-                == BatchEvent::Named(format!("event-{}", map_event(self.events[*batch as usize])))
+                == BatchEvent::Named(self.names[map_event(self.events[*batch as usize])].clone())
         });
         rows.len()
     }
@@ -374,11 +438,17 @@ async fn check_random_history(scenario: Scenario, seed: u32) {
     let events: [usize; BATCH_COUNT] = std::array::from_fn(|batch| draw_values(batch)[0] % 2);
     let find_first_batch =
         |batch: usize| events.iter().position(|&event| event == events[batch]).unwrap();
-    let create_name = |batch: usize| create_event(&format!("event-{}", events[batch]));
+    let names = [0, 1].map(|event| format!("event-{event}"));
     let (exchange, history) =
         (Exchange::start(create_genesis()).await, vec![format!("{scenario:?} {seed}: {events:?}")]);
-    let mut model =
-        Model { exchange, events, payment_counts: [0; 2], excluded_batches: Vec::new(), history };
+    let mut model = Model {
+        exchange,
+        events,
+        names,
+        payment_counts: [0; 2],
+        excluded_batches: Vec::new(),
+        history,
+    };
     for batch in 0..BATCH_COUNT {
         let [_, kind, original, ..] = draw_values(batch);
         let declaration = match kind % 4 {
@@ -386,7 +456,7 @@ async fn check_random_history(scenario: Scenario, seed: u32) {
                 Some(create_event(&format!("event-{}", 1 - model.events[batch])))
             }
             _ if scenario != Scenario::WrongOriginals => None,
-            0 if find_first_batch(batch) == batch => Some(create_name(batch)),
+            0 if find_first_batch(batch) == batch => Some(model.create_name(batch)),
             1 | 2 if batch > 0 => Some(create_retry(&(original % batch).to_string())),
             _ => None,
         };
@@ -406,7 +476,7 @@ async fn check_random_history(scenario: Scenario, seed: u32) {
         } else if scenario == Scenario::SwappedNames && batch == 0 {
             model.export_batch(batch).await;
             // Until then, no rule can tell that its payment belongs to the true name.
-            model.declare_event(batch, create_name(batch)).await;
+            model.declare_event(batch, model.create_name(batch)).await;
         }
     }
     let mut unprotected = Vec::new();
@@ -424,7 +494,7 @@ async fn check_random_history(scenario: Scenario, seed: u32) {
             1 if events[batch] == events[other] => {
                 model.declare_event(batch, create_retry(&other.to_string())).await
             }
-            _ => model.declare_event(batch, create_name(batch)).await,
+            _ => model.declare_event(batch, model.create_name(batch)).await,
         }
         let actual = model.list_unprotected_batches().await;
         assert!(
@@ -451,9 +521,9 @@ async fn check_random_history(scenario: Scenario, seed: u32) {
             // It must correct nothing: the event is unchanged, and no separation is confirmed.
             let row =
                 model.exchange.client.get_row::<BatchEvents>(&number).await.unwrap().value.unwrap();
-            let expected = BatchEvent::Named(format!("event-{}", model.events[batch]));
+            let expected = BatchEvent::Named(model.names[model.events[batch]].clone());
             assert_eq!(row.event, expected, "{:#?}", model.history);
-            model.exchange.declare_event(number, &create_name(batch), &[]).await.unwrap();
+            model.exchange.declare_event(number, &model.create_name(batch), &[]).await.unwrap();
         }
         model.export_batch(batch).await;
     }

@@ -145,3 +145,37 @@ fn an_encoding_near_its_quorum_raises_the_cost_of_no_other_in_its_group() {
     // Two thirds of one encoding's 40 µs.
     assert_eq!(added_us, 27);
 }
+
+#[test]
+fn an_abort_is_charged_for_the_longest_inputs() {
+    let action = Action::AbortJobs { batch: 0, first_index: 0, job_count: 1 };
+    create_leased_jobs(1, MAX_INPUT_BYTES).apply_action(SUBMITTER, action);
+}
+
+#[test]
+fn a_slot_release_is_charged_for_the_most_verifiers() {
+    let action = Action::ReleaseSlots { jobs: vec![JOB] };
+    create_leased_jobs(1, MAX_INPUT_BYTES).apply_action(EXECUTOR, action);
+}
+
+#[test]
+fn a_registration_is_charged_for_the_owners_that_it_replaces() {
+    let mut chain = create_leased_jobs(1, 0);
+    let owner_count = gerdt_types::limits::MAX_SERVED_OWNER_COUNT;
+    for indexes in [0..owner_count, owner_count..2 * owner_count, 0..0] {
+        let (owners, machine_version) = (indexes.map(get_sybil).collect(), 3);
+        let action =
+            Action::RegisterExecutor { slot_count: 8, core_count: 8, machine_version, owners };
+        chain.apply_action(EXECUTOR, action);
+    }
+}
+
+#[test]
+fn a_claim_is_charged_for_the_owners_that_its_executor_lists() {
+    let mut chain = create_leased_jobs(1, 0);
+    let sybils = (1..gerdt_types::limits::MAX_SERVED_OWNER_COUNT).map(get_sybil);
+    let (owners, machine_version) = (sybils.chain([SUBMITTER]).collect(), 3);
+    let action = Action::RegisterExecutor { slot_count: 8, core_count: 8, machine_version, owners };
+    chain.apply_action(EXECUTOR, action);
+    chain.apply_action(EXECUTOR, create_shard_claim(JOB, &create_long_trace(1, 1), 4, 1));
+}

@@ -121,3 +121,9 @@ fn a_verifier_pays_for_a_second_copy_of_the_leading_trace() {
     });
     assert_eq!(fees, [Amount::ZERO, Amount(31)]);
 }
+
+#[test]
+fn a_declaration_pays_for_the_retries_that_its_estimate_assumes() {
+    let (event, observed_height) = (BatchEvent::Named("a".into()), 0);
+    assert_hourly_fee(vec![(SUBMITTER, Action::DeclareEvent { batch: 0, event, observed_height })]);
+}

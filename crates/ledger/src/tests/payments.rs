@@ -627,3 +627,91 @@ fn under_version_4_every_release_moves_the_payable_height() {
         assert_eq!(chain.get_row::<PaymentControls>(&id).height, chain.height);
     }
 }
+
+fn create_rename(chain: &TestChain, batch: BatchNumber, name: &str, remaining: &[u32]) -> Action {
+    let (event, observed_height) = (BatchEvent::Named(name.into()), chain.height);
+    let separation = EventSeparation { remaining_batches: remaining.into(), unnamed_end_batch: 0 };
+    Action::DeclareLateEvent { batch, event, observed_height, separation }
+}
+
+#[test]
+fn no_batch_joins_a_name_that_its_last_batch_has_left() {
+    let (mut chain, flood) = (create_chain(PROTOCOL_VERSION), BatchEvent::Named("flood".into()));
+    let [night, retry, second, third, late] =
+        [(); 5].map(|()| chain.insert_batch(SUBMITTER, &create_specs(0..1), 5));
+    chain.declare_event(retry, BatchEvent::RetryOf(night)).unwrap();
+    chain.declare_event(night, flood.clone()).unwrap();
+    chain.declare_event(second, flood.clone()).unwrap();
+    for (batch, name) in [(second, "flood"), (night, "storm"), (third, "flood"), (second, "rain")] {
+        chain.apply_action(SUBMITTER, create_rename(&chain, batch, name, &[]));
+    }
+    chain.apply_action(SUBMITTER, create_rename(&chain, third, "storm", &[]));
+    let result = chain.declare_event(late, flood.clone());
+    assert!(result.as_ref().is_err_and(|error| error.to_string().contains("former name")));
+    let action = create_rename(&chain, late, "flood", &[]);
+    assert_eq!(chain.submit_action(SUBMITTER, action).map(drop), result);
+    let batch = chain.insert_batch(WATCHER, &create_specs(0..1), 5);
+    chain.apply_action(WATCHER, Action::DeclareEvent { batch, event: flood, observed_height: 0 });
+}
+
+#[test]
+fn a_run_is_refused_if_a_payer_has_left_its_event_since_its_observed_height() {
+    let (mut chain, event) = (create_chain(PROTOCOL_VERSION), BatchEvent::Named("flood".into()));
+    let [payer, batch] =
+        [1, 2].map(|variant| chain.insert_batch(SUBMITTER, &create_changed_specs(variant), 5));
+    [payer, batch].into_iter().for_each(|batch| chain.declare_event(batch, event.clone()).unwrap());
+    chain.complete_observed_run(payer);
+    let observed_height = chain.height;
+    chain.advance_blocks(1);
+    chain.apply_action(SUBMITTER, create_rename(&chain, payer, "storm", &[batch]));
+    let action =
+        Action::RecordObservedRun { batch, name: "run".into(), timestamp_s: 0, observed_height };
+    assert_eq!(
+        chain.submit_action(SUBMITTER, action).err(),
+        Some(Refusal::NewerDeclaration(batch))
+    );
+    assert_eq!(chain.complete_observed_run(batch), [0]);
+}
+
+/// The estimates precede the retries and their runs, because one block can hold them all.
+#[test]
+fn the_estimate_of_a_declaration_covers_the_most_batches_that_it_can_update() {
+    let (mut chain, specs) = (create_chain(PROTOCOL_VERSION), create_specs(0..1));
+    let batches = Vec::from_iter((0..513).map(|_| chain.insert_batch(SUBMITTER, &specs, 5)));
+    let (moved, remaining) = batches.split_at(257);
+    let [first_name, second_name] = ["a", "b"].map(|text| text.repeat(limits::MAX_NAME_BYTES));
+    let event = BatchEvent::Named(first_name);
+    let transactions = [
+        Action::DeclareEvent { batch: 0, event: event.clone(), observed_height: 0 },
+        create_rename(&chain, 0, &second_name, remaining),
+        create_rename(&chain, 0, &"c".repeat(limits::MAX_NAME_BYTES), &[]),
+    ]
+    .map(|action| chain.create_transaction(SUBMITTER, SUBMITTER, action));
+    let estimate_costs = |chain: &TestChain| {
+        transactions.each_ref().map(|item| chain.estimate_cost_us(item, Lane::General))
+    };
+    let expected = estimate_costs(&chain);
+    for &batch in &moved[1..] {
+        chain.declare_event(batch, BatchEvent::RetryOf(batch - 1)).unwrap();
+    }
+    remaining.iter().for_each(|&batch| chain.declare_event(batch, event.clone()).unwrap());
+    // An audited chain compares each transaction's metered time with its estimate.
+    chain.is_audited = true;
+    batches.iter().for_each(|&batch| chain.record_run(batch, &second_name).unwrap());
+    assert_eq!(estimate_costs(&chain), expected);
+    for transaction in &transactions {
+        chain.submit_transaction(transaction).unwrap();
+    }
+}
+
+#[test]
+fn the_estimate_of_a_release_covers_the_rows_of_a_redundant_duplicate_release() {
+    let (mut chain, job_count) =
+        (create_chain(PROTOCOL_VERSION), limits::MAX_PAYMENT_CONTROL_COUNT);
+    let batch = chain.insert_batch(SUBMITTER, &create_specs(0..job_count), 5);
+    let (job_indexes, decision) =
+        (Vec::from_iter(0..job_count as u32), PaymentDecision::ReleaseDuplicate);
+    let action = Action::ControlPayments { batch, job_indexes, decision, observed_height: 0 };
+    chain.is_audited = true;
+    chain.apply_action(SUBMITTER, action);
+}

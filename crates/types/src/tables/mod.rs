@@ -125,6 +125,8 @@ define_tables! {
     BlockTimes = 47: Height => u64;
     /// The event that the owner of a batch has declared, since version 5.
     BatchEvents = 48: BatchNumber => crate::DeclaredEvent;
+    /// By owner and [`hash_name`], the number of batches of a named event. Once 0, it stays 0.
+    EventBatchCounts = 39: (AccountId, Hash) => u32;
     /// By owner and [`hash_name`], the oldest batch that may be an attempt at a named event. The name
     /// answers only for older batches that lack one.
     EventFirstBatches = 49: (AccountId, Hash) => BatchNumber;
