@@ -4,7 +4,9 @@ use super::pool::Verdict;
 use super::read_set::RecordingState;
 use gerdt_ledger::BlockExecutor;
 use gerdt_types::tables::Accounts;
-use gerdt_types::{Amount, Genesis, Hash, Refusal, StorageError, TableRead, Transaction};
+use gerdt_types::{
+    Amount, Genesis, Hash, Refusal, StorageError, TableRead, Transaction, get_encoded_length,
+};
 
 /// Judges transactions as candidates for the block after one state.
 pub struct Checker<'a> {
@@ -18,12 +20,18 @@ impl<'a> Checker<'a> {
         Ok(Self { state, executor: BlockExecutor::new(genesis, state, height)? })
     }
 
+    /// Returns the approximate time of all checks so far, by the rows and bytes that they read.
+    pub fn get_work_us(&self) -> u64 {
+        self.state.work_us.get()
+    }
+
     pub fn check_transaction(
         &self,
         transaction: &Transaction,
         id: &Hash,
     ) -> Result<Result<Verdict, Refusal>, StorageError> {
         self.state.take_reads();
+        self.state.record_work(get_encoded_length(transaction));
         let classification = match self.executor.check_transaction(transaction, id)? {
             Ok(classification) => classification,
             Err(refusal) => return Ok(Err(refusal)),

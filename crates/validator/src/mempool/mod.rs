@@ -4,6 +4,7 @@
 //! window open. A transaction leaves with the block that includes or invalidates it.
 
 mod admission;
+mod budget;
 mod checker;
 mod forward;
 mod message;

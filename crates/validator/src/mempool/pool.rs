@@ -43,6 +43,13 @@ pub struct Entry {
     pub stale_height: Option<Height>,
 }
 
+impl Entry {
+    /// A claim's lane must be current, and only its own job's rows make it stale.
+    pub fn is_deferrable(&self) -> bool {
+        self.transaction.body.action.get_job().is_none()
+    }
+}
+
 /// A transaction normally reaches a proposal within this many ticks.
 const INCLUSION_TICKS: Tick = 2;
 /// A proposal is normally executed within this many ticks.

@@ -3,8 +3,12 @@
 use gerdt_store::Snapshot;
 use gerdt_types::tables::{Accounts, Table};
 use gerdt_types::{Changes, KeyRange, Row, StateRead, StorageError};
+use std::cell::{Cell, RefCell};
+use std::collections::HashSet;
 use std::hash::{DefaultHasher, Hasher};
-use std::{cell::RefCell, collections::HashSet};
+
+/// A check decodes or hashes about this many bytes in the time of one read.
+const BYTES_PER_US: usize = 128;
 
 /// The keys and ranges that the ledger read to judge one transaction. It omits accounts, which
 /// change in most blocks and whose balances the pool compares itself.
@@ -48,11 +52,18 @@ impl ReadSet {
 pub struct RecordingState {
     pub snapshot: Snapshot,
     reads: RefCell<ReadSet>,
+    /// The approximate time of all reads so far, by their number and size.
+    pub work_us: Cell<u64>,
 }
 
 impl RecordingState {
     pub fn new(snapshot: Snapshot) -> Self {
-        Self { snapshot, reads: RefCell::default() }
+        Self { snapshot, reads: RefCell::default(), work_us: Cell::new(0) }
+    }
+
+    /// Adds one read of `byte_count` bytes to `work_us`.
+    pub fn record_work(&self, byte_count: usize) {
+        self.work_us.set(self.work_us.get() + 1 + (byte_count / BYTES_PER_US) as u64);
     }
 
     /// Returns the reads since the previous call.
@@ -66,7 +77,9 @@ impl StateRead for RecordingState {
         if key.first() != Some(&Accounts::ID) {
             self.reads.borrow_mut().key_hashes.push(hash_key(key));
         }
-        self.snapshot.get_bytes(key)
+        let value = self.snapshot.get_bytes(key)?;
+        self.record_work(value.as_ref().map_or(0, Vec::len));
+        Ok(value)
     }
 
     fn scan_bytes(&self, range: &KeyRange, max_rows: usize) -> Result<Vec<Row>, StorageError> {
@@ -75,6 +88,7 @@ impl StateRead for RecordingState {
             range.end = KeyRange::from_key(last_key.clone()).end;
         }
         self.reads.borrow_mut().ranges.push(range);
+        self.record_work(rows.iter().map(|(key, value)| key.len() + value.len()).sum());
         Ok(rows)
     }
 }

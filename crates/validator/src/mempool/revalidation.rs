@@ -4,6 +4,7 @@
 //! All three are compared after every block. What else can change it, such as a lane's fee, is
 //! found by checking the oldest entries of each lane, because only those can delay a deadline.
 
+use super::budget::{MAX_UNPAID_WORK_US, RefusalBudget};
 use super::checker::Checker;
 use super::pool::{Entry, TransactionPool};
 use super::read_set::RecordingState;
@@ -54,20 +55,29 @@ impl Mempool {
         let stale_ids = pool.mark_stale_entries(state.get_height(), &WriteSet::new(changes));
         let mut verdicts = Vec::new();
         let mut read_counts = [0; Lane::ALL.len()];
+        let mut budgets: [RefusalBudget; Lane::ALL.len()] = Default::default();
         for id in stale_ids {
             let entry = pool.get_entry(&id).expect("only this loop removes a stale entry");
-            // A claim's lane must be current, and only its own job's rows make it stale.
-            let is_deferrable = entry.transaction.body.action.get_job().is_none();
-            let read_count = &mut read_counts[entry.verdict.lane as usize];
-            if is_deferrable && *read_count >= MAX_DEFERRABLE_READ_COUNT {
+            let (lane, is_deferrable) = (entry.verdict.lane, entry.is_deferrable());
+            let (read_count, budget) =
+                (&mut read_counts[lane as usize], &mut budgets[lane as usize]);
+            // As in a full lane, a flood displaces only itself. Senders repeat what is still valid.
+            if lane == Lane::General && budget.is_group_exhausted(entry) {
+                pool.remove_entry(&id);
+                pool.record_loss(lane);
                 continue;
             }
-            match checker.check_transaction(&entry.transaction, &id)? {
-                Ok(verdict) => {
+            if !budget.allows_check(entry)
+                || (is_deferrable && *read_count >= MAX_DEFERRABLE_READ_COUNT)
+            {
+                continue;
+            }
+            match budget.check_entry(&checker, entry)? {
+                Some(verdict) => {
                     *read_count += usize::from(is_deferrable) * verdict.reads.get_read_count();
                     verdicts.push((id, verdict));
                 }
-                Err(_) => _ = pool.remove_entry(&id),
+                None => _ = pool.remove_entry(&id),
             }
         }
         remove_unfunded_entries(pool, changes)?;
@@ -90,10 +100,19 @@ impl Mempool {
         let checked_state = RecordingState::new(state.clone());
         let checker = Checker::new(&self.genesis, &checked_state)?;
         let entries = Lane::ALL.into_iter().flat_map(|lane| pool.list_lane_by_age(lane));
-        let verdicts = entries.map(|Entry { transaction, item, .. }| {
-            Ok((item.id, checker.check_transaction(transaction, &item.id)?.ok()))
-        });
-        let mut verdicts = verdicts.collect::<Result<Vec<_>, StorageError>>()?;
+        let (mut verdicts, mut lane_work_us) = (Vec::new(), [0; Lane::ALL.len()]);
+        for entry @ Entry { transaction, item, verdict, .. } in entries {
+            let (work_us, start_us) =
+                (&mut lane_work_us[verdict.lane as usize], checker.get_work_us());
+            if !entry.is_deferrable() || *work_us < MAX_UNPAID_WORK_US {
+                verdicts.push((item.id, checker.check_transaction(transaction, &item.id)?.ok()));
+                *work_us += u64::from(entry.is_deferrable()) * (checker.get_work_us() - start_us);
+            }
+        }
+        // Later blocks check the entries that get no verdict here.
+        for entry in pool.list_entries_mut() {
+            entry.stale_height.get_or_insert(state.get_height());
+        }
         // Invalid entries release their funds first.
         verdicts.sort_by_key(|(_, verdict)| verdict.is_some());
         verdicts.into_iter().for_each(|(id, verdict)| pool.update_verdict(&id, verdict));
@@ -159,16 +178,17 @@ fn remove_unfunded_entries(
     Ok(())
 }
 
-/// Removes the oldest entries of `lane` up to the first valid one.
+/// Removes the oldest entries of `lane` up to the first valid one, within a [`RefusalBudget`].
 fn remove_invalid_prefix(
     pool: &mut TransactionPool,
     checker: &Checker,
     lane: Lane,
 ) -> Result<(), StorageError> {
+    let mut budget = RefusalBudget::default();
     loop {
         let Some(entry) = pool.list_lane_by_age(lane).next() else { return Ok(()) };
         let id = entry.item.id;
-        if checker.check_transaction(&entry.transaction, &id)?.is_ok() {
+        if !budget.allows_check(entry) || budget.check_entry(checker, entry)?.is_some() {
             return Ok(());
         }
         pool.remove_entry(&id);

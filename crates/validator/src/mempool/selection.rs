@@ -4,6 +4,7 @@
 //! not computed that state in time, it uses the verdicts of the executed state. The ledger skips a
 //! transaction that has become invalid, so only the bits of version 3 need care: see [`Candidate::lane`].
 
+use super::budget::RefusalBudget;
 use super::pool::{Entry, TransactionPool};
 use super::read_set::RecordingState;
 use super::{Checker, Contents, LANE_PRIORITY, Mempool, collect_jobs, v3};
@@ -64,7 +65,7 @@ impl Mempool {
         self.tick_interval.as_micros() as u64 * percent / 100
     }
 
-    fn fill_block(
+    pub(super) fn fill_block(
         &self,
         ancestors: &[Arc<Block>],
         checker: Option<&Checker>,
@@ -91,6 +92,7 @@ impl Mempool {
                     _ => self.compute_interval_share_us(LANE_COST_PERCENT),
                 };
                 let candidates = &mut lanes[lane as usize];
+                candidates.is_space_reserved = lane_limit_bytes == LANE_RESERVED_BYTES;
                 let limit_bytes =
                     free_bytes.min(lane_limit_bytes - candidates.get_selected_bytes());
                 free_bytes -= candidates.fill_space(checker, limit_bytes, max_cost_us)?;
@@ -145,6 +147,9 @@ struct LaneCandidates<'a> {
     remaining: Vec<Candidate<'a>>,
     /// The estimated execution time of `selected`.
     cost_us: u64,
+    budget: RefusalBudget,
+    /// Candidates beyond `budget` may be invalid, so they get no space that another lane could use.
+    is_space_reserved: bool,
 }
 
 impl LaneCandidates<'_> {
@@ -162,14 +167,21 @@ impl LaneCandidates<'_> {
     ) -> Result<usize, StorageError> {
         let mut used_bytes = 0;
         for candidate in std::mem::take(&mut self.remaining) {
-            let Entry { transaction, item, .. } = candidate.entry;
+            let entry @ Entry { item, .. } = candidate.entry;
+            let allows_check = self.budget.allows_check(entry);
+            if self.budget.is_group_exhausted(entry) || !(allows_check || self.is_space_reserved) {
+                self.remaining.push(candidate);
+                continue;
+            }
+            // Other groups keep their shares, by the verdicts of the executed state.
+            let checker = checker.filter(|_| allows_check);
             let has_capacity =
                 used_bytes + item.size_bytes <= limit_bytes && self.cost_us < max_cost_us;
             // One valid transaction without capacity clears the bit; the others need no check.
             let cost_us = match checker.filter(|_| has_capacity || self.remaining.is_empty()) {
-                Some(checker) => match checker.check_transaction(transaction, &item.id)? {
-                    Ok(verdict) => verdict.cost_us,
-                    Err(_) => continue,
+                Some(checker) => match self.budget.check_entry(checker, entry)? {
+                    Some(verdict) => verdict.cost_us,
+                    None => continue,
                 },
                 None => item.cost_us,
             };

@@ -4,11 +4,13 @@ mod admission;
 mod costs;
 mod lanes;
 mod peers;
+mod refusals;
 mod revalidation;
 mod saved;
 mod watermarks;
 
 use super::pool::Verdict;
+use super::read_set::RecordingState;
 use super::resync::LaneSync;
 use super::*;
 use crate::execution::StateWriter;

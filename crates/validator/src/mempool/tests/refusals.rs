@@ -1,0 +1,89 @@
+//! Pending transactions that have become invalid, and that are costly to check.
+
+use super::*;
+
+const FLOOD_INDEX: u8 = 3;
+/// A batch and the most retries that a declaration can update.
+const CHAIN_LENGTH: u32 = 257;
+
+impl TestChain {
+    /// Creates a chain of retries from `first_batch`, and admits a repetition of each declaration.
+    /// Returns a transaction that appends a second chain, which invalidates all of those.
+    fn admit_declarations(&self, account_index: u8, first_batch: BatchNumber) -> Transaction {
+        let sign = |salt, action| sign_action(&self.genesis, account_index, salt, action);
+        let sign_retry = |salt, batch| {
+            let event = BatchEvent::RetryOf(batch - 1);
+            sign(salt, Action::DeclareEvent { batch, event, observed_height: Height::MAX })
+        };
+        let (batches, second_batch) =
+            (first_batch..first_batch + 2 * CHAIN_LENGTH, first_batch + CHAIN_LENGTH);
+        let creations = batches.clone().map(|batch| {
+            let spec = BatchSpec {
+                name: batch.to_string(),
+                machine_version: gerdt_vm::MACHINE_VERSION,
+                job_count: 1,
+                total_limit: Amount::ZERO,
+                jobs_digest: Hash([0; 32]),
+                verifiers: Vec::new(),
+            };
+            sign(0, Action::CreateBatch(spec))
+        });
+        let retries = batches.skip(1).filter(|&batch| batch != second_batch);
+        self.execute_block(creations.chain(retries.map(|batch| sign_retry(0, batch))).collect());
+        for batch in first_batch + 1..second_batch {
+            assert_eq!(self.admit_transaction(&sign_retry(1, batch)), Admission::Pending);
+        }
+        sign_retry(0, second_batch)
+    }
+}
+
+#[test]
+fn a_leader_bounds_its_refusals_and_selects_the_valid_transactions_behind_them() {
+    for account_count in [1, 40] {
+        let chain = TestChain::new();
+        chain.execute_block(vec![chain.sign_claim(LEASE_HOLDER, 0)]);
+        let joins = (0..account_count).map(|index| {
+            chain.admit_declarations(FLOOD_INDEX + index, 1 + 2 * CHAIN_LENGTH * u32::from(index))
+        });
+        let ancestors = [chain.create_block(joins.collect())];
+        let valid =
+            [chain.sign_claim(FLOOD_INDEX, 0), sign_transfer(&chain.genesis, 2, 0, Amount(1))];
+        valid.iter().for_each(|item| assert_eq!(chain.admit_transaction(item), Admission::Pending));
+
+        let state = chain.writer.executed_state.borrow();
+        let state =
+            RecordingState::new(chain.writer.applier.compute_state(&state, &ancestors).unwrap());
+        let checker = Checker::new(&chain.genesis, &state).unwrap();
+        let selection = chain.get_mempool().fill_block(&ancestors, Some(&checker), 0).unwrap();
+        assert!(checker.get_work_us() < 40_000, "the checks took {} us", checker.get_work_us());
+        assert!(valid.iter().all(|item| selection.transactions.contains(item)));
+        assert!(account_count > 1 || selection.transactions == valid);
+        assert_eq!(selection.drained, [true, true, true, false]);
+    }
+}
+
+#[test]
+fn a_block_bounds_its_refusals_and_no_watermark_covers_an_unchecked_entry() {
+    let chain = TestChain::new();
+    let join = chain.admit_declarations(FLOOD_INDEX, 1);
+    let admission_height = chain.get_next_expiry().unwrap().height;
+    let get_end_height = || {
+        let mempool = chain.get_mempool();
+        mempool.compute_end_heights(&mempool.contents.lock())[Lane::General as usize]
+    };
+    chain.execute_block(vec![join]);
+    assert!((192..256).contains(&chain.get_transaction_counts()[Lane::General as usize]));
+    assert_eq!(get_end_height(), admission_height);
+}
+
+#[test]
+fn the_stale_entries_of_an_account_with_costly_refusals_are_evicted_as_a_loss() {
+    let chain = TestChain::new();
+    let transfer = sign_transfer(&chain.genesis, FLOOD_INDEX, 0, Amount(1));
+    assert_eq!(chain.admit_transaction(&transfer), Admission::Pending);
+    chain.execute_block(vec![chain.admit_declarations(FLOOD_INDEX, 1)]);
+    (0..8).for_each(|_| chain.execute_block(Vec::new()));
+    let status = &chain.get_mempool().get_lane_statuses()[Lane::General as usize];
+    assert_eq!((status.transaction_count, status.is_synced), (1, false));
+    assert_eq!(chain.select_transactions(&[]).transactions, [transfer]);
+}
