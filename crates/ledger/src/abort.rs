@@ -49,9 +49,8 @@ impl Ledger<'_> {
         }
         self.resolve_held_penalty(&mut job, &[])?;
         let mut batch = self.get_existing_row::<Batches>(&id.batch)?;
-        batch.settled_count += 1;
         batch.escrow -= escrow;
-        self.put_row::<Batches>(&id.batch, &batch);
+        self.record_ended_job(id.batch, &mut batch)?;
         self.record_execution_fee(batch.owner, escrow - refund)?;
         self.update_account(&batch.owner, |account| account.balance += refund)?;
 

@@ -4,7 +4,7 @@ use crate::genesis::validate_rates;
 use crate::ledger::{
     Ledger, Plan, PlanError, PlanResult, Result, get_key_range, require_condition,
 };
-use crate::schema::UnallocatedLimits;
+use crate::schema::{BatchStalls, UnallocatedLimits};
 use gerdt_types::limits::{
     MAX_BATCH_JOB_COUNT, MAX_RULE_ENTRY_COUNT, MAX_SMALL_INPUT_BYTES, MAX_VERIFIER_COUNT,
 };
@@ -155,6 +155,16 @@ impl Ledger<'_> {
         });
         let conflict_key = Some(hash_value("job slot", &first_id));
         Ok(Plan { debit: fees + claim_fees, conflict_key, ..plan })
+    }
+
+    /// Counts a settled or aborted job, and saves `batch`. Its stall ends with its last job (S5).
+    pub fn record_ended_job(&mut self, number: BatchNumber, batch: &mut Batch) -> Result<()> {
+        batch.settled_count += 1;
+        self.put_row::<Batches>(&number, batch);
+        if batch.settled_count == batch.added_count && self.has_row::<BatchStalls>(&number)? {
+            self.delete_row::<BatchStalls>(&number);
+        }
+        Ok(())
     }
 
     pub fn get_owned_batch(

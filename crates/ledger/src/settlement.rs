@@ -108,10 +108,9 @@ impl Ledger<'_> {
     ) -> Result<AccountId> {
         let fee = job.state.terms.execution_fee;
         let mut batch = self.get_existing_row::<Batches>(&job.id.batch)?;
-        batch.settled_count += 1;
         batch.escrow -= limit + fee;
         batch.total_payout += payout;
-        self.put_row::<Batches>(&job.id.batch, &batch);
+        self.record_ended_job(job.id.batch, &mut batch)?;
         self.return_limit(batch.owner, job.id, limit, payout, fee)?;
         Ok(batch.owner)
     }

@@ -8,6 +8,7 @@ mod unfunded_challenges;
 
 use super::support::*;
 use crate::scheduler::visit::PASS_BUDGET;
+use crate::schema::{BatchStalls, ShareWaitStarts, WaitingOwners};
 use fleet::*;
 
 const ACCOUNTS: [AccountId; 2] = [get_sybil(0), get_sybil(1)];
@@ -68,6 +69,28 @@ fn an_unfundable_job_blocks_no_job_that_once_had_no_executor() {
         fleet.start_worker(ACCOUNTS[0], Role::Executor, 1, 1);
         fleet
     });
+}
+
+#[test]
+fn the_rows_of_a_waiting_batch_end_with_its_last_job_or_the_next_free_slot() {
+    for is_aborted in [false, true] {
+        let mut fleet = Fleet::new(5, &[500]);
+        fleet.start_worker(WATCHER, Role::Watcher, 8, 1);
+        fleet.submit_batch(SUBMITTER, &[SMALL_BOND; 2], &[WATCHER], 1);
+        fleet.run_blocks(1);
+        let create_abort = |job_count| Action::AbortJobs { batch: 0, first_index: 0, job_count };
+        fleet.chain.apply_action(SUBMITTER, create_abort(1));
+        assert_eq!(fleet.chain.list_rows::<BatchStalls>(&()).len(), 1);
+        if is_aborted {
+            fleet.chain.apply_action(SUBMITTER, create_abort(2));
+        }
+        fleet.run_blocks(TIMEOUT_BLOCKS);
+        assert_eq!(fleet.chain.list_rows::<BatchStalls>(&()).len(), 0);
+        fleet.start_worker(ACCOUNTS[0], Role::Executor, 1, 1);
+        fleet.run_blocks(1);
+        assert_eq!(fleet.chain.list_rows::<WaitingOwners>(&()).len(), 0);
+        assert_eq!(fleet.chain.list_rows::<ShareWaitStarts>(&()).len(), 0);
+    }
 }
 
 #[test]
