@@ -17,7 +17,9 @@ pub struct Checker<'a> {
 impl<'a> Checker<'a> {
     pub fn new(genesis: &'a Genesis, state: &'a RecordingState) -> Result<Self, StorageError> {
         let height = state.snapshot.get_height() + 1;
-        Ok(Self { state, executor: BlockExecutor::new(genesis, state, height)? })
+        let executor = BlockExecutor::new(genesis, state, height)?;
+        state.work_us.set(0);
+        Ok(Self { state, executor })
     }
 
     /// Returns the approximate time of all checks so far, by the rows and bytes that they read.

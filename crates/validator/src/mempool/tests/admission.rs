@@ -74,3 +74,30 @@ fn a_new_pool_sets_no_bit() {
     chain.get_mempool().contents.lock().pool = TransactionPool::new(LANE_CAPACITY_BYTES);
     assert_eq!(chain.select_transactions(&[]).drained, [false; 4]);
 }
+
+#[test]
+fn an_admission_repeats_a_bounded_part_of_its_checks_under_one_lock() {
+    let chain = TestChain::new();
+    chain.execute_block(vec![chain.sign_claim(LEASE_HOLDER, 0)]);
+    let mempool = chain.get_mempool();
+    let state = RecordingState::new(mempool.contents.lock().state.clone());
+    let checker = Checker::new(&chain.genesis, &state).unwrap();
+    let mut admissions = vec![Admission::Conflicting; 30];
+    let mut candidates = admissions.iter_mut().zip(10..40).map(|(admission, index)| {
+        let challenge = chain.sign_claim(index, 0);
+        let id = challenge.body.compute_id(&mempool.chain_id);
+        let verdict = checker.check_transaction(&challenge, &id).unwrap().unwrap();
+        ((id, challenge, verdict, admission), true)
+    });
+    let mut insert_candidates = || {
+        let (contents, height) = (&mut mempool.contents.lock(), state.snapshot.get_height());
+        mempool.insert_candidates(contents, &mut candidates, height, Origin::Peer).unwrap();
+        candidates.len()
+    };
+    chain.execute_block(Vec::new());
+    assert!((20..30).contains(&insert_candidates()));
+    chain.execute_block(vec![chain.sign_claim(39, 0)]);
+    while insert_candidates() > 0 {}
+    assert!(matches!(admissions[39 - 10], Admission::Refused(_)));
+    assert_eq!(chain.get_transaction_counts(), [0, 0, 29, 0]);
+}
