@@ -32,8 +32,8 @@ would have used the whole budget before another account's second transaction. A 
 | A timed test per action | Flaky on a shared machine |
 | **Meter rows and bytes in every ledger test** (chosen) | Each transaction that a scripted test applies must stay within its estimate. It found the attestation, which reading had missed |
 
-The meter does not see hashing, so pages are counted by a test of their own. The estimates bind only
-honest leaders; a Byzantine one is limited by the block's bytes.
+The meter does not see hashing, so pages are counted by a test of their own. Voters hold a Byzantine
+leader to [a looser limit](bugs/voters-ignore-block-cost.md).
 
 ## Manifests without bytes
 

@@ -5,7 +5,9 @@
 
 use crate::Node;
 use crate::mempool::Selection;
-use crate::upgrade::{ActivationSchedule, has_only_active_actions, is_activation_supported};
+use crate::upgrade::{
+    ActivationSchedule, has_only_active_actions, is_activation_supported, load_active_version,
+};
 use futures::future::join_all;
 use gerdt_consensus::runtime::run_blocking;
 use gerdt_consensus::{Application, Payload, Runtime};
@@ -67,12 +69,13 @@ impl<E: Runtime> Application for LedgerApplication<E> {
         Some(payload)
     }
 
-    /// The ledger skips transactions that the state refuses, so this checks only versions and signatures.
+    /// The ledger skips transactions that the state refuses, so this checks only versions, cost and signatures.
     async fn verify(&self, block: Arc<Block>, ancestors: Vec<Arc<Block>>) -> bool {
         let state = block.header.state;
         let is_parent_state = ancestors.last().is_some_and(|parent| parent.header.state == state);
         if !is_activation_supported(&block)
             || !has_only_active_actions(&self.node, &block, &ancestors)
+            || !has_bounded_cost(&self.node, &block)
             || !self.verify_block_signatures(block.clone()).await
         {
             return false;
@@ -210,6 +213,20 @@ impl<E: Runtime> LedgerApplication<E> {
         let tasks = chunks.map(|chunk| run_blocking(&self.context, || verify_signatures(chunk)));
         !join_all(tasks).await.contains(&false)
     }
+}
+
+/// A refused transaction pays nothing, so a faulty leader could delay execution for free. Leaders
+/// of the releases before version 5 have lower estimates.
+fn has_bounded_cost(node: &Node, block: &Block) -> bool {
+    let is_valid = !node.get_mempool().exceeds_cost_limit(&block.transactions)
+        || load_active_version(node).is_some_and(|version| version < 5);
+    if !is_valid {
+        tracing::warn!(
+            block.header.proposer,
+            "refusing a block whose estimated execution time exceeds the limit"
+        );
+    }
+    is_valid
 }
 
 /// Removes the executed blocks from `blocks`, and returns the state that the others follow.

@@ -46,7 +46,7 @@ impl ActivationSchedule {
 }
 
 /// Returns the version of the block after the executed state, or stops the node.
-fn load_active_version(node: &Node) -> Option<u32> {
+pub(crate) fn load_active_version(node: &Node) -> Option<u32> {
     let version = node.get_genesis().load_protocol_version(&node.get_executed_state());
     version.map_err(|error| node.report_fault(error)).ok()
 }

@@ -109,3 +109,24 @@ fn a_block_with_an_action_of_a_later_version_gets_no_vote_until_an_ancestor_acti
         .unwrap();
     }
 }
+
+#[test]
+fn since_version_5_a_block_beyond_the_cost_limit_gets_no_vote() {
+    for (version, upload_count, chunk_count, expected) in
+        [(5, 8, 33, true), (5, 1000, 33, false), (5, 1000, u32::MAX, false), (4, 1000, 33, true)]
+    {
+        let directory = tempfile::tempdir().unwrap();
+        run_on_tokio(directory.path(), async |context| {
+            let application = create_application(&context, version);
+            let uploads = (0..upload_count).map(|salt| {
+                let (program, bytes) = (hash_value("program", &salt), vec![0]);
+                let action = Action::UploadProgram { program, chunk_index: 32, chunk_count, bytes };
+                sign_action(application.node.get_genesis(), ACCOUNT_COUNT, salt, action)
+            });
+            let parent = Arc::new(Block::create_genesis(application.node.get_chain_id()));
+            let block = create_child(&parent, parent.header.state, uploads.collect());
+            assert_eq!(application.verify(block, vec![parent]).await, expected);
+        })
+        .unwrap();
+    }
+}

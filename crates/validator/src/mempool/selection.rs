@@ -8,6 +8,7 @@ use super::budget::RefusalBudget;
 use super::pool::{Entry, TransactionPool};
 use super::read_set::RecordingState;
 use super::{Checker, Contents, LANE_PRIORITY, Mempool, collect_jobs, v3};
+use gerdt_ledger::estimate_base_cost_us;
 use gerdt_store::Snapshot;
 use gerdt_types::limits::{LANE_RESERVED_BYTES, MAX_BLOCK_BYTES};
 use gerdt_types::{Action, Block, Hash, Lane, StorageError, Transaction, get_encoded_length};
@@ -19,6 +20,8 @@ const LANE_COST_PERCENT: u64 = 40;
 /// The estimated execution time up to which lanes use what the others leave, unless execution lags.
 /// The estimates are for the worst case, so such a block normally takes under one interval.
 const BLOCK_COST_PERCENT: u64 = 160;
+/// Voters refuse a costlier block. The margin is for watermarks and other releases' estimates.
+const MAX_PROPOSAL_COST_PERCENT: u64 = 2 * BLOCK_COST_PERCENT;
 /// A leader admits four blocks' transactions before its turn, so it lags when the others do not.
 const MAX_NORMAL_LAG_BLOCKS: usize = 2;
 /// The lanes in order of priority, each with the most unapplied ancestors behind which a leader
@@ -59,6 +62,16 @@ impl Mempool {
         applied_count: usize,
     ) -> Result<Selection, StorageError> {
         self.fill_block(ancestors, None, ancestors.len() - applied_count)
+    }
+
+    /// Returns whether `transactions` cost more than any that an honest leader selects.
+    pub fn exceeds_cost_limit(&self, transactions: &[Transaction]) -> bool {
+        let mut costs_us = Vec::from_iter(transactions.iter().map(estimate_base_cost_us));
+        costs_us.sort_unstable();
+        // The last transaction of each lane may exceed its budget.
+        let costs_us = costs_us.into_iter().rev().skip(Lane::ALL.len());
+        costs_us.fold(0, u64::saturating_add)
+            > self.compute_interval_share_us(MAX_PROPOSAL_COST_PERCENT)
     }
 
     fn compute_interval_share_us(&self, percent: u64) -> u64 {

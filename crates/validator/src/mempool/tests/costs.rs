@@ -19,6 +19,7 @@ fn costly_uploads_neither_fill_a_block_nor_delay_another_account() {
 
     let selected = chain.select_transactions(&[]).transactions;
     assert!(transfers.iter().all(|transfer| selected.contains(transfer)));
+    assert!(!chain.get_mempool().exceeds_cost_limit(&selected));
     let upload_count = selected.len() - transfers.len();
     assert!((1..20).contains(&upload_count), "the block has {upload_count} uploads");
 }

@@ -87,3 +87,29 @@ fn the_stale_entries_of_an_account_with_costly_refusals_are_evicted_as_a_loss() 
     assert_eq!((status.transaction_count, status.is_synced), (1, false));
     assert_eq!(chain.select_transactions(&[]).transactions, [transfer]);
 }
+
+/// Each claim of 141 bytes reads a trace of 33 KB, and is then refused for its funds.
+#[test]
+#[should_panic(expected = "known issue refused-claims-slow-blocks")]
+fn the_refused_claims_of_an_accepted_block_stay_within_the_cost_limit() {
+    let chain = TestChain::new();
+    let first_claim = chain.sign_claim(LEASE_HOLDER, 0);
+    let mut action = first_claim.body.action.clone();
+    let Action::Claim { trace: reference, .. } = &mut action else { unreachable!() };
+    let TraceReference::Full(trace) = reference else { unreachable!() };
+    *reference = TraceReference::Digest(trace.compute_digest());
+    chain.execute_block(vec![first_claim]);
+    let claims = vec![sign_action(&chain.genesis, ACCOUNT_COUNT, 0, action); 7000];
+
+    let mempool = chain.get_mempool();
+    let state = RecordingState::new(mempool.contents.lock().state.clone());
+    let checker = Checker::new(&chain.genesis, &state).unwrap();
+    for (claim, id) in claims.iter().zip(mempool.compute_ids(&claims)) {
+        checker.check_transaction(claim, &id).unwrap().unwrap_err();
+    }
+    let work = Duration::from_micros(checker.get_work_us());
+    assert!(
+        mempool.exceeds_cost_limit(&claims) || work < 4 * mempool.tick_interval,
+        "known issue refused-claims-slow-blocks: the checks count as {work:?}"
+    );
+}
