@@ -2,8 +2,8 @@
 
 **Found by** the tester of consensus, a model, by reading.
 
-**Symptom.** Only the unit test shows it clearly. Under 32 clients that repeated 1,024 costly declarations, four validators on a busy
-machine made 49 blocks in 20 s, with gaps of at most 0.6 s.
+**Symptom.** Only the unit test shows it. Under 32 clients that repeated 1,024 costly declarations, four validators on a busy
+machine made 49 blocks in 20 s, with gaps of at most 0.6 s, before and after the fix.
 
 **Cause.** If a block executed during a request's checks, the admission repeated all of them under the lock.
 
