@@ -166,3 +166,10 @@ async fn the_documented_self_signed_certificate_certifies_no_other_host() {
         network.devnet.kill_nodes(|other| other.name == node.name).unwrap();
     }
 }
+
+#[test]
+fn the_documented_rotation_keeps_the_url_of_the_ceremony() {
+    let words = include_str!("../../../../docs/deployment.md").split_whitespace();
+    let urls = Vec::from_iter(words.filter(|word| word.ends_with("://alpha.example:7601")));
+    assert!(urls.len() >= 3 && urls.iter().all(|url| url.starts_with("https://")), "{urls:?}");
+}
