@@ -4,7 +4,7 @@ use super::genesis::validate_fault_tolerance;
 use crate::json_file::{create_json, read_json};
 use crate::{context::Context, output::print_message, output::warn_without_quorum};
 use anyhow::{Context as _, Result, ensure};
-use gerdt_client::{Client, Signer, decode_rows, files::read_key};
+use gerdt_client::{Client, Signer, WriteError, decode_rows, files::read_key};
 use gerdt_types::tables::{
     ActiveValidators, HandoverValidators, HandoverWaivers, Handovers, ShardHolders, Table,
     ValidatorApprovals, ValidatorChanges,
@@ -16,7 +16,11 @@ use gerdt_types::{
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::io::{self, Write};
+use std::time::{Duration, Instant};
 use std::{collections::BTreeMap, path::PathBuf};
+
+/// How long an approval that is refused as closed waits for the proof of the approved change.
+const CERTIFICATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -136,12 +140,41 @@ impl Command {
             let digest = validators.compute_digest();
             let action = Action::ApproveValidators { set_index: current.set_index, validators };
             let outcome = client.submit_action(&signer, action).await;
-            outcome.with_context(|| format!("operator {}", signer.get_account()))?;
-            if allow_data_loss {
-                waive_handover(&client, &signer, digest).await?;
+            match outcome {
+                Ok(_) if allow_data_loss => waive_handover(&client, &signer, digest).await?,
+                Ok(_) => {}
+                Err(error)
+                    if is_surplus_approval(&client, &error, current.set_index, digest).await? => {}
+                Err(error) => {
+                    return Err(error).context(format!("operator {}", signer.get_account()));
+                }
             }
         }
         Membership::fetch(&client).await?.print_status(context, &client)
+    }
+}
+
+/// Whether `error` refuses the approval of `digest` because that change has become certain.
+async fn is_surplus_approval(
+    client: &Client,
+    error: &WriteError,
+    set_index: u32,
+    digest: Hash,
+) -> Result<bool> {
+    if error.get_refusal() != Some(&Refusal::ApprovalsClosed { set_index }) {
+        return Ok(false);
+    }
+    // A mempool refuses by its executed state, which is certified a few blocks later.
+    let block_interval = Duration::from_millis(client.get_genesis().parameters.block_interval_ms);
+    let deadline = Instant::now() + CERTIFICATION_TIMEOUT;
+    loop {
+        let row = client.get_row::<ValidatorChanges>(&set_index).await?;
+        if row.value.is_some() || Instant::now() >= deadline {
+            return Ok(row
+                .value
+                .is_some_and(|change| change.validators.compute_digest() == digest));
+        }
+        tokio::time::sleep(block_interval).await;
     }
 }
 

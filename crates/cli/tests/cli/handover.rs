@@ -7,6 +7,7 @@ use gerdt_testkit::devnet::{DevnetOptions, NodeRole};
 use gerdt_types::Parameters;
 use gerdt_types::tables::{ActiveValidators, Handovers};
 use serde_json::{Value, json};
+use std::{fs::File, process::Command};
 
 const EPOCH_BLOCKS: u64 = 40;
 const REMOVAL: &str = "--remove validator-4 --remove validator-5 --remove validator-6";
@@ -90,6 +91,42 @@ async fn a_quorum_can_waive_the_handover() {
         client.get_row::<ActiveValidators>(&()).await.is_ok_and(|row| row.value.is_some())
     })
     .await;
+}
+
+/// The command reads its proposal after the chain's state, so a FIFO suspends it between the two.
+#[tokio::test]
+async fn a_surplus_approval_succeeds_if_its_change_becomes_certain_meanwhile() {
+    let parameters = Parameters { epoch_length_blocks: 10_000, ..Parameters::for_devnet() };
+    let network = TestNetwork::start(DevnetOptions { parameters, ..create_options() }).await;
+    network.submit_results(&[1000]).await;
+    network.wait_until_stored().await;
+    let mut approvals = Vec::new();
+    for (name, index) in [("change", 3), ("other", 2)] {
+        let propose = format!("validator-set propose --remove validator-{index}");
+        network.run_command(&format!("{propose} --output {name}.json")).await;
+        let path = network.get_file_path(name);
+        assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+        let mut command = network.create_command(&format!(
+            "validator-set approve {name} --operator-key-file nodes/validator-3/node.key \
+             --allow-data-loss"
+        ));
+        let output = tokio::spawn(async move { command.output().await.unwrap() });
+        let fifo = tokio::task::spawn_blocking(|| File::create(path)).await.unwrap().unwrap();
+        approvals.push((name, fifo, output));
+    }
+    network.approve_change(&[0, 1, 2], " --allow-data-loss").await;
+    wait_until("the change is certain", async || {
+        let status: Value = network.run_json("validator-set show").await;
+        !status["approved"].is_null() && status["handover_awaits"].is_null()
+    })
+    .await;
+    for (name, mut fifo, output) in approvals {
+        let mut proposal = File::open(network.get_file_path(&format!("{name}.json"))).unwrap();
+        std::io::copy(&mut proposal, &mut fifo).unwrap();
+        drop(fifo);
+        let output = output.await.unwrap();
+        assert_eq!(output.status.success(), name == "change", "{output:?}");
+    }
 }
 
 /// Validator 2 stays but is down, and validator 1 withholds the watermarks that a quorum then needs.
