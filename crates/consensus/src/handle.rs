@@ -28,7 +28,10 @@ impl ConsensusHandle {
         let status = self.0.status.lock();
         matches!(
             status.voting,
-            VotingState::Voting | VotingState::Recovering | VotingState::Disconnected { .. }
+            VotingState::Voting
+                | VotingState::Recovering
+                | VotingState::Stalled
+                | VotingState::Disconnected { .. }
         ) && status.is_execution_current()
     }
 

@@ -68,6 +68,8 @@ pub enum VotingState {
     },
     /// The engine runs, but lacks a notarized block or a certificate that its next block needs.
     Recovering,
+    /// The engine runs, but executes no block although the peers finalize more.
+    Stalled,
     Voting,
 }
 
@@ -89,6 +91,10 @@ impl fmt::Display for VotingState {
             Self::Recovering => {
                 write!(formatter, "recovering: fetching blocks that are not final yet")
             }
+            Self::Stalled => write!(
+                formatter,
+                "not voting: executes no block while its peers finalize; check its disk"
+            ),
             Self::Voting => write!(formatter, "voting"),
         }
     }

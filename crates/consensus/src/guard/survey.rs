@@ -113,7 +113,16 @@ impl<E: Runtime> Surveyor<E> {
         tip
     }
 
-    /// Requests every peer's tip. Outside a survey this fetches only validator set changes.
+    /// Raises `tip` to the valid certificates of the unprocessed replies. Call it outside a survey.
+    pub fn drain_replies(&self, tip: &mut Tip, rng: &mut impl CryptoRng, epoch: u64) {
+        let committee = self.shared.get_committee(epoch);
+        let replies = take(&mut self.replies.lock().certificates);
+        for certificates in replies.into_values() {
+            add_reply(tip, rng, &committee, epoch, certificates);
+        }
+    }
+
+    /// Requests every peer's tip, or the first validator set change that this validator lacks.
     pub fn broadcast_request(&self, epoch: u64) {
         let known_change_count = self.shared.get_verifier().get_changes().len() as u32;
         let nonce = self.replies.lock().nonce;

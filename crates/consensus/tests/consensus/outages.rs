@@ -23,6 +23,42 @@ fn a_disconnected_validator_reports_that_and_keeps_serving() {
 }
 
 #[test]
+fn a_validator_with_a_stalled_disk_reports_that_it_does_not_vote() {
+    run_cluster(1, create_genesis(4, 10_000), async |cluster| {
+        cluster.wait_for_blocks(3).await;
+        cluster.nodes[0].host.set_extra_sync_latency(Duration::from_secs(40));
+        cluster.sleep_ms(30_000).await;
+        let handle = cluster.nodes[0].get_handle();
+        let expected = "not voting: executes no block while its peers finalize; check its disk";
+        assert_eq!(handle.get_status().voting.to_string(), expected);
+        assert!(handle.is_caught_up());
+
+        // The validators of a halted chain are healthy, and the stalled one is still reported.
+        cluster.nodes[3].host.kill_process();
+        cluster.sleep_ms(5000).await;
+        assert_eq!(handle.get_status().voting.to_string(), expected);
+        assert_eq!(cluster.nodes[1].get_handle().get_status().voting, VotingState::Voting);
+
+        cluster.nodes[0].host.set_extra_sync_latency(Duration::ZERO);
+        cluster.wait_for_blocks(3).await;
+        cluster.wait_until(|| handle.get_status().voting == VotingState::Voting).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue halt-hides-stalled-disk")]
+fn a_stalled_disk_that_halts_the_chain_is_reported() {
+    let state = run_cluster(1, create_genesis(4, 10_000), async |cluster| {
+        cluster.wait_for_blocks(3).await;
+        cluster.nodes[3].host.kill_process();
+        cluster.nodes[0].host.set_extra_sync_latency(Duration::from_secs(90));
+        cluster.sleep_ms(60_000).await;
+        cluster.nodes[0].get_handle().get_status().voting
+    });
+    assert_ne!(state, VotingState::Voting, "known issue halt-hides-stalled-disk");
+}
+
+#[test]
 fn a_validator_whose_peers_have_pruned_its_epoch_is_not_caught_up() {
     run_cluster(2, create_genesis(4, 100), async |cluster| {
         cluster.wait_for_blocks(3).await;
