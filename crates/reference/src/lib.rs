@@ -7,7 +7,7 @@ use gerdt_engine::{
 };
 use gerdt_formats::JobList;
 use gerdt_types::{JobSpec, PROTOCOL_VERSION, hash_program, settle_outcome};
-use gerdt_vm::SharedData;
+use gerdt_vm::{MachineVersion, SharedData};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use std::{cmp::Reverse, collections::HashMap, sync::Arc, time::Duration};
@@ -26,18 +26,19 @@ pub fn execute_jobs(
     engine: Engine,
     on_job_done: impl Fn() + Sync,
 ) -> Result<ReferenceRun> {
-    execute_jobs_with_data(list, None, engine, on_job_done)
+    execute_jobs_with_data(list, None, MachineVersion::LATEST, engine, on_job_done)
 }
 
-/// Like [`execute_jobs`], for jobs that may name the data file `data`.
+/// Like [`execute_jobs`], for jobs that may name the data file `data`. RV64GC programs run on `version`.
 pub fn execute_jobs_with_data(
     list: &JobList,
     data: Option<Arc<SharedData>>,
+    version: MachineVersion,
     engine: Engine,
     on_job_done: impl Fn() + Sync,
 ) -> Result<ReferenceRun> {
     let programs = (list.programs.iter())
-        .map(|elf| Ok((hash_program(elf), LoadedProgram::load(elf, engine)?)))
+        .map(|elf| Ok((hash_program(elf), LoadedProgram::load_for_version(elf, version, engine)?)))
         .collect::<Result<HashMap<_, _>>>()?;
     // Longest first, so that no core starts a long job while the others finish.
     let mut queue: Vec<_> = list.jobs.iter().enumerate().collect();

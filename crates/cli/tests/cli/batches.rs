@@ -209,6 +209,42 @@ async fn a_dry_run_spends_nothing_and_states_what_the_submission_costs() {
     assert!(network.run_command(&format!("{command} --dry-run")).await.contains("exists"));
 }
 
+/// Only version 3 pays `i32::MAX`. The sample refuses a read of absent input on both.
+#[tokio::test]
+async fn run_local_reproduces_a_batch_of_either_machine_version() {
+    let network = TestNetwork::start(DevnetOptions::default()).await;
+    let write_model = |load_offset: u64| {
+        let code = [
+            load_immediate(T0, gerdt_vm::layout::INPUT_BASE + load_offset),
+            vec![ld(T1, T0, 0)],
+            load_immediate(T0, gerdt_vm::layout::v2::PAYOUT_ADDRESS),
+            load_immediate(T1, i32::MAX as u64),
+            vec![sd(T1, T0, 0)],
+            exit_program(0),
+        ];
+        let elf = build_extended_elf(&code.concat(), &[]);
+        fs::write(network.get_file_path("model.elf"), elf).unwrap();
+    };
+    let fetch_outcome = async |arguments: &str| {
+        let row = network.run_json::<Vec<ReportRow>>(arguments).await.remove(0);
+        (row.payout, row.status, row.step_count, row.result_root)
+    };
+    write_model(0);
+    let text = "job_id,beneficiary,limit,step_limit,input\na,b,5,1e6,x\n";
+    fs::write(network.get_file_path("jobs.csv"), text).unwrap();
+    for (batch_id, option, payout) in [("new", "", 500), ("old", " --machine-version 2", 0)] {
+        let arguments = format!("jobs.csv --program model.elf{option}");
+        network.run_command(&format!("batch submit {arguments} --batch-id {batch_id}")).await;
+        network.create_command(&format!("batch wait {batch_id}")).output().await.unwrap();
+        let expected = fetch_outcome(&format!("batch report {batch_id}")).await;
+        assert_eq!(expected.0, Some(Amount(payout)));
+        assert_eq!(fetch_outcome(&format!("batch run-local {arguments}")).await, expected);
+    }
+    write_model(8192);
+    let command = "batch run-local jobs.csv --program model.elf --machine-version 2";
+    assert!(network.run_failing_command(command).await.contains("8192"));
+}
+
 #[tokio::test]
 async fn a_closed_pipe_is_not_an_error() {
     let directory = tempfile::tempdir().unwrap();

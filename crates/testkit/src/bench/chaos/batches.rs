@@ -123,8 +123,15 @@ impl RecordingClient {
         let kinds = BatchKind::CYCLE.into_iter().cycle().take_while(|_| load.is_active());
         for (index, kind) in kinds.enumerate() {
             let (list, data) = kind.generate_jobs(load.batch_job_count, &mut rng)?;
-            let execute_jobs =
-                || execute_jobs_with_data(&list, data.clone(), Engine::default(), || ());
+            let execute_jobs = || {
+                execute_jobs_with_data(
+                    &list,
+                    data.clone(),
+                    gerdt_vm::MachineVersion::LATEST,
+                    Engine::default(),
+                    || (),
+                )
+            };
             let rows = block_in_place(execute_jobs)?.rows;
             let request = BatchRequest {
                 rates: Default::default(),
