@@ -2,6 +2,7 @@
 
 mod equal_loads;
 mod fleet;
+mod locked_bonds;
 mod simulation;
 mod understated_times;
 mod unfunded_challenges;
