@@ -15,15 +15,11 @@ extern volatile uintptr_t gerdt_data_start;
 extern uintptr_t gerdt_data_end;
 _Noreturn void gerdt_fail_absent_data(void);
 
-bool gerdt_is_data_file(int descriptor) {
-    struct stat status, data_status;
-    return gerdt_data_end > gerdt_data_start && !fstat(descriptor, &status) && !stat("data", &data_status) &&
-           status.st_ino == data_status.st_ino;
-}
-
 /* Models omit optional values from their input, so only the data file counts. */
 static void fail_if_data(int descriptor) {
-    if (gerdt_is_data_file(descriptor))
+    struct stat status, data_status;
+    if (gerdt_data_end > gerdt_data_start && !fstat(descriptor, &status) && !stat("data", &data_status) &&
+        status.st_ino == data_status.st_ino)
         gerdt_fail_absent_data();
 }
 

@@ -90,7 +90,7 @@ if [ "$machine_version" = 1 ]; then
         "-Wl,--wrap="{malloc,calloc,realloc,memalign,aligned_alloc,free,__adddf3,__subdf3,__muldf3,__divdf3,sqrt})
 else
     export GERDT_ASSEMBLER=riscv64-linux-gnu-as GERDT_CHECKS_READS=1
-    sources+=("$sdk_directory"/{absent_bytes,float_traps,ilogb,packed_elements,signed_char,writable_mappings}.c)
+    sources+=("$sdk_directory"/{absent_bytes,float_traps,ilogb,packed_elements,signed_char}.c)
     link_options+=("-Wl,--wrap="{localeconv,{i,l}logb{,f,l}} "-Wl,--defsym=_ZNKSt5ctypeIwE8do_widenEc=gerdt_widen_char"
         "-Wl,--defsym=_ZNKSt5ctypeIcE"{8do_widenEc,9do_narrowEcc}"=gerdt_copy_char"
         "-Wl,--defsym=_ZNKSt5ctypeIcE10do_to"{upperEc=gerdt_convert_to_upper,lowerEc=gerdt_convert_to_lower})
@@ -117,10 +117,6 @@ build_model() {
 
 # A source that maps the data file may pass the pointer to the others, so these are compiled again with checked loads.
 # Standard input and pipes can be read only once.
-is_piped=
-for argument; do if [ "$argument" = - ] || [ -p "$argument" ]; then is_piped=1; fi; done
-[ -z "$is_piped" ] || export GERDT_MAPS_DATA=${GERDT_MAPS_DATA-1}
-export GERDT_REPORT_DIRECTORY=$object_directory
-build_model "$@"
-reports=("$object_directory"/mapping.*)
-if [ -z "$is_piped" ] && [ ${#reports[@]} -gt 1 ]; then GERDT_MAPS_DATA=${reports[-1]##*.} build_model "$@" -w; fi
+for argument; do if [ "$argument" = - ] || [ -p "$argument" ]; then export GERDT_MAPS_DATA=1; fi; done
+GERDT_REPORT_DIRECTORY=$object_directory build_model "$@"
+if [ -e "$object_directory/checked" ] && [ -e "$object_directory/unchecked" ]; then GERDT_MAPS_DATA=1 build_model "$@" -w; fi

@@ -21,6 +21,14 @@ program packed_arrays
     case ('vector'); value = sum(pack(max(levels, 0d0), mask, grid))
     case ('allocate'); depths = pack(max(levels, 0d0), mask); value = sum(depths)
     case ('section'); grid(4:1:-3) = pack(max(levels(3:1:-1), 0d0), mask(3:1:-1)); value = sum(grid)
+    case ('constructor'); value = sum(pack([(max(levels(index), 0d0), index = 1, size(levels))], mask))
+    case ('marker'); levels(2) = -4733; value = sum(pack(int(levels, 2), mask))
+    case ('openmp')
+        !$omp parallel do
+        do index = 1, 2
+            grid(index) = sum(pack(max(levels, 0d0), mask))
+        end do
+        value = sum(grid)
     case ('associate')
         associate (elements => max(levels, 0d0))
             value = sum(pack(elements, mask)) + elements(1)

@@ -80,9 +80,8 @@ static void check_edge_arguments(void) {
     PRINT_ERROR(poll(&(struct pollfd){data, POLLRDNORM, 0}, 1, 0));
     PRINT_ERROR(mmap(NULL, 4096, PROT_READ, 0, data, 0));
     PRINT_ERROR(mmap(NULL, 4096, PROT_READ, MAP_PRIVATE, data, 1));
-    /* A mapping holds the whole of its last page. The SDK's checks would fail a direct load past the file's end. */
-    int (*volatile compare_bytes)(const void *, const void *, size_t) = memcmp;
-    PRINT(map_data(1, PROT_READ | PROT_WRITE)[4095] + compare_bytes(map_data(12288, PROT_READ | PROT_WRITE) + 12287, "", 1));
+    /* A mapping holds the whole of its last page. */
+    PRINT(map_data(1, PROT_READ | PROT_WRITE)[4095] + map_data(12288, PROT_READ | PROT_WRITE)[12287]);
 
     /* The pages of a file are reused for anonymous memory. */
     munmap(map_data(8192, PROT_READ | PROT_WRITE), 8192);

@@ -13,7 +13,7 @@
 
 - **Failed attempt:** `-fno-builtin-roundeven` changes nothing in clang 14. Nor does `-fno-builtin-copysign` apply to the explicit builtin.
 - **Cost:** A call for each computed element of the first argument of `pack`.
-- **Scope:** Only integers and reals of up to 8 bytes that go directly to `pack` get a marker. Any other array, such as that of a `reshape` inside `pack`, is a case of [fortran-overwritten-nan-fails](fortran-overwritten-nan-fails.md).
+- **Scope:** [Some uses of `pack` still fail](pack-still-fails-dropped-nan.md). Only integers and reals of up to 8 bytes that go directly to `pack` get a marker. Any other array, such as that of a `reshape` inside `pack`, is a case of [fortran-overwritten-nan-fails](fortran-overwritten-nan-fails.md).
 - **Tests:** `a_nan_assigned_to_an_empty_section_does_not_fail_the_job`, `a_guarded_roundeven_of_a_nan_does_not_fail_a_clang_build`,
   `a_guarded_builtin_copysign_of_a_nan_does_not_fail_a_clang_build`, `a_nan_that_merge_selects_for_an_empty_section_does_not_fail_the_job`,
   `a_nan_that_pack_drops_does_not_fail_the_job`, `an_invalid_element_fails_the_job_exactly_if_pack_selects_it`.

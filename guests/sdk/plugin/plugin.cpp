@@ -1,5 +1,6 @@
 #include "plugin.h"
 
+#include "output.h"
 #include "plugin-version.h"
 
 int plugin_is_GPL_compatible;
@@ -52,8 +53,8 @@ tree insert_value(gimple_stmt_iterator &position, tree expression) {
     return force_gimple_operand_gsi(&position, unshare_expr(expression), true, NULL_TREE, true, GSI_SAME_STMT);
 }
 
-// Inserts `call` before `position`, under the condition that `value` is zero.
-void insert_call_if_zero(gimple_stmt_iterator position, tree value, gcall *call) {
+// Inserts before `position` a call of `fail_function`, which does not return, under the condition that `value` is zero.
+void insert_failure_if_zero(gimple_stmt_iterator position, tree value, tree fail_function) {
     free_dominance_info(CDI_DOMINATORS);
     gcond *condition = gimple_build_cond(EQ_EXPR, value, build_zero_cst(TREE_TYPE(value)), NULL_TREE, NULL_TREE);
     gsi_insert_before(&position, condition, GSI_SAME_STMT);
@@ -61,18 +62,12 @@ void insert_call_if_zero(gimple_stmt_iterator position, tree value, gcall *call)
     basic_block block = gimple_bb(condition);
     edge success = split_block(block, condition);
     success->flags = EDGE_FALSE_VALUE;
-    basic_block call_block = create_empty_bb(block);
-    add_bb_to_loop(call_block, gimple_call_noreturn_p(call) ? current_loops->tree_root : block->loop_father);
-    make_edge(block, call_block, EDGE_TRUE_VALUE)->probability = profile_probability::never();
-    call_block->count = profile_count::zero();
-    if (!gimple_call_noreturn_p(call))
-        make_single_succ_edge(call_block, success->dest, EDGE_FALLTHRU);
-    position = gsi_start_bb(call_block);
-    gsi_insert_after(&position, call, GSI_NEW_STMT);
-}
-
-void insert_failure_if_zero(gimple_stmt_iterator position, tree value, tree fail_function) {
-    insert_call_if_zero(position, value, gimple_build_call(fail_function, 0));
+    basic_block failure = create_empty_bb(block);
+    add_bb_to_loop(failure, current_loops->tree_root);
+    make_edge(block, failure, EDGE_TRUE_VALUE)->probability = profile_probability::never();
+    failure->count = profile_count::zero();
+    position = gsi_start_bb(failure);
+    gsi_insert_after(&position, gimple_build_call(fail_function, 0), GSI_NEW_STMT);
 }
 
 int plugin_init(plugin_name_args *plugin, plugin_gcc_version *version) {
@@ -93,7 +88,6 @@ int plugin_init(plugin_name_args *plugin, plugin_gcc_version *version) {
     };
     for (register_pass_info &pass : passes)
         register_callback(plugin->base_name, PLUGIN_PASS_MANAGER_SETUP, NULL, &pass);
-    register_callback(plugin->base_name, PLUGIN_ALL_IPA_PASSES_START, redirect_mapping_functions, NULL);
     register_callback(plugin->base_name, PLUGIN_FINISH_UNIT, report_load_checks, NULL);
     register_callback(plugin->base_name, PLUGIN_FINISH_UNIT, emit_language_marker, NULL);
     return 0;

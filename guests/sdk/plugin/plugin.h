@@ -19,7 +19,6 @@
 #include "context.h"
 #include "internal-fn.h"
 #include "langhooks.h"
-#include "output.h"
 #include "ssa.h"
 #include "tree-cfg.h"
 #include "tree-dfa.h"
@@ -33,7 +32,6 @@ const bool allows_nan = getenv("GERDT_ALLOWS_NAN") && *getenv("GERDT_ALLOWS_NAN"
 tree declare_function(const char *name, tree type);
 tree insert_value(gimple_stmt_iterator &position, tree expression);
 void insert_failure_if_zero(gimple_stmt_iterator position, tree value, tree fail_function);
-void insert_call_if_zero(gimple_stmt_iterator position, tree value, gcall *call);
 
 // calls.cpp
 bool prepare_call(tree call, gimple_seq *prefix);
@@ -54,7 +52,6 @@ void mark_packed_elements(function *body);
 // reads.cpp
 void record_callee(tree call);
 void report_load_checks(void *event_data, void *user_data);
-void redirect_mapping_functions(void *event_data, void *user_data);
 void check_data_loads(function *body);
 void record_discarded_reads(function *body);
 void check_discarded_reads(function *body);

@@ -12,15 +12,10 @@ const char DISCARDED_ATTRIBUTE[] = "gerdt discarded";
 const bool checks_reads = getenv("GERDT_CHECKS_READS") && *getenv("GERDT_CHECKS_READS");
 // The logarithm of the checked bytes after the data file: a page, or on version 1, which never traps there, the file's maximum size.
 const int checked_range_shift = checks_reads ? 12 : exact_log2(GERDT_MAX_DATA_BYTES);
-// The values of GERDT_MAPS_DATA. The checks for a writable mapping include those for a read-only one.
-enum Mapping { NO_MAPPING, READ_ONLY_MAPPING, WRITABLE_MAPPING };
-const char *const declared_mapping = getenv("GERDT_MAPS_DATA");
-// The mapping of the data file to which this translation unit obtains a pointer, or may receive one.
-Mapping data_mapping = !declared_mapping ? NO_MAPPING : atoi(declared_mapping) == WRITABLE_MAPPING ? WRITABLE_MAPPING : READ_ONLY_MAPPING;
+// Whether this translation unit obtains a pointer to the data file, or may receive one.
+bool maps_data = getenv("GERDT_MAPS_DATA");
 // Whether it can notice a short read without the read's result.
 bool queries_file_position;
-
-bool checks_tails() { return checks_reads && data_mapping == WRITABLE_MAPPING; }
 
 bool is_listed(const char *name, std::initializer_list<const char *> names) {
     for (const char *listed_name : names)
@@ -127,8 +122,8 @@ bool is_used(gimple_seq body, tree value, int max_copy_count = 2) {
     return false;
 }
 
-tree declare_variable(const char *symbol) {
-    tree name = get_identifier(symbol);
+tree declare_data_end() {
+    tree name = get_identifier("gerdt_data_end");
     if (varpool_node *node = varpool_node::get_for_asmname(name))
         return node->decl;
     tree declaration = build_decl(BUILTINS_LOCATION, VAR_DECL, name, sizetype);
@@ -137,7 +132,7 @@ tree declare_variable(const char *symbol) {
     return varpool_node::get_create(declaration)->decl;
 }
 
-// A read, or for list_stores a write, of `byte_count` bytes at `address`, by `statement`.
+// A read of `byte_count` bytes at `address`, by `statement`.
 struct Load {
     gimple *statement;
     tree address, byte_count;
@@ -180,12 +175,11 @@ void list_loads(gimple *statement, vec<Load> &loads) {
             loads.safe_push({statement, gimple_call_arg(statement, 1), gimple_call_arg(statement, 2)});
 }
 
-// A byte load or a copy may include the zero that terminates a text.
-bool allows_terminator(const Load &load) { return integer_onep(load.byte_count) || gimple_call_builtin_p(load.statement, BUILT_IN_NORMAL); }
-
 // Fails the job before `load` if it ends in the checked range after `data_end`.
 void insert_check(const Load &load, tree data_end, tree fail_function) {
-    tree last_offset = size_binop(MINUS_EXPR, fold_convert(sizetype, load.byte_count), size_int(1 + allows_terminator(load)));
+    // A byte load or a copy may include the zero that terminates a text.
+    bool allows_terminator = integer_onep(load.byte_count) || gimple_call_builtin_p(load.statement, BUILT_IN_NORMAL);
+    tree last_offset = size_binop(MINUS_EXPR, fold_convert(sizetype, load.byte_count), size_int(1 + allows_terminator));
     tree last_address = size_binop(PLUS_EXPR, fold_convert(sizetype, load.address), last_offset);
     gimple_stmt_iterator position = gsi_for_stmt(load.statement);
     tree distance = insert_value(position, size_binop(MINUS_EXPR, last_address, data_end));
@@ -193,104 +187,39 @@ void insert_check(const Load &load, tree data_end, tree fail_function) {
     insert_failure_if_zero(position, range_index, fail_function);
 }
 
-// Appends what `statement` may write. For a function of another translation unit, that is a byte at each pointer argument.
-void list_stores(gimple *statement, vec<Load> &stores) {
-    if (is_gimple_debug(statement) || gimple_clobber_p(statement))
-        return;
-    walk_stmt_load_store_ops(statement, &stores, NULL, record_load);
-    if (!is_gimple_call(statement) || gimple_call_flags(statement) & (ECF_CONST | ECF_PURE | ECF_RETURNS_TWICE))
-        return;
-    auto record_argument = [&](unsigned index, tree byte_count) {
-        tree argument = gimple_call_arg(statement, index);
-        if (POINTER_TYPE_P(TREE_TYPE(argument)) && may_point_to_data(argument))
-            stores.safe_push({statement, argument, byte_count});
-    };
-    for (built_in_function function : {BUILT_IN_MEMCPY, BUILT_IN_MEMMOVE, BUILT_IN_MEMPCPY, BUILT_IN_MEMSET, BUILT_IN_STRNCPY})
-        if (gimple_call_builtin_p(statement, function))
-            return record_argument(0, gimple_call_arg(statement, 2));
-    tree callee = gimple_call_fndecl(statement);
-    for (unsigned index = 0; (!callee || DECL_EXTERNAL(callee)) && index < gimple_call_num_args(statement); index++)
-        record_argument(index, size_one_node);
-}
-
-// Calls the function `name` of writable_mappings.c before `access`, if that ends in the range of the tails.
-// The last `exempt_bytes` bytes of `access` do not count.
-void insert_tail_check(const Load &access, int exempt_bytes, const char *name) {
-    gimple_stmt_iterator position = gsi_for_stmt(access.statement);
-    tree address = insert_value(position, fold_convert(sizetype, access.address));
-    tree byte_count = insert_value(position, size_binop(MINUS_EXPR, fold_convert(sizetype, access.byte_count), size_int(exempt_bytes)));
-    tree last_address = size_binop(PLUS_EXPR, address, size_binop(MINUS_EXPR, byte_count, size_one_node));
-    tree distance = size_binop(MINUS_EXPR, last_address, declare_variable("gerdt_tails_start"));
-    tree is_outside = insert_value(position, fold_build2(GE_EXPR, boolean_type_node, distance, declare_variable("gerdt_tails_bytes")));
-    tree callee = declare_function(name, build_function_type_list(void_type_node, sizetype, sizetype, NULL_TREE));
-    insert_call_if_zero(position, is_outside, gimple_build_call(callee, 2, address, byte_count));
-}
-
-// Whether the constant arguments of the `call` of mmap allow a writable mapping of a file.
-bool may_copy_file(tree call) {
-    const int TARGET_PROT_WRITE = 2, TARGET_MAP_ANONYMOUS = 0x20;
-    if (call_expr_nargs(call) != 6)
-        return false;
-    tree protection = CALL_EXPR_ARG(call, 2), flags = CALL_EXPR_ARG(call, 3);
-    return (TREE_CODE(protection) != INTEGER_CST || TREE_INT_CST_LOW(protection) & TARGET_PROT_WRITE) &&
-           (TREE_CODE(flags) != INTEGER_CST || !(TREE_INT_CST_LOW(flags) & TARGET_MAP_ANONYMOUS));
-}
-
 } // namespace
 
 void record_callee(tree call) {
     tree callee = get_callee_fndecl(call);
     const char *name = callee && DECL_NAME(callee) ? IDENTIFIER_POINTER(DECL_NAME(callee)) : "";
-    bool is_mmap = *name && DECL_EXTERNAL(callee) && is_listed(get_symbol(callee), {"mmap", "mmap64"});
-    if (is_mmap || !strcmp(name, "gerdt_get_data"))
-        data_mapping = MAX(data_mapping, is_mmap && may_copy_file(call) ? WRITABLE_MAPPING : READ_ONLY_MAPPING);
+    maps_data |= !strcmp(name, "gerdt_get_data") || (*name && DECL_EXTERNAL(callee) && is_listed(get_symbol(callee), {"mmap", "mmap64"}));
     queries_file_position |= is_listed(name, {"feof", "feof_unlocked", "ftell", "ftello"});
 }
 
-// Tells compile.sh and writable_mappings.c which checks this translation unit has.
+// Tells compile.sh whether this translation unit's loads are checked.
 void report_load_checks(void *, void *) {
-    const char *directory = getenv("GERDT_REPORT_DIRECTORY"), suffix[] = {char('0' + data_mapping), 0};
-    if (!directory)
-        return;
-    if (FILE *file = fopen(ACONCAT((directory, "/mapping.", suffix, NULL)), "w"))
+    const char *directory = getenv("GERDT_REPORT_DIRECTORY");
+    if (FILE *file = directory ? fopen(ACONCAT((directory, maps_data ? "/checked" : "/unchecked", NULL)), "w") : NULL)
         fclose(file);
-    if (asm_out_file && data_mapping != WRITABLE_MAPPING)
-        fputs("\t.weak gerdt_has_unchecked_stores\n\t.set gerdt_has_unchecked_stores, 1\n", asm_out_file);
-}
-
-// Makes every call and address of these functions refer to writable_mappings.c.
-void redirect_mapping_functions(void *, void *) {
-    cgraph_node *node;
-    FOR_EACH_FUNCTION(node)
-        if (checks_tails() && !node->definition && is_listed(get_symbol(node->decl), {"mmap", "mmap64", "munmap"}))
-            symtab->change_decl_assembler_name(node->decl, get_identifier(ACONCAT(("gerdt_checked_", get_symbol(node->decl), NULL))));
 }
 
 // Page protection is too coarse for the rest of the data file's last page.
 void check_data_loads(function *body) {
-    if (data_mapping == NO_MAPPING)
+    if (!maps_data)
         return;
-    auto_vec<Load> loads, stores;
+    auto_vec<Load> loads;
     basic_block block;
     FOR_EACH_BB_FN(block, body)
-        for (gimple_stmt_iterator position = gsi_start_bb(block); !gsi_end_p(position); gsi_next(&position)) {
+        for (gimple_stmt_iterator position = gsi_start_bb(block); !gsi_end_p(position); gsi_next(&position))
             list_loads(gsi_stmt(position), loads);
-            if (checks_tails())
-                list_stores(gsi_stmt(position), stores);
-        }
-    if (loads.is_empty() && stores.is_empty())
+    if (loads.is_empty())
         return;
     tree fail_function = declare_function("gerdt_fail_absent_data", build_function_type_list(void_type_node, NULL_TREE));
     TREE_THIS_VOLATILE(fail_function) = true;
     gimple_stmt_iterator entry = gsi_start_bb(split_edge(single_succ_edge(ENTRY_BLOCK_PTR_FOR_FN(body))));
-    tree data_end = force_gimple_operand_gsi(&entry, declare_variable("gerdt_data_end"), true, NULL_TREE, false, GSI_CONTINUE_LINKING);
-    for (const Load &load : loads) {
+    tree data_end = force_gimple_operand_gsi(&entry, declare_data_end(), true, NULL_TREE, false, GSI_CONTINUE_LINKING);
+    for (const Load &load : loads)
         insert_check(load, data_end, fail_function);
-        if (checks_tails())
-            insert_tail_check(load, allows_terminator(load), "gerdt_check_tail_load");
-    }
-    for (const Load &store : stores)
-        insert_tail_check(store, 0, "gerdt_remove_tails");
     mark_virtual_operands_for_renaming(body);
 }
 
