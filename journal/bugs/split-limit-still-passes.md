@@ -7,5 +7,5 @@
 - **Cost:** `250000,5000,` is refused before an ignored column.
 - **Still open:** `1234,5678` has the bytes of the limit 1234 and a postcode, and `1234,50 2027` those of that limit and an input of two numbers.
   No rule can refuse one sheet and accept the other. Two cells are assumed, because as one cell neither is a valid amount in cents.
-  Padded decimals before a known column pass too, as `250000,5000` under `limit,step_limit`. Each case lowers a limit by less than one unit.
+  Padded decimals before a known column pass too, as `250000,5000` under `limit,step_limit`. Each case lowers a limit by less than one unit, unless [a scale follows](scaled-split-limit-passes.md).
 - **Tests:** `a_split_limit_with_padded_decimals_or_an_exponent_is_refused` and the five after it, of which two are expected to fail.

@@ -27,6 +27,7 @@ const QUANTITY_COLUMNS: [&str; 6] =
     ["limit", "step_limit", "expected_steps", "memory_bytes", "steps", "result_bytes"];
 static CURRENCY_SIGN: LazyLock<regex::Regex> =
     LazyLock::new(|| regex::Regex::new(r"[\p{Sc}--¤]").expect("valid pattern"));
+/// Bytes that are different signs in two encodings occur twice.
 const LEGACY_CURRENCY_SIGNS: &[(&[u8], char)] = &[
     // Windows-1252.
     (b"\x80", '€'),
@@ -39,7 +40,10 @@ const LEGACY_CURRENCY_SIGNS: &[(&[u8], char)] = &[
     // The DOS code pages 437, 850 and 858.
     (b"\x9c", '£'),
     (b"\xd5", '€'),
-    // Windows-874.
+    (b"\x9d", '¥'),
+    // Windows-1255, Windows-1258 and Windows-874.
+    (b"\xa4", '₪'),
+    (b"\xfe", '₫'),
     (b"\xdf", '฿'),
     // Shift-JIS.
     (b"\x81\x8f", '￥'),
@@ -47,11 +51,17 @@ const LEGACY_CURRENCY_SIGNS: &[(&[u8], char)] = &[
     (b"\x81\x92", '￡'),
     // EUC-JP.
     (b"\xa1\xef", '￥'),
-    // GBK.
+    (b"\xa1\xf0", '＄'),
+    // GB 18030, which includes GBK.
+    (b"\xa2\xe3", '€'),
     (b"\xa3\xa4", '￥'),
     (b"\xa1\xe7", '＄'),
     // EUC-KR.
     (b"\xa3\xdc", '￦'),
+    (b"\xa3\xa4", '＄'),
+    (b"\xa2\xe6", '€'),
+    // Code page 950.
+    (b"\xa3\xe1", '€'),
 ];
 /// A title such as `Total: 1,250,000.00 EUR`, whose only commas group digits.
 static LABELLED_AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
@@ -72,6 +82,9 @@ static TITLE_VALUE: LazyLock<Regex> = LazyLock::new(|| {
     let period = r"Q[1-4]|(?:FY ?|\p{L}{3,}\.? )?(?:19|20)(?:[0-9][1-9]|[1-46-9]0)";
     Regex::new(&format!("^(?:(?:{date}){time}|{period}|v[0-9][0-9.]*)$")).expect("valid pattern")
 });
+/// A number whose dots mark decimals or digit groups, unlike those of a date.
+static PLAIN_NUMBER: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"^[0-9]+(?:\.[0-9]+|(?:\.[0-9]{3})*)$").expect("valid pattern"));
 /// Two cells and their separator that also read as one number with digit groups.
 static GROUPED_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"^[1-9][0-9]{0,2},[0-9]{3}(?:\.[0-9]+)?$").expect("valid pattern")
@@ -82,10 +95,13 @@ static DECIMAL_COMMA_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
 });
 /// A `limit`, a comma and a cell that also read as one amount. Any word can be a currency or a scale.
 static SPLIT_LIMIT: LazyLock<Regex> = LazyLock::new(|| {
-    let grouped = "[0-9]{1,3},[0-9]{3}[^0-9]";
+    let grouped = r"[0-9]{1,3},(?:[0-9]{3}[^0-9]| 000\b)";
     let number = r"[0-9]+(?:[.\s'’_][0-9]{3})*,[0-9]{1,3}(?:\.[0-9]+)?";
     let scientific = "[0-9],[0-9]+[eE][-+]?[0-9]";
-    Regex::new(&format!(r"^(?:{grouped}|{scientific}|{number}[-./:]*(?:[^-./:0-9]|$))"))
+    // After a limit of 100 or more, four digits and any other word are a postcode and a town.
+    let scale = r"(?i:k|m|mn|mln|mio|mrd|bn|tsd|thousand|mill?|[mb]ill?[ij][oa]\w+)\b";
+    let scaled = format!(r"[0-9]{{1,2}},[0-9]{{4,}}\s*\p{{L}}|[0-9]{{3}},[0-9]{{4,}}\s*{scale}");
+    Regex::new(&format!(r"^(?:{grouped}|{scientific}|{scaled}|{number}[-./:]*(?:[^-./:0-9]|$))"))
         .expect("valid pattern")
 });
 /// A [`SPLIT_LIMIT`] that is a whole amount and a rate, because no notation makes it one number.
@@ -194,11 +210,12 @@ impl CellPosition<'_> {
     }
 }
 
-/// Decodes UTF-8, or ASCII with no-break spaces and one of [`LEGACY_CURRENCY_SIGNS`].
+/// Returns each reading as UTF-8, or as ASCII with no-break spaces and one of
+/// [`LEGACY_CURRENCY_SIGNS`].
 /// Any other bytes can be a scale: GBK encodes `％` as Windows-1252 does `£¥`.
-fn decode_heading(heading: &[u8]) -> Option<String> {
+fn decode_heading(heading: &[u8]) -> Vec<String> {
     if let Ok(text) = str::from_utf8(heading) {
-        return Some(text.into());
+        return vec![text.into()];
     }
     let decode_ascii = |bytes: &[u8]| -> Option<String> {
         bytes
@@ -206,13 +223,12 @@ fn decode_heading(heading: &[u8]) -> Option<String> {
             .map(|&byte| matches!(byte, ..0x80 | 0xa0).then_some(char::from(byte)))
             .collect()
     };
-    decode_ascii(heading).or_else(|| {
-        LEGACY_CURRENCY_SIGNS.iter().find_map(|&(bytes, sign)| {
-            let index = heading.windows(bytes.len()).position(|window| window == bytes)?;
-            let (prefix, suffix) = (&heading[..index], &heading[index + bytes.len()..]);
-            Some(format!("{}{sign}{}", decode_ascii(prefix)?, decode_ascii(suffix)?))
-        })
-    })
+    let readings = LEGACY_CURRENCY_SIGNS.iter().filter_map(|&(bytes, sign)| {
+        let index = heading.windows(bytes.len()).position(|window| window == bytes)?;
+        let (prefix, suffix) = (&heading[..index], &heading[index + bytes.len()..]);
+        Some(format!("{}{sign}{}", decode_ascii(prefix)?, decode_ascii(suffix)?))
+    });
+    readings.chain(decode_ascii(heading)).collect()
 }
 
 impl Schema {
@@ -230,28 +246,27 @@ impl Schema {
         };
         name.filter(|name| {
             !QUANTITY_COLUMNS.contains(name)
-                || decode_heading(heading).is_some_and(|text| !text.contains(is_scale))
+                || decode_heading(heading).iter().any(|text| !text.contains(is_scale))
         })
     }
 
     fn validate_currency_sign(&self, heading: &[u8]) -> Result<(), String> {
-        let Some((currency, text)) = self.currency.zip(decode_heading(heading)) else {
-            return Ok(());
+        let Some(currency) = self.currency else { return Ok(()) };
+        let find_error = |text: String| {
+            let mut signs = CURRENCY_SIGN.find_iter(&text).map(|sign| match sign.as_str() {
+                "＄" => "$",
+                "￡" => "£",
+                "￥" => "¥",
+                "￦" => "₩",
+                sign => sign,
+            });
+            let sign = signs.find(|sign| !currency.symbol().symbol.contains(sign))?;
+            let code = currency.code();
+            Some(format!("column {text:?} has the sign {sign}, but the chain's currency is {code}"))
         };
-        let mut signs = CURRENCY_SIGN.find_iter(&text).map(|sign| match sign.as_str() {
-            "＄" => "$",
-            "￡" => "£",
-            "￥" => "¥",
-            "￦" => "₩",
-            sign => sign,
-        });
-        match signs.find(|sign| !currency.symbol().symbol.contains(sign)) {
-            Some(sign) => Err(format!(
-                "column {text:?} has the sign {sign}, but the chain's currency is {}",
-                currency.code()
-            )),
-            None => Ok(()),
-        }
+        // One reading without an error suffices.
+        let errors: Option<Vec<_>> = decode_heading(heading).into_iter().map(find_error).collect();
+        errors.into_iter().flatten().next().map_or(Ok(()), Err)
     }
 
     fn is_header(&self, record: &ByteRecord) -> bool {
@@ -540,17 +555,19 @@ impl TableRow<'_> {
                 || (name == "input" && DECIMAL_COMMA_NUMBER.is_match(text));
             let is_split_value = is_split_number && name != "job_id";
             let is_padded_limit = name == "limit" && PADDED_LIMIT.is_match(text);
-            let kind =
-                if is_split_limit || (is_suffix_ignored && (is_split_value || is_padded_limit)) {
-                    SplitKind::Number
-                } else if is_split_value
-                    || (is_suffix_ignored && is_split_text())
-                    || (!is_spaced && cells[index + 1].starts_with(b" "))
-                {
-                    SplitKind::Other
-                } else {
-                    is_split_number.then_some(SplitKind::Id)?
-                };
+            let kind = if is_split_limit
+                || (is_split_number && name == "step_limit")
+                || (is_suffix_ignored && (is_split_value || is_padded_limit))
+            {
+                SplitKind::Number
+            } else if is_split_value
+                || (is_suffix_ignored && is_split_text())
+                || (!is_spaced && cells[index + 1].starts_with(b" "))
+            {
+                SplitKind::Other
+            } else {
+                is_split_number.then_some(SplitKind::Id)?
+            };
             Some((name, kind))
         });
         splits.max_by_key(|&(_, kind)| kind)
@@ -602,9 +619,7 @@ impl SplitDetector {
             Some((name, SplitKind::Id)) if self.has_unequal_lengths => {
                 self.id_errors.entry(has_leading_zero).or_insert_with(|| create_error(name));
             }
-            _ if !suffix.is_empty()
-                && suffix.iter().all(|byte| matches!(byte, b'0'..=b'9' | b'.')) =>
-            {
+            _ if PLAIN_NUMBER.is_match(suffix) => {
                 self.max_disproved_key = self.max_disproved_key.max(Some(has_leading_zero));
             }
             _ => {}
@@ -769,6 +784,35 @@ impl<R: Read> Read for NewlineNormalizer<R> {
             }
             if output_count > 0 || input_count == 0 {
                 return Ok(output_count);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_legacy_sign_matches_the_currency_of_each_encoding_and_no_other() {
+        for (sign, expected_codes) in [
+            // Code page 949, GB 18030, and the code pages 950, 437 and 1258.
+            (&b"\xa2\xe6"[..], "EUR"),
+            (b"\xa2\xe3", "EUR"),
+            (b"\xa3\xe1", "EUR"),
+            (b"\x9d", "JPY"),
+            (b"\xfe", "VND"),
+            // GBK and EUC-KR; ISO 8859-15 and Windows-1255.
+            (b"\xa3\xa4", "JPY USD"),
+            (b"\xa4", "EUR ILS"),
+        ] {
+            for code in ["EUR", "GBP", "ILS", "JPY", "USD", "VND"] {
+                let currency = Currency::from_code(code);
+                let schema =
+                    Schema { required: &["limit"], optional: &[], supplementary: &[], currency };
+                let heading = [b"limit (", sign, b")"].concat();
+                let result = schema.parse_header(&ByteRecord::from(vec![heading]));
+                assert_eq!(result.is_ok(), expected_codes.contains(code), "{sign:x?} {code}");
             }
         }
     }

@@ -225,12 +225,19 @@ fn a_numeric_remark_hides_no_split_in_a_rectangular_file() {
 
 #[test]
 #[should_panic(expected = "known issue padded-header-hides-split")]
-fn a_split_beneficiary_or_step_limit_is_refused_in_a_rectangular_file() {
+fn a_split_beneficiary_or_count_is_refused_in_a_rectangular_file() {
     let results = [
         "job_id,limit,step_limit,expected_steps,memory_bytes,input,beneficiary,notes,\nj,9.00,9,,,5,Acme,Ltd,",
-        "job_id,beneficiary,limit,step_limit,input,\nj,p,9.00,250,500,",
+        "job_id,beneficiary,limit,step_limit,expected_steps,input,\nj,p,9.00,900000,250,500,",
     ].map(parse_jobs);
     assert!(results.iter().all(Result::is_err), "known issue padded-header-hides-split");
+}
+
+#[test]
+fn a_split_step_limit_is_refused_in_a_rectangular_file() {
+    let text = "job_id,beneficiary,limit,step_limit,input,\nj,p,9.00,250,500,";
+    assert!(parse_jobs(text).unwrap_err().contains("(step_limit): the value may continue"));
+    parse_jobs(&text.replace("250", "250000")).unwrap();
 }
 
 #[test]
@@ -381,4 +388,62 @@ fn a_split_limit_with_padded_decimals_is_refused_in_a_rectangular_file() {
 #[test]
 fn a_numbered_remark_hides_no_split_limit_with_a_unit() {
     assert!(!accepts_limits(",", &["1234,50 EUR", "900.5,2nd floor"]));
+}
+
+#[test]
+fn a_split_limit_with_four_decimals_and_a_scale_is_refused() {
+    for suffix in ["", ","] {
+        for limit in ["1,2345 Mio", "1,2500 Mio", "12,34567млн", "125,2345 million", "250, 000"]
+        {
+            assert!(!accepts_limits(suffix, &[limit]), "{limit}");
+        }
+        for cells in ["5000,1012 Amsterdam", "500,80331 München", "500,2027 flood", "5000,1200 m"]
+        {
+            assert!(accepts_limits(suffix, &[cells]), "{cells}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue split-limit-still-passes")]
+fn a_split_limit_with_padded_decimals_is_refused_before_a_known_column() {
+    let result = parse_jobs("job_id,beneficiary,step_limit,limit,input,\nj,p,9000,25,5000,");
+    assert!(result.is_err(), "known issue split-limit-still-passes");
+}
+
+#[test]
+fn no_code_in_another_row_hides_a_split_limit() {
+    for other in ["900.5,7", "900,1234", "900.5,007", "\"900\",7"] {
+        assert!(accepts_limits(",", &[other]), "{other}");
+        for cells in ["5000,7", "5000,25", "5000,250", "250,100", "250000,042"] {
+            assert!(!accepts_limits(",", &[cells, other]), "{cells} {other}");
+        }
+    }
+}
+
+#[test]
+fn a_date_in_another_row_hides_no_split_job_id() {
+    let header = "beneficiary,limit,step_limit,expected_steps,memory_bytes,input,job_id,date";
+    let parse_rows = |cell| {
+        parse_jobs(&format!("{header}\np,9.00,9000,,,7 1,1,234,\np,9.00,9000,,,7 1,k,{cell},"))
+    };
+    for cell in ["09.01.2027", "9.1.27", "9.1.", "...", "2027-01-09"] {
+        let error = parse_rows(cell).expect_err(cell);
+        assert!(error.contains("(job_id): the value may continue"), "{error}");
+    }
+    for cell in ["7", "2.5", "12.345.678"] {
+        parse_rows(cell).expect(cell);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue split-limit-still-passes")]
+fn a_long_split_limit_with_a_scale_is_refused() {
+    assert!(!accepts_limits("", &["1234,5678 Mio"]), "known issue split-limit-still-passes");
+}
+
+#[test]
+#[should_panic(expected = "known issue padded-header-hides-split")]
+fn a_split_limit_with_a_space_is_refused_in_a_rectangular_file() {
+    assert!(!accepts_limits(",", &["250, 500"]), "known issue padded-header-hides-split");
 }

@@ -620,3 +620,10 @@ fn a_currency_sign_in_a_legacy_encoding_may_follow_the_heading_of_the_limit() {
         assert!(read_unit(&[sign, b"\x90\xe7"].concat()).is_none(), "{sign:x?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue legacy-currency-signs-still-refused")]
+fn a_dollar_sign_in_code_page_950_may_follow_the_heading_of_the_limit() {
+    let result = read_jobs(&create_file_with_unit(b"\xa2\x43")[..], None);
+    assert!(result.is_ok(), "known issue legacy-currency-signs-still-refused");
+}
