@@ -72,6 +72,8 @@ pub enum Fault {
     SharesIgnoreLoad,
     /// S6 serves owners with equal loads in the order of their keys.
     SharesIgnoreWaitTime,
+    /// Both of these, so S6 serves all owners in the order of their keys.
+    SharesIgnoreLoadAndWaitTime,
     /// S4 fines a lease as soon as it is late.
     LateLeaseExpires,
     /// S1 lets a verifier's executor lease and claim its jobs.
@@ -86,7 +88,9 @@ thread_local! {
 
 impl Fault {
     pub fn is_planted(self) -> bool {
+        let is_share_fault = matches!(self, Self::SharesIgnoreLoad | Self::SharesIgnoreWaitTime);
         PLANTED_FAULT.get() == Some(self)
+            || (is_share_fault && Self::SharesIgnoreLoadAndWaitTime.is_planted())
     }
 }
 

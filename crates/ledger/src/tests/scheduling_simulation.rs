@@ -187,7 +187,10 @@ impl Simulation {
     fn find_violation(mut self) -> Option<&'static str> {
         for _ in 0..3000 {
             self.chain.advance_blocks(1);
-            if let Some(rule) = self.find_order_violation() {
+            // The combined fault tests the check of P6, which an order violation would precede.
+            if !Fault::SharesIgnoreLoadAndWaitTime.is_planted()
+                && let Some(rule) = self.find_order_violation()
+            {
                 return Some(rule);
             }
             self.act_as_hostile_owner();
@@ -233,6 +236,7 @@ fn hostile_owner_and_executors_find_each_planted_fault() {
     for (fault, expected) in [
         (Fault::SharesIgnoreLoad, "S6: load"),
         (Fault::SharesIgnoreWaitTime, "S6: wait time"),
+        (Fault::SharesIgnoreLoadAndWaitTime, "P6"),
         (Fault::WindowIgnoresQueue, "P7"),
         (Fault::LateLeaseExpires, "P8"),
         (Fault::VerifierExecutes, "P9"),

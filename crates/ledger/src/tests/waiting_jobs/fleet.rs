@@ -2,6 +2,7 @@
 
 use crate::schema::{ChainStates, UnfundedLeases};
 use crate::tests::support::*;
+use gerdt_types::limits::MAX_SLOT_COUNT;
 use std::collections::BTreeMap;
 
 /// The bonds of jobs with the limits of [`Fleet::submit_batch`], in units.
@@ -139,8 +140,8 @@ impl Fleet {
             let tasks = self.chain.list_rows::<Tasks>(&id).into_iter();
             let mut pending_jobs =
                 Vec::from_iter(tasks.filter(|row| is_pending(&row.1)).map(|row| row.0.1));
-            slot_count += pending_jobs.len() as u32;
-            core_count += pending_jobs.len() as u32;
+            slot_count = MAX_SLOT_COUNT.min(slot_count + pending_jobs.len() as u32);
+            core_count = MAX_SLOT_COUNT.min(core_count + pending_jobs.len() as u32);
             pending_jobs.retain(|&job| self.chain.find_row::<UnfundedLeases>(&(job, id)).is_none());
             if self.chain.find_row::<Workers>(&id).is_some_and(|row| row.core_count != core_count)
                 || !pending_jobs.is_empty()

@@ -3,7 +3,9 @@
 //! The owner of [`JOB`] has waited longer, so it wins the first tie of equal loads.
 
 use super::*;
-use crate::{scheduler::Pool, schema::UnfundedLoads};
+use crate::scheduler::Pool;
+use crate::schema::{UnfundedLeases, UnfundedLoads};
+use gerdt_types::limits::MAX_SLOT_COUNT;
 
 /// Machine versions of watchers without and with an extra core for each pending challenge.
 const WATCHER_VERSIONS: [u32; 2] = [1, 3];
@@ -38,6 +40,79 @@ fn an_unfunded_first_claim_blocks_no_job_of_another_owner() {
     fleet.run_blocks(20);
     let job_count = count_other_owners_jobs(fleet, 3);
     assert_eq!(job_count, 3, "known issue unfunded-first-claim-blocks-other-owner");
+}
+
+/// The first of [`ACCOUNTS`] confirms a new job with a bond of 300 units, which both must verify.
+fn confirm_other_owners_job(fleet: &mut Fleet) {
+    let executor = fleet.start_worker(WATCHER, Role::Executor, 1, 1);
+    let batch = fleet.submit_batch(EXECUTOR, &[300], &ACCOUNTS, 1);
+    fleet.chain.advance_blocks(1);
+    let claim = create_job_claim(JobId { batch, index: 0 }, RIGHT_PAYOUT);
+    fleet.chain.submit_worker_action(WATCHER, executor, claim.clone()).unwrap();
+    fleet.chain.apply_action(ACCOUNTS[0], claim);
+}
+
+/// Returns whether a pending challenge is accepted after its funds, and then a confirmation, have arrived.
+fn is_resent_challenge_accepted(is_lease_late: bool) -> bool {
+    let mut fleet = create_false_claim(&[700, 700], &ACCOUNTS[..1]);
+    let watcher = fleet.start_worker(ACCOUNTS[0], Role::Watcher, 1, 3);
+    while fleet.chain.find_row::<UnfundedLeases>(&(JOB, watcher)).is_none()
+        || fleet.chain.get_job_state(JOB).list_late_leases().is_empty() == is_lease_late
+    {
+        assert!(fleet.chain.height < TIMEOUT_BLOCKS, "the watcher has no such pending lease");
+        fleet.run_blocks(1);
+    }
+    fleet.add_funds(ACCOUNTS[0], 500);
+    confirm_other_owners_job(&mut fleet);
+    let challenge = create_job_claim(JOB, RIGHT_PAYOUT);
+    fleet.chain.submit_worker_action(ACCOUNTS[0], watcher, challenge).is_ok()
+}
+
+#[test]
+#[should_panic(expected = "known issue on-time-challenge-has-no-reserve")]
+fn funds_that_arrive_before_a_lease_is_late_go_to_its_challenge() {
+    assert!(is_resent_challenge_accepted(true));
+    assert!(is_resent_challenge_accepted(false), "known issue on-time-challenge-has-no-reserve");
+}
+
+/// Returns how many of the other owner's 3 jobs are confirmed within 30 blocks beside `lie_count` unfunded lies.
+fn count_jobs_beside_lies(lie_count: u32) -> usize {
+    let mut fleet = Fleet::new(5, &[150, 300 * u64::from(lie_count) + 1000]);
+    fleet.chain.is_audited = false;
+    // Their declared time of 60 blocks keeps the leases on time.
+    let jobs = Vec::from_iter((0..lie_count as usize).map(|index| JobSpec {
+        expected_steps: 60_000,
+        step_limit: 60_000,
+        ..fleet.create_job(index, 300)
+    }));
+    fleet.chain.submit_owned_batch(SUBMITTER, &jobs, &ACCOUNTS[..1]);
+    // Without an executor, any account may then claim.
+    fleet.run_blocks(20);
+    for job in (0..lie_count as usize).map(get_job_id) {
+        fleet.chain.apply_action(ACCOUNTS[1], create_job_claim(job, RIGHT_PAYOUT + 1));
+    }
+    let watcher = fleet.start_worker(ACCOUNTS[0], Role::Watcher, 1, 3);
+    let registration = Action::RegisterWorker {
+        role: Role::Watcher,
+        slot_count: MAX_SLOT_COUNT,
+        core_count: 256,
+        machine_version: 3,
+    };
+    fleet.workers.insert(watcher, (ACCOUNTS[0], registration));
+    fleet.run_blocks(20);
+    assert_eq!(fleet.chain.list_tasks(watcher).len() as u32, lie_count.min(MAX_SLOT_COUNT));
+    fleet.start_worker(WATCHER, Role::Executor, 1, 1);
+    fleet.submit_batch(EXECUTOR, &[SMALL_BOND; 3], &ACCOUNTS[..1], 1);
+    fleet.run_blocks(30);
+    let jobs = fleet.chain.list_rows::<Jobs>(&());
+    jobs.iter().filter(|(_, job)| job.claim_count == 2).count()
+}
+
+#[test]
+#[should_panic(expected = "known issue pending-challenges-fill-all-slots")]
+fn unfunded_challenges_at_the_slot_limit_block_no_job_of_another_owner() {
+    assert_eq!(count_jobs_beside_lies(950), 3);
+    assert_eq!(count_jobs_beside_lies(1100), 3, "known issue pending-challenges-fill-all-slots");
 }
 
 #[test]

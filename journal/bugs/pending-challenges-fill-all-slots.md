@@ -1,0 +1,9 @@
+# 1,024 pending challenges stop a watcher for every other owner (open)
+
+- **Found by:** The tester of watchers' registrations, a model.
+- **Symptom:** Beside 1,100 lies that the verifier could not bond, another owner's 5 jobs waited for the 400 observed blocks at an idle watcher.
+  Beside 950 they were verified.
+- **Cause:** The fix of [unfunded-challenge-blocks-other-owner](unfunded-challenge-blocks-other-owner.md) adds a slot for each pending challenge,
+  but only up to `MAX_SLOT_COUNT`.
+- **Untried:** Letting a listed lease occupy no slot, or leasing no unfunded job to a watcher whose listed leases fill half of its slots.
+- **Test:** `unfunded_challenges_at_the_slot_limit_block_no_job_of_another_owner` is expected to fail.
