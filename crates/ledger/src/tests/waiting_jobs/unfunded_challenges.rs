@@ -77,7 +77,7 @@ fn funds_that_arrive_before_a_lease_is_late_go_to_its_challenge() {
 
 /// Returns how many of the other owner's 3 jobs are confirmed within 30 blocks beside `lie_count` unfunded lies.
 fn count_jobs_beside_lies(lie_count: u32) -> usize {
-    let mut fleet = Fleet::new(5, &[150, 300 * u64::from(lie_count) + 1000]);
+    let mut fleet = Fleet::new(5, &[150, 500 * u64::from(lie_count)]);
     fleet.chain.is_audited = false;
     // Their declared time of 60 blocks keeps the leases on time.
     let jobs = Vec::from_iter((0..lie_count as usize).map(|index| JobSpec {
