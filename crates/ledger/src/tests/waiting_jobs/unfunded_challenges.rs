@@ -77,7 +77,7 @@ fn funds_that_arrive_before_a_lease_is_late_go_to_its_challenge() {
 
 /// Returns how many of the other owner's 3 jobs are confirmed within 30 blocks beside `lie_count` unfunded lies.
 fn count_jobs_beside_lies(lie_count: u32) -> usize {
-    let mut fleet = Fleet::new(5, &[150, 500 * u64::from(lie_count)]);
+    let mut fleet = Fleet::new(5, &[400, 500 * u64::from(lie_count)]);
     fleet.chain.is_audited = false;
     // Their declared time of 60 blocks keeps the leases on time.
     let jobs = Vec::from_iter((0..lie_count as usize).map(|index| JobSpec {
@@ -95,11 +95,13 @@ fn count_jobs_beside_lies(lie_count: u32) -> usize {
     let registration = Action::RegisterWorker {
         role: Role::Watcher,
         slot_count: MAX_SLOT_COUNT,
-        core_count: 256,
+        core_count: MAX_SLOT_COUNT,
         machine_version: 3,
     };
+    fleet.chain.submit_worker_action(ACCOUNTS[0], watcher, registration.clone()).unwrap();
     fleet.workers.insert(watcher, (ACCOUNTS[0], registration));
-    fleet.run_blocks(20);
+    fleet.chain.advance_blocks(10);
+    fleet.run_blocks(5);
     assert_eq!(fleet.chain.list_tasks(watcher).len() as u32, lie_count.min(MAX_SLOT_COUNT));
     fleet.start_worker(WATCHER, Role::Executor, 1, 1);
     fleet.submit_batch(EXECUTOR, &[SMALL_BOND; 3], &ACCOUNTS[..1], 1);
