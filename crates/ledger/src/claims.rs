@@ -113,6 +113,10 @@ impl Ledger<'_> {
         let conflict_key = Some(hash_value("claim slot", &(id, account)));
         let (lease, is_verifier) = (job.find_lease(account), job.state.is_verifier(account));
         let debit = bond - lease.map_or(Amount::ZERO, |(_, reserved_bond)| reserved_bond);
+        let reclaimed = match is_verifier && lane != Lane::Claim && job.state.leader.is_some() {
+            true => self.compute_reclaimed_amount(&account, debit)?,
+            false => Amount::ZERO,
+        };
         if self.protocol_version >= 5 && is_verifier && job.state.leader.is_none() {
             // S8: a first claim has no deadline, so it leaves the bond for a challenge.
             for (_, reserved_bond) in self.list_reserved_challenges(&account)? {
@@ -140,9 +144,13 @@ impl Ledger<'_> {
                 ledger.commit_result(&job, uploader, is_verifier, &trace.terminal_state, shards)?;
             }
             let lease = lease.map(|(lease, _)| lease).filter(|_| is_execution);
+            ledger.reclaim_bonds(&account, reclaimed)?;
+            if lane == Lane::Challenge {
+                ledger.lock_confirmation_bonds(&job)?;
+            }
             ledger.admit_claim(job, claim, &trace, lease)
         });
-        Ok(Plan { lane, debit, is_prepaid, work_bytes, conflict_key, ..plan })
+        Ok(Plan { lane, debit: debit - reclaimed, is_prepaid, work_bytes, conflict_key, ..plan })
     }
 
     /// A verifier that lacks the bond confirms an undisputed trace against a lien, so that no bond
@@ -232,6 +240,7 @@ impl Ledger<'_> {
             }
         }
         self.add_standing_claim(&mut job, claim.trace_digest, index)?;
+        self.add_confirmation_bond(&job, index, &claim)?;
         self.replay_if_flooded(&mut job);
         self.put_row::<Claims>(&(job.id, index), &claim);
         if self.is_indexed_claim(index) {
@@ -289,8 +298,12 @@ impl Ledger<'_> {
 
     /// The replay that eliminates such a claim is paid from the other claims' bonds.
     fn has_unbonded_claim(&self, job: &JobEntry) -> Result<bool> {
+        if self.protocol_version < 5 {
+            return Ok(false);
+        }
         for index in job.state.get_verifier_runs().iter().filter_map(|run| run.claim) {
-            if self.protocol_version >= 5 && self.get_claim(job.id, index)?.bond == Amount::ZERO {
+            let Claim { bond, eliminated_by, .. } = self.get_claim(job.id, index)?;
+            if bond == Amount::ZERO || (bond < job.state.terms.bond && eliminated_by.is_none()) {
                 return Ok(true);
             }
         }

@@ -5,10 +5,10 @@
 
 use crate::ledger::{Ledger, Result};
 use crate::payments::MAX_RETRY_COUNT;
-use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_SERVED_OWNER_COUNT};
+use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_SERVED_OWNER_COUNT, MAX_VERIFIER_COUNT};
 use gerdt_types::storage::list_group_members;
 use gerdt_types::tables::{
-    AcknowledgementGroups, Batches, JobSpecs, Replays, Table, Traces, WorkerStates,
+    AcknowledgementGroups, Batches, JobSpecs, Jobs, Replays, Table, Traces, WorkerStates,
 };
 use gerdt_types::{
     Action, Hash, Lane, MAX_VALIDATOR_COUNT, TraceReference, Transaction, get_encoded_length,
@@ -25,6 +25,8 @@ const VERIFIER_RUN_US: u64 = 4;
 const CHALLENGE_US: u64 = 60;
 /// Reading one job in a verifier's reserve, and the account's funds (S8).
 const RESERVED_JOB_US: u64 = 10;
+/// Locking the bond of one confirmation at its job's first challenge (S8).
+const CONFIRMATION_US: u64 = 7;
 /// Applying a certificate, which can settle the job and close its first claims.
 const CERTIFICATE_US: u64 = 370;
 /// Marking one encoding as stored or overdue, and paying its fee.
@@ -137,7 +139,16 @@ impl Ledger<'_> {
             }
             _ => 0,
         };
-        Ok(estimate_base_cost_us(transaction) + state_us + claimant_us)
+        let confirmations_us = match transaction.body.action {
+            Action::Claim { job, .. } | Action::ExtendWindow { job, .. }
+                if self.protocol_version >= 5 && lane == Lane::Challenge =>
+            {
+                let count = self.get_existing_row::<Jobs>(&job)?.claim_count.saturating_sub(1);
+                CONFIRMATION_US * u64::from(count).min(MAX_VERIFIER_COUNT as u64)
+            }
+            _ => 0,
+        };
+        Ok(estimate_base_cost_us(transaction) + state_us + claimant_us + confirmations_us)
     }
 
     /// Only the acknowledgement that completes a quorum updates an encoding. Each of the missing

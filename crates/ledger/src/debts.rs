@@ -54,8 +54,9 @@ impl Ledger<'_> {
             return Ok(());
         }
         self.update_lien(job, claim, false)?;
-        claim.bond = bond.min(self.get_row::<Accounts>(&id)?.unwrap_or_default().balance);
-        self.change_bond(&id, Amount::ZERO, claim.bond)?;
+        let posted = claim.bond;
+        claim.bond = bond.min(posted + self.get_row::<Accounts>(&id)?.unwrap_or_default().balance);
+        self.change_bond(&id, posted, claim.bond)?;
         let shortfall = bond - claim.bond;
         if shortfall > Amount::ZERO {
             self.add_debt(&id, shortfall)?;

@@ -20,6 +20,7 @@ mod audit;
 mod batches;
 mod block_times;
 mod claims;
+mod confirmation_bonds;
 mod cost;
 mod data_files;
 mod debts;

@@ -76,7 +76,7 @@ impl Ledger<'_> {
 
     fn review_claim(&mut self, job: &mut JobEntry, index: ClaimIndex) -> Result<()> {
         // A verifier's claim may have no bond (S8).
-        let has_full_bond = self.protocol_version < 5 || job.state.runs[0].claim == Some(index);
+        let has_full_bond = self.protocol_version < 5 || !job.state.is_verifier_claim(index);
         if let (Some(_), Some(account), true) =
             (&job.record.settlement, job.find_run_account(index), has_full_bond)
         {
@@ -117,6 +117,7 @@ impl Ledger<'_> {
             self.leave_game(job.id, index, &mut claim)?;
             self.ensure_row::<Claims>(&(job.id, index), &claim)?;
         }
+        self.remove_confirmation_bond(job, index, &mut claim)?;
         self.update_lien(job, &claim, false)?;
         self.change_bond(&claim.account, claim.bond, Amount::ZERO)
     }

@@ -61,7 +61,7 @@ impl Ledger<'_> {
             .unwrap_or_default())
     }
 
-    fn get_fee_margin(&self, account: &AccountId) -> Result<Amount> {
+    pub fn get_fee_margin(&self, account: &AccountId) -> Result<Amount> {
         let watcher = self.get_first_row::<AccountWorkers>(&(*account, Role::Watcher))?;
         Ok(watcher.map_or(Amount::ZERO, |_| self.rules.compute_work_fee(WATCHER_FEE_MARGIN_BYTES)))
     }

@@ -110,6 +110,16 @@ fn a_short_challenge_is_charged_for_the_longest_traces_and_input() {
 }
 
 #[test]
+fn a_first_challenge_is_charged_for_the_confirmations_that_it_locks() {
+    let mut chain = create_leased_jobs(1, 0);
+    let [leading, rival] = [1, 2].map(|payout| create_long_trace(payout, MAX_SEGMENT_COUNT));
+    for account in [EXECUTOR].into_iter().chain((0..MAX_VERIFIER_COUNT).map(get_sybil)) {
+        chain.apply_action(account, create_shard_claim(JOB, &leading, 4, 1));
+    }
+    chain.apply_action(WATCHER, create_shard_claim(JOB, &rival, 4, 1));
+}
+
+#[test]
 fn the_acknowledgement_that_completes_a_quorum_is_charged_for_its_encodings() {
     const JOB_COUNT: usize = 256;
     let mut chain = create_leased_jobs(JOB_COUNT, 0);

@@ -166,10 +166,15 @@ impl TestChain {
                 "{actual_us} µs exceed the {expected_us} µs in cost.rs: {action:?}"
             );
         }
-        if let (Action::Claim { job, .. }, Ok(Classification { reserved_funds, .. })) =
+        if let (Action::Claim { job, .. }, Ok(Classification { reserved_funds, lane, .. })) =
             (&transaction.body.action, &result)
         {
-            self.assert_claim_posts_bond(transaction.body.get_account(), *job, *reserved_funds);
+            self.assert_claim_posts_bond(
+                transaction.body.get_account(),
+                *job,
+                *reserved_funds,
+                *lane,
+            );
         }
         commit_changes(&mut self.state, changes);
         result

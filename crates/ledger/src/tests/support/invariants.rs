@@ -27,6 +27,7 @@ impl TestChain {
         if states.iter().all(|(id, state)| unsettled.contains(id) || state.review.is_none()) {
             self.assert_bonds(&unsettled);
             self.assert_liens(&unsettled);
+            self.assert_confirmation_bonds(&unsettled);
             self.assert_no_orphan_rows(&unsettled);
             for (id, _) in states {
                 self.assert_run_claims(id);
@@ -151,6 +152,9 @@ impl TestChain {
         for (id, state) in self.list_rows::<WorkerStates>(&()) {
             assert_eq!(state.backlog_ms, backlogs_ms.remove(&id).unwrap_or_default());
         }
+        for (id, ()) in self.list_rows::<FundedPriorities>(&()) {
+            assert!(id.0 != Pool::Executors && self.find_row::<ShareWaitStarts>(&id).is_some());
+        }
         self.assert_unfunded_loads();
         self.assert_worker_ranks();
     }
@@ -228,7 +232,8 @@ impl TestChain {
             }
         }
         for (id, account) in self.list_rows::<Accounts>(&()) {
-            assert_eq!(account.bonded, expected.remove(&id).unwrap_or_default());
+            let reclaimed = self.find_row::<ConfirmationBonds>(&id).unwrap_or_default().reclaimed;
+            assert_eq!(account.bonded + reclaimed, expected.remove(&id).unwrap_or_default());
             let penalties = self.list_rows::<Penalties>(&id).into_iter();
             let losses = penalties.map(|(_, penalty)| penalty.slashed_bond + penalty.expired_lease);
             assert_eq!(account.slashed + account.penalties, losses.sum());
@@ -239,12 +244,24 @@ impl TestChain {
     fn assert_liens(&self, unsettled: &BTreeSet<JobId>) {
         let mut expected = BTreeMap::<AccountId, u128>::new();
         for &id in unsettled {
-            for (_, claim) in self.list_rows::<Claims>(&id) {
+            for ((_, index), claim) in self.list_rows::<Claims>(&id) {
                 let state = self.get_job_state(id);
                 if claim.eliminated_by.is_none() && claim.bond != state.terms.bond {
-                    assert!(state.is_verifier(claim.account) && claim.bond == Amount::ZERO);
-                    *expected.entry(claim.account).or_default() += u128::from(state.terms.bond.0);
+                    assert!(state.is_verifier(claim.account) && index > 0);
+                    // Only a later challenge of its job leaves a confirmation a partial bond.
+                    let challenge_height = self.get_row::<Jobs>(&id).first_challenge_height;
+                    assert!(
+                        claim.bond == Amount::ZERO
+                            || (challenge_height >= Some(claim.height) && claim.game.is_none())
+                    );
+                    *expected.entry(claim.account).or_default() +=
+                        u128::from((state.terms.bond - claim.bond).0);
                 }
+            }
+        }
+        for (id, sums) in self.list_rows::<ConfirmationBonds>(&()) {
+            if sums.reclaimed > Amount::ZERO {
+                *expected.entry(id).or_default() += u128::from(sums.reclaimed.0);
             }
         }
         for (_, state) in self.list_job_states() {
@@ -260,13 +277,50 @@ impl TestChain {
         }
     }
 
+    /// S8: only the bonds of verifiers' confirmations of unchallenged jobs, since version 5, are reclaimable.
+    fn assert_confirmation_bonds(&self, unsettled: &BTreeSet<JobId>) {
+        let start_height = match self.genesis.protocol_version {
+            5.. => 0,
+            _ => self.find_row::<Version5Heights>(&()).unwrap_or(Height::MAX),
+        };
+        let mut expected = BTreeMap::<AccountId, Amount>::new();
+        for ((id, index), claim) in self.list_rows::<Claims>(&()) {
+            if index > 0
+                && claim.height >= start_height
+                && claim.bond > Amount::ZERO
+                && unsettled.contains(&id)
+                && self.get_row::<Jobs>(&id).first_challenge_height.is_none()
+                && self.get_row::<Batches>(&id.batch).spec.verifiers.contains(&claim.account)
+            {
+                assert_eq!(claim.trace_digest, self.get_row::<Claims>(&(id, 0)).trace_digest);
+                *expected.entry(claim.account).or_default() += claim.bond;
+            }
+        }
+        let rows = self.list_rows::<ConfirmationBonds>(&()).into_iter();
+        assert_eq!(
+            BTreeMap::from_iter(rows.map(|(id, sums)| (id, sums.posted + sums.reclaimed))),
+            expected
+        );
+    }
+
     /// S8: a claim, which `self` admits with a debit of `debit`, omits its bond only for lack of funds.
-    pub fn assert_claim_posts_bond(&self, account: AccountId, job: JobId, debit: Amount) {
+    /// In a `lane` of challenges or disputes, the confirmations of a verifier without a debt cover the rest.
+    pub fn assert_claim_posts_bond(
+        &self,
+        account: AccountId,
+        job: JobId,
+        debit: Amount,
+        lane: Lane,
+    ) {
         let ledger = crate::ledger::Ledger::new(&self.genesis, &self.state, self.height).unwrap();
         let Ok(job) = ledger.load_unsettled_job(job) else { return };
         let bond = job.state.terms.bond;
         if debit < bond && job.find_lease(account).is_none() {
-            assert!(ledger.protocol_version >= 5 && job.state.rival_count == 0);
+            assert!(ledger.protocol_version >= 5 && job.state.is_verifier(account));
+            assert_eq!(self.find_row::<Debts>(&account), None);
+            if lane == Lane::Challenge || job.state.rival_count > 0 {
+                assert!(debit + self.get_row::<ConfirmationBonds>(&account).posted >= bond);
+            }
             let workers = self.list_rows::<Workers>(&()).into_iter().map(|row| row.1);
             let workers = Vec::from_iter(workers.filter(|worker| worker.account == account));
             let has_watcher = workers.iter().any(|worker| worker.role == Role::Watcher);

@@ -1,14 +1,22 @@
 //! A verifier's bonds on jobs whose second verifier is offline, and its challenges of other jobs (S8).
 
 use super::*;
+use crate::schema::Liens;
 
 const VERIFIER: AccountId = ACCOUNTS[0];
 
 /// Submits jobs of another owner, whose second verifier, [`WATCHER`], has no worker.
 fn submit_coverified_jobs(fleet: &mut Fleet, bonds: &[u64]) -> Vec<JobId> {
     let batch = fleet.submit_batch(EXECUTOR, bonds, &[VERIFIER, WATCHER], 1);
-    fleet.run_blocks(1);
-    (0..bonds.len() as u32).map(|index| JobId { batch, index }).collect()
+    let jobs = Vec::from_iter((0..bonds.len() as u32).map(|index| JobId { batch, index }));
+    while fleet.chain.get_row::<Jobs>(&jobs[0]).lease.is_none() && !is_claimable(fleet, jobs[0]) {
+        assert!(
+            fleet.chain.height < TIMEOUT_BLOCKS,
+            "batch {batch} is neither leased nor claimable"
+        );
+        fleet.run_blocks(1);
+    }
+    jobs
 }
 
 /// [`EXECUTOR`] claims `payout` for such jobs, and [`VERIFIER`] confirms it.
@@ -33,15 +41,106 @@ fn run_verifier(fleet: &mut Fleet) -> Option<u64> {
 }
 
 #[test]
-#[should_panic(expected = "known issue offline-coverifier-locks-challenge-bond")]
 fn confirmations_that_wait_for_another_verifier_prevent_no_challenge() {
     for bonds in [vec![LARGE_BOND; 8], vec![SMALL_BOND; 50], vec![5 * LARGE_BOND]] {
         let mut fleet = create_false_claim(&[5 * LARGE_BOND], &[VERIFIER]);
         confirm_coverified_jobs(&mut fleet, &bonds, RIGHT_PAYOUT);
+        assert_eq!(run_verifier(&mut fleet), Some(RIGHT_PAYOUT),);
+        fleet.start_worker(WATCHER, Role::Watcher, 8, 3);
+        fleet.run_blocks(TIMEOUT_BLOCKS);
+        assert_eq!(fleet.count_settled_jobs(), 1 + bonds.len());
+        let Account { balance, bonded, fees_paid, earnings, .. } =
+            fleet.chain.get_account(VERIFIER);
         assert_eq!(
-            run_verifier(&mut fleet),
-            Some(RIGHT_PAYOUT),
-            "known issue offline-coverifier-locks-challenge-bond"
+            balance + bonded + fees_paid - earnings,
+            Amount::from_units(5 * LARGE_BOND + 20)
         );
+        assert_eq!(fleet.chain.list_rows::<Liens>(&()), []);
     }
+}
+
+#[track_caller]
+fn assert_unfunded(fleet: &mut Fleet, action: Action) {
+    let result = fleet.chain.submit_action(VERIFIER, action);
+    assert!(matches!(result, Err(Refusal::InsufficientFunds { .. })), "{result:?}");
+}
+
+/// The challenge takes all or a part of the false confirmation's bond, and is right or false.
+#[test]
+fn a_false_confirmation_loses_a_whole_bond_after_a_challenge_has_reclaimed_it() {
+    for (bond, error) in [(LARGE_BOND, 0), (LARGE_BOND, 2), (3000, 0), (3000, 2)] {
+        let mut fleet = create_false_claim(&[bond], &[VERIFIER]);
+        confirm_coverified_jobs(&mut fleet, &[bond], RIGHT_PAYOUT + 1);
+        fleet.chain.apply_action(VERIFIER, create_job_claim(JOB, RIGHT_PAYOUT + error));
+        fleet.run_blocks(TIMEOUT_BLOCKS);
+        let amount = fleet.chain.get_account(VERIFIER).earnings + Amount::from_units(20);
+        assert_unfunded(&mut fleet, Action::Transfer { recipient: SUBMITTER, amount });
+        fleet.start_worker(EXECUTOR, Role::Executor, 1, 1);
+        settle_right_payout(&mut fleet);
+        let Account { balance, slashed, fees_paid, earnings, .. } =
+            fleet.chain.get_account(VERIFIER);
+        assert_eq!(slashed, Amount::from_units(bond + if error > 0 { LARGE_BOND } else { 0 }));
+        let debt = fleet.chain.find_row::<Debts>(&VERIFIER).unwrap_or_default();
+        assert_eq!(balance + slashed + fees_paid, Amount::from_units(bond + 20) + earnings + debt);
+    }
+}
+
+/// The last extension requests a replay, like a challenge (C10).
+#[test]
+fn the_bond_of_a_challenged_confirmation_is_not_reclaimed() {
+    for is_extended in [false, true] {
+        let mut fleet = create_false_claim(&[LARGE_BOND], &[VERIFIER]);
+        let job = confirm_coverified_jobs(&mut fleet, &[LARGE_BOND], RIGHT_PAYOUT + 1)[0];
+        while let Job {
+            first_challenge_height: None,
+            window_deadline_height: Some(deadline_height),
+            ..
+        } = fleet.chain.get_row::<Jobs>(&job)
+        {
+            let action = match is_extended {
+                true => Action::ExtendWindow { job, deadline_height },
+                false => create_job_claim(job, RIGHT_PAYOUT),
+            };
+            fleet.chain.apply_action(WATCHER, action);
+        }
+        assert_unfunded(&mut fleet, create_job_claim(JOB, RIGHT_PAYOUT));
+    }
+}
+
+#[test]
+fn a_reclaimed_bond_funds_one_challenge_and_no_first_claim() {
+    let mut fleet = create_false_claim(&[LARGE_BOND], &[VERIFIER]);
+    confirm_coverified_jobs(&mut fleet, &[LARGE_BOND], RIGHT_PAYOUT);
+    let job = submit_coverified_jobs(&mut fleet, &[LARGE_BOND])[0];
+    assert_unfunded(&mut fleet, create_job_claim(job, RIGHT_PAYOUT));
+    fleet.chain.apply_action(SUBMITTER, create_job_claim(job, RIGHT_PAYOUT + 1));
+    fleet.chain.apply_action(VERIFIER, create_job_claim(JOB, RIGHT_PAYOUT));
+    assert_unfunded(&mut fleet, create_job_claim(job, RIGHT_PAYOUT));
+}
+
+/// [`VERIFIER`] locks its funds in the first claim of a job without an executor, or in its challenge.
+fn assert_claim_prevents_no_challenge(is_challenge: bool) {
+    let mut fleet = create_false_claim(&[5 * LARGE_BOND], &[VERIFIER]);
+    let job = submit_coverified_jobs(&mut fleet, &[5 * LARGE_BOND])[0];
+    if is_challenge {
+        fleet.chain.apply_action(SUBMITTER, create_job_claim(job, RIGHT_PAYOUT + 1));
+    }
+    fleet.chain.apply_action(VERIFIER, create_job_claim(job, RIGHT_PAYOUT));
+    assert_eq!(
+        run_verifier(&mut fleet),
+        Some(RIGHT_PAYOUT),
+        "known issue other-claims-lock-challenge-bond"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue other-claims-lock-challenge-bond")]
+fn a_first_claim_that_waits_for_another_verifier_prevents_no_challenge() {
+    assert_claim_prevents_no_challenge(false);
+}
+
+#[test]
+#[should_panic(expected = "known issue other-claims-lock-challenge-bond")]
+fn a_challenge_that_waits_for_another_verifier_prevents_no_other() {
+    assert_claim_prevents_no_challenge(true);
 }

@@ -69,10 +69,9 @@ fn is_resent_challenge_accepted(is_lease_late: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue on-time-challenge-has-no-reserve")]
 fn funds_that_arrive_before_a_lease_is_late_go_to_its_challenge() {
     assert!(is_resent_challenge_accepted(true));
-    assert!(is_resent_challenge_accepted(false), "known issue on-time-challenge-has-no-reserve");
+    assert!(is_resent_challenge_accepted(false));
 }
 
 /// Returns how many of the other owner's 3 jobs are confirmed within 30 blocks beside `lie_count` unfunded lies.

@@ -1,0 +1,107 @@
+//! The bonds of a verifier's confirmations of unchallenged jobs, which its challenges may reclaim (S8).
+//!
+//! Their jobs' owners decide when they return. They are summed per account, so that a challenge takes
+//! constant time however many of them it needs.
+
+use crate::job::JobEntry;
+use crate::ledger::{Ledger, Result};
+use crate::schema::ConfirmationBonds;
+use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::tables::{Accounts, Claims, Debts, Version5Heights};
+use gerdt_types::{AccountId, Amount, Claim, ClaimIndex};
+
+/// The two parts of the sum of `Claim::bond` over those confirmations.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct BondSums {
+    /// Part of the account's bonded funds.
+    pub posted: Amount,
+    /// Part of the account's lien.
+    pub reclaimed: Amount,
+}
+
+impl Ledger<'_> {
+    /// Returns the part of a challenge's `debit` that comes from the confirmations of `verifier`.
+    pub fn compute_reclaimed_amount(&self, verifier: &AccountId, debit: Amount) -> Result<Amount> {
+        let Some(sums) = self.get_row::<ConfirmationBonds>(verifier)? else {
+            return Ok(Amount::ZERO);
+        };
+        if self.has_row::<Debts>(verifier)? {
+            return Ok(Amount::ZERO);
+        }
+        let balance = self.get_existing_row::<Accounts>(verifier)?.balance;
+        let spendable = balance.checked_sub(self.get_fee_margin(verifier)?).unwrap_or_default();
+        Ok(debit.checked_sub(spendable).unwrap_or_default().min(sums.posted))
+    }
+
+    /// Moves `amount` from the confirmations of `verifier` to its balance, against a lien.
+    pub fn reclaim_bonds(&mut self, verifier: &AccountId, amount: Amount) -> Result<()> {
+        if amount > Amount::ZERO {
+            let BondSums { posted, reclaimed } =
+                self.get_existing_row::<ConfirmationBonds>(verifier)?;
+            self.save_bond_sums(verifier, posted - amount, reclaimed + amount);
+            self.change_lien(verifier, Amount::ZERO, amount)?;
+            self.change_bond(verifier, amount, Amount::ZERO)?;
+        }
+        Ok(())
+    }
+
+    /// Adds the bond of the new `claim` to the sums, if it is such a confirmation.
+    pub fn add_confirmation_bond(
+        &mut self,
+        job: &JobEntry,
+        index: ClaimIndex,
+        claim: &Claim,
+    ) -> Result<()> {
+        if self.is_reclaimable(job, index, claim)? {
+            let sums = self.get_row::<ConfirmationBonds>(&claim.account)?.unwrap_or_default();
+            self.save_bond_sums(&claim.account, sums.posted + claim.bond, sums.reclaimed);
+        }
+        Ok(())
+    }
+
+    /// Removes the bond of `claim` from the sums, and lowers it to its posted part. That is as small as
+    /// possible if `job` has settled and as large as possible otherwise, so the funds stay at stake.
+    pub fn remove_confirmation_bond(
+        &mut self,
+        job: &JobEntry,
+        index: ClaimIndex,
+        claim: &mut Claim,
+    ) -> Result<()> {
+        if self.is_reclaimable(job, index, claim)? {
+            let sums = self.get_existing_row::<ConfirmationBonds>(&claim.account)?;
+            let missing = match job.record.settlement {
+                Some(_) => claim.bond.min(sums.reclaimed),
+                None => claim.bond.checked_sub(sums.posted).unwrap_or_default(),
+            };
+            claim.bond -= missing;
+            self.save_bond_sums(&claim.account, sums.posted - claim.bond, sums.reclaimed - missing);
+        }
+        Ok(())
+    }
+
+    /// Precedes the first challenge of `job`. A verifier that sees it cannot reclaim the bond at stake.
+    pub fn lock_confirmation_bonds(&mut self, job: &JobEntry) -> Result<()> {
+        if self.protocol_version >= 5 && job.record.first_challenge_height.is_none() {
+            for index in job.state.get_verifier_runs().iter().filter_map(|run| run.claim) {
+                let mut claim = self.get_claim(job.id, index)?;
+                self.remove_confirmation_bond(job, index, &mut claim)?;
+                self.ensure_row::<Claims>(&(job.id, index), &claim)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn is_reclaimable(&self, job: &JobEntry, index: ClaimIndex, claim: &Claim) -> Result<bool> {
+        Ok(self.protocol_version >= 5
+            && job.record.first_challenge_height.is_none()
+            && index > 0
+            && job.state.is_verifier_claim(index)
+            && claim.bond > Amount::ZERO
+            && Some(claim.height) >= self.get_row::<Version5Heights>(&())?)
+    }
+
+    fn save_bond_sums(&mut self, verifier: &AccountId, posted: Amount, reclaimed: Amount) {
+        let sums = BondSums { posted, reclaimed };
+        self.set_row::<ConfirmationBonds>(verifier, (sums != BondSums::default()).then_some(&sums));
+    }
+}
