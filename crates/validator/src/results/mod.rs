@@ -49,6 +49,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::task::AbortOnDropHandle;
 
+/// Enough for 16 addresses, so that a few whose replies wait for memory do not delay the others.
+const ANONYMOUS_DOWNLOAD_COUNT: usize = 16 * CONCURRENT_READ_COUNT;
 /// On a contended core, a consensus or execution thread gets nine times the CPU time of this service.
 const STORAGE_NICENESS: i32 = 10;
 /// The final blocks that may await execution when an upload or a repair starts.
@@ -101,6 +103,8 @@ struct Service {
     data_files: Arc<DataFileStore>,
     /// Bounds the downloads that are read from disk but not yet charged to a memory budget.
     read_permits: Semaphore,
+    /// Bounds the downloads without a credential that hold or await `read_permits`.
+    anonymous_positions: Semaphore,
     /// The holders as of a height.
     holders: Mutex<(Height, Option<Arc<Holders>>)>,
 }
@@ -126,6 +130,7 @@ pub(crate) fn start_storage(
         shards: ShardStore::open(open_disk("shards")?).context("cannot open the shard log")?,
         data_files: DataFileStore::open(open_disk("data_files")?)?.into(),
         read_permits: Semaphore::new(CONCURRENT_READ_COUNT),
+        anonymous_positions: Semaphore::new(ANONYMOUS_DOWNLOAD_COUNT),
         holders: Mutex::default(),
     });
     node.get_data_files().get_or_init(|| service.data_files.clone());

@@ -138,10 +138,19 @@ impl SourceQuota {
         self.acquire_permits(|quota| &quota.poll_permits).await
     }
 
-    /// Runs `download` with one of this group's positions in the queue of disk reads.
-    pub async fn run_download<T>(&self, download: impl Future<Output = T>) -> T {
+    /// Runs `download` with one of this group's positions in the queue of disk reads. Without a
+    /// credential it also needs one of `anonymous_positions`, because addresses cost nothing.
+    pub async fn run_download<T>(
+        &self,
+        anonymous_positions: &Semaphore,
+        download: impl Future<Output = T>,
+    ) -> T {
         let _exemption = PollExemption::new();
         let _positions = self.acquire_permits(|quota| &quota.download_positions).await;
+        let _anonymous_position = match self.parent {
+            Some((_, GroupKey::Account(None))) => anonymous_positions.acquire().await.ok(),
+            _ => None,
+        };
         download.await
     }
 

@@ -4,6 +4,7 @@
 //! If they took all of the runtime's time, the listen backlog of every address would overflow.
 
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use std::{future::poll_fn, io, pin::pin, sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::Instant;
@@ -13,6 +14,10 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 const TIME_SHARE_DIVISOR: u32 = 4;
 /// The time of the exempt handshakes in a burst.
 pub(super) const MAX_BURST_TIME: Duration = Duration::from_millis(100);
+
+fn read_thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
 
 #[derive(Clone)]
 pub(crate) struct HandshakeAcceptor {
@@ -43,14 +48,13 @@ impl HandshakeAcceptor {
     pub(super) async fn accept_stream<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         stream: S,
-        is_exempt: bool,
     ) -> io::Result<TlsStream<S>> {
         let mut handshake = pin!(self.acceptor.accept(stream));
         poll_fn(|context| {
-            let start_time = std::time::Instant::now();
+            let (is_exempt, start_time) = (self.has_exempt_time(), read_thread_time());
             let poll = handshake.as_mut().poll(context);
             if is_exempt {
-                self.charge_exempt_time(start_time.elapsed());
+                self.charge_exempt_time(read_thread_time() - start_time);
             }
             poll
         })
@@ -71,7 +75,8 @@ mod tests {
 
     impl ResolvesServerCert for SlowResolver {
         fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-            std::thread::sleep(MAX_BURST_TIME);
+            let end_time = read_thread_time() + MAX_BURST_TIME;
+            while read_thread_time() < end_time {}
             None
         }
     }
@@ -86,15 +91,16 @@ mod tests {
         let client = client.with_safe_default_protocol_versions().unwrap();
         let client = client.with_root_certificates(RootCertStore::empty()).with_no_client_auth();
         let connector = tokio_rustls::TlsConnector::from(Arc::new(client));
-        for is_exempt in [false, true] {
+        // Only the first is exempt, and so charged.
+        for _ in 0..3 {
             let (client_stream, server_stream) = tokio::io::duplex(1 << 16);
             let _ = tokio::join!(
                 connector.connect("localhost".try_into().unwrap(), client_stream),
-                acceptor.accept_stream(server_stream, is_exempt),
+                acceptor.accept_stream(server_stream),
             );
-            assert_eq!(acceptor.has_exempt_time(), !is_exempt);
+            assert!(!acceptor.has_exempt_time());
         }
-        tokio::time::sleep(Duration::from_secs(600)).await;
+        tokio::time::sleep(TIME_SHARE_DIVISOR * MAX_BURST_TIME).await;
         assert!(acceptor.has_exempt_time());
     }
 }

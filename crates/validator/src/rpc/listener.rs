@@ -55,6 +55,7 @@ fn get_source(address: IpAddr) -> IpAddr {
 /// Moves a connection to the group of each request, because a proxy can reuse it for another client.
 struct GroupSelector {
     verifier: Option<Arc<CredentialVerifier>>,
+    acceptor: Option<HandshakeAcceptor>,
     connection: Connection,
     address_quota: Arc<SourceQuota>,
     last_verified: Option<Credential>,
@@ -87,7 +88,9 @@ impl GroupSelector {
             None => {
                 // A handshake takes several polls, so it would become older than every busy connection.
                 self.connection.reset_age();
-                if self.exempt_poll_count > 0 {
+                if self.exempt_poll_count > 0
+                    && self.acceptor.as_ref().is_none_or(HandshakeAcceptor::has_exempt_time)
+                {
                     self.exempt_poll_count -= 1;
                     return None;
                 }
@@ -183,14 +186,14 @@ pub(super) async fn serve_streams(
         let mut stream = TimeoutWriter::new(stream);
         stream.set_timeout(Some(WRITE_TIMEOUT));
         let (router, may_keep_buffer) = (router.clone(), tasks.len() < MAX_BULK_CONNECTION_COUNT);
-        let is_exempt = acceptor.as_ref().is_none_or(HandshakeAcceptor::has_exempt_time);
         let selector = Arc::new(Mutex::new(GroupSelector {
             verifier: verifier.clone(),
+            acceptor: acceptor.clone(),
             connection: connection.clone(),
             address_quota: quota,
             last_verified: None,
             last_group: None,
-            exempt_poll_count: if is_exempt { INITIAL_EXEMPT_POLL_COUNT } else { 0 },
+            exempt_poll_count: INITIAL_EXEMPT_POLL_COUNT,
         }));
         let poll_selector = selector.clone();
         let requester =
@@ -203,7 +206,7 @@ pub(super) async fn serve_streams(
         let connection = async move {
             let stream = match acceptor {
                 Some(acceptor) => Either::Left(Box::new(
-                    timeout(HANDSHAKE_TIMEOUT, acceptor.accept_stream(stream, is_exempt)).await??,
+                    timeout(HANDSHAKE_TIMEOUT, acceptor.accept_stream(stream)).await??,
                 )),
                 None => Either::Right(stream),
             };

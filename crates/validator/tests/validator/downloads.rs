@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, wait_until};
 use crate::fixture::*;
-use gerdt_types::api::BINARY_CONTENT_TYPE;
+use gerdt_types::api::{BINARY_CONTENT_TYPE, CREDENTIAL_HEADER, Credential};
 use gerdt_types::storage::{CHUNK_DOWNLOAD_PATH, ChunkId, DataManifest};
 use gerdt_types::*;
 use gerdt_validator::ValidatorHooks;
@@ -27,23 +27,41 @@ impl ValidatorHooks for ReadRecorder {
     }
 }
 
-async fn request_chunk(cluster: &Cluster, source_host: u8, id: ChunkId) -> TcpStream {
+#[derive(PartialEq)]
+enum Backlog {
+    OneAddress,
+    Cancelled,
+    ManyAddresses,
+}
+
+async fn request_chunk(
+    cluster: &Cluster,
+    source_host: u8,
+    id: ChunkId,
+    has_credential: bool,
+) -> TcpStream {
+    let (key, chain_id) = (get_account_key(0), cluster.genesis.compute_chain_id());
+    let credential =
+        Credential::new(&chain_id, &key, key.get_public_key(), &cluster.get_url(0, ""));
+    let credential_header = match has_credential {
+        true => format!("{CREDENTIAL_HEADER}: {}\r\n", credential.format_header()),
+        false => String::new(),
+    };
     let socket = TcpSocket::new_v4().unwrap();
     socket.bind(([127, 0, 0, source_host], 0).into()).unwrap();
     let address = cluster.get_url(0, "").strip_prefix("http://").unwrap().parse().unwrap();
     let (mut stream, body) = (socket.connect(address).await.unwrap(), encode(&id));
     let head = format!(
         "POST {CHUNK_DOWNLOAD_PATH} HTTP/1.1\r\nhost: test\r\nconnection: close\r\n\
-         content-type: {BINARY_CONTENT_TYPE}\r\ncontent-length: {}\r\n\r\n",
+         {credential_header}content-type: {BINARY_CONTENT_TYPE}\r\ncontent-length: {}\r\n\r\n",
         body.len()
     );
     stream.write_all(&[head.as_bytes(), &body].concat()).await.unwrap();
     stream
 }
 
-/// Queues a backlog from one address, and returns how much of it is read before a download from
-/// `source_host`.
-async fn count_earlier_reads(source_host: u8, is_backlog_cancelled: bool) -> usize {
+/// Queues a backlog, and returns how much of it is read before a download from `source_host`.
+async fn count_earlier_reads(kind: Backlog, source_host: u8, has_credential: bool) -> usize {
     let (release, receiver) = mpsc::channel();
     let recorder =
         Arc::new(ReadRecorder { first_bytes: Mutex::default(), release: receiver.into() });
@@ -56,18 +74,19 @@ async fn count_earlier_reads(source_host: u8, is_backlog_cancelled: bool) -> usi
         cluster.create_client(0).upload_data(&signer, &data).await.unwrap();
         ids.push(DataManifest::new(&data).list_chunks()[0].0);
     }
-    for _ in 0..BACKLOG_COUNT {
-        backlog.push(request_chunk(&cluster, 2, ids[0]).await);
+    for index in 0..BACKLOG_COUNT {
+        let host = if kind == Backlog::ManyAddresses { 10 + index as u8 } else { 2 };
+        backlog.push(request_chunk(&cluster, host, ids[0], false).await);
     }
     wait_until("a read blocks", async || !recorder.first_bytes.lock().is_empty()).await;
     cluster.wait_for_blocks(0, 10).await;
-    if is_backlog_cancelled {
+    if kind == Backlog::Cancelled {
         for mut stream in backlog.drain(..) {
             stream.shutdown().await.unwrap();
             assert!(stream.read_u8().await.is_err());
         }
     }
-    backlog.push(request_chunk(&cluster, source_host, ids[1]).await);
+    backlog.push(request_chunk(&cluster, source_host, ids[1], has_credential).await);
     cluster.wait_for_blocks(0, 10).await;
     drop(release);
     for mut stream in backlog {
@@ -80,11 +99,24 @@ async fn count_earlier_reads(source_host: u8, is_backlog_cancelled: bool) -> usi
 
 #[tokio::test]
 async fn cancelled_downloads_leave_the_queue() {
-    assert_eq!(count_earlier_reads(2, true).await, 1);
+    assert_eq!(count_earlier_reads(Backlog::Cancelled, 2, false).await, 1);
 }
 
 #[tokio::test]
 async fn a_download_does_not_wait_for_the_backlog_of_another_address() {
-    let read_count = count_earlier_reads(3, false).await;
+    let read_count = count_earlier_reads(Backlog::OneAddress, 3, false).await;
     assert!(read_count < BACKLOG_COUNT / 2, "{read_count}");
+}
+
+#[tokio::test]
+async fn a_download_with_a_credential_does_not_wait_for_many_addresses() {
+    let read_count = count_earlier_reads(Backlog::ManyAddresses, 3, true).await;
+    assert!(read_count < BACKLOG_COUNT / 2, "{read_count}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue many-addresses-fill-download-queue")]
+async fn a_download_without_a_credential_does_not_wait_for_many_addresses() {
+    let read_count = count_earlier_reads(Backlog::ManyAddresses, 3, false).await;
+    assert!(read_count < BACKLOG_COUNT / 2, "known issue many-addresses-fill-download-queue");
 }

@@ -299,13 +299,7 @@ async fn a_new_connection_does_not_wait_behind_those_without_a_credential() {
     assert!(flood_count < streams.len() / 2, "{flood_count}");
 }
 
-/// Returns whether a watcher's first request over TLS is served before its address's busy connections
-/// have had one request each, if other handshakes have just taken `handshake_time`.
-async fn is_handshake_served_early(handshake_time: Duration) -> bool {
-    use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs::default_provider};
-    // A blocking task keeps the paused clock from advancing.
-    let (_release, blocker) = oneshot::channel::<()>();
-    tokio::task::spawn_blocking(move || blocker.blocking_recv());
+fn create_acceptor() -> (HandshakeAcceptor, rcgen::Certificate) {
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, identity.cert.pem() + &identity.signing_key.serialize_pem()).unwrap();
@@ -313,8 +307,19 @@ async fn is_handshake_served_early(handshake_time: Duration) -> bool {
         certificate_file: file.path().into(),
         key_file: file.path().into(),
     };
+    (tls.load_acceptor().unwrap(), identity.cert)
+}
+
+/// Returns whether a watcher's first request over TLS is served before its address's busy connections
+/// have had one request each, if other handshakes have just taken `handshake_time`.
+async fn is_handshake_served_early(handshake_time: Duration) -> bool {
+    use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs::default_provider};
+    // A blocking task keeps the paused clock from advancing.
+    let (_release, blocker) = oneshot::channel::<()>();
+    tokio::task::spawn_blocking(move || blocker.blocking_recv());
+    let (acceptor, certificate) = create_acceptor();
     let mut roots = RootCertStore::empty();
-    roots.add(identity.cert.der().clone()).unwrap();
+    roots.add(certificate.der().clone()).unwrap();
     let builder = ClientConfig::builder_with_provider(default_provider().into());
     let builder = builder.with_safe_default_protocol_versions().unwrap();
     let config = Arc::new(builder.with_root_certificates(roots).with_no_client_auth());
@@ -324,7 +329,6 @@ async fn is_handshake_served_early(handshake_time: Duration) -> bool {
     crate::rpc::raise_descriptor_limit(crate::rpc::MIN_DESCRIPTOR_COUNT).unwrap();
     let listener = crate::rpc::create_listener(([127, 0, 0, 1], 0).into()).unwrap();
     let (address, verifier) = (listener.local_addr().unwrap(), Some(create_verifier().into()));
-    let acceptor = tls.load_acceptor().unwrap();
     let tls = Some(acceptor.clone());
     tokio::spawn(serve_streams(listener, tls, verifier, router, 8192, NonZeroUsize::MIN));
     let open_stream = async || {
@@ -366,17 +370,44 @@ async fn a_handshake_does_not_wait_after_many_others_of_its_address() {
     assert!(is_served_early, "known issue handshake-flood-delays-watcher");
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_accepted_connection_loses_its_exemption_with_the_exempt_time() {
+    let acceptor = create_acceptor().0;
+    let mut selector = GroupSelector { acceptor: Some(acceptor.clone()), ..create_selector() };
+    assert!(selector.prepare_poll().is_none());
+    acceptor.charge_exempt_time(MAX_BURST_TIME);
+    assert!(selector.prepare_poll().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn exempt_time_is_a_quarter_of_the_elapsed_time_up_to_a_burst() {
+    let acceptor = create_acceptor().0;
+    for (elapsed_ms, expected_ms) in [(0, 100), (40, 10), (400, 100), (10_000, 100)] {
+        tokio::time::advance(Duration::from_millis(elapsed_ms)).await;
+        for _ in 0..expected_ms {
+            assert!(acceptor.has_exempt_time());
+            acceptor.charge_exempt_time(Duration::from_millis(1));
+        }
+        assert!(!acceptor.has_exempt_time());
+    }
+}
+
+fn create_selector() -> GroupSelector {
+    GroupSelector {
+        verifier: None,
+        acceptor: None,
+        connection: Connection::default(),
+        address_quota: SourceQuota::new(NonZeroUsize::MIN).into(),
+        last_verified: None,
+        last_group: None,
+        exempt_poll_count: 2,
+    }
+}
+
 #[test]
 fn exempt_polls_end_at_their_limit_or_the_first_request() {
     for (has_request, expected) in [(false, [true, true, false]), (true, [false; 3])] {
-        let mut selector = GroupSelector {
-            verifier: None,
-            connection: Connection::default(),
-            address_quota: SourceQuota::new(NonZeroUsize::MIN).into(),
-            last_verified: None,
-            last_group: None,
-            exempt_poll_count: 2,
-        };
+        let mut selector = create_selector();
         if has_request {
             selector.select_quota(None);
         }
