@@ -61,7 +61,7 @@ impl From<BatchError> for Error {
             }
             ProgramHashMismatch { .. } => Self::new::<VerificationError>(error),
             MissingResults { .. } => Self::new::<UnavailableError>(error),
-            Incomplete { .. } => Self::new::<NotReadyError>(error),
+            Incomplete { .. } | UnfinishedExport { .. } => Self::new::<NotReadyError>(error),
             DeclarationSaved(ref cause) if matches!(**cause, AmbiguousJobs { .. }) => {
                 Self::new::<NotReadyError>(error)
             }

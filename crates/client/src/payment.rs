@@ -119,7 +119,7 @@ impl Client {
         observed_height: Height,
     ) -> Result<RecordedRun, BatchError> {
         validate_complete(&self.fetch_batch(batch).await?)?;
-        self.hold_version_3_exclusions(signer, batch).await?;
+        self.hold_version_3_exclusions(signer, batch, run_id).await?;
         let (name, timestamp_s) = (run_id.to_owned(), self.fetch_timestamp_s().await?);
         let action = match self.is_version_5_active().await? {
             true => Action::RecordObservedRun { batch, name, timestamp_s, observed_height },

@@ -165,8 +165,9 @@ pub async fn export_payments(
         let can_record = !request.is_preview() && config.key_file.is_some();
         let signer = can_record.then(|| config.load_signer()).transpose()?;
         let is_other_account = signer.as_ref().is_some_and(|signer| signer.get_account() != owner);
-        let convert_write_error = |error| match is_other_account {
+        let convert_write_error = |error: BatchError| match is_other_account {
             true => ExportError::Batch(WriteError::Refused(Refusal::NotOwner { owner }).into()),
+            false if matches!(error, BatchError::UnfinishedExport { .. }) => error.into(),
             false => ExportError::Unconfirmed(error),
         };
         let observed_height = match &signer {

@@ -21,7 +21,7 @@ impl Ledger<'_> {
     ) -> PlanResult<'static> {
         validate_range("amount", amount.0, 1..=u64::MAX)?;
         let lien = self.get_lien(&sender)?;
-        if lien > Amount::ZERO {
+        if lien > Amount::ZERO && recipient != sender {
             self.validate_funds(&sender, amount, lien)?;
         }
         let plan = Plan::new(move |ledger| {

@@ -172,13 +172,14 @@ impl Ledger<'_> {
     /// Admits a job, which fixes the earliest close of its window (P7).
     pub fn create_job(&mut self, id: JobId, state: JobState) -> Result<()> {
         let mut window_deadline_height = None;
-        if let Some(Schedule { owner, .. }) = state.schedule.0 {
+        if let Some(Schedule { owner, limit, .. }) = state.schedule.0 {
             let check_ms = state.get_check_ms();
             let outstanding_ms = self.add_outstanding_work(owner, check_ms as i64)?;
             let outstanding_ms = if is_planted!(WindowIgnoresQueue) { 0 } else { outstanding_ms };
             let close_blocks =
                 self.rules.compute_close_blocks(&state.terms, check_ms, outstanding_ms);
-            window_deadline_height = Some(self.height + close_blocks);
+            let max_blocks = self.get_max_close_blocks(limit, state.step_limit);
+            window_deadline_height = Some(self.height + close_blocks.min(max_blocks));
         }
         let record = Job {
             status: JobStatus::Queued,

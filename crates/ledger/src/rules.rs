@@ -5,9 +5,7 @@ use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
 use crate::scheduler::Pool;
 use crate::schema::RuleProposals;
 use gerdt_types::limits::MAX_RULE_ENTRY_COUNT;
-use gerdt_types::tables::{
-    ActiveParameters, DefaultOwners, ProgramCaps, RuleApprovals, RuleChangeHeights,
-};
+use gerdt_types::tables::{ActiveParameters, DefaultOwners, ProgramCaps, RuleApprovals};
 use gerdt_types::{
     Genesis, Parameters, PublicKey, Refusal, RuleChange, TableRead, hash_value, validate_range,
 };
@@ -75,11 +73,8 @@ impl Ledger<'_> {
         for (signer, _) in self.state.scan_rows::<RuleApprovals>(&(), usize::MAX)? {
             self.set_approval::<RuleApprovals, RuleProposals>(&signer, None);
         }
+        self.record_window_changes(change)?;
         self.put_row::<ActiveParameters>(&(), &(change.index + 1, change.parameters));
-        if self.protocol_version >= 5 {
-            let height = self.height;
-            self.put_row::<RuleChangeHeights>(&(), &height);
-        }
         for (program, cap) in &change.program_caps {
             self.set_row::<ProgramCaps>(program, cap.as_ref());
         }

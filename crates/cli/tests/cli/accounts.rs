@@ -117,6 +117,10 @@ async fn a_lien_is_shown_and_a_withdrawal_leaves_it_in_the_balance() {
             .await;
         assert!(message.contains("a lien of 2600.00"), "{message}");
     }
+    // A transfer to the sender, which records a payout unit or a late close, withdraws nothing.
+    let signer =
+        gerdt_client::files::read_key(&network.get_file_path("bond/account.key")).unwrap().into();
+    client.transfer_funds(&signer, "record", id, gerdt_types::Amount(1)).await.unwrap();
 }
 
 #[tokio::test]

@@ -103,6 +103,11 @@ pub enum BatchError {
     )]
     UnsupportedEvent,
     #[error(
+        "no run was recorded: an unfinished export of batch {batch_id:?} may still pay job {job_id:?}. \
+         Repeat that export with its run id, or export that batch once it is settled; then repeat this export"
+    )]
+    UnfinishedExport { batch_id: String, job_id: String },
+    #[error(
         "{0}. Nothing was spent. To submit it anyway, pass --allow-late-close (Python: \
          allow_late_close)"
     )]

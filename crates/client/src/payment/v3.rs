@@ -1,15 +1,23 @@
 //! Payments on a chain that has not activated protocol version 4.
 
 use super::{Payment, PaymentState};
-use crate::{BatchError, Client, Signer};
+use crate::{BatchError, Client, Signer, decode_rows};
 use gerdt_types::{
-    AccountId, Amount, BatchNumber, Height, JobFingerprint, JobSpec, PaymentDecision,
-    tables::{BatchNames, JobSpecs, PaymentCutoffs},
+    AccountId, Amount, BatchNumber, Height, JobFingerprint, JobSpec, PaymentDecision, hash_name,
+    tables::{BatchNames, JobSpecs, PaymentCutoffs, Table, Transfers, Version3PaymentRuns},
 };
 use std::collections::{HashMap, HashSet};
+use std::fmt::Display;
 
 /// Orders the exports of an owner's batches: the height of an export's ticket, and its batch.
 type ExportTicket = (Height, BatchNumber);
+
+/// Another batch that has paid a job, or whose unfinished export can pay it.
+struct Payer {
+    batch_id: String,
+    /// The state of its copy: `Exported`, `Payable` or `Unsettled`.
+    state: PaymentState,
+}
 
 impl Client {
     /// Holds the jobs of `batch` that only a run under protocol version 3 would pay: those with a
@@ -18,6 +26,7 @@ impl Client {
         &self,
         signer: &Signer,
         batch: BatchNumber,
+        run_id: &str,
     ) -> Result<(), BatchError> {
         if self.is_version_4_active().await? {
             return Ok(());
@@ -26,16 +35,43 @@ impl Client {
         let owner = signer.get_account();
         // The ticket precedes the reads of other batches, so the later of two exports sees the
         // earlier one, even if its own batch does not exist yet.
-        let id = format_ticket_id(batch, self.get_row::<PaymentCutoffs>(&batch).await?.value);
-        let ticket = (self.transfer_funds(signer, &id, owner, Amount(1)).await?.height, batch);
+        let id = format_ticket_id(batch, hash_name(run_id));
+        let height = self.transfer_funds(signer, &id, owner, Amount(1)).await?.height;
+        let ticket = self.find_open_ticket(owner, batch).await?.unwrap_or((height, batch));
         let copies = self.find_copies(owner, batch).await?;
         let copies = self.find_paid_copies(owner, copies, Some(ticket)).await?;
+        self.validate_holds(batch, &copies).await?;
         let is_excluded = |payment: &Payment| match payment.state {
             PaymentState::Failed => payment.payout > Amount::ZERO,
             PaymentState::Payable | PaymentState::Unsettled => copies.contains_key(&payment.job_id),
             _ => false,
         };
         self.decide_selected(signer, batch, is_excluded, PaymentDecision::Hold).await?;
+        Ok(())
+    }
+
+    /// Fails if a job of `batch` would be held for an unsettled copy, which may never be paid.
+    async fn validate_holds(
+        &self,
+        batch: BatchNumber,
+        payers: &HashMap<String, Payer>,
+    ) -> Result<(), BatchError> {
+        let is_unsettled = |payer: &Payer| payer.state == PaymentState::Unsettled;
+        if !payers.values().any(is_unsettled) {
+            return Ok(());
+        }
+        let payments = self.fetch_payments_with_jobs(batch, &mut Vec::new()).await?;
+        for Payment { job_id, state, .. } in payments {
+            let Some(payer) = payers.get(&job_id) else { continue };
+            if is_unsettled(payer)
+                && matches!(state, PaymentState::Payable | PaymentState::Unsettled)
+            {
+                return Err(BatchError::UnfinishedExport {
+                    batch_id: payer.batch_id.clone(),
+                    job_id,
+                });
+            }
+        }
         Ok(())
     }
 
@@ -55,7 +91,7 @@ impl Client {
         let mut copies =
             self.find_paid_copies(owner, self.find_copies(owner, batch).await?, None).await?;
         for payment in payments.iter_mut().filter(|payment| is_open(payment)) {
-            if let Some(batch_id) = copies.remove(&payment.job_id) {
+            if let Some(Payer { batch_id, .. }) = copies.remove(&payment.job_id) {
                 (payment.state, payment.paid_in_batch) = (PaymentState::Held, Some(batch_id));
             }
         }
@@ -78,7 +114,8 @@ impl Client {
         let owner = self.fetch_batch(batch).await?.owner;
         let copies = self.find_copies(owner, batch).await?;
         let mut payers = self.find_paid_copies(owner, copies, Some((Height::MAX, batch))).await?;
-        Ok(held.iter().find_map(|payment| payers.remove_entry(&payment.job_id)))
+        let entry = held.iter().find_map(|payment| payers.remove_entry(&payment.job_id));
+        Ok(entry.map(|(job_id, payer)| (job_id, payer.batch_id)))
     }
 
     /// Returns each other batch of `owner` that has copies of jobs of `batch`, with their names.
@@ -105,19 +142,18 @@ impl Client {
     }
 
     /// Returns, by the name of a job, the batch among `copies` that has paid it. A payable or
-    /// unsettled job counts as paid if its batch has a ticket before `ticket`, and no run since.
+    /// unsettled job counts as paid if its batch has an open ticket before `ticket`.
     async fn find_paid_copies(
         &self,
         owner: AccountId,
         copies: Vec<(BatchNumber, HashSet<String>)>,
         ticket: Option<ExportTicket>,
-    ) -> Result<HashMap<String, String>, BatchError> {
-        let mut names = HashMap::new();
+    ) -> Result<HashMap<String, Payer>, BatchError> {
+        let mut payers = Vec::new();
         for (other, copy_names) in copies {
-            let cutoff = self.get_row::<PaymentCutoffs>(&other).await?.value;
-            let record = self.fetch_transfer(owner, &format_ticket_id(other, cutoff)).await?;
-            let is_earlier = record.is_some_and(|record| Some((record.height, other)) < ticket);
-            if cutoff.is_none() && !is_earlier {
+            let other_ticket = self.find_open_ticket(owner, other).await?;
+            let is_earlier = other_ticket.is_some() && other_ticket < ticket;
+            if !is_earlier && self.get_row::<PaymentCutoffs>(&other).await?.value.is_none() {
                 continue;
             }
             let batch_id = self.fetch_batch(other).await?.spec.name;
@@ -127,15 +163,47 @@ impl Client {
                     || (is_earlier
                         && matches!(state, PaymentState::Payable | PaymentState::Unsettled));
                 if is_paid && copy_names.contains(&job_id) {
-                    names.insert(job_id, batch_id.clone());
+                    payers.push((job_id, Payer { batch_id: batch_id.clone(), state }));
                 }
             }
         }
-        Ok(names)
+        // The map keeps the last payer of a job, in the order `Unsettled`, `Payable`, `Exported`.
+        payers.sort_by_key(|(_, payer)| payer.state);
+        Ok(HashMap::from_iter(payers))
+    }
+
+    /// Returns `None` if every ticket of `batch` has its run. A ticket that is taken while another of
+    /// the batch is open inherits its height, so that two batches never hold a job for each other.
+    async fn find_open_ticket(
+        &self,
+        owner: AccountId,
+        batch: BatchNumber,
+    ) -> Result<Option<ExportTicket>, BatchError> {
+        // In this order, a ticket that precedes a run is not missed between two pages.
+        let ranges = vec![
+            Version3PaymentRuns::get_prefix_range(&batch),
+            Transfers::get_prefix_range(&(owner, owner)),
+        ];
+        let rows = self.read_ranges(ranges).await?.value;
+        let runs = decode_rows::<Version3PaymentRuns>(&rows[0])?.into_iter();
+        let run_heights: HashMap<String, Height> =
+            runs.map(|((_, hash), run)| (format_ticket_id(batch, hash), run.end_height)).collect();
+        let (mut records, prefix) =
+            (decode_rows::<Transfers>(&rows[1])?, format_ticket_id(batch, ""));
+        records.retain(|(_, record)| record.name.starts_with(&prefix));
+        records.sort_by_key(|(_, record)| record.height);
+        let (mut start_height, mut end_height) = (0, 0);
+        for (_, record) in records {
+            if record.height > end_height {
+                start_height = record.height;
+            }
+            end_height = end_height.max(*run_heights.get(&record.name).unwrap_or(&Height::MAX));
+        }
+        Ok((end_height == Height::MAX).then_some((start_height, batch)))
     }
 }
 
-/// Returns the id of the owner's transfer to itself that precedes the run of `batch` after `cutoff`.
-fn format_ticket_id(batch: BatchNumber, cutoff: Option<Height>) -> String {
-    format!("export-ticket-{batch}-{}", cutoff.unwrap_or_default())
+/// Returns the id of the owner's transfer to itself that precedes a run. `run_hash` is that of its id.
+fn format_ticket_id(batch: BatchNumber, run_hash: impl Display) -> String {
+    format!("export-ticket-{batch}-{run_hash}")
 }

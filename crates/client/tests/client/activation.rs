@@ -86,8 +86,13 @@ async fn a_declaration_does_not_release_a_duplicate_of_version_4_unconfirmed() {
 }
 
 fn reduce_watch_cores(chain: &mut Chain) {
-    let parameters = Parameters { watch_cores: 64, ..chain.genesis.parameters };
-    let action = Action::ApproveRules(RuleChange::create_empty(0, parameters).into());
+    adopt_change(chain, |change| change.parameters.watch_cores = 64);
+}
+
+fn adopt_change(chain: &mut Chain, edit_change: impl FnOnce(&mut RuleChange)) {
+    let mut change = RuleChange::create_empty(0, chain.genesis.parameters);
+    edit_change(&mut change);
+    let action = Action::ApproveRules(change.into());
     let (chain_id, expiry) =
         (chain.genesis.compute_chain_id(), Expiry { height: chain.get_height() + 1, salt: 0 });
     for key in (100..103).map(|seed| create_signer(seed).key) {
@@ -175,6 +180,73 @@ async fn a_running_submission_gets_no_unconfirmed_late_close() {
 async fn a_running_submission_of_version_4_gets_no_unconfirmed_late_close() {
     let (has_late_close, _) = submit_across_change(4, reduce_watch_cores, true, false).await;
     assert!(!has_late_close, "known issue running-submission-closes-late");
+}
+
+/// Returns a chain whose batch 0 lacks job 1 of 3. Each job takes two days.
+async fn start_late_batch() -> (Network, gerdt_client::BatchRequest) {
+    let (mut genesis, mut request) = (create_genesis(), create_request(3));
+    genesis.balances.extend((100..103).map(|seed| (create_signer(seed).get_account(), BALANCE)));
+    (genesis.parameters.watch_cores, genesis.parameters.steps_per_block) = (2, 1_000_000);
+    let step_count = genesis.parameters.compute_default_rate() * 2 * 86_400;
+    for job in &mut request.jobs {
+        (job.expected_steps, job.step_limit) = (step_count, step_count);
+    }
+    let network = Network::start_with_genesis(genesis).await;
+    crate::withdrawals::create_partial_batch(&network.create_client(), &request, &[0, 2]).await;
+    (network, request)
+}
+
+#[tokio::test]
+async fn only_a_change_that_can_delay_a_window_refuses_a_late_job() {
+    type EditChange = fn(&mut RuleChange, Hash);
+    let cases: [(EditChange, bool); 9] = [
+        (|change, _| change.default_owners.extend([(create_signer(1).get_account(), true)]), false),
+        (|change, _| change.parameters.watch_cores += 1, false),
+        (|change, _| change.program_caps.extend([(Hash([1; 32]), Some(1))]), false),
+        (
+            |change, program| {
+                change
+                    .program_caps
+                    .extend([(program, Some(change.parameters.compute_default_rate() + 1))])
+            },
+            false,
+        ),
+        (
+            |change, program| {
+                change
+                    .program_caps
+                    .extend([(program, Some(change.parameters.compute_default_rate() - 1))])
+            },
+            true,
+        ),
+        (|change, _| change.parameters.watch_cores -= 1, true),
+        (|change, _| change.parameters.steps_per_block += 1, false),
+        (|change, _| change.parameters.steps_per_block -= 1, true),
+        (|change, _| change.parameters.base_window_blocks += 1, true),
+    ];
+    for (index, (edit_change, is_refused)) in cases.into_iter().enumerate() {
+        let (network, request) = start_late_batch().await;
+        let (client, job) = (network.create_client(), request.jobs[1].clone());
+        adopt_change(&mut network.chain.lock(), |change| edit_change(change, job.program));
+        let action = Action::AddJobs { batch: 0, first_index: 1, jobs: vec![job] };
+        let result = client.submit_action(&create_signer(0), action).await;
+        let is_late = result.err().map(|error| error.to_string().contains("within a day"));
+        assert_eq!(is_late, is_refused.then_some(true), "case {index}");
+        assert!(
+            network.chain.lock().get_state().get_row::<ActiveParameters>(&()).unwrap().is_some()
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_placeholder_closes_within_a_day() {
+    let (network, _) = start_late_batch().await;
+    let client = network.create_client();
+    client.cancel_batch(&create_signer(0), 0).await.unwrap();
+    let job = client.get_row::<Jobs>(&JobId { batch: 0, index: 1 }).await.unwrap().value.unwrap();
+    let close_blocks = job.window_deadline_height.unwrap() - job.added_height;
+    let close_ms = close_blocks * client.get_genesis().parameters.block_interval_ms;
+    assert!(close_ms <= 86_400_000, "close_ms is {close_ms}");
 }
 
 /// Returns a chain that has stopped in the block of its activation. Of the batch `night`, job 0 is

@@ -546,22 +546,20 @@ async fn concurrent_runs_of_version_3_pay_a_job_once() {
 
 #[tokio::test]
 async fn runs_of_version_3_pay_a_job_once_if_it_settles_after_their_checks() {
-    let mut genesis = Genesis { protocol_version: 3, ..create_genesis() };
-    genesis.parameters.base_lease_blocks = 100_000;
-    let exchange = Exchange::start(genesis).await;
-    let requests = [create_night("night", 0, None), create_night("retry", 1, None)];
-    for request in &requests {
-        let batch = exchange.client.submit_batch(&create_signer(0), request, drop).await.unwrap();
-        exchange.release_jobs(batch.number, &[0, 1]).await;
+    let (exchange, night) = start_unsettled_version_3().await;
+    let retry = create_night("retry", 1, None);
+    exchange.client.submit_batch(&create_signer(0), &retry, drop).await.unwrap();
+    for batch in [0, 1] {
+        exchange.release_jobs(batch, &[0, 1]).await;
     }
-    let settle_batches = async {
-        exchange.network.chain.lock().is_stopped = false;
-        tokio::join!(
-            exchange.finalize_jobs(0, &requests[0], &[0, 1]),
-            exchange.finalize_jobs(1, &requests[1], &[0, 1])
-        );
-    };
-    assert_eq!(count_concurrent_payments(&exchange, settle_batches).await, 3);
+    let run = stall_export(&exchange, &exchange.create_export("night", "run")).await;
+    assert_export_deferred(&exchange, "retry", "run").await;
+    tokio::join!(
+        exchange.finalize_jobs(0, &night, &[0, 1]),
+        exchange.finalize_jobs(1, &retry, &[0, 1])
+    );
+    assert_eq!(exchange.export_counts("retry", "run").await.0, 1);
+    assert_eq!(resume_run(&exchange, run).await, 2);
 }
 
 #[tokio::test]
@@ -591,9 +589,8 @@ async fn runs_of_version_3_pay_a_job_once_if_it_becomes_payable_after_their_chec
 
 #[tokio::test]
 async fn an_export_of_version_3_names_the_interrupted_export_for_which_it_holds_a_job() {
-    let (exchange, owner) = (start_version_3_copies().await, create_signer(0));
-    let (client, account) = (&exchange.client, owner.get_account());
-    client.transfer_funds(&owner, "export-ticket-0-0", account, Amount(1)).await.unwrap();
+    let exchange = start_version_3_copies().await;
+    save_ticket(&exchange, 0).await;
     let summary = exchange.export_run(&exchange.create_export("retry", "run")).await.unwrap();
     assert_eq!((summary.payment_count, summary.held_count), (1, 1));
     assert!(summary.hold_reason.unwrap().contains("unfinished export of batch \"night\""));
@@ -606,11 +603,7 @@ async fn pain001_of_version_3_names_the_interrupted_export_for_which_it_holds_al
     for name in ["first", "night"] {
         exchange.settle_batch(&create_night(name, 0, None)).await.unwrap();
     }
-    let (client, owner) = (&exchange.client, create_signer(0));
-    client
-        .transfer_funds(&owner, "export-ticket-0-0", owner.get_account(), Amount(1))
-        .await
-        .unwrap();
+    save_ticket(&exchange, 0).await;
     for run_id in ["run", "run", "later"] {
         let export = ExportRequest { run_id: run_id.into(), ..exchange.create_bank_export() };
         let error = exchange.export_run(&export).await.unwrap_err().to_string();
@@ -618,10 +611,8 @@ async fn pain001_of_version_3_names_the_interrupted_export_for_which_it_holds_al
     }
 }
 
-#[tokio::test]
-async fn a_stalled_run_of_version_3_and_a_later_batch_pay_a_job_once() {
-    let exchange = Exchange::start(Genesis { protocol_version: 3, ..create_genesis() }).await;
-    exchange.settle_batch(&create_night("night", 0, None)).await.unwrap();
+/// Interrupts `export` after its checks, and returns its unrecorded run.
+async fn stall_export(exchange: &Exchange, export: &ExportRequest) -> Transaction {
     let chain = &exchange.network.chain;
     chain.lock().is_stopped = true;
     let remove_run = async {
@@ -638,16 +629,89 @@ async fn a_stalled_run_of_version_3_and_a_later_batch_pay_a_job_once() {
         }
     };
     let run = tokio::select! {
-        counts = exchange.export_counts("night", "run") => panic!("the export has ended: {counts:?}"),
+        result = exchange.export_run(export) => panic!("the export has ended: {result:?}"),
         run = remove_run => run,
     };
     chain.lock().excluded_transactions.push(run.clone());
     chain.lock().is_stopped = false;
+    run
+}
+
+/// Sends the stalled `run` of the batch `night`, and returns its number of payments.
+async fn resume_run(exchange: &Exchange, run: Transaction) -> usize {
+    {
+        let mut chain = exchange.network.chain.lock();
+        chain.excluded_transactions.clear();
+        chain.mempool.push(run);
+        chain.produce_block();
+    }
+    exchange.export_counts("night", "run").await.0
+}
+
+#[tokio::test]
+async fn a_stalled_run_of_version_3_and_a_later_batch_pay_a_job_once() {
+    let exchange = Exchange::start(Genesis { protocol_version: 3, ..create_genesis() }).await;
+    exchange.settle_batch(&create_night("night", 0, None)).await.unwrap();
+    let run = stall_export(&exchange, &exchange.create_export("night", "run")).await;
     exchange.settle_batch(&create_night("retry", 1, None)).await.unwrap();
     assert_eq!(exchange.export_counts("retry", "run").await.0, 1);
-    chain.lock().excluded_transactions.clear();
-    chain.lock().mempool.push(run);
-    assert_eq!(exchange.export_counts("night", "run").await.0, 2);
+    assert_eq!(resume_run(&exchange, run).await, 2);
+}
+
+/// Returns a chain of version 3 with the unsettled batch `night`.
+async fn start_unsettled_version_3() -> (Exchange, BatchRequest) {
+    let mut genesis = Genesis { protocol_version: 3, ..create_genesis() };
+    genesis.parameters.base_lease_blocks = 100_000;
+    let (exchange, request) = (Exchange::start(genesis).await, create_night("night", 0, None));
+    exchange.client.submit_batch(&create_signer(0), &request, drop).await.unwrap();
+    (exchange, request)
+}
+
+async fn assert_export_deferred(exchange: &Exchange, batch_id: &str, run_id: &str) {
+    let error = exchange.export_run(&exchange.create_export(batch_id, run_id)).await.unwrap_err();
+    assert!(error.to_string().starts_with("no run was recorded: an unfinished export"), "{error}");
+}
+
+#[tokio::test]
+async fn a_run_of_version_3_does_not_end_the_ticket_of_another_run() {
+    let (exchange, request) = start_unsettled_version_3().await;
+    let run = stall_export(&exchange, &exchange.create_export("night", "run")).await;
+    assert_eq!(exchange.export_counts("night", "second").await.0, 0);
+    exchange.settle_jobs(0, &request, &[0, 1]).await;
+    exchange.settle_batch(&create_night("retry", 1, None)).await.unwrap();
+    assert_eq!(exchange.export_counts("retry", "run").await.0, 1);
+    assert_eq!(resume_run(&exchange, run).await, 2);
+}
+
+#[tokio::test]
+async fn an_export_of_version_3_holds_no_job_for_an_unsettled_copy() {
+    for is_repeated in [true, false] {
+        let (exchange, request) = start_unsettled_version_3().await;
+        stall_export(&exchange, &exchange.create_export("night", "run")).await;
+        exchange.settle_batch(&create_night("retry", 1, None)).await.unwrap();
+        assert_export_deferred(&exchange, "retry", "run").await;
+        match is_repeated {
+            true => assert_eq!(exchange.export_counts("night", "run").await.0, 0),
+            false => exchange.finalize_jobs(0, &request, &[0, 1]).await,
+        }
+        assert_eq!(exchange.export_counts("retry", "run").await.0, 2);
+    }
+}
+
+#[tokio::test]
+async fn the_batch_with_the_first_open_ticket_holds_no_job_for_a_later_ticket() {
+    let exchange = start_version_3_copies().await;
+    for batch in [0, 1] {
+        save_ticket(&exchange, batch).await;
+    }
+    assert_eq!(exchange.export_counts("night", "second").await.0, 2);
+    assert_eq!(exchange.export_counts("retry", "run").await.0, 1);
+}
+
+/// Records the ticket of the export `run` of `batch`.
+async fn save_ticket(exchange: &Exchange, batch: BatchNumber) {
+    let (owner, id) = (create_signer(0), format!("export-ticket-{batch}-{}", hash_name("run")));
+    exchange.client.transfer_funds(&owner, &id, owner.get_account(), Amount(1)).await.unwrap();
 }
 
 #[tokio::test]
@@ -1011,6 +1075,25 @@ async fn evidence_refuses_the_unconverted_file_of_an_interrupted_export() {
     let evidence = verify_evidence(&bundle, genesis).unwrap();
     let result = gerdt_formats::reconcile_payments(&[export.output_path], &evidence, None);
     assert!(result.unwrap_err().to_string().contains("--payout-unit"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue early-unit-invalidates-old-file")]
+async fn evidence_accepts_the_file_of_release_0_3_0_after_an_interrupted_export() {
+    let (exchange, owner) = (start_yen_exchange().await, create_signer(0));
+    let payout_unit = Some(PayoutUnit::Minor);
+    let export = ExportRequest { payout_unit, ..exchange.create_export("night", "run") };
+    stall_export(&exchange, &export).await;
+    // Release 0.3.0 records the run, and writes an unconverted file.
+    exchange.client.record_payment_run(&owner, 0, "run").await.unwrap();
+    exchange.export_run(&export).await.unwrap();
+    let text = fs::read_to_string(&export.output_path).unwrap();
+    fs::write(&export.output_path, text.replace(",42,", ",0.42,")).unwrap();
+    let client = exchange.network.create_client();
+    let bundle = client.export_evidence(owner.get_account(), "night").await.unwrap();
+    let evidence = verify_evidence(&bundle, client.get_genesis()).unwrap();
+    gerdt_formats::reconcile_payments(&[export.output_path], &evidence, None)
+        .expect("known issue early-unit-invalidates-old-file");
 }
 
 #[tokio::test]

@@ -215,8 +215,9 @@ define_tables! {
     JobHeaders = 90: JobId => JobSpec;
     /// Since version 5, the batches that `CancelBatch` has truncated (B5).
     CancelledBatches = 91: BatchNumber => ();
-    /// Since version 5, the height of the block that has adopted the latest rule change (C6).
-    RuleChangeHeights = 92: () => Height;
+    /// Since version 5, the height of the latest rule change that can delay the windows of a program's
+    /// jobs, or of [`crate::late_close::ALL_PROGRAMS`] (C6).
+    RuleChangeHeights = 92: Hash => Height;
     /// The commitment for machine version 3 of each RV64GC program that is prepared for it (C1).
     Machine3Programs = 120: Hash => gerdt_vm::ProgramCommitment;
     /// The part of its slashed bonds and penalties that each account has not paid yet (S8).
