@@ -8,6 +8,6 @@
 
 **Fix.** The unit is recorded after the checks and before the run.
 
-**Cost.** After an interruption, the other unit needs `--replace-payout-unit` even if no run exists.
+**Cost.** After an interruption, the other unit needs `--replace-payout-unit` even if no run exists. It caused [early-unit-invalidates-old-file](early-unit-invalidates-old-file.md).
 
 **Test.** `evidence_refuses_the_unconverted_file_of_an_interrupted_export`.

@@ -4,7 +4,7 @@
 - **Symptom:** Two batches with the same job were exported at once, and both runs paid it.
 - **Cause:** Each export checked the other batch before either run was in a block. Version 3's rules cannot change.
 - **Fix:** Before that check, an export records a named transfer to itself. Its height orders the exports, and the later one
-  holds the jobs that are payable or unsettled in the earlier one's batch.
+  holds the jobs that are payable in the earlier one's batch. For unsettled ones, [it fails](ticket-holds-retry-of-unsettled-job.md).
 - **Rejected:** Holding the other batch's copies: two exports can hold each other's. Holding unsettled jobs around the run: that overwrites the owner's
   decisions, and a crash leaves them held. Omitting jobs from the file afterwards: released clients would write another file for the same run.
 - **Cost:** One more transaction for such an export. An export or preview at version 3 reads the jobs of all the owner's batches.
