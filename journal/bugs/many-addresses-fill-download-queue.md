@@ -8,7 +8,7 @@
 
 **Fix.** All downloads without a credential share 32 positions, so a worker's waits for at most those and the other accounts'.
 
-**Open.** `result get`, shard repair and the replication of data files send no credential, and still wait for every address.
+**Open.** `result get`, shard repair and the replication of data files send no credential, and still wait for every address. Each funded account adds 32 positions.
 
 **Cost.** Beside many workers' downloads, those without a credential get a smaller share.
 

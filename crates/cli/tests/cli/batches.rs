@@ -132,7 +132,7 @@ async fn commands_report_a_lost_quorum_and_a_retry_succeeds() {
     network.devnet.start_network().await.unwrap();
     assert_eq!(network.run_json::<Value>(submission).await["number"], 1);
     let url = network.devnet.get_node("validator-2").unwrap().rpc_url.clone().unwrap();
-    wait_until("the restarted validator votes", async || {
+    wait_until("validator-2 votes again", async || {
         let status: Value = network.run_json(&format!("status --validator {url}")).await;
         assert!(status["height"].as_u64() > Some(0), "{status}");
         status["node"]["is_voting"] == true

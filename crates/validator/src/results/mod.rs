@@ -36,10 +36,11 @@ use gerdt_client::{Client, ClientOptions, ShardSender, StorageClient};
 use gerdt_store::{Snapshot, SystemDisk};
 use gerdt_types::storage::{ShardHolder, hash_data_commitment};
 use gerdt_types::tables::{DataFiles, ShardHolders};
-use gerdt_types::{Height, TableRead};
+use gerdt_types::{AccountId, Height, TableRead};
 use gerdt_vm::{DataCommitment, SharedData};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -50,7 +51,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::task::AbortOnDropHandle;
 
 /// Enough for 16 addresses, so that a few whose replies wait for memory do not delay the others.
-const ANONYMOUS_DOWNLOAD_COUNT: usize = 16 * CONCURRENT_READ_COUNT;
+const ACCOUNT_DOWNLOAD_COUNT: usize = 16 * CONCURRENT_READ_COUNT;
 /// On a contended core, a consensus or execution thread gets nine times the CPU time of this service.
 const STORAGE_NICENESS: i32 = 10;
 /// The final blocks that may await execution when an upload or a repair starts.
@@ -103,8 +104,9 @@ struct Service {
     data_files: Arc<DataFileStore>,
     /// Bounds the downloads that are read from disk but not yet charged to a memory budget.
     read_permits: Semaphore,
-    /// Bounds the downloads without a credential that hold or await `read_permits`.
-    anonymous_positions: Semaphore,
+    /// Bounds each account's downloads that hold or await `read_permits`. `None` stands for those
+    /// without a credential.
+    download_positions: Mutex<HashMap<Option<AccountId>, Arc<Semaphore>>>,
     /// The holders as of a height.
     holders: Mutex<(Height, Option<Arc<Holders>>)>,
 }
@@ -130,7 +132,7 @@ pub(crate) fn start_storage(
         shards: ShardStore::open(open_disk("shards")?).context("cannot open the shard log")?,
         data_files: DataFileStore::open(open_disk("data_files")?)?.into(),
         read_permits: Semaphore::new(CONCURRENT_READ_COUNT),
-        anonymous_positions: Semaphore::new(ANONYMOUS_DOWNLOAD_COUNT),
+        download_positions: Mutex::default(),
         holders: Mutex::default(),
     });
     node.get_data_files().get_or_init(|| service.data_files.clone());
@@ -198,6 +200,17 @@ impl Service {
             }
             self.node.wait_for_execution(min_height).await;
         }
+    }
+
+    fn open_download_positions(&self, account: Option<AccountId>) -> Arc<Semaphore> {
+        let mut semaphores = self.download_positions.lock();
+        if semaphores.len() == semaphores.capacity() {
+            semaphores.retain(|_, semaphore| Arc::strong_count(semaphore) > 1);
+        }
+        semaphores
+            .entry(account)
+            .or_insert_with(|| Semaphore::new(ACCOUNT_DOWNLOAD_COUNT).into())
+            .clone()
     }
 
     fn record_congestion(&self) {

@@ -162,7 +162,8 @@ where
         if let Some(min_height) = input.get_upload_height() {
             wait_for_min_height(&service.node, &reservation, min_height, UPLOAD_TIMEOUT).await?;
         }
-        let (anonymous_positions, service) = (&service.anonymous_positions, service.clone());
+        let positions =
+            Input::IS_DOWNLOAD.then(|| service.open_download_positions(quota.get_account()));
         let create_response = async move {
             let outcome = handle_request(service.clone(), input).await;
             match outcome {
@@ -189,10 +190,9 @@ where
                 false => AbortOnDropHandle::new(task).await,
             }
         };
-        let outcome = if Input::IS_DOWNLOAD {
-            quota.run_download(anonymous_positions, task).await
-        } else {
-            task.await
+        let outcome = match positions {
+            Some(positions) => quota.run_download(&positions, task).await,
+            None => task.await,
         };
         outcome.map_err(ApiError::from_unavailable)?
     })

@@ -10,6 +10,7 @@ use super::connections::{ClaimStage, advance_claim_stage, reset_request_age};
 use super::credentials::GroupKey;
 use super::polling::PollExemption;
 use axum::http::StatusCode;
+use gerdt_types::AccountId;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -138,18 +139,28 @@ impl SourceQuota {
         self.acquire_permits(|quota| &quota.poll_permits).await
     }
 
-    /// Runs `download` with one of this group's positions in the queue of disk reads. Without a
-    /// credential it also needs one of `anonymous_positions`, because addresses cost nothing.
+    /// Returns the account of this group's credential.
+    pub fn get_account(&self) -> Option<AccountId> {
+        match self.parent.as_ref()? {
+            (_, GroupKey::Account(account)) => *account,
+            (parent, _) => parent.get_account(),
+        }
+    }
+
+    /// Runs `download` with a position of each of its groups, and one of `account_positions`. Those
+    /// are shared by all addresses, because addresses cost nothing.
     pub async fn run_download<T>(
         &self,
-        anonymous_positions: &Semaphore,
+        account_positions: &Semaphore,
         download: impl Future<Output = T>,
     ) -> T {
         let _exemption = PollExemption::new();
-        let _positions = self.acquire_permits(|quota| &quota.download_positions).await;
-        let _anonymous_position = match self.parent {
-            Some((_, GroupKey::Account(None))) => anonymous_positions.acquire().await.ok(),
-            _ => None,
+        let _group_position = self.download_positions.acquire().await;
+        let _account_position = account_positions.acquire().await;
+        // These come last, so that a wait for the account blocks no other group of the address.
+        let _enclosing_positions = match &self.parent {
+            Some((parent, _)) => parent.acquire_permits(|quota| &quota.download_positions).await,
+            None => Vec::new(),
         };
         download.await
     }

@@ -32,21 +32,22 @@ enum Backlog {
     OneAddress,
     Cancelled,
     ManyAddresses,
+    /// From many addresses, with the credential of one account.
+    OneAccount,
 }
 
 async fn request_chunk(
     cluster: &Cluster,
     source_host: u8,
     id: ChunkId,
-    has_credential: bool,
+    account_index: Option<u8>,
 ) -> TcpStream {
-    let (key, chain_id) = (get_account_key(0), cluster.genesis.compute_chain_id());
-    let credential =
-        Credential::new(&chain_id, &key, key.get_public_key(), &cluster.get_url(0, ""));
-    let credential_header = match has_credential {
-        true => format!("{CREDENTIAL_HEADER}: {}\r\n", credential.format_header()),
-        false => String::new(),
-    };
+    let credential_header = account_index.map_or_else(String::new, |index| {
+        let (key, chain_id) = (get_account_key(index), cluster.genesis.compute_chain_id());
+        let credential =
+            Credential::new(&chain_id, &key, key.get_public_key(), &cluster.get_url(0, ""));
+        format!("{CREDENTIAL_HEADER}: {}\r\n", credential.format_header())
+    });
     let socket = TcpSocket::new_v4().unwrap();
     socket.bind(([127, 0, 0, source_host], 0).into()).unwrap();
     let address = cluster.get_url(0, "").strip_prefix("http://").unwrap().parse().unwrap();
@@ -75,8 +76,13 @@ async fn count_earlier_reads(kind: Backlog, source_host: u8, has_credential: boo
         ids.push(DataManifest::new(&data).list_chunks()[0].0);
     }
     for index in 0..BACKLOG_COUNT {
-        let host = if kind == Backlog::ManyAddresses { 10 + index as u8 } else { 2 };
-        backlog.push(request_chunk(&cluster, host, ids[0], false).await);
+        let host = match kind {
+            Backlog::ManyAddresses | Backlog::OneAccount => 10 + (index / 2) as u8,
+            _ => 2,
+        };
+        backlog.push(
+            request_chunk(&cluster, host, ids[0], (kind == Backlog::OneAccount).then_some(1)).await,
+        );
     }
     wait_until("a read blocks", async || !recorder.first_bytes.lock().is_empty()).await;
     cluster.wait_for_blocks(0, 10).await;
@@ -86,7 +92,7 @@ async fn count_earlier_reads(kind: Backlog, source_host: u8, has_credential: boo
             assert!(stream.read_u8().await.is_err());
         }
     }
-    backlog.push(request_chunk(&cluster, source_host, ids[1], has_credential).await);
+    backlog.push(request_chunk(&cluster, source_host, ids[1], has_credential.then_some(0)).await);
     cluster.wait_for_blocks(0, 10).await;
     drop(release);
     for mut stream in backlog {
@@ -119,4 +125,17 @@ async fn a_download_with_a_credential_does_not_wait_for_many_addresses() {
 async fn a_download_without_a_credential_does_not_wait_for_many_addresses() {
     let read_count = count_earlier_reads(Backlog::ManyAddresses, 3, false).await;
     assert!(read_count < BACKLOG_COUNT / 2, "known issue many-addresses-fill-download-queue");
+}
+
+#[tokio::test]
+async fn a_download_with_a_credential_does_not_wait_for_those_of_its_address_without_one() {
+    let last_host = 9 + (BACKLOG_COUNT / 2) as u8;
+    let read_count = count_earlier_reads(Backlog::ManyAddresses, last_host, true).await;
+    assert!(read_count < BACKLOG_COUNT / 2, "{read_count}");
+}
+
+#[tokio::test]
+async fn a_download_does_not_wait_for_one_account_on_many_addresses() {
+    let read_count = count_earlier_reads(Backlog::OneAccount, 3, true).await;
+    assert!(read_count < BACKLOG_COUNT / 2, "{read_count}");
 }
