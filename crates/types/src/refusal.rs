@@ -112,7 +112,7 @@ wire_types! {
         SplitEvent(BatchNumber),
         #[error(
             "event {0:?} is a former name, whose batches have moved to another event. For a retry, \
-             declare their current name or its original; for another event, an unused name"
+             declare its original, or that batch's current name; for another event, an unused name"
         )]
         FormerEventName(String),
     }

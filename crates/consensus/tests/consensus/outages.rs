@@ -59,6 +59,25 @@ fn a_stalled_disk_that_halts_the_chain_is_reported() {
 }
 
 #[test]
+#[should_panic(expected = "known issue slow-disk-reports-voting")]
+fn a_validator_that_lags_on_a_slow_disk_is_reported() {
+    let max_lag = run_cluster(1, create_genesis(4, 10_000), async |cluster| {
+        cluster.wait_for_blocks(3).await;
+        cluster.nodes[0].host.set_extra_sync_latency(Duration::from_secs(2));
+        let mut max_lag = 0;
+        for _ in 0..600 {
+            cluster.sleep_ms(200).await;
+            let status = cluster.nodes[0].get_handle().get_status();
+            if status.voting == VotingState::Voting {
+                max_lag = max_lag.max(cluster.get_max_height() - status.executed_height);
+            }
+        }
+        max_lag
+    });
+    assert!(max_lag < 100, "known issue slow-disk-reports-voting: {max_lag}");
+}
+
+#[test]
 fn a_validator_whose_peers_have_pruned_its_epoch_is_not_caught_up() {
     run_cluster(2, create_genesis(4, 100), async |cluster| {
         cluster.wait_for_blocks(3).await;

@@ -648,6 +648,8 @@ fn no_batch_joins_a_name_that_its_last_batch_has_left() {
     chain.apply_action(SUBMITTER, create_rename(&chain, third, "storm", &[]));
     let result = chain.declare_event(late, flood.clone());
     assert!(result.as_ref().is_err_and(|error| error.to_string().contains("former name")));
+    let advice = "declare its original, or that batch's current name";
+    assert!(result.as_ref().is_err_and(|error| error.to_string().contains(advice)));
     let action = create_rename(&chain, late, "flood", &[]);
     assert_eq!(chain.submit_action(SUBMITTER, action).map(drop), result);
     let batch = chain.insert_batch(WATCHER, &create_specs(0..1), 5);
