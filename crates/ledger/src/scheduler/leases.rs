@@ -332,10 +332,9 @@ impl Ledger<'_> {
         let is_watcher = record.role == Role::Watcher;
         require_condition(is_watcher || self.protocol_version >= 4, Refusal::WorkerConflict)?;
         let mut occupying_ids = BTreeSet::new();
-        for &id in job_ids {
+        for &id in BTreeSet::from_iter(job_ids) {
             let task = self.get_row::<Tasks>(&(worker, id, TaskKey::Execute))?;
             if matches!(task, Some(Task::Execute { occupies_slot: true, .. }))
-                && !occupying_ids.contains(&id)
                 && (is_watcher || self.may_decline_lease(&self.load_job(id)?, worker))
             {
                 occupying_ids.insert(id);

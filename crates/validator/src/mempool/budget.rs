@@ -6,13 +6,18 @@
 use super::checker::Checker;
 use super::pool::{Entry, Verdict};
 use super::queue::Group;
-use gerdt_types::StorageError;
+use gerdt_types::{Lane, StorageError};
 use std::collections::HashMap;
 
 /// The limit on [`Checker::get_work_us`] for the refusals of one lane in one pass.
 pub const MAX_UNPAID_WORK_US: u64 = 32_768;
 /// The second half of that limit is only for groups whose refusals have taken less than this.
 const MAX_GROUP_WORK_US: u64 = 256;
+
+/// An unchecked `ReleaseSlots` would hold the `claim` watermark, and so every lease deadline.
+fn is_budgeted(entry: &Entry) -> bool {
+    entry.is_deferrable() && entry.verdict.lane != Lane::Claim
+}
 
 #[derive(Default)]
 pub struct RefusalBudget {
@@ -24,12 +29,12 @@ impl RefusalBudget {
     /// Returns whether the group of `entry` has spent its part of the budget.
     pub fn is_group_exhausted(&self, entry: &Entry) -> bool {
         self.work_us >= MAX_UNPAID_WORK_US / 2
-            && entry.is_deferrable()
+            && is_budgeted(entry)
             && self.group_work_us.get(&entry.item.group) >= Some(&MAX_GROUP_WORK_US)
     }
 
     pub fn allows_check(&self, entry: &Entry) -> bool {
-        !entry.is_deferrable()
+        !is_budgeted(entry)
             || (self.work_us < MAX_UNPAID_WORK_US && !self.is_group_exhausted(entry))
     }
 
@@ -41,7 +46,7 @@ impl RefusalBudget {
     ) -> Result<Option<Verdict>, StorageError> {
         let start_us = checker.get_work_us();
         let verdict = checker.check_transaction(&entry.transaction, &entry.item.id)?.ok();
-        if verdict.is_none() && entry.is_deferrable() {
+        if verdict.is_none() && is_budgeted(entry) {
             let work_us = checker.get_work_us() - start_us;
             self.work_us += work_us;
             *self.group_work_us.entry(entry.item.group).or_default() += work_us;
