@@ -6,8 +6,8 @@
 
 **Cause.** The check compared only the rates that the batch had declared, and it had none.
 
-**Fix.** An incomplete batch without a declared rate has the default one, once the chain has rates, and the command [reports that](unchanged-rate-refused-after-upgrade.md). A complete one accepts any rate, because no job is left to get it, and an unchanged command must stay repeatable.
+**Fix.** An incomplete batch without a declared rate has the default one, once the chain has rates. A complete one accepts any rate, because no job is left to get it, and an unchanged command must stay repeatable.
 
 **Cost.** Two more reads in a repetition with `--rate`.
 
-**Test.** `the_missing_jobs_of_a_version_3_batch_get_no_other_rate_silently`.
+**Test.** `the_missing_jobs_of_a_version_3_batch_accept_only_the_default_rate`.

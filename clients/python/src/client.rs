@@ -69,34 +69,23 @@ impl Context {
     }
 
     /// Returns the result of [`Self::prepare_submission`], and a plan unless the batch exists.
-    async fn plan_submission(&self, name: String, table: JobTable) -> Result<Submission, Error> {
+    async fn plan_submission(
+        &self,
+        name: String,
+        table: JobTable,
+    ) -> Result<(Signer, BatchRequest, Option<Arc<SharedData>>, Option<BatchPlan>), Error> {
         let has_stated_rate = table.rate.is_some();
         let (signer, request, data) = self.prepare_submission(name, table).await?;
         let plan = self.client.plan_batch(signer.get_account(), &request, data.as_deref()).await?;
-        let warning = match plan.is_none() && has_stated_rate {
-            true => self.client.validate_saved_rates(signer.get_account(), &request).await?,
-            false => None,
-        };
-        Ok(Submission { signer, request, data, plan, warning })
+        if plan.is_none() && has_stated_rate {
+            self.client.validate_saved_rates(signer.get_account(), &request).await?;
+        }
+        Ok((signer, request, data, plan))
     }
 
     async fn prepare_write(&self, batch_id: &str) -> Result<(Signer, BatchNumber), Error> {
         Ok((self.config.load_signer()?, self.find_batch(batch_id).await?))
     }
-}
-
-struct Submission {
-    signer: Signer,
-    request: BatchRequest,
-    data: Option<Arc<SharedData>>,
-    plan: Option<BatchPlan>,
-    warning: Option<String>,
-}
-
-/// Issues `warning` for the caller of the Python method.
-fn emit_warning(py: Python<'_>, warning: Option<String>) -> PyResult<()> {
-    let Some(warning) = warning else { return Ok(()) };
-    py.import("warnings")?.call_method1("warn", (warning, py.None(), 2)).map(drop)
 }
 
 /// The fields of `gerdt._jobs.JobTable`.
@@ -173,24 +162,20 @@ impl NativeClient {
 
     fn plan_batch(&self, py: Python<'_>, batch_id: String, table: JobTable) -> PyResult<String> {
         let context = self.context.clone();
-        let (reply, warning) = self.runtime.run_future(py, async move {
-            let Submission { signer, request, mut plan, warning, .. } =
-                context.plan_submission(batch_id, table).await?;
+        self.runtime.run_future(py, async move {
+            let (signer, request, _, mut plan) = context.plan_submission(batch_id, table).await?;
             if plan.is_none() {
                 plan = context.client.plan_missing_jobs(signer.get_account(), &request).await?;
             }
-            Ok((encode_json(&plan), warning))
-        })?;
-        emit_warning(py, warning)?;
-        Ok(reply)
+            Ok(encode_json(&plan))
+        })
     }
 
     fn submit_batch(&self, py: Python<'_>, batch_id: String, table: JobTable) -> PyResult<String> {
         let context = self.context.clone();
-        let (reply, warning) = self.runtime.run_future(py, async move {
+        self.runtime.run_future(py, async move {
             let (client, allows_late_close) = (&context.client, table.allow_late_close);
-            let Submission { signer, request, data, plan, warning } =
-                context.plan_submission(batch_id, table).await?;
+            let (signer, request, data, plan) = context.plan_submission(batch_id, table).await?;
             match plan {
                 _ if allows_late_close => {}
                 Some(plan) => plan.validate_close()?,
@@ -200,10 +185,8 @@ impl NativeClient {
                 client.upload_data(&signer, &data).await?;
             }
             let result = client.submit_checked_batch(&signer, &request, allows_late_close, drop);
-            Ok((encode_json(&result.await?), warning))
-        })?;
-        emit_warning(py, warning)?;
-        Ok(reply)
+            Ok(encode_json(&result.await?))
+        })
     }
 
     fn wait_for_batch(

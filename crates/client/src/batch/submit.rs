@@ -10,7 +10,7 @@ use gerdt_types::{
     hash_value,
     limits::{MAX_BATCH_JOB_COUNT, MAX_STEP_LIMIT, MAX_VERIFIER_COUNT},
     storage::DataManifest,
-    tables::{ActiveProtocolVersion, JobNames, Programs, SubmitterAuthorizations, Version4Heights},
+    tables::{ActiveProtocolVersion, JobNames, Programs, SubmitterAuthorizations},
     validate_csv_name, validate_name, validate_range,
 };
 use gerdt_vm::{MachineVersion, SharedData};
@@ -272,38 +272,24 @@ impl Client {
 
     /// Checks that the existing batch of `request` has declared no other rate. Call it only for
     /// rates that the owner has stated, because measured ones differ between attempts.
-    ///
-    /// Returns a warning for the owner if the missing jobs of a batch from protocol version 3 get
-    /// another rate. That version records none, so the first attempt may have stated the same one.
     pub async fn validate_saved_rates(
         &self,
         owner: AccountId,
         request: &BatchRequest,
-    ) -> Result<Option<String>, BatchError> {
+    ) -> Result<(), BatchError> {
         let number = self.find_batch(owner, &request.name).await?;
         let (batch, pricing) =
             (self.fetch_batch(number).await?, self.fetch_batch_pricing(number).await?);
-        // An undeclared rate matters only for missing jobs, and only once the chain has rates.
+        // Protocol version 3 records no rate, so the first attempt may have stated the same one.
+        // That is a conflict only for missing jobs, and only once the chain has rates.
         let default_rate = (pricing.has_version_4 && validate_complete(&batch).is_err())
             .then(|| pricing.parameters.compute_default_rate());
-        let activation_height = self.get_row::<Version4Heights>(&()).await?.value;
-        if activation_height.is_some_and(|height| batch.created_height < height) {
-            let saved =
-                default_rate.filter(|saved| request.rates.values().any(|rate| rate != saved));
-            return Ok(saved.map(|saved| {
-                format!(
-                    "batch {:?} is from protocol version 3, which records no rate, so its missing \
-                     jobs get the default rate {saved} instead of the stated one",
-                    request.name
-                )
-            }));
-        }
         for (program, &requested) in &request.rates {
             if let Some(saved) = pricing.get_rates(program).declared.or(default_rate) {
                 validate_same_option(request, "rate", saved, Some(requested))?;
             }
         }
-        Ok(None)
+        Ok(())
     }
 
     /// Makes every check before `CreateBatch`, because a batch that cannot be completed would

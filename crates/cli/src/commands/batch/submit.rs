@@ -71,11 +71,8 @@ impl Arguments {
             }
             result => result?,
         };
-        if plan.is_none()
-            && self.rate.is_some()
-            && let Some(warning) = client.validate_saved_rates(account, &request).await?
-        {
-            print_message(format_args!("warning: {warning}"));
+        if plan.is_none() && self.rate.is_some() {
+            client.validate_saved_rates(account, &request).await?;
         }
         if self.dry_run {
             let plan = match plan {
