@@ -21,8 +21,6 @@ use gerdt_types::{
 const JOB_WORK_BYTES: u64 = 32;
 /// The most direct and indirect retries that one declaration can update.
 pub const MAX_RETRY_COUNT: usize = 256;
-/// A leader reserves the time of `MAX_RETRY_COUNT` retries for every declaration (B3).
-const MIN_DECLARATION_WORK_BYTES: u64 = 4096;
 
 fn compute_check_bytes(job_count: u32) -> u64 {
     JOB_WORK_BYTES * u64::from(job_count).max(1).next_multiple_of(TURN_JOB_COUNT as u64)
@@ -262,7 +260,7 @@ impl Ledger<'_> {
                 ledger.queue_run_check(owner, number, runs)
             })
         });
-        let work_bytes = work_bytes.max(MIN_DECLARATION_WORK_BYTES);
+        let work_bytes = work_bytes.max(gerdt_types::MIN_DECLARATION_WORK_BYTES);
         Ok(Plan { work_bytes, conflict_key: Some(hash_value("event slot", &batch)), ..plan })
     }
 

@@ -10,8 +10,9 @@ use gerdt_types::late_close::{LATE_CLOSE_REASON, format_confirmation_id};
 use gerdt_types::storage::{DataManifest, hash_data_commitment};
 use gerdt_types::tables::{Accounts, DataFiles, DataUploads, Programs};
 use gerdt_types::{
-    Account, AccountId, Amount, BatchNumber, BatchSpec, JobSpec, Refusal,
-    compute_upload_work_bytes, get_encoded_length, hash_program, limits::MAX_FEE_MULTIPLIER,
+    Account, AccountId, Amount, BatchNumber, BatchSpec, JobSpec, MIN_DECLARATION_WORK_BYTES,
+    Refusal, compute_upload_work_bytes, get_encoded_length, hash_program,
+    limits::MAX_FEE_MULTIPLIER,
 };
 
 /// A bound on the size of a transaction of a submission without its payload.
@@ -86,7 +87,7 @@ impl Client {
     pub(super) async fn estimate_funds(
         &self,
         account: AccountId,
-        BatchRequest { jobs, programs, rates, .. }: &BatchRequest,
+        BatchRequest { jobs, programs, rates, event, .. }: &BatchRequest,
         spec: &BatchSpec,
         manifest: Option<&DataManifest>,
     ) -> Result<FundsEstimate, ClientError> {
@@ -94,6 +95,11 @@ impl Client {
         let mut costs =
             Costs::for_missing_jobs(&pricing, jobs, &vec![false; jobs.len()], spec.verifiers.len());
         costs.transaction_sizes.push(get_encoded_length(spec));
+        if event.is_some() {
+            costs.add_fixed(pricing.parameters.compute_work_fee(MIN_DECLARATION_WORK_BYTES));
+            // A declaration fits in the one KiB that every transaction pays for.
+            costs.transaction_sizes.push(0);
+        }
         let bonds = jobs.iter().map(|job| pricing.compute_terms(job).bond);
         let max_bond = bonds.clone().max().unwrap_or_default();
         let total_bond = Amount(bonds.map(|bond| bond.0).fold(0, u64::saturating_add));

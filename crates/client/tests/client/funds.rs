@@ -142,3 +142,14 @@ async fn a_batch_is_planned_before_version_4_has_set_watch_cores() {
     assert_eq!(plan.limited_by, gerdt_client::Bottleneck::Window);
     client.submit_batch(&owner, &request, drop).await.unwrap();
 }
+
+#[tokio::test]
+async fn the_required_balance_covers_the_declaration_of_an_event() {
+    let network = Network::start().await;
+    let (client, signer, mut request) =
+        (network.create_client(), create_signer(0), create_request(1));
+    request.event = Some(gerdt_client::EventDeclaration::Event("flood".into()));
+    let estimate = client.validate_submission(signer.get_account(), &request, None).await;
+    reduce_balance(&network, &signer, estimate.unwrap().unwrap().min_required).await;
+    client.submit_batch(&signer, &request, drop).await.unwrap();
+}
