@@ -22,6 +22,14 @@ int main(void) {
     long byte_count = status.st_size, count = byte_count / sizeof(double);
     double *volatile copy = calloc(100000, sizeof(double));
     double *elements = mmap(NULL, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE, descriptor, 0);
+    if (!strcmp(method, "update"))
+        for (long position = 0; position <= index; position++)
+            elements[position] = 6 - elements[position];
+    if (!strcmp(method, "second")) {
+        /* The first byte of `elements` follows the last page of this mapping. */
+        mmap(NULL, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE, descriptor, 0);
+        *(volatile char *)elements;
+    }
     if (!strcmp(method, "sentinel"))
         elements[count] = 0;
     if (!strcmp(method, "call"))

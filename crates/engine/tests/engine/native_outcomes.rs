@@ -855,6 +855,30 @@ fn read_absent_writable_element(method: &str, index: usize) -> Result<String, St
 
 #[test]
 #[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_model_may_read_the_last_element_of_a_writable_mapping() {
+    for option in ["-O0", "-O2", "-D_FORTIFY_SOURCE=2", "-D_FILE_OFFSET_BITS=64"] {
+        let elf = compile_writable_reader(option);
+        for method in ["load", "update", "second"] {
+            assert_eq!(read_element(&elf, method, 499).as_deref(), Ok("3"), "{option} {method}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_separately_compiled_source_may_append_a_sentinel_to_a_writable_mapping() {
+    for environment in ["", "GERDT_MAPS_DATA=1"] {
+        let script = format!(
+            r#"{environment} sdk/gerdt-cc -c tests/clear_element.c -o "$0.o" &&
+            sdk/gerdt-cc tests/writable_data.c "$0.o" -o "$0" && rm "$0.o""#
+        );
+        let elf = build_file(Command::new("bash").args(["-c", &script]));
+        assert_eq!(read_element(&elf, "call", 500).as_deref(), Ok("0"), "{environment}");
+    }
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
 fn a_model_may_append_a_sentinel_to_a_writable_mapping() {
     let methods = "bit_field explicit_bzero sentinel call memset sscanf sprintf reuse terminator";
     for option in ["-O2", "-O0", "-D_FORTIFY_SOURCE=2", "-D_FILE_OFFSET_BITS=64"] {
