@@ -7,6 +7,7 @@ use iso_currency::Currency;
 use regex::bytes::Regex;
 use serde::Serialize;
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, HashMap, VecDeque},
     fmt::Display,
     io::{self, Read, Write},
@@ -95,12 +96,14 @@ static DECIMAL_COMMA_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
 });
 /// A `limit`, a comma and a cell that also read as one amount. Any word can be a currency or a scale.
 static SPLIT_LIMIT: LazyLock<Regex> = LazyLock::new(|| {
-    let grouped = r"[0-9]{1,3},(?:[0-9]{3}[^0-9]| 000\b)";
+    let grouped = r"[0-9]{1,3},(?:[0-9]{3}[^0-9]|\s000\b)";
     let number = r"[0-9]+(?:[.\s'’_][0-9]{3})*,[0-9]{1,3}(?:\.[0-9]+)?";
     let scientific = "[0-9],[0-9]+[eE][-+]?[0-9]";
     // After a limit of 100 or more, four digits and any other word are a postcode and a town.
     let scale = r"(?i:k|m|mn|mln|mio|mrd|bn|tsd|thousand|mill?|[mb]ill?[ij][oa]\w+)\b";
-    let scaled = format!(r"[0-9]{{1,2}},[0-9]{{4,}}\s*\p{{L}}|[0-9]{{3}},[0-9]{{4,}}\s*{scale}");
+    let scaled = format!(
+        r"[0-9]{{1,2}},[0-9]{{4,}}\s*\p{{L}}|[0-9]{{1,3}},[0-9]{{4,}}[\s(\p{{Sc}}]*{scale}"
+    );
     Regex::new(&format!(r"^(?:{grouped}|{scientific}|{scaled}|{number}[-./:]*(?:[^-./:0-9]|$))"))
         .expect("valid pattern")
 });
@@ -109,14 +112,18 @@ static LIMIT_AND_RATE: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"^[0-9]{4,},(?:[1-9]?[0-9]\.[0-9]+|(?:[1-9][0-9]*|0)\s*[%‰])")
         .expect("valid pattern")
 });
-/// A [`SPLIT_LIMIT`] that is a whole amount and a list of numbers, a date or a UUID.
+/// A [`SPLIT_LIMIT`] that is a whole amount and a list of numbers, a date, a UUID, a label such
+/// as `2027Q1` or `2027 M&A`, or a Dutch postcode with its town.
 static LIMIT_AND_TEXT: LazyLock<Regex> = LazyLock::new(|| {
     let list = r"[0-9.]+(?: +[-+]?[0-9.]+(?:e[-+]?[0-9]+)?){2,}$";
     let months = "jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|\
         sep(?:t|tember)?|oct(?:ober)?|(?:nov|dec)(?:ember)?";
     let date = format!(r"[0-3]?[0-9]\.? (?:{months})\.? [0-9]{{2}}");
     let (uuid, pair) = ("[0-9a-f]{8}-(?:[0-9]{4}|[0-9]*[a-f])", "[0-9]{4,},[0-9.]+ [0-9.]+$");
-    Regex::new(&format!("(?i)^(?:[0-9]+,(?:{list}|{date}|{uuid})|{pair})")).expect("valid pattern")
+    let label = r"[0-9]{4,} ?(?:[hqtw][0-9]|[a-z]&[a-z])";
+    let postcode = r"(?-i:[0-9]{3},[1-9][0-9]{3} ?[A-Z]{2} +(?:['A-Z][a-z]|[A-Z]\p{L}{4}))";
+    Regex::new(&format!("(?i)^(?:[0-9]+,(?:{list}|{date}|{uuid}|{label})|{pair}|{postcode})"))
+        .expect("valid pattern")
 });
 /// A `limit` and a cell that also read as cents padded to four decimals, as SQL prints money.
 static PADDED_LIMIT: LazyLock<Regex> =
@@ -229,6 +236,22 @@ fn decode_heading(heading: &[u8]) -> Vec<String> {
         Some(format!("{}{sign}{}", decode_ascii(prefix)?, decode_ascii(suffix)?))
     });
     readings.chain(decode_ascii(heading)).collect()
+}
+
+/// Returns `text` as UTF-8, because the patterns match no invalid byte. The encoding is unknown, so
+/// each non-ASCII byte becomes a letter, except the no-break space, `€` and `‰` of Windows-1252.
+fn replace_legacy_bytes(text: &[u8]) -> Cow<'_, [u8]> {
+    if str::from_utf8(text).is_ok() {
+        return text.into();
+    }
+    let characters = (0..text.len()).map(|index| match text[index..] {
+        [byte @ (0..0x80 | 0xa0), ..] => char::from(byte),
+        [0x80, ..] => '€',
+        // With a second byte from 0x40 on, it is a Shift-JIS character such as `円`.
+        [0x89] | [0x89, 0..0x40, ..] => '‰',
+        _ => 'x',
+    });
+    String::from_iter(characters).into_bytes().into()
 }
 
 impl Schema {
@@ -363,7 +386,8 @@ impl TableRow<'_> {
         self.validate_quotes(schema, 0)?;
         let cells = Vec::from_iter(self.record.iter());
         let text = cells.join(&self.separator);
-        let is_group_mark = |separator| separator == b',' && LABELLED_AMOUNT.is_match(&text);
+        let is_group_mark =
+            |separator| separator == b',' && LABELLED_AMOUNT.is_match(&replace_legacy_bytes(&text));
         let is_sentence = is_group_mark(self.separator)
             || (!self.has_all_columns(cells.len()) && has_spaced_separators(&cells));
         let is_incomplete_row = !is_sentence && Self::resembles_row(&cells);
@@ -536,7 +560,8 @@ impl TableRow<'_> {
                 return None;
             }
             let text = cells[index..index + 2].join(&self.separator);
-            let (text, suffix) = (text.trim_ascii(), cells[index + 1].trim_ascii());
+            let text = &*replace_legacy_bytes(text.trim_ascii());
+            let suffix = &*replace_legacy_bytes(cells[index + 1].trim_ascii());
             if suffix.is_empty() || cells[index].trim_ascii().is_empty() {
                 return None;
             }

@@ -447,3 +447,81 @@ fn a_long_split_limit_with_a_scale_is_refused() {
 fn a_split_limit_with_a_space_is_refused_in_a_rectangular_file() {
     assert!(!accepts_limits(",", &["250, 500"]), "known issue padded-header-hides-split");
 }
+
+/// Returns the error of a file whose last two headings are `column,notes`, above `cells`.
+fn find_split_error(column: &str, cells: &[u8]) -> Option<String> {
+    let others = ["beneficiary", "input", "limit"].into_iter().filter(|&name| name != column);
+    let others = Vec::from_iter(others).join(",");
+    let prefix =
+        format!("job_id,step_limit,expected_steps,memory_bytes,{others},{column},notes\nj,9,,,");
+    let file = [prefix.as_bytes(), b"\"5\",\"5\",", cells, b","].concat();
+    let program = ProgramOptions::new(Kernel::Montecarlo.get_elf().to_vec(), None).unwrap();
+    read_jobs(&file[..], Some(program)).err().map(|error| error.to_string())
+}
+
+#[test]
+fn a_legacy_encoding_hides_no_split_value() {
+    for (column, cells) in [
+        // Windows-1252.
+        ("limit", &b"250,000\x80"[..]),
+        ("limit", b"250,000\xa0EUR"),
+        ("limit", b"1,5\xa0Mio"),
+        ("limit", b"1234,50\xa0\x80"),
+        ("limit", b"125,2345\xa0k\x80"),
+        ("limit", b"250,\xa0000"),
+        ("input", b"52,5\xb0"),
+        ("beneficiary", b"Acme,\xd6sterreich"),
+        // Shift-JIS and Windows-1251.
+        ("limit", b"250,000\x89\x7e"),
+        ("limit", b"1234,5\x89\xad"),
+        ("limit", b"1,5\xec\xeb\xed"),
+        ("limit", b"1,2345\xec\xeb\xed"),
+    ] {
+        let error = find_split_error(column, cells).unwrap_or_default();
+        let expected = format!("({column}): the value may continue");
+        assert!(error.contains(&expected), "{}: {error}", cells.escape_ascii());
+    }
+    for cells in [
+        &b"5000,\xd6sterreich"[..],
+        b"500,80331 M\xfcnchen",
+        b"5000,5\xa0%",
+        b"5000,5\x89",
+        b"5000.00,12 Hauptstra\xdfe",
+    ] {
+        assert_eq!(find_split_error("limit", cells), None, "{}", cells.escape_ascii());
+    }
+}
+
+#[test]
+fn a_sign_or_a_parenthesis_hides_no_scale_of_a_split_limit() {
+    for limit in ["1,2345 €m", "1,2345 (Mio)", "125,2345 (€ bn)"] {
+        assert!(!accepts_limits(",", &[limit]), "{limit}");
+    }
+}
+
+#[test]
+fn a_postcode_or_a_period_after_a_small_limit_is_no_scale() {
+    // The unquoted `input` of `accepts_limits` would also read as `5,500`.
+    assert_eq!(find_split_error("limit", b"500,2027 M&A"), None);
+    for suffix in ["", ","] {
+        for cells in [
+            "750,5611 MN Eindhoven",
+            "500,1012 BN Amsterdam",
+            "500,5211BN 's-Hertogenbosch",
+            "50,2027Q1",
+            "75,20270109T120000Z",
+        ] {
+            assert!(accepts_limits(suffix, &[cells]), "{cells}");
+        }
+        for limit in ["750,5611 MN", "750,5611 MN EUR", "750,5611 mn Euro", "1,2345 BN Euro"] {
+            assert!(!accepts_limits(suffix, &[limit]), "{limit}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue code-after-limit-refused")]
+fn four_digits_and_a_word_may_follow_a_limit_below_100() {
+    let is_accepted = accepts_limits(",", &["50,1234abcd", "50,1012 Amsterdam"]);
+    assert!(is_accepted, "known issue code-after-limit-refused");
+}
