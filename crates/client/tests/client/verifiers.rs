@@ -215,3 +215,42 @@ async fn a_job_waits_for_the_funds_of_a_confirmation_only_before_version_5() {
         }
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue job-show-ignores-reclaimable-bonds")]
+async fn a_verifier_that_can_reclaim_a_bond_lacks_no_funds() {
+    use gerdt_types::{TraceReference, tables::Jobs};
+    let network = Network::start().await;
+    let (client, owner, executor) = (network.create_client(), create_signer(0), create_signer(1));
+    register_worker(&client, &executor, Role::Executor).await;
+    let other_verifier = create_signer(2);
+    let consent =
+        Action::AuthorizeSubmitter { submitter: owner.get_account(), is_authorized: true };
+    client.submit_action(&other_verifier, consent).await.unwrap();
+    for verifier in [&owner, &other_verifier] {
+        register_worker(&client, verifier, Role::Watcher).await;
+    }
+    let verifiers = vec![owner.get_account(), other_verifier.get_account()];
+    let request = BatchRequest { verifiers, ..create_request(1) };
+    let job = JobId {
+        batch: client.submit_batch(&owner, &request, drop).await.unwrap().number,
+        index: 0,
+    };
+    let mut rows = client.watch_rows::<Jobs>(&job);
+    while rows.wait_for_update().await.unwrap().value[0].1.lease.is_none() {}
+    let trace = TraceReference::Full(compute_trace(&request).into());
+    let claim = Action::Claim { job, trace, shards: None };
+    for claimant in [&executor, &owner] {
+        client.submit_action(claimant, claim.clone()).await.unwrap();
+    }
+    let amount = network.get_balance(owner.get_account()) - Amount(1000);
+    client.submit_action(&owner, Action::Transfer { recipient: RECIPIENT, amount }).await.unwrap();
+    // The confirmation's bond could back a challenge of an equal job.
+    let mut details = client.fetch_job_details(job).await.unwrap();
+    (details.id.index, details.job.status) = (1, JobStatus::Disputed);
+    details.claims.clear();
+    let reasons = client.fetch_wait_reasons(&details).await.unwrap();
+    let has_shortage =
+        reasons.iter().any(|reason| matches!(reason, WaitReason::VerifierFunds { .. }));
+    assert!(!has_shortage, "known issue job-show-ignores-reclaimable-bonds: {reasons:?}");
+}
