@@ -144,3 +144,44 @@ fn a_first_claim_that_waits_for_another_verifier_prevents_no_challenge() {
 fn a_challenge_that_waits_for_another_verifier_prevents_no_other() {
     assert_claim_prevents_no_challenge(true);
 }
+
+/// [`VERIFIER`] posts a bond on a false confirmation. If `is_challenged`, it then challenges the
+/// right claim of its second account on that account's own job.
+fn assert_second_account_gains_no_bond(is_challenged: bool) {
+    let (second_account, balances) = (ACCOUNTS[1], [LARGE_BOND, 200 * LARGE_BOND]);
+    let mut fleet = create_false_claim(&balances, &[VERIFIER, WATCHER]);
+    fleet.chain.apply_action(VERIFIER, create_job_claim(JOB, RIGHT_PAYOUT + 1));
+    assert_eq!(fleet.chain.get_account(VERIFIER).bonded, Amount::from_units(LARGE_BOND));
+
+    let initial_balance = fleet.chain.get_account(second_account).balance;
+    fleet.chain.apply_action(second_account, create_registration(Role::Executor, 1, 1));
+    let batch = fleet.submit_batch(second_account, &[LARGE_BOND], &[VERIFIER], 1);
+    let job = JobId { batch, index: 0 };
+    fleet.run_blocks(1);
+    fleet.chain.apply_action(second_account, create_job_claim(job, RIGHT_PAYOUT));
+    fleet.chain.apply_action(second_account, create_registration(Role::Executor, 0, 0));
+    let payout = RIGHT_PAYOUT + u64::from(is_challenged);
+    fleet.chain.apply_action(VERIFIER, create_job_claim(job, payout));
+    fleet.run_blocks(TIMEOUT_BLOCKS);
+    assert_eq!(fleet.chain.get_row::<Jobs>(&job).settlement.unwrap().payout, Amount(RIGHT_PAYOUT));
+
+    settle_right_payout(&mut fleet);
+    let balance = fleet.chain.get_account(second_account).balance;
+    let debt = fleet.chain.find_row::<Debts>(&VERIFIER).unwrap_or_default();
+    assert!(
+        debt == Amount::ZERO || balance <= initial_balance,
+        "known issue lost-challenge-withdraws-bond: the verifier's debt is {debt}, and its second \
+         account's balance rose from {initial_balance} to {balance}"
+    );
+}
+
+#[test]
+fn a_second_confirmation_moves_no_bond_to_a_second_account() {
+    assert_second_account_gains_no_bond(false);
+}
+
+#[test]
+#[should_panic(expected = "known issue lost-challenge-withdraws-bond")]
+fn a_lost_challenge_moves_no_reclaimed_bond_to_a_second_account() {
+    assert_second_account_gains_no_bond(true);
+}
