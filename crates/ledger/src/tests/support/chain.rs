@@ -146,10 +146,11 @@ impl TestChain {
             .unwrap()
     }
 
-    pub fn submit_transaction(
-        &mut self,
+    /// Returns the result, the uncommitted changes and the metered microseconds of `transaction`.
+    pub fn meter_transaction(
+        &self,
         transaction: &Transaction,
-    ) -> Result<Classification, Refusal> {
+    ) -> (Result<Classification, Refusal>, Changes, u64) {
         let id = transaction.body.compute_id(&self.chain_id);
         let state = meter::MeteredState::new(&self.state);
         let mut executor = BlockExecutor::new(&self.genesis, &state, self.height).unwrap();
@@ -157,9 +158,17 @@ impl TestChain {
         let result = executor.apply_transaction(transaction, &id).unwrap();
         executor.ledger.queue_changed_pools().unwrap();
         let changes = executor.ledger.into_changes();
+        let time_us = state.compute_time_us(&changes);
+        (result, changes, time_us)
+    }
+
+    pub fn submit_transaction(
+        &mut self,
+        transaction: &Transaction,
+    ) -> Result<Classification, Refusal> {
+        let (result, changes, actual_us) = self.meter_transaction(transaction);
         if let (true, Ok(Classification { lane, .. })) = (self.is_audited, &result) {
-            let (actual_us, expected_us) =
-                (state.compute_time_us(&changes), self.estimate_cost_us(transaction, *lane));
+            let expected_us = self.estimate_cost_us(transaction, *lane);
             let action = &transaction.body.action;
             assert!(
                 actual_us <= expected_us,
