@@ -708,6 +708,68 @@ async fn the_batch_with_the_first_open_ticket_holds_no_job_for_a_later_ticket() 
     assert_eq!(exchange.export_counts("retry", "run").await.0, 1);
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue pain001-cannot-end-ticket")]
+async fn a_repeated_pain001_export_ends_its_ticket() {
+    let (exchange, request) = start_unsettled_version_3().await;
+    run_with_timeout(exchange.settle_jobs(0, &request, &[0])).await;
+    let export = exchange.create_bank_export();
+    stall_export(&exchange, &export).await;
+    assert_eq!(exchange.export_counts("night", "second").await.0, 1);
+    exchange.settle_batch(&create_night("retry", 1, None)).await.unwrap();
+    // The repeated run has no payment, so it has no pain.001 file.
+    let repeat_error = exchange.export_run(&export).await.unwrap_err();
+    let result = exchange.export_run(&exchange.create_export("retry", "run")).await;
+    let is_blocked = matches!(result, Err(ExportError::Batch(BatchError::UnfinishedExport { .. })));
+    assert!(!is_blocked, "known issue pain001-cannot-end-ticket: {repeat_error}");
+    assert_eq!(result.unwrap().payment_count, 2);
+}
+
+/// Polls `run` until a validator receives a read of the `Batches` row of `batch`.
+async fn poll_until_batch_read(
+    exchange: &Exchange,
+    mut run: std::pin::Pin<&mut impl Future>,
+    batch: BatchNumber,
+) {
+    let has_read_batch = Arc::new(AtomicBool::new(false));
+    let (read_flag, key) = (has_read_batch.clone(), Batches::encode_key(&batch));
+    exchange.network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
+        read_flag.fetch_or(query.ranges.iter().any(|range| range.start == key), Ordering::Relaxed);
+        encode(&chain.create_reply(chain.get_height(), query))
+    })));
+    run_with_timeout(std::future::poll_fn(|context| {
+        if has_read_batch.load(Ordering::Relaxed) {
+            return std::task::Poll::Ready(());
+        }
+        run.as_mut().poll(context).map(|_| panic!("run ended without a read of batch {batch}"))
+    }))
+    .await;
+    exchange.network.set_all_faults(Fault::None);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue stale-ticket-holds-both-copies")]
+async fn an_export_holds_no_job_for_a_ticket_that_ends_between_its_reads() {
+    let (exchange, request) = start_unsettled_version_3().await;
+    exchange.settle_batch(&create_night("retry", 1, None)).await.unwrap();
+    save_ticket(&exchange, 0).await;
+    let (client, owner) = (exchange.network.create_client(), create_signer(0));
+    let mut retry_run = std::pin::pin!(client.record_payment_run(&owner, 1, "run"));
+    // `retry_run` pauses between its reads of the ticket and the payments of `night`.
+    poll_until_batch_read(&exchange, retry_run.as_mut(), 0).await;
+    assert_eq!(exchange.export_counts("night", "run").await.0, 0);
+    run_with_timeout(exchange.settle_jobs(0, &request, &[0, 1])).await;
+    // `retry_run` pauses before it submits its holds.
+    poll_until_batch_read(&exchange, retry_run.as_mut(), 1).await;
+    let mut payment_count = exchange.export_counts("night", "second").await.0;
+    run_with_timeout(retry_run).await.unwrap();
+    for (batch_id, run_id) in [("retry", "run"), ("night", "later"), ("retry", "later")] {
+        payment_count += exchange.export_counts(batch_id, run_id).await.0;
+    }
+    assert!((2..=3).contains(&payment_count), "{payment_count} payments for 3 jobs");
+    assert_eq!(payment_count, 3, "known issue stale-ticket-holds-both-copies");
+}
+
 /// Records the ticket of the export `run` of `batch`.
 async fn save_ticket(exchange: &Exchange, batch: BatchNumber) {
     let (owner, id) = (create_signer(0), format!("export-ticket-{batch}-{}", hash_name("run")));
