@@ -60,6 +60,27 @@ impl TestNetwork {
         network
     }
 
+    /// Waits until every validator serves the highest state that any has executed.
+    pub async fn wait_for_lagging_validators(&self) {
+        let validators = self.devnet.list_nodes(gerdt_testkit::devnet::NodeRole::Validator);
+        let clients = Vec::from_iter(
+            validators.map(|node| self.devnet.create_validator_client(&node.name).unwrap()),
+        );
+        let mut height = 0;
+        for client in &clients {
+            height = height.max(client.fetch_node_status().await.unwrap().executed_height);
+        }
+        for client in &clients {
+            wait_until("the validator has certified that height", async || {
+                client
+                    .fetch_node_status()
+                    .await
+                    .is_ok_and(|status| status.certified_height >= Some(height))
+            })
+            .await;
+        }
+    }
+
     pub fn get_file_path(&self, file_name: &str) -> PathBuf {
         self.directory.path().join(file_name)
     }
