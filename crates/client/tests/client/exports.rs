@@ -1224,3 +1224,12 @@ fn the_heading_of_the_limit_has_no_sign_of_another_currency() {
         assert_eq!(result.is_ok(), is_valid, "{currency} {sign:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue legacy-sign-passes-for-other-currency")]
+fn a_yuan_sign_in_gbk_is_refused_on_a_chain_in_dollars() {
+    let genesis = gerdt_types::Genesis { currency: "USD".into(), ..create_genesis() };
+    let file = b"job_id,beneficiary,kernel,limit (\xa3\xa4)\nj,b,scatter,9\n";
+    let result = gerdt_formats::read_chain_jobs(&file[..], None, Some(&genesis), false);
+    assert!(result.is_err(), "known issue legacy-sign-passes-for-other-currency");
+}

@@ -443,6 +443,13 @@ fn a_long_split_limit_with_a_scale_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "known issue split-limit-still-passes")]
+fn a_split_limit_with_a_scale_that_resembles_a_postcode_is_refused() {
+    let is_accepted = accepts_limits("", &["750,5611 MN Euro"]);
+    assert!(!is_accepted, "known issue split-limit-still-passes");
+}
+
+#[test]
 #[should_panic(expected = "known issue padded-header-hides-split")]
 fn a_split_limit_with_a_space_is_refused_in_a_rectangular_file() {
     assert!(!accepts_limits(",", &["250, 500"]), "known issue padded-header-hides-split");
