@@ -11,5 +11,6 @@
   After an interrupted export, other batches hold its jobs, which their previews do not show, and its repetition pays them.
 - **Still open:** A run of version 3 covers everything that is payable when it executes, and no transaction can make it conditional.
   So the check misses a NaN loss that settles after it, and a copy that is released after it.
-- **Tests:** `concurrent_runs_of_version_3_pay_a_job_once`, `runs_of_version_3_pay_a_job_once_if_it_settles_after_their_checks`, `a_retry_of_version_3_pays_a_job_that_a_finished_export_has_left_out`.
+- **Tests:** `concurrent_runs_of_version_3_pay_a_job_once`, `runs_of_version_3_pay_a_job_once_if_it_settles_after_their_checks` and its `concurrent_` variant,
+  `a_retry_of_version_3_pays_a_job_that_a_finished_export_has_left_out`.
   `runs_of_version_3_pay_a_job_once_if_it_becomes_payable_after_their_checks` is expected to fail.

@@ -184,13 +184,19 @@ pub async fn export_payments(
         run = client.fetch_payment_run(batch, run_id).await?;
         if run.is_none() {
             validate_unambiguous(&preview.other_payments)?;
-            if *format == PaymentFormat::Pain001 && preview.payments.is_empty() {
+            let is_empty = *format == PaymentFormat::Pain001 && preview.payments.is_empty();
+            // Only its run ends the ticket of an interrupted export, so that run is recorded even if empty.
+            if is_empty
+                && (signer.is_none() || !client.has_export_ticket(owner, batch, run_id).await?)
+            {
                 let reason = exporter.describe_holds(batch, &preview.other_payments).await?;
                 let error = reason.map_or(ExportError::NoPayableJob, ExportError::OnlyCopies);
                 return Err(ExportError::from_unrecorded(error));
             }
-            let content =
-                exporter.render_preview(&preview).map_err(ExportError::from_unrecorded)?;
+            let content = match is_empty {
+                true => Vec::new(),
+                false => exporter.render_preview(&preview).map_err(ExportError::from_unrecorded)?,
+            };
             output.validate_vacant().map_err(ExportError::from_unrecorded)?;
             if request.is_preview() {
                 output.commit(&content)?;

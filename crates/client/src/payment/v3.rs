@@ -118,6 +118,17 @@ impl Client {
         Ok(entry.map(|(job_id, payer)| (job_id, payer.batch_id)))
     }
 
+    /// Returns whether an export of `run_id` has taken a ticket that other exports still read.
+    pub async fn has_export_ticket(
+        &self,
+        owner: AccountId,
+        batch: BatchNumber,
+        run_id: &str,
+    ) -> Result<bool, BatchError> {
+        let id = format_ticket_id(batch, hash_name(run_id));
+        Ok(!self.is_version_4_active().await? && self.fetch_transfer(owner, &id).await?.is_some())
+    }
+
     /// Returns each other batch of `owner` that has copies of jobs of `batch`, with their names.
     /// Version 3 has no index of jobs, so this reads every batch.
     async fn find_copies(
@@ -152,12 +163,18 @@ impl Client {
         let mut payers = Vec::new();
         for (other, copy_names) in copies {
             let other_ticket = self.find_open_ticket(owner, other).await?;
-            let is_earlier = other_ticket.is_some() && other_ticket < ticket;
+            let mut is_earlier = other_ticket.is_some() && other_ticket < ticket;
             if !is_earlier && self.get_row::<PaymentCutoffs>(&other).await?.value.is_none() {
                 continue;
             }
             let batch_id = self.fetch_batch(other).await?.spec.name;
-            let payments = self.fetch_payments_with_jobs(other, &mut Vec::new()).await?;
+            let mut payments = self.fetch_payments_with_jobs(other, &mut Vec::new()).await?;
+            // If `other_ticket` has ended, `payments` can lack its run, or have jobs that became
+            // payable after it. The next ticket of `other` is later than the caller's.
+            if is_earlier && self.find_open_ticket(owner, other).await? != other_ticket {
+                is_earlier = false;
+                payments = self.fetch_payments_with_jobs(other, &mut Vec::new()).await?;
+            }
             for Payment { job_id, state, .. } in payments {
                 let is_paid = state == PaymentState::Exported
                     || (is_earlier

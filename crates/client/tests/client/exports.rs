@@ -504,16 +504,26 @@ async fn a_run_of_version_3_holds_a_loss_that_settled_at_the_limit() {
 }
 
 /// Returns the payments of concurrent exports of both batches, each of which makes its checks before the
-/// other's run is in a block. `late_change` runs between those checks and the runs.
+/// other's run is in a block. `late_change` runs between those checks and the runs. An export that
+/// fails with `UnfinishedExport` has no payment.
 async fn count_concurrent_payments(
     exchange: &Exchange,
     late_change: impl Future<Output = ()>,
 ) -> usize {
     let chain = &exchange.network.chain;
     chain.lock().is_stopped = true;
+    let deferred_count = std::cell::Cell::new(0);
+    let count_payments = async |batch_id| {
+        let result = exchange.export_run(&exchange.create_export(batch_id, "run")).await;
+        if let Err(ExportError::Batch(BatchError::UnfinishedExport { .. })) = result {
+            deferred_count.set(deferred_count.get() + 1);
+            return 0;
+        }
+        result.unwrap().payment_count
+    };
     let delay_runs = async {
         let mut runs = std::collections::BTreeMap::new();
-        while runs.len() < 2 {
+        while runs.len() + deferred_count.get() < 2 {
             tokio::time::sleep(std::time::Duration::from_millis(20)).await;
             let mut chain = chain.lock();
             for transaction in std::mem::take(&mut chain.mempool) {
@@ -531,12 +541,9 @@ async fn count_concurrent_payments(
         chain.excluded_transactions.clear();
         (chain.mempool, chain.is_stopped) = (runs.into_values().collect(), false);
     };
-    let (first, second, ()) = tokio::join!(
-        exchange.export_counts("night", "run"),
-        exchange.export_counts("retry", "run"),
-        delay_runs
-    );
-    first.0 + second.0
+    let (first, second, ()) =
+        tokio::join!(count_payments("night"), count_payments("retry"), delay_runs);
+    first + second
 }
 
 #[tokio::test]
@@ -544,14 +551,39 @@ async fn concurrent_runs_of_version_3_pay_a_job_once() {
     assert_eq!(count_concurrent_payments(&start_version_3_copies().await, async {}).await, 3);
 }
 
-#[tokio::test]
-async fn runs_of_version_3_pay_a_job_once_if_it_settles_after_their_checks() {
+/// Like [`start_version_3_copies`], but the jobs become payable only when they are finalized.
+async fn start_unsettled_copies() -> (Exchange, [BatchRequest; 2]) {
     let (exchange, night) = start_unsettled_version_3().await;
     let retry = create_night("retry", 1, None);
     exchange.client.submit_batch(&create_signer(0), &retry, drop).await.unwrap();
     for batch in [0, 1] {
         exchange.release_jobs(batch, &[0, 1]).await;
     }
+    (exchange, [night, retry])
+}
+
+#[tokio::test]
+async fn concurrent_runs_of_version_3_pay_a_job_once_if_it_settles_after_their_checks() {
+    let (exchange, [night, retry]) = start_unsettled_copies().await;
+    let settle_batches = async {
+        exchange.network.chain.lock().is_stopped = false;
+        tokio::join!(
+            exchange.finalize_jobs(0, &night, &[0, 1]),
+            exchange.finalize_jobs(1, &retry, &[0, 1])
+        );
+    };
+    // The export with the later ticket is deferred, and its repetition pays its other job.
+    assert_eq!(count_concurrent_payments(&exchange, settle_batches).await, 2);
+    let mut payment_count = 0;
+    for batch_id in ["night", "retry"] {
+        payment_count += exchange.export_counts(batch_id, "run").await.0;
+    }
+    assert_eq!(payment_count, 3);
+}
+
+#[tokio::test]
+async fn runs_of_version_3_pay_a_job_once_if_it_settles_after_their_checks() {
+    let (exchange, [night, retry]) = start_unsettled_copies().await;
     let run = stall_export(&exchange, &exchange.create_export("night", "run")).await;
     assert_export_deferred(&exchange, "retry", "run").await;
     tokio::join!(
@@ -709,7 +741,6 @@ async fn the_batch_with_the_first_open_ticket_holds_no_job_for_a_later_ticket() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue pain001-cannot-end-ticket")]
 async fn a_repeated_pain001_export_ends_its_ticket() {
     let (exchange, request) = start_unsettled_version_3().await;
     run_with_timeout(exchange.settle_jobs(0, &request, &[0])).await;
@@ -717,38 +748,49 @@ async fn a_repeated_pain001_export_ends_its_ticket() {
     stall_export(&exchange, &export).await;
     assert_eq!(exchange.export_counts("night", "second").await.0, 1);
     exchange.settle_batch(&create_night("retry", 1, None)).await.unwrap();
+    // Neither a preview nor a run id without a ticket records an empty run.
+    for request in [
+        ExportRequest { is_dry_run: true, ..export.clone() },
+        ExportRequest { run_id: "third".into(), ..export.clone() },
+    ] {
+        let result = exchange.export_run(&request).await;
+        assert!(matches!(result, Err(ExportError::Unrecorded(_))), "{result:?}");
+    }
+    assert_export_deferred(&exchange, "retry", "run").await;
     // The repeated run has no payment, so it has no pain.001 file.
     let repeat_error = exchange.export_run(&export).await.unwrap_err();
     let result = exchange.export_run(&exchange.create_export("retry", "run")).await;
     let is_blocked = matches!(result, Err(ExportError::Batch(BatchError::UnfinishedExport { .. })));
-    assert!(!is_blocked, "known issue pain001-cannot-end-ticket: {repeat_error}");
+    assert!(!is_blocked, "{repeat_error}");
+    assert!(matches!(repeat_error, ExportError::EmptyRun(_)), "{repeat_error}");
+    assert!(!export.output_path.exists());
     assert_eq!(result.unwrap().payment_count, 2);
 }
 
-/// Polls `run` until a validator receives a read of the `Batches` row of `batch`.
-async fn poll_until_batch_read(
+/// Polls `run` until a validator receives a read of keys that start with `prefix`.
+async fn poll_until_read(
     exchange: &Exchange,
     mut run: std::pin::Pin<&mut impl Future>,
-    batch: BatchNumber,
+    prefix: Vec<u8>,
 ) {
-    let has_read_batch = Arc::new(AtomicBool::new(false));
-    let (read_flag, key) = (has_read_batch.clone(), Batches::encode_key(&batch));
+    let has_read_prefix = Arc::new(AtomicBool::new(false));
+    let read_flag = has_read_prefix.clone();
     exchange.network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
-        read_flag.fetch_or(query.ranges.iter().any(|range| range.start == key), Ordering::Relaxed);
+        let has_prefix = query.ranges.iter().any(|range| range.start.starts_with(&prefix));
+        read_flag.fetch_or(has_prefix, Ordering::Relaxed);
         encode(&chain.create_reply(chain.get_height(), query))
     })));
     run_with_timeout(std::future::poll_fn(|context| {
-        if has_read_batch.load(Ordering::Relaxed) {
+        if has_read_prefix.load(Ordering::Relaxed) {
             return std::task::Poll::Ready(());
         }
-        run.as_mut().poll(context).map(|_| panic!("run ended without a read of batch {batch}"))
+        run.as_mut().poll(context).map(|_| panic!("run ended without a read of prefix"))
     }))
     .await;
     exchange.network.set_all_faults(Fault::None);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue stale-ticket-holds-both-copies")]
 async fn an_export_holds_no_job_for_a_ticket_that_ends_between_its_reads() {
     let (exchange, request) = start_unsettled_version_3().await;
     exchange.settle_batch(&create_night("retry", 1, None)).await.unwrap();
@@ -756,18 +798,31 @@ async fn an_export_holds_no_job_for_a_ticket_that_ends_between_its_reads() {
     let (client, owner) = (exchange.network.create_client(), create_signer(0));
     let mut retry_run = std::pin::pin!(client.record_payment_run(&owner, 1, "run"));
     // `retry_run` pauses between its reads of the ticket and the payments of `night`.
-    poll_until_batch_read(&exchange, retry_run.as_mut(), 0).await;
+    poll_until_read(&exchange, retry_run.as_mut(), Batches::encode_key(&0)).await;
     assert_eq!(exchange.export_counts("night", "run").await.0, 0);
     run_with_timeout(exchange.settle_jobs(0, &request, &[0, 1])).await;
     // `retry_run` pauses before it submits its holds.
-    poll_until_batch_read(&exchange, retry_run.as_mut(), 1).await;
+    poll_until_read(&exchange, retry_run.as_mut(), Batches::encode_key(&1)).await;
     let mut payment_count = exchange.export_counts("night", "second").await.0;
     run_with_timeout(retry_run).await.unwrap();
     for (batch_id, run_id) in [("retry", "run"), ("night", "later"), ("retry", "later")] {
         payment_count += exchange.export_counts(batch_id, run_id).await.0;
     }
     assert!((2..=3).contains(&payment_count), "{payment_count} payments for 3 jobs");
-    assert_eq!(payment_count, 3, "known issue stale-ticket-holds-both-copies");
+    assert_eq!(payment_count, 3);
+}
+
+#[tokio::test]
+async fn an_export_holds_a_job_whose_run_is_recorded_after_its_read_of_the_runs() {
+    let exchange = start_version_3_copies().await;
+    save_ticket(&exchange, 0).await;
+    let (client, owner) = (exchange.network.create_client(), create_signer(0));
+    let mut retry_run = std::pin::pin!(client.record_payment_run(&owner, 1, "run"));
+    // The payments of `night` are derived from its runs, which are read before its jobs.
+    poll_until_read(&exchange, retry_run.as_mut(), Jobs::get_prefix_range(&0u32).start).await;
+    assert_eq!(exchange.export_counts("night", "run").await.0, 2);
+    run_with_timeout(retry_run).await.unwrap();
+    assert_eq!(exchange.export_counts("retry", "run").await.0, 1);
 }
 
 /// Records the ticket of the export `run` of `batch`.
