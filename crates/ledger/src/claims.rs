@@ -315,9 +315,11 @@ impl Ledger<'_> {
         let burned = Amount(claim.bond.0.div_ceil(2));
         let replay_share = job.state.terms.replay_share.min(claim.bond - burned);
         let refund = if was_escalated { Amount::ZERO } else { replay_share };
-        self.chain.burned += burned;
+        let withheld = self.compute_withheld_reward(job, claim)?;
+        let reward = (claim.bond - burned - replay_share).checked_sub(withheld).unwrap_or_default();
+        self.chain.burned += claim.bond - replay_share - reward;
         job.state.signer_reward += replay_share - refund;
-        job.state.claimant_reward += claim.bond - burned - replay_share;
+        job.state.claimant_reward += reward;
         self.record_penalty(claim.account, job.id, |penalty| {
             penalty.slashed_bond += claim.bond - refund
         })?;
@@ -325,6 +327,7 @@ impl Ledger<'_> {
             account.bonded -= claim.bond;
             account.balance += refund;
             add_to_total(&mut account.slashed, claim.bond - refund);
-        })
+        })?;
+        self.restore_bonds(&claim.account, refund)
     }
 }

@@ -119,7 +119,11 @@ impl Ledger<'_> {
         }
         self.remove_confirmation_bond(job, index, &mut claim)?;
         self.update_lien(job, &claim, false)?;
-        self.change_bond(&claim.account, claim.bond, Amount::ZERO)
+        self.change_bond(&claim.account, claim.bond, Amount::ZERO)?;
+        match job.record.first_challenge_height {
+            Some(_) => self.restore_bonds(&claim.account, claim.bond),
+            None => Ok(()),
+        }
     }
 
     pub fn start_challenge(&mut self, job: &JobEntry, index: ClaimIndex) -> Result<()> {

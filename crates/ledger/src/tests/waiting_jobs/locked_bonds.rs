@@ -1,7 +1,7 @@
 //! A verifier's bonds on jobs whose second verifier is offline, and its challenges of other jobs (S8).
 
 use super::*;
-use crate::schema::Liens;
+use crate::schema::{ConfirmationBonds, Liens};
 
 const VERIFIER: AccountId = ACCOUNTS[0];
 
@@ -9,11 +9,9 @@ const VERIFIER: AccountId = ACCOUNTS[0];
 fn submit_coverified_jobs(fleet: &mut Fleet, bonds: &[u64]) -> Vec<JobId> {
     let batch = fleet.submit_batch(EXECUTOR, bonds, &[VERIFIER, WATCHER], 1);
     let jobs = Vec::from_iter((0..bonds.len() as u32).map(|index| JobId { batch, index }));
+    let end_height = fleet.chain.height + TIMEOUT_BLOCKS;
     while fleet.chain.get_row::<Jobs>(&jobs[0]).lease.is_none() && !is_claimable(fleet, jobs[0]) {
-        assert!(
-            fleet.chain.height < TIMEOUT_BLOCKS,
-            "batch {batch} is neither leased nor claimable"
-        );
+        assert!(fleet.chain.height < end_height, "batch {batch} is neither leased nor claimable");
         fleet.run_blocks(1);
     }
     jobs
@@ -170,8 +168,8 @@ fn assert_second_account_gains_no_bond(is_challenged: bool) {
     let debt = fleet.chain.find_row::<Debts>(&VERIFIER).unwrap_or_default();
     assert!(
         debt == Amount::ZERO || balance <= initial_balance,
-        "known issue lost-challenge-withdraws-bond: the verifier's debt is {debt}, and its second \
-         account's balance rose from {initial_balance} to {balance}"
+        "the verifier's debt is {debt}, and its second account's \
+         balance rose from {initial_balance} to {balance}"
     );
 }
 
@@ -181,7 +179,37 @@ fn a_second_confirmation_moves_no_bond_to_a_second_account() {
 }
 
 #[test]
-#[should_panic(expected = "known issue lost-challenge-withdraws-bond")]
 fn a_lost_challenge_moves_no_reclaimed_bond_to_a_second_account() {
     assert_second_account_gains_no_bond(true);
+}
+
+/// A lien does not restrict the bond of a false first claim, which could pay a second account.
+#[test]
+fn a_won_challenge_returns_its_reclaimed_bond_to_the_confirmations() {
+    let mut fleet = create_false_claim(&[LARGE_BOND], &[VERIFIER]);
+    confirm_coverified_jobs(&mut fleet, &[LARGE_BOND], RIGHT_PAYOUT + 1);
+    let initial_sums = fleet.chain.get_row::<ConfirmationBonds>(&VERIFIER);
+    assert_eq!(run_verifier(&mut fleet), Some(RIGHT_PAYOUT));
+    assert_eq!(fleet.chain.get_row::<ConfirmationBonds>(&VERIFIER), initial_sums);
+    let job = submit_coverified_jobs(&mut fleet, &[LARGE_BOND])[0];
+    assert_unfunded(&mut fleet, create_job_claim(job, RIGHT_PAYOUT + 1));
+}
+
+#[test]
+fn the_defenders_reward_is_lower_by_the_reclaimed_amount() {
+    for own_units in [0, 800, LARGE_BOND] {
+        let mut fleet = Fleet::new(5, &[LARGE_BOND + own_units]);
+        confirm_coverified_jobs(&mut fleet, &[LARGE_BOND], RIGHT_PAYOUT);
+        let job = submit_coverified_jobs(&mut fleet, &[LARGE_BOND])[0];
+        fleet.chain.apply_action(SUBMITTER, create_job_claim(job, RIGHT_PAYOUT));
+        fleet.chain.advance_blocks(1);
+        let own_funds = fleet.chain.get_account(VERIFIER).balance;
+        fleet.chain.apply_action(VERIFIER, create_job_claim(job, RIGHT_PAYOUT + 1));
+        let JobTerms { bond, replay_share, .. } = fleet.chain.get_job_state(job).terms;
+        fleet.run_blocks(TIMEOUT_BLOCKS);
+        let reclaimed = bond.checked_sub(own_funds).unwrap_or_default();
+        let expected =
+            (Amount(bond.0 / 2) - replay_share).checked_sub(reclaimed).unwrap_or_default();
+        assert_eq!(fleet.chain.get_account(SUBMITTER).earnings, expected);
+    }
 }
