@@ -5,13 +5,16 @@
 
 use crate::ledger::{Ledger, Result};
 use crate::payments::MAX_RETRY_COUNT;
-use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_SERVED_OWNER_COUNT, MAX_VERIFIER_COUNT};
+use crate::settlement::IMMEDIATE_CLAIM_COUNT;
+use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_SERVED_OWNER_COUNT};
 use gerdt_types::storage::list_group_members;
 use gerdt_types::tables::{
-    AcknowledgementGroups, Batches, JobSpecs, Jobs, Replays, Table, Traces, WorkerStates,
+    AcknowledgementGroups, Batches, JobSpecs, Jobs, Replays, Table, Traces, Version5Heights,
+    WorkerStates,
 };
 use gerdt_types::{
-    Action, Hash, Lane, MAX_VALIDATOR_COUNT, TraceReference, Transaction, get_encoded_length,
+    AccountId, Action, Hash, JobId, Lane, MAX_VALIDATOR_COUNT, TraceReference, Transaction,
+    get_encoded_length,
 };
 use gerdt_vm::{Program, compute_stride};
 
@@ -25,8 +28,12 @@ const VERIFIER_RUN_US: u64 = 4;
 const CHALLENGE_US: u64 = 60;
 /// Reading one job in a verifier's reserve, and the account's funds (S8).
 const RESERVED_JOB_US: u64 = 10;
-/// Locking the bond of one confirmation at its job's first challenge (S8).
+/// Locking or unlocking the bond of one confirmation at the start or end of a dispute (S8).
 const CONFIRMATION_US: u64 = 7;
+/// Refunding one claim of a settled job, and paying its reward.
+const CLOSED_CLAIM_US: u64 = 20;
+/// Reading the longest input of a job.
+const INPUT_READ_US: u64 = 135;
 /// Applying a certificate, which can settle the job and close its first claims.
 const CERTIFICATE_US: u64 = 370;
 /// Marking one encoding as stored or overdue, and paying its fee.
@@ -121,6 +128,13 @@ impl Ledger<'_> {
                 // The owner's share of each verifier counts as one more job.
                 VERIFIER_RUN_US * (verifier_count.saturating_sub(1) * (jobs.len() + 1)) as u64
             }
+            // A job from before version 5 has no row in `JobHeaders`, so its whole input is read.
+            Action::AbortJobs { batch, job_count, .. } => {
+                let created_height = self.get_existing_row::<Batches>(batch)?.created_height;
+                let has_headers = self.protocol_version >= 5
+                    && Some(created_height) >= self.get_row::<Version5Heights>(&())?;
+                u64::from(!has_headers) * INPUT_READ_US * u64::from(*job_count)
+            }
             Action::AcknowledgeShards { groups } => {
                 groups.iter().map(|group| self.estimate_tally_us(*group)).sum::<Result<_>>()?
             }
@@ -139,16 +153,40 @@ impl Ledger<'_> {
             }
             _ => 0,
         };
-        let confirmations_us = match transaction.body.action {
-            Action::Claim { job, .. } | Action::ExtendWindow { job, .. }
-                if self.protocol_version >= 5 && lane == Lane::Challenge =>
+        let action = &transaction.body.action;
+        let confirmations_us = match (action, action.get_job()) {
+            (Action::Claim { .. } | Action::ExtendWindow { .. } | Action::Refute(_), Some(job))
+                if self.protocol_version >= 5
+                    && matches!(lane, Lane::Challenge | Lane::Dispute) =>
             {
                 let count = self.get_existing_row::<Jobs>(&job)?.claim_count.saturating_sub(1);
-                CONFIRMATION_US * u64::from(count).min(MAX_VERIFIER_COUNT as u64)
+                let verifiers = self.get_existing_row::<Batches>(&job.batch)?.spec.verifiers;
+                CONFIRMATION_US * u64::from(count).min(verifiers.len() as u64)
             }
             _ => 0,
         };
-        Ok(estimate_base_cost_us(transaction) + state_us + claimant_us + confirmations_us)
+        let settlement_us = match action {
+            Action::Claim { job, .. } => {
+                self.estimate_settlement_us(job, &transaction.body.get_account())?
+            }
+            _ => 0,
+        };
+        Ok(estimate_base_cost_us(transaction)
+            + state_us
+            + claimant_us
+            + confirmations_us
+            + settlement_us)
+    }
+
+    /// After the window's deadline, the last verifier's claim settles the job `id` (C6).
+    fn estimate_settlement_us(&self, id: &JobId, account: &AccountId) -> Result<u64> {
+        let record = self.get_existing_row::<Jobs>(id)?;
+        if record.window_deadline_height > Some(self.height) {
+            return Ok(0);
+        }
+        let verifiers = self.get_existing_row::<Batches>(&id.batch)?.spec.verifiers;
+        let closed_count = u64::from(record.claim_count).min(IMMEDIATE_CLAIM_COUNT as u64);
+        Ok(u64::from(verifiers.contains(account)) * CLOSED_CLAIM_US * closed_count)
     }
 
     /// Only the acknowledgement that completes a quorum updates an encoding. Each of the missing

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 /// Claims closed together with the settlement: enough for a lease holder and all verifiers, so an
 /// ordinary job's refunds never queue behind disputes.
-const IMMEDIATE_CLAIM_COUNT: usize = 16;
+pub const IMMEDIATE_CLAIM_COUNT: usize = 16;
 
 impl Ledger<'_> {
     /// C7.

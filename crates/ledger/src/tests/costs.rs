@@ -120,6 +120,20 @@ fn a_first_challenge_is_charged_for_the_confirmations_that_it_locks() {
 }
 
 #[test]
+fn the_last_verifiers_claim_is_charged_for_the_settlement() {
+    let mut chain = create_leased_jobs(1, 0);
+    let claim = create_shard_claim(JOB, &create_long_trace(1, 1), 4, 1);
+    for account in [EXECUTOR].into_iter().chain((1..MAX_VERIFIER_COUNT).map(get_sybil)) {
+        chain.apply_action(account, claim.clone());
+    }
+    while !chain.get_job_state(JOB).is_window_expired {
+        chain.advance_blocks(1);
+    }
+    chain.apply_action(get_sybil(0), claim);
+    assert!(chain.get_job().settlement.is_some());
+}
+
+#[test]
 fn the_acknowledgement_that_completes_a_quorum_is_charged_for_its_encodings() {
     const JOB_COUNT: usize = 256;
     let mut chain = create_leased_jobs(JOB_COUNT, 0);
@@ -177,10 +191,7 @@ fn assert_estimate_covers_abort(protocol_version: u32) {
     let transaction = chain.create_transaction(SUBMITTER, SUBMITTER, action);
     let (result, _, actual_us) = chain.meter_transaction(&transaction);
     let expected_us = chain.estimate_cost_us(&transaction, result.unwrap().lane);
-    assert!(
-        actual_us <= expected_us,
-        "known issue abort-exceeds-cost-estimate: {actual_us} µs exceed {expected_us} µs"
-    );
+    assert!(actual_us <= expected_us, "{actual_us} µs exceed {expected_us} µs");
 }
 
 #[test]
@@ -189,9 +200,13 @@ fn an_abort_is_charged_for_a_queued_job_of_version_5() {
 }
 
 #[test]
-#[should_panic(expected = "known issue abort-exceeds-cost-estimate")]
 fn an_abort_is_charged_for_a_queued_job_of_version_4() {
     assert_estimate_covers_abort(4);
+}
+
+#[test]
+fn an_abort_is_charged_for_a_queued_job_of_version_3() {
+    assert_estimate_covers_abort(3);
 }
 
 #[test]
