@@ -19,6 +19,7 @@ const ACCOUNT_COUNT: usize = 5;
 static SECRET_KEYS: LazyLock<[SecretKey; 8]> =
     LazyLock::new(|| std::array::from_fn(|index| SecretKey::from_seed([index as u8; 32])));
 const STEP_LIMIT: u64 = 60;
+const FAULTY_VALIDATOR: PublicKey = get_validator(3);
 
 /// An action with its account and its signer.
 type SignedAction = (AccountId, PublicKey, Action);
@@ -34,7 +35,7 @@ pub struct RandomChain {
     pub has_role_changes: bool,
     /// Whether a terminal state can exceed the result limit of machine version 1.
     pub has_large_results: bool,
-    /// Whether any number of validators can attest such a result, which can leave a replay without a quorum.
+    /// Whether any number of validators can make false attestations, which can leave a replay without a quorum.
     pub has_false_attestations: bool,
 }
 
@@ -114,7 +115,8 @@ impl RandomChain {
             false
                 if role == Role::Watcher
                     && machine_version == 3
-                    && self.chain.get_protocol_version() >= 5 =>
+                    && self.chain.get_protocol_version() >= 5
+                    && self.random.random() =>
             {
                 let tasks = self.chain.list_rows::<Tasks>(&()).into_iter();
                 let pending_jobs = tasks.map(|((_, job, _), _)| job).collect();
@@ -309,7 +311,7 @@ impl RandomChain {
                     }
                     ReplayStatement::Segment { end_hash, .. } => *end_hash = Hash([7; 32]),
                 }
-                actions.push((get_validator(3), Action::Attest(statement)));
+                actions.push((FAULTY_VALIDATOR, Action::Attest(statement)));
             }
         }
         if has_version_5 {
@@ -392,7 +394,16 @@ impl RandomChain {
         }
         if self.has_large_results && self.random.random_ratio(1, 8) {
             let original = self.choose_item(&transactions).unwrap();
-            transactions.extend(self.choose_item(&list_mutations(&original)));
+            let mut mutation = self.choose_item(&list_mutations(&original));
+            // A changed attestation is false, and at most f validators may send those.
+            if let Some(Transaction { body, .. }) = &mut mutation
+                && matches!(body.action, Action::Attest(_))
+                && body.action != original.body.action
+                && !self.has_false_attestations
+            {
+                body.signer = FAULTY_VALIDATOR;
+            }
+            transactions.extend(mutation);
             transactions.extend(self.old_transactions.choose(&mut self.random).cloned());
             transactions.shuffle(&mut self.random);
         }
