@@ -57,7 +57,7 @@ impl Ledger<'_> {
         reference: &'t TraceReference,
         shards: Option<ShardCommitment>,
     ) -> PlanResult<'t> {
-        let job = match self.load_unsettled_job(id) {
+        let mut job = match self.load_unsettled_job(id) {
             Err(PlanError::Refused(Refusal::JobSettled(_))) => {
                 if self.protocol_version >= 4 && self.is_executor(worker)? {
                     // The executor's lease was superseded, and this ends it (S4).
@@ -146,7 +146,7 @@ impl Ledger<'_> {
             let lease = lease.map(|(lease, _)| lease).filter(|_| is_execution);
             ledger.reclaim_bonds(&account, reclaimed)?;
             if lane == Lane::Challenge {
-                ledger.lock_confirmation_bonds(&job)?;
+                ledger.lock_confirmation_bonds(&mut job)?;
             }
             ledger.admit_claim(job, claim, &trace, lease)
         });
@@ -296,14 +296,17 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// The replay that eliminates such a claim is paid from the other claims' bonds.
+    /// The replay that eliminates such a claim is paid from the other claims' bonds. While another
+    /// verifier is missing, a verifier may reclaim its bond after the dispute, so its claim counts too.
     fn has_unbonded_claim(&self, job: &JobEntry) -> Result<bool> {
         if self.protocol_version < 5 {
             return Ok(false);
         }
         for index in job.state.get_verifier_runs().iter().filter_map(|run| run.claim) {
             let Claim { bond, eliminated_by, .. } = self.get_claim(job.id, index)?;
-            if bond == Amount::ZERO || (bond < job.state.terms.bond && eliminated_by.is_none()) {
+            let may_lack_bond = bond < job.state.terms.bond
+                || (job.record.settlement.is_none() && !job.state.have_verifiers_claimed());
+            if bond == Amount::ZERO || (may_lack_bond && eliminated_by.is_none()) {
                 return Ok(true);
             }
         }

@@ -1,10 +1,11 @@
-//! The bonds of a verifier's confirmations of unchallenged jobs, which its challenges may reclaim (S8).
+//! The bonds of a verifier's confirmations of undisputed jobs, which its challenges may reclaim (S8).
+//! A challenge that it has won counts as a confirmation while the job waits for another verifier.
 //!
 //! Their jobs' owners decide when they return. They are summed per account, so that a challenge takes
 //! constant time however many of them it needs.
 
 use crate::accounts::add_to_total;
-use crate::job::JobEntry;
+use crate::job::{AdmissionTerms, JobEntry};
 use crate::ledger::{Ledger, Result};
 use crate::schema::ConfirmationBonds;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,6 +19,13 @@ pub struct BondSums {
     pub posted: Amount,
     /// Part of the account's lien.
     pub reclaimed: Amount,
+}
+
+impl JobEntry {
+    fn has_reclaimable_bonds(&self) -> bool {
+        self.record.first_challenge_height.is_none()
+            || self.state.admission.0.is_some_and(|terms| terms.is_dispute_resolved)
+    }
 }
 
 impl Ledger<'_> {
@@ -108,13 +116,43 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// Precedes the first challenge of `job`. A verifier that sees it cannot reclaim the bond at stake.
-    pub fn lock_confirmation_bonds(&mut self, job: &JobEntry) -> Result<()> {
-        if self.protocol_version >= 5 && job.record.first_challenge_height.is_none() {
+    /// Precedes a challenge of `job`. A verifier that sees it cannot reclaim the bond at stake.
+    pub fn lock_confirmation_bonds(&mut self, job: &mut JobEntry) -> Result<()> {
+        if self.protocol_version >= 5 && job.has_reclaimable_bonds() {
             for index in job.state.get_verifier_runs().iter().filter_map(|run| run.claim) {
                 let mut claim = self.get_claim(job.id, index)?;
                 self.remove_confirmation_bond(job, index, &mut claim)?;
                 self.ensure_row::<Claims>(&(job.id, index), &claim)?;
+            }
+            if let Some(terms) = &mut job.state.admission.0 {
+                terms.is_dispute_resolved = false;
+            }
+        }
+        Ok(())
+    }
+
+    /// Locks the verifiers' bonds of a challenged `job` during a dispute, and unlocks them if it then
+    /// waits for a verifier. A loser's replay share replaces them as the payment for a replay (B2).
+    pub fn update_dispute_bonds(&mut self, job: &mut JobEntry) -> Result<()> {
+        let (record, state) = (&job.record, &job.state);
+        if self.protocol_version < 5
+            || record.first_challenge_height.is_none()
+            || record.has_ended()
+        {
+            return Ok(());
+        }
+        if state.rival_count > 0 || state.review.is_some() || state.is_job_replay_requested {
+            return self.lock_confirmation_bonds(job);
+        }
+        if !job.has_reclaimable_bonds()
+            && !state.have_verifiers_claimed()
+            && state.signer_reward >= state.terms.replay_share
+        {
+            let terms =
+                AdmissionTerms { is_dispute_resolved: true, ..self.get_admission_terms(state) };
+            job.state.admission.0 = Some(terms);
+            for index in job.state.get_verifier_runs().iter().filter_map(|run| run.claim) {
+                self.add_confirmation_bond(job, index, &self.get_claim(job.id, index)?)?;
             }
         }
         Ok(())
@@ -122,7 +160,7 @@ impl Ledger<'_> {
 
     fn is_reclaimable(&self, job: &JobEntry, index: ClaimIndex, claim: &Claim) -> Result<bool> {
         Ok(self.protocol_version >= 5
-            && job.record.first_challenge_height.is_none()
+            && job.has_reclaimable_bonds()
             && index > 0
             && job.state.is_verifier_claim(index)
             && claim.bond > Amount::ZERO

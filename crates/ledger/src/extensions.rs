@@ -74,7 +74,7 @@ impl Ledger<'_> {
             let block_count = EXTENSION_WINDOW_FACTOR * terms.base_window_blocks;
             job.extend_window(current_height.max(ledger.height) + block_count);
             if terms.extension_count == MAX_EXTENSION_COUNT && !is_planted!(LastExtensionCloses) {
-                ledger.lock_confirmation_bonds(&job)?;
+                ledger.lock_confirmation_bonds(&mut job)?;
                 job.record.first_challenge_height.get_or_insert(ledger.height);
                 ledger.request_job_replay(&mut job);
             }

@@ -66,6 +66,8 @@ pub struct AdmissionTerms {
     pub extension_count: u8,
     /// Whether a verifier's claim was eliminated before the settlement (C6).
     pub has_eliminated_verifier: bool,
+    /// Whether its verifiers' bonds have become reclaimable again after a challenge (S8).
+    pub is_dispute_resolved: bool,
 }
 
 impl AdmissionTerms {
@@ -78,6 +80,7 @@ impl AdmissionTerms {
             min_bond,
             extension_count: 0,
             has_eliminated_verifier: false,
+            is_dispute_resolved: false,
         }
     }
 }
@@ -318,6 +321,7 @@ impl Ledger<'_> {
 
     /// Settles `job` if C7 allows it, and writes it with everything that is derived from it.
     pub fn save_job(&mut self, mut job: JobEntry) -> Result<()> {
+        self.update_dispute_bonds(&mut job)?;
         self.settle_if_undisputed(&mut job)?;
         job.update_runs();
         self.end_obsolete_leases(&mut job)?;

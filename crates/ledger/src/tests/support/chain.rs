@@ -175,17 +175,23 @@ impl TestChain {
                 "{actual_us} µs exceed the {expected_us} µs in cost.rs: {action:?}"
             );
         }
-        if let (Action::Claim { job, .. }, Ok(Classification { reserved_funds, lane, .. })) =
-            (&transaction.body.action, &result)
-        {
-            self.assert_claim_posts_bond(
-                transaction.body.get_account(),
-                *job,
-                *reserved_funds,
-                *lane,
-            );
-        }
+        let (account, action) = (transaction.body.get_account(), &transaction.body.action);
+        let expected_reclaimed = match (action, &result) {
+            (Action::Claim { job, trace, .. }, Ok(Classification { reserved_funds, .. })) => {
+                self.assert_claim_posts_bond(account, *job, trace, *reserved_funds)
+            }
+            _ => None,
+        };
+        let locked_bonds = action.get_job().map(|id| (id, self.list_locked_bonds(id)));
         commit_changes(&mut self.state, changes);
+        if let Some((id, expected)) = locked_bonds {
+            self.assert_locked_bonds(id, &expected);
+            // A settlement releases bonds.
+            if expected_reclaimed.is_some() && !self.get_row::<Jobs>(&id).has_ended() {
+                let sums = self.find_row::<crate::schema::ConfirmationBonds>(&account);
+                assert_eq!(Some(sums.unwrap_or_default().reclaimed), expected_reclaimed);
+            }
+        }
         result
     }
 

@@ -248,11 +248,14 @@ impl TestChain {
                 let state = self.get_job_state(id);
                 if claim.eliminated_by.is_none() && claim.bond != state.terms.bond {
                     assert!(state.is_verifier(claim.account) && index > 0);
-                    // Only a later challenge of its job leaves a confirmation a partial bond.
-                    let challenge_height = self.get_row::<Jobs>(&id).first_challenge_height;
+                    // Only a later dispute of its job leaves a partial bond. `list_locked_bonds`
+                    // has the amount.
+                    let job = self.get_row::<Jobs>(&id);
                     assert!(
                         claim.bond == Amount::ZERO
-                            || (challenge_height >= Some(claim.height) && claim.game.is_none())
+                            || (job.first_challenge_height >= Some(claim.height)
+                                || job.eliminated_claim_count > 0)
+                                && claim.game.is_none()
                     );
                     *expected.entry(claim.account).or_default() +=
                         u128::from((state.terms.bond - claim.bond).0);
@@ -277,7 +280,7 @@ impl TestChain {
         }
     }
 
-    /// S8: only the bonds of verifiers' confirmations of unchallenged jobs, since version 5, are reclaimable.
+    /// S8: only the bonds of verifiers' confirmations of undisputed jobs, since version 5, are reclaimable.
     fn assert_confirmation_bonds(&self, unsettled: &BTreeSet<JobId>) {
         let start_height = match self.genesis.protocol_version {
             5.. => 0,
@@ -289,10 +292,11 @@ impl TestChain {
                 && claim.height >= start_height
                 && claim.bond > Amount::ZERO
                 && unsettled.contains(&id)
-                && self.get_row::<Jobs>(&id).first_challenge_height.is_none()
+                && self.has_reclaimable_bonds(id)
                 && self.get_row::<Batches>(&id.batch).spec.verifiers.contains(&claim.account)
             {
-                assert_eq!(claim.trace_digest, self.get_row::<Claims>(&(id, 0)).trace_digest);
+                assert_eq!((claim.game, claim.eliminated_by), (None, None));
+                assert_eq!(Some(claim.trace_digest), self.get_job_state(id).get_leading_digest());
                 *expected.entry(claim.account).or_default() += claim.bond;
             }
         }
@@ -303,36 +307,106 @@ impl TestChain {
         );
     }
 
-    /// S8: a claim, which `self` admits with a debit of `debit`, omits its bond only for lack of funds.
-    /// In a `lane` of challenges or disputes, the confirmations of a verifier without a debt cover the rest.
+    /// S8: after a challenge, that needs a single standing trace and a loser's replay share.
+    fn has_reclaimable_bonds(&self, id: JobId) -> bool {
+        let state = self.get_job_state(id);
+        if self.get_row::<Jobs>(&id).first_challenge_height.is_none() {
+            return true;
+        }
+        let is_resolved = state.admission.0.is_some_and(|terms| terms.is_dispute_resolved);
+        let may_be_resolved = self.get_protocol_version() >= 5
+            && state.rival_count == 0
+            && state.review.is_none()
+            && self.list_rows::<Replays>(&id).is_empty()
+            && !state.is_job_replay_requested
+            && state.signer_reward >= state.terms.replay_share;
+        assert!(is_resolved == may_be_resolved || (!is_resolved && state.have_verifiers_claimed()));
+        is_resolved
+    }
+
+    /// S8: returns the bond that each reclaimable claim of the job `id` keeps if it is locked now.
+    pub fn list_locked_bonds(&self, id: JobId) -> Vec<(ClaimIndex, Amount)> {
+        let Some(state) = self.find_job_state(id) else { return Vec::new() };
+        if self.get_row::<Jobs>(&id).has_ended() || !self.has_reclaimable_bonds(id) {
+            return Vec::new();
+        }
+        let start_height = self.find_row::<Version5Heights>(&()).unwrap_or(0);
+        let indexes = state.get_verifier_runs().iter().filter_map(|run| run.claim);
+        Vec::from_iter(indexes.map(|index| {
+            let Claim { account, bond, height, .. } = self.get_row::<Claims>(&(id, index));
+            match self.find_row::<ConfirmationBonds>(&account) {
+                Some(sums) if index > 0 && height >= start_height => (index, bond.min(sums.posted)),
+                _ => (index, bond),
+            }
+        }))
+    }
+
+    /// S8: compares the claims of the job `id` with an earlier result of `list_locked_bonds`.
+    pub fn assert_locked_bonds(&self, id: JobId, expected: &[(ClaimIndex, Amount)]) {
+        for &(index, bond) in expected {
+            if !self.get_row::<Jobs>(&id).has_ended() && !self.has_reclaimable_bonds(id) {
+                assert_eq!(self.get_row::<Claims>(&(id, index)).bond, bond);
+            }
+        }
+    }
+
+    /// S8: a claim on `trace`, which `self` admits with a debit of `debit`, omits its bond only for lack
+    /// of funds. In a dispute, a verifier without a debt reclaims exactly what it lacks. Returns its sum
+    /// of reclaimed amounts after such a claim.
     pub fn assert_claim_posts_bond(
         &self,
         account: AccountId,
         job: JobId,
+        trace: &TraceReference,
         debit: Amount,
-        lane: Lane,
-    ) {
+    ) -> Option<Amount> {
         let ledger = crate::ledger::Ledger::new(&self.genesis, &self.state, self.height).unwrap();
-        let Ok(job) = ledger.load_unsettled_job(job) else { return };
+        let job = ledger.load_unsettled_job(job).ok()?;
         let bond = job.state.terms.bond;
-        if debit < bond && job.find_lease(account).is_none() {
-            assert!(ledger.protocol_version >= 5 && job.state.is_verifier(account));
-            assert_eq!(self.find_row::<Debts>(&account), None);
-            if lane == Lane::Challenge || job.state.rival_count > 0 {
-                assert!(debit + self.get_row::<ConfirmationBonds>(&account).posted >= bond);
+        if job.find_lease(account).is_some() {
+            return None;
+        }
+        let digest = match trace {
+            TraceReference::Full(trace) if ledger.is_outdated_trace(job.id, trace).unwrap() => {
+                return None;
             }
-            let workers = self.list_rows::<Workers>(&()).into_iter().map(|row| row.1);
-            let workers = Vec::from_iter(workers.filter(|worker| worker.account == account));
-            let has_watcher = workers.iter().any(|worker| worker.role == Role::Watcher);
-            let fee_margin = Amount(u64::from(has_watcher) * 1024 * ledger.rules.min_fee_per_kib.0);
-            let Account { balance, bonded, .. } = self.get_account(account);
+            TraceReference::Full(trace) => trace.compute_digest(),
+            TraceReference::Digest(digest) => *digest,
+        };
+        let sums = self.find_row::<ConfirmationBonds>(&account).unwrap_or_default();
+        if ledger.protocol_version < 5
+            || !job.state.is_verifier(account)
+            || job.state.leader.is_none()
+            || self.find_row::<Debts>(&account).is_some()
+        {
+            assert!(debit >= bond);
+            return Some(sums.reclaimed);
+        }
+        let workers = self.list_rows::<Workers>(&()).into_iter().map(|row| row.1);
+        let workers = Vec::from_iter(workers.filter(|worker| worker.account == account));
+        let has_watcher = workers.iter().any(|worker| worker.role == Role::Watcher);
+        let fee_margin = Amount(u64::from(has_watcher) * 1024 * ledger.rules.min_fee_per_kib.0);
+        let Account { balance, bonded, .. } = self.get_account(account);
+        let is_repeated = job.state.get_leading_digest() == Some(digest);
+        if is_repeated && job.state.rival_count == 0 {
             let funds = balance + bonded - workers.iter().map(|worker| worker.deposit).sum();
             let reserve = self.compute_expected_reserve(account, funds);
             assert!(
-                balance < bond + reserve + fee_margin,
+                debit >= bond || balance < bond + reserve + fee_margin,
                 "a balance of {balance} covers a bond of {bond}, a reserve of {reserve} and {fee_margin} for fees"
             );
+            return Some(sums.reclaimed);
         }
+        let spendable = balance.0.saturating_sub(fee_margin.0);
+        let reclaimed = Amount(bond.0.saturating_sub(spendable)).min(sums.posted);
+        let fee = match trace {
+            TraceReference::Full(trace) if is_repeated => {
+                ledger.rules.compute_work_fee(size_of_val(&trace.checkpoints[..]) as u64)
+            }
+            _ => Amount::ZERO,
+        };
+        assert_eq!(debit, bond - reclaimed + fee);
+        Some(sums.reclaimed + reclaimed)
     }
 
     /// S8: returns the largest bond that `verifier` has lacked for an unexpired reserve. A listed

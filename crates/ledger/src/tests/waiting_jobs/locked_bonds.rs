@@ -2,6 +2,8 @@
 
 use super::*;
 use crate::schema::{ConfirmationBonds, Liens};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 const VERIFIER: AccountId = ACCOUNTS[0];
 
@@ -138,9 +140,100 @@ fn a_first_claim_that_waits_for_another_verifier_prevents_no_challenge() {
 }
 
 #[test]
-#[should_panic(expected = "known issue other-claims-lock-challenge-bond")]
 fn a_challenge_that_waits_for_another_verifier_prevents_no_other() {
     assert_claim_prevents_no_challenge(true);
+}
+
+#[test]
+fn one_bond_stops_every_lie_of_a_batch_whose_second_verifier_is_offline() {
+    let mut fleet = Fleet::new(5, &[LARGE_BOND]);
+    fleet.chain.apply_action(EXECUTOR, create_registration(Role::Executor, 3, 3));
+    let jobs = submit_coverified_jobs(&mut fleet, &[LARGE_BOND; 3]);
+    for &job in &jobs {
+        fleet.chain.apply_action(EXECUTOR, create_job_claim(job, RIGHT_PAYOUT + 1));
+    }
+    fleet.chain.apply_action(EXECUTOR, create_registration(Role::Executor, 0, 0));
+    assert_eq!(run_verifier(&mut fleet), None);
+    let counts = jobs.iter().map(|job| fleet.chain.get_row::<Jobs>(job).eliminated_claim_count);
+    assert_eq!(Vec::from_iter(counts), [1; 3]);
+    fleet.start_worker(WATCHER, Role::Watcher, 8, 3);
+    fleet.run_blocks(TIMEOUT_BLOCKS);
+    assert_eq!(fleet.count_settled_jobs(), 3);
+    assert_eq!(fleet.chain.get_account(VERIFIER).slashed, Amount::ZERO);
+    assert_eq!(fleet.chain.list_rows::<Liens>(&()), []);
+}
+
+/// The loser plays its game to the end, which returns its replay share if no verifier is missing.
+#[test]
+fn a_won_game_unlocks_the_bonds_of_all_verifiers_until_the_next_challenge() {
+    let verifiers = Vec::from_iter((0..limits::MAX_VERIFIER_COUNT).map(get_sybil));
+    let (mut chain, truth) =
+        TestChain::with_job(create_genesis(verifiers.len()), &create_program(300), &verifiers);
+    let JobTerms { bond, .. } = chain.get_job_state(JOB).terms;
+    let list_posted_sums = |chain: &TestChain| {
+        Vec::from_iter(chain.list_rows::<ConfirmationBonds>(&()).iter().map(|row| row.1.posted))
+    };
+    let defender = chain.claim_history(EXECUTOR, &truth);
+    verifiers[1..].iter().for_each(|&verifier| _ = chain.claim_history(verifier, &truth));
+    for (salt, account) in [(0, WATCHER), (1, SUBMITTER)] {
+        let challenger = chain.claim_history(account, &truth.forge_run(100, 300, salt));
+        assert_eq!(list_posted_sums(&chain), []);
+        let (sender, refutation) =
+            chain.plan_refutations(&[defender.clone(), challenger]).remove(0);
+        chain.apply_action(sender, refutation);
+        chain.advance_blocks(1);
+        assert_eq!(list_posted_sums(&chain), vec![bond; verifiers.len() - 1]);
+        assert_eq!(chain.get_account(account).slashed, bond);
+    }
+}
+
+/// Verifiers with scarce funds and others make random claims and extensions. Every block is audited.
+#[test]
+fn random_disputes_keep_every_bond_posted_or_under_a_lien() {
+    let first_seed = read_setting("GERDT_SEED", 0);
+    for seed in first_seed..first_seed + read_setting("GERDT_SEED_COUNT", 30) {
+        println!("GERDT_SEED={seed}");
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let balances = Vec::from_iter((0..12).map(|index| match index {
+            0..3 => random.random_range(0..2 * LARGE_BOND),
+            _ => 20 * LARGE_BOND,
+        }));
+        let mut fleet = Fleet::new(5, &balances);
+        let bonds = [(); 8].map(|()| [SMALL_BOND, 400, LARGE_BOND][random.random_range(0..3)]);
+        let verifiers = [get_sybil(0), get_sybil(1), get_sybil(2), WATCHER];
+        let batch = fleet.submit_batch(SUBMITTER, &bonds, &verifiers, 1);
+        for _ in 0..TIMEOUT_BLOCKS {
+            fleet.run_blocks(1);
+            let job = JobId { batch, index: random.random_range(0..8) };
+            let record = fleet.chain.get_row::<Jobs>(&job);
+            let index = match record.claim_count > 0 && random.random() {
+                true => random.random_range(0..3),
+                false => random.random_range(3..12),
+            };
+            // A certificate of one segment does not refute a lie in the other.
+            let mut trace = create_synthetic_trace(100, 64, RIGHT_PAYOUT);
+            match random.random_range(0..if index < 3 { 24 } else { 6 }) {
+                0 => trace.checkpoints[0] = Hash([7; 32]),
+                1 => trace.terminal_state.payout += 1,
+                _ => {}
+            }
+            let action = match record.window_deadline_height {
+                Some(deadline_height) if random.random_ratio(1, 12) => {
+                    Action::ExtendWindow { job, deadline_height }
+                }
+                _ => create_claim(job, &trace),
+            };
+            _ = fleet.chain.submit_action(get_sybil(index), action);
+        }
+        for verifier in verifiers {
+            fleet.add_funds(verifier, 20 * LARGE_BOND);
+            fleet.start_worker(verifier, Role::Watcher, 8, 3);
+        }
+        fleet.run_blocks(TIMEOUT_BLOCKS);
+        assert_eq!(fleet.count_settled_jobs(), bonds.len());
+        assert_eq!(fleet.chain.list_rows::<ConfirmationBonds>(&()), []);
+        assert_eq!(fleet.chain.list_rows::<Liens>(&()), []);
+    }
 }
 
 /// [`VERIFIER`] posts a bond on a false confirmation. If `is_challenged`, it then challenges the
