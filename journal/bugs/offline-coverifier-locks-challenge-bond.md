@@ -11,7 +11,7 @@
 - **Cost:** A confirmation and its refund each update one more row. A first challenge or an extension is estimated at 7 µs more for each
   earlier confirmation, up to 8. A false confirmation whose bond a lost challenge has spent is a debt, which
   [an abandoned account never pays](unbonded-confirmation-is-free.md).
-- **Remainder:** [other-claims-lock-challenge-bond](other-claims-lock-challenge-bond.md). `job show` counts only the balance, so it can report missing funds
-  for a challenge that could reclaim them.
+- **Remainder:** [other-claims-lock-challenge-bond](other-claims-lock-challenge-bond.md). It also caused
+  [job-show-ignores-reclaimable-bonds](job-show-ignores-reclaimable-bonds.md).
 - **Tests:** `confirmations_that_wait_for_another_verifier_prevent_no_challenge`, the others in `locked_bonds.rs`, and the invariant
   `assert_confirmation_bonds`.

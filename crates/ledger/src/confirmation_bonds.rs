@@ -7,19 +7,8 @@
 use crate::accounts::add_to_total;
 use crate::job::{AdmissionTerms, JobEntry};
 use crate::ledger::{Ledger, Result};
-use crate::schema::ConfirmationBonds;
-use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_types::tables::{Accounts, Claims, Debts, Version5Heights};
-use gerdt_types::{AccountId, Amount, Claim, ClaimIndex};
-
-/// The two parts of the sum of `Claim::bond` over those confirmations.
-#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct BondSums {
-    /// Part of the account's bonded funds.
-    pub posted: Amount,
-    /// Part of the account's lien.
-    pub reclaimed: Amount,
-}
+use gerdt_types::tables::{Accounts, Claims, ConfirmationBonds, Debts, Version5Heights};
+use gerdt_types::{AccountId, Amount, BondSums, Claim, ClaimIndex};
 
 impl JobEntry {
     fn has_reclaimable_bonds(&self) -> bool {
@@ -34,12 +23,10 @@ impl Ledger<'_> {
         let Some(sums) = self.get_row::<ConfirmationBonds>(verifier)? else {
             return Ok(Amount::ZERO);
         };
-        if self.has_row::<Debts>(verifier)? {
-            return Ok(Amount::ZERO);
-        }
+        let reclaimable = sums.get_reclaimable_amount(self.has_row::<Debts>(verifier)?);
         let balance = self.get_existing_row::<Accounts>(verifier)?.balance;
         let spendable = balance.checked_sub(self.get_fee_margin(verifier)?).unwrap_or_default();
-        Ok(debit.checked_sub(spendable).unwrap_or_default().min(sums.posted))
+        Ok(debit.checked_sub(spendable).unwrap_or_default().min(reclaimable))
     }
 
     /// Moves `amount` from the confirmations of `verifier` to its balance, against a lien.

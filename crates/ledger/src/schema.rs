@@ -115,8 +115,6 @@ define_tables! {
     BatchStalls = 213: BatchNumber => BatchStall;
     /// The sum of the bonds that a verifier's standing confirmations have not posted (S8).
     Liens = 214: AccountId => u128;
-    /// The bonds of each verifier's confirmations of unchallenged jobs (S8).
-    ConfirmationBonds = 225: AccountId => crate::confirmation_bonds::BondSums;
     /// The shares that may have queued jobs. Among equal loads, the earliest start is next (S6).
     ShareWaitStarts = 215: ShareId => WaitStart;
     /// The leases that their watchers' registrations have listed as pending (S8).

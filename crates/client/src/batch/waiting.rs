@@ -4,7 +4,7 @@ use super::{JobDetails, capacity::sum_bond_funds};
 use crate::{Client, ClientError};
 use gerdt_types::{
     AccountId, Amount, Batch, BatchNumber, Height, Job, JobId, JobSpec, JobStatus,
-    tables::{Accounts, Claims, Debts, Replays},
+    tables::{Accounts, Claims, ConfirmationBonds, Debts, Replays},
 };
 use serde::Serialize;
 use std::{collections::HashSet, fmt};
@@ -170,6 +170,17 @@ impl Client {
             && self.get_row::<Debts>(&verifier).await?.value.unwrap_or_default() == Amount::ZERO)
     }
 
+    /// Returns the balance of `verifier` plus the bonds that its challenge can reclaim (S8).
+    async fn fetch_challenge_funds(&self, verifier: AccountId) -> Result<Amount, ClientError> {
+        let (account, sums, debt) = tokio::try_join!(
+            self.fetch_account(verifier),
+            self.get_row::<ConfirmationBonds>(&verifier),
+            self.get_row::<Debts>(&verifier)
+        )?;
+        let sums = sums.value.unwrap_or_default();
+        Ok(account.balance + sums.get_reclaimable_amount(debt.value.is_some()))
+    }
+
     /// Returns everything that the job of `details` is waiting for, which is nothing once it has ended.
     pub async fn fetch_wait_reasons(
         &self,
@@ -213,11 +224,10 @@ impl Client {
             {
                 continue;
             }
-            let (capacity, account) = tokio::try_join!(
+            let (capacity, funds) = tokio::try_join!(
                 self.fetch_verifier_capacity(verifier, batch.machine_version),
-                self.fetch_account(verifier)
+                self.fetch_challenge_funds(verifier)
             )?;
-            let funds = account.balance;
             let can_use_lien = funds < bond
                 && job.status != JobStatus::Disputed
                 && self.can_use_lien(verifier).await?;

@@ -217,7 +217,6 @@ async fn a_job_waits_for_the_funds_of_a_confirmation_only_before_version_5() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue job-show-ignores-reclaimable-bonds")]
 async fn a_verifier_that_can_reclaim_a_bond_lacks_no_funds() {
     use gerdt_types::{TraceReference, tables::Jobs};
     let network = Network::start().await;
@@ -252,5 +251,5 @@ async fn a_verifier_that_can_reclaim_a_bond_lacks_no_funds() {
     let reasons = client.fetch_wait_reasons(&details).await.unwrap();
     let has_shortage =
         reasons.iter().any(|reason| matches!(reason, WaitReason::VerifierFunds { .. }));
-    assert!(!has_shortage, "known issue job-show-ignores-reclaimable-bonds: {reasons:?}");
+    assert!(!has_shortage, "{reasons:?}");
 }

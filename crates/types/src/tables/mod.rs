@@ -187,6 +187,8 @@ define_tables! {
     LaneHeights = 129: () => HeightsByLane;
     /// It has rows from protocol version 4 on. Its identifier also dates from when no client read it.
     WorkerStates = 144: WorkerId => WorkerState;
+    /// Since version 5, the bonds of each verifier's confirmations of undisputed jobs (S8).
+    ConfirmationBonds = 225: AccountId => crate::BondSums;
 }
 
 define_tables! {

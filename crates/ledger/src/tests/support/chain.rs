@@ -188,7 +188,7 @@ impl TestChain {
             self.assert_locked_bonds(id, &expected);
             // A settlement releases bonds.
             if expected_reclaimed.is_some() && !self.get_row::<Jobs>(&id).has_ended() {
-                let sums = self.find_row::<crate::schema::ConfirmationBonds>(&account);
+                let sums = self.find_row::<ConfirmationBonds>(&account);
                 assert_eq!(Some(sums.unwrap_or_default().reclaimed), expected_reclaimed);
             }
         }

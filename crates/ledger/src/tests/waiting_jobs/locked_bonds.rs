@@ -1,7 +1,7 @@
 //! A verifier's bonds on jobs whose second verifier is offline, and its challenges of other jobs (S8).
 
 use super::*;
-use crate::schema::{ConfirmationBonds, Liens};
+use crate::schema::Liens;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
