@@ -138,6 +138,7 @@ def test_complete_batch_has_no_job_to_cancel(client):
     client.submit_batch("complete", [create_job()])
     batch = client.cancel_batch("complete")
     assert (batch.cancelled_count, batch.remaining_count, batch.placeholder_count) == (0, 1, 0)
+    assert client.wait_for_batch("complete", timeout_s=TIMEOUT_S).is_cancelled is False
 
 
 def test_invalid_or_conflicting_option_has_its_error_class(client, tmp_path):
