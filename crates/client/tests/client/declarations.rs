@@ -337,6 +337,8 @@ struct Model {
     events: [usize; BATCH_COUNT],
     /// The current name of each event.
     names: [String; 2],
+    /// Every event that a batch has had.
+    used_events: Vec<BatchEvent>,
     /// By event.
     payment_counts: [usize; 2],
     /// The batches that have a run which excludes their job as a duplicate.
@@ -362,8 +364,10 @@ impl Model {
     /// Replaces a former name with an unused one, and confirms a separation only if it is true.
     async fn declare_event(&mut self, batch: usize, mut declaration: EventDeclaration) {
         let number = batch as BatchNumber;
+        let is_former = self.is_former_name(&declaration).await;
         let mut result = self.exchange.declare_event(number, &declaration, &[]).await;
-        if result.as_ref().is_err_and(|error| error.to_string().contains("is a former name")) {
+        if is_former {
+            assert_former_name(result);
             self.names[self.events[batch]].push('x');
             declaration = self.create_name(batch);
             result = self.exchange.declare_event(number, &declaration, &[]).await;
@@ -378,6 +382,19 @@ impl Model {
             result = self.exchange.declare_event(number, &declaration, &ids).await;
         }
         self.history.push(format!("declare {batch} {declaration:?}: {result:?}"));
+        let is_refused = result.is_err_and(|error| error.to_string().contains("is a former name"));
+        assert!(!is_refused, "a current or unused name was refused: {:#?}", self.history);
+    }
+
+    /// Returns whether a batch has had the name in `declaration`, and none has it now. It must precede
+    /// every declaration, to record the names that it could replace.
+    async fn is_former_name(&mut self, declaration: &EventDeclaration) -> bool {
+        let rows = self.exchange.client.scan_rows::<BatchEvents>(&()).await.unwrap().value;
+        let current_events = Vec::from_iter(rows.into_iter().map(|(_, row)| row.event));
+        self.used_events.extend(current_events.iter().cloned());
+        let EventDeclaration::Event(name) = declaration else { return false };
+        let name = BatchEvent::Named(name.clone());
+        self.used_events.contains(&name) && !current_events.contains(&name)
     }
 
     /// Follows the advice of [`BatchError::UnconfirmedSeparation`] for the event of `batch`.
@@ -445,6 +462,7 @@ async fn check_random_history(scenario: Scenario, seed: u32) {
         exchange,
         events,
         names,
+        used_events: Vec::new(),
         payment_counts: [0; 2],
         excluded_batches: Vec::new(),
         history,
