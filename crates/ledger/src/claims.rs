@@ -80,11 +80,18 @@ impl Ledger<'_> {
                 self.validate_v3_result_length(&trace.terminal_state)?;
                 validate_trace(trace, &job.state)
                     .map_err(|reason| Refusal::InvalidTrace { reason })?;
-                (trace.compute_digest(), Cow::Borrowed(&**trace))
+                (trace.compute_digest(), Some(Cow::Borrowed(&**trace)))
+            }
+            // No check needs this trace, so a refusal, for which nobody pays, does not read it.
+            &TraceReference::Digest(digest)
+                if job.state.certificates.is_empty()
+                    && self.count_standing_claims(&job, digest)? > 0 =>
+            {
+                (digest, None)
             }
             &TraceReference::Digest(digest) => {
                 let trace = self.get_row::<Traces>(&(id, digest))?;
-                (digest, Cow::Owned(trace.ok_or(Refusal::UnknownTrace(digest))?))
+                (digest, Some(Cow::Owned(trace.ok_or(Refusal::UnknownTrace(digest))?)))
             }
         };
         if self.protocol_version >= 4
@@ -96,11 +103,14 @@ impl Ledger<'_> {
         let may_claim = job.state.is_claimable || job.is_run_owner(Pool::Executors, account);
         require_condition(may_claim, Refusal::NotLeaseHolder)?;
         // A certificate refutes every trace of another machine version, so this comes first.
-        if matches!(reference, TraceReference::Full(_)) && self.is_outdated_trace(id, &trace)? {
-            return self.plan_outdated_claim(account, id, &trace);
+        if let TraceReference::Full(trace) = reference
+            && self.is_outdated_trace(id, trace)?
+        {
+            return self.plan_outdated_claim(account, id, trace);
         }
         if !job.state.certificates.is_empty()
-            && let Some(segment_index) = job.state.find_refuted_segment(&TraceHashes::new(&trace))
+            && let Some(trace) = &trace
+            && let Some(segment_index) = job.state.find_refuted_segment(&TraceHashes::new(trace))
         {
             Err(Refusal::RefutedTrace { segment_index })?;
         }
@@ -139,6 +149,8 @@ impl Ledger<'_> {
             _ => 0,
         };
         let plan = Plan::new(move |ledger| {
+            let trace =
+                trace.map_or_else(|| ledger.get_trace(id, trace_digest).map(Cow::Owned), Ok)?;
             if let Some(shards) = shards.filter(|_| is_execution || is_verifier) {
                 let uploader = Uploader { account, worker };
                 ledger.commit_result(&job, uploader, is_verifier, &trace.terminal_state, shards)?;

@@ -7,7 +7,8 @@ use super::support::{
 use gerdt_types::limits::{MAX_ELF_BYTES, MAX_INPUT_BYTES, MAX_VERIFIER_COUNT};
 use gerdt_types::tables::{Encodings, Programs, Tasks};
 use gerdt_types::{
-    Action, Genesis, Hash, JobSpec, Lane, Role, Trace, TraceReference, hash_program, hash_value,
+    Action, Genesis, Hash, JobSpec, Lane, Refusal, ReplayStatement, ReplayTarget, Role, Trace,
+    TraceReference, hash_program, hash_value,
 };
 use gerdt_vm::assembler::{build_elf, ebreak};
 use gerdt_vm::layout::{PAGE_BYTES, PROGRAM_BASE};
@@ -117,6 +118,56 @@ fn a_first_challenge_is_charged_for_the_confirmations_that_it_locks() {
         chain.apply_action(account, create_shard_claim(JOB, &leading, 4, 1));
     }
     chain.apply_action(WATCHER, create_shard_claim(JOB, &rival, 4, 1));
+}
+
+/// Returns the metered time of the refusal of an unfunded claim by the digest of the longest trace.
+fn meter_refused_claim(has_certificate: bool) -> u64 {
+    let mut chain = create_leased_jobs(1, 0);
+    let [leading, rival] = [1, 2].map(|payout| create_long_trace(payout, MAX_SEGMENT_COUNT));
+    chain.apply_action(EXECUTOR, create_shard_claim(JOB, &leading, 4, 1));
+    chain.apply_action(WATCHER, create_shard_claim(JOB, &rival, 4, 1));
+    if has_certificate {
+        while chain.list_replay_targets().is_empty() {
+            chain.advance_blocks(1);
+        }
+        let ReplayTarget::Segment { segment_index, start_hash } = chain.list_replay_targets()[0]
+        else {
+            panic!("the first replay is not of a segment")
+        };
+        let end_hash = leading.checkpoints[0];
+        chain.certify_statement(&ReplayStatement::Segment {
+            job: JOB,
+            segment_index,
+            start_hash,
+            end_hash,
+        });
+    }
+    let trace = TraceReference::Digest(rival.compute_digest());
+    let account = get_sybil(MAX_VERIFIER_COUNT);
+    let transaction =
+        chain.create_transaction(account, account, Action::Claim { job: JOB, trace, shards: None });
+    let (result, _, time_us) = chain.meter_transaction(&transaction);
+    match result {
+        Err(Refusal::RefutedTrace { .. }) if has_certificate => time_us,
+        Err(Refusal::InsufficientFunds { .. }) if !has_certificate => time_us,
+        _ => panic!("unexpected result {result:?}"),
+    }
+}
+
+/// Reading the trace alone takes 66 µs.
+const MAX_REFUSAL_US: u64 = 20;
+
+#[test]
+fn the_refusal_of_a_claim_on_a_standing_trace_does_not_read_it() {
+    let time_us = meter_refused_claim(false);
+    assert!(time_us <= MAX_REFUSAL_US, "the refusal took {time_us} µs");
+}
+
+#[test]
+#[should_panic(expected = "known issue refused-claims-slow-blocks")]
+fn the_refusal_of_a_claim_on_a_refuted_trace_does_not_read_it() {
+    let time_us = meter_refused_claim(true);
+    assert!(time_us <= MAX_REFUSAL_US, "known issue refused-claims-slow-blocks: {time_us} µs");
 }
 
 #[test]

@@ -88,9 +88,8 @@ fn the_stale_entries_of_an_account_with_costly_refusals_are_evicted_as_a_loss() 
     assert_eq!(chain.select_transactions(&[]).transactions, [transfer]);
 }
 
-/// Each claim of 141 bytes reads a trace of 33 KB, and is then refused for its funds.
+/// Each claim of 141 bytes names a trace of 33 KB, and is refused for its funds.
 #[test]
-#[should_panic(expected = "known issue refused-claims-slow-blocks")]
 fn the_refused_claims_of_an_accepted_block_stay_within_the_cost_limit() {
     let chain = TestChain::new();
     let first_claim = chain.sign_claim(LEASE_HOLDER, 0);
@@ -110,7 +109,7 @@ fn the_refused_claims_of_an_accepted_block_stay_within_the_cost_limit() {
     let work = Duration::from_micros(checker.get_work_us());
     assert!(
         mempool.exceeds_cost_limit(&claims) || work < 4 * mempool.tick_interval,
-        "known issue refused-claims-slow-blocks: the checks count as {work:?}"
+        "the checks count as {work:?}"
     );
 }
 
