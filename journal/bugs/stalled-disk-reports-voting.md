@@ -11,7 +11,6 @@
 
 **Cost.** A few signature checks a second during a stall. The new variant `VotingState::Stalled`.
 
-**Open: halt-hides-stalled-disk.** If the stall itself halts the chain, no peer finalizes, so nothing distinguishes the validator. That needs a
-timeout on its own writes, which is untried. `a_stalled_disk_that_halts_the_chain_is_reported` is expected to fail.
+**Remainders.** [A slow disk](slow-disk-reports-voting.md), and [a stall that halts the chain](halt-hides-stalled-disk.md).
 
 **Test.** `a_validator_with_a_stalled_disk_reports_that_it_does_not_vote`.

@@ -31,6 +31,8 @@ impl ConsensusHandle {
             VotingState::Voting
                 | VotingState::Recovering
                 | VotingState::Stalled
+                | VotingState::Lagging
+                | VotingState::DiskTimeout
                 | VotingState::Disconnected { .. }
         ) && status.is_execution_current()
     }

@@ -22,6 +22,7 @@ mod block_relay;
 mod broadcast_sender;
 mod committee;
 mod delivery;
+mod disk_probe;
 mod engine;
 mod epoch_router;
 mod epochs;

@@ -70,6 +70,10 @@ pub enum VotingState {
     Recovering,
     /// The engine runs, but executes no block although the peers finalize more.
     Stalled,
+    /// The engine runs, but is too far behind the peers for its votes to count.
+    Lagging,
+    /// The engine runs, but a write to its disk has timed out.
+    DiskTimeout,
     Voting,
 }
 
@@ -95,6 +99,8 @@ impl fmt::Display for VotingState {
                 formatter,
                 "not voting: executes no block while its peers finalize; check its disk"
             ),
+            Self::Lagging => write!(formatter, "not voting: lags behind its peers; check its disk"),
+            Self::DiskTimeout => write!(formatter, "not voting: a write to its disk has timed out"),
             Self::Voting => write!(formatter, "voting"),
         }
     }

@@ -46,35 +46,58 @@ fn a_validator_with_a_stalled_disk_reports_that_it_does_not_vote() {
 }
 
 #[test]
-#[should_panic(expected = "known issue halt-hides-stalled-disk")]
 fn a_stalled_disk_that_halts_the_chain_is_reported() {
-    let state = run_cluster(1, create_genesis(4, 10_000), async |cluster| {
+    run_cluster(1, create_genesis(4, 10_000), async |cluster| {
         cluster.wait_for_blocks(3).await;
         cluster.nodes[3].host.kill_process();
         cluster.nodes[0].host.set_extra_sync_latency(Duration::from_secs(90));
+        let handles = [0, 1].map(|index| cluster.nodes[index].get_handle());
         cluster.sleep_ms(60_000).await;
-        cluster.nodes[0].get_handle().get_status().voting
+        // A slow write that completes must not restart the delay of an alert.
+        for _ in 0..400 {
+            let states = handles.each_ref().map(|handle| handle.get_status().voting);
+            assert_eq!(states, [VotingState::DiskTimeout, VotingState::Voting]);
+            assert!(handles.iter().all(|handle| handle.is_caught_up()));
+            cluster.sleep_ms(1000).await;
+        }
+        cluster.nodes[0].host.set_extra_sync_latency(Duration::ZERO);
+        cluster.wait_until(|| handles[0].get_status().voting == VotingState::Voting).await;
     });
-    assert_ne!(state, VotingState::Voting, "known issue halt-hides-stalled-disk");
 }
 
 #[test]
-#[should_panic(expected = "known issue slow-disk-reports-voting")]
 fn a_validator_that_lags_on_a_slow_disk_is_reported() {
-    let max_lag = run_cluster(1, create_genesis(4, 10_000), async |cluster| {
-        cluster.wait_for_blocks(3).await;
-        cluster.nodes[0].host.set_extra_sync_latency(Duration::from_secs(2));
-        let mut max_lag = 0;
-        for _ in 0..600 {
-            cluster.sleep_ms(200).await;
-            let status = cluster.nodes[0].get_handle().get_status();
-            if status.voting == VotingState::Voting {
-                max_lag = max_lag.max(cluster.get_max_height() - status.executed_height);
+    // At 100 ms it executes a block before every check.
+    for latency_ms in [2000, 100] {
+        run_cluster(1, create_genesis(4, 10_000), async |cluster| {
+            cluster.wait_for_blocks(3).await;
+            cluster.nodes[0].host.set_extra_sync_latency(Duration::from_millis(latency_ms));
+            let handles = [0, 1].map(|index| cluster.nodes[index].get_handle());
+            let mut max_lag = 0;
+            for _ in 0..600 {
+                cluster.sleep_ms(200).await;
+                let status = handles[0].get_status();
+                if status.voting == VotingState::Voting {
+                    max_lag = max_lag.max(cluster.get_max_height() - status.executed_height);
+                }
+                assert!(handles[0].is_caught_up());
+                assert_eq!(handles[1].get_status().voting, VotingState::Voting);
             }
-        }
-        max_lag
+            assert!(max_lag < 100, "max_lag is {max_lag} at latency_ms {latency_ms}");
+        });
+    }
+}
+
+#[test]
+fn a_lagging_validator_votes_again_once_its_disk_is_fast() {
+    run_cluster(1, create_genesis(4, 10_000), async |cluster| {
+        cluster.wait_for_blocks(3).await;
+        cluster.nodes[0].host.set_extra_sync_latency(Duration::from_millis(100));
+        let handle = cluster.nodes[0].get_handle();
+        cluster.wait_until(|| handle.get_status().voting == VotingState::Lagging).await;
+        cluster.nodes[0].host.set_extra_sync_latency(Duration::ZERO);
+        cluster.wait_until(|| handle.get_status().voting == VotingState::Voting).await;
     });
-    assert!(max_lag < 100, "known issue slow-disk-reports-voting: {max_lag}");
 }
 
 #[test]
