@@ -2,6 +2,7 @@
 
 use super::{
     StorageClient, TransferError,
+    results::BUSY_TIMEOUT,
     transfer::{REQUEST_TIMEOUT, compute_chunk_seed},
 };
 use crate::{Client, ReplyError, Signer, upload_window::UploadWindow};
@@ -82,8 +83,11 @@ impl Client {
     pub async fn fetch_data(&self, commitment: &DataCommitment) -> Result<Vec<u8>, TransferError> {
         let root = commitment.root;
         let manifest = self.get_row::<DataFiles>(&hash_data_commitment(commitment)).await?.value;
-        let storage = &self.create_storage_client();
-        let holders = &self.create_holder_client(storage);
+        let storage = self.create_storage_client();
+        let holders = &self.create_holder_client(&storage);
+        // Only the last search waits for busy validators, because `holders` may have an idle one.
+        let storage =
+            &if holders.is_some() { storage } else { storage.with_busy_timeout(BUSY_TIMEOUT) };
         let mut chunks =
             stream::iter(manifest.ok_or(TransferError::UnknownData(root))?.list_chunks())
                 .map(|(id, hash)| async move {

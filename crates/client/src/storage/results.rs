@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use std::{collections::BTreeSet, time::Duration};
 
 /// A validator has memory for only a few downloads of large results at once.
-const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Client {
     /// Downloads the result of the final `job` and checks it against its `result_root`.

@@ -1,9 +1,14 @@
 //! Downloads from the storage endpoints.
 
-use crate::mock::{create_genesis, run_with_timeout};
+use crate::mock::{Network, create_genesis, run_with_timeout};
+use axum::{body::Bytes, routing::post};
 use gerdt_client::{Client, ClientOptions, DownloadError, StorageClient};
-use gerdt_types::storage::{ChunkId, DATA_CHUNK_BYTES, hash_stored_bytes};
-use gerdt_types::{Hash, encode};
+use gerdt_types::storage::{
+    ChunkId, DATA_CHUNK_BYTES, DataManifest, hash_data_commitment, hash_stored_bytes,
+};
+use gerdt_types::tables::{DataFiles, Table};
+use gerdt_types::{Changes, Hash, api::QUERY_PATH, decode, encode};
+use gerdt_vm::SharedData;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{sync::Arc, time::Duration};
 use tokio::net::TcpListener;
@@ -47,6 +52,35 @@ async fn a_download_waits_for_a_busy_validator_until_its_timeout() {
             (ChunkId { manifest_id: Hash([0; 32]), index: 0 }, hash_stored_bytes(&[7]));
         assert_eq!(run_with_timeout(storage.download_chunk(id, hash, true)).await, expected);
     }
+}
+
+/// The client has the URL of every holder, as it does by default, so it has no further one to ask.
+#[tokio::test]
+async fn a_data_file_is_downloaded_after_every_validator_was_busy() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (mut genesis, address) = (create_genesis(), listener.local_addr().unwrap());
+    for (index, validator) in genesis.validators.0.iter_mut().enumerate() {
+        validator.rpc_url = format!("http://{address}/{index}");
+    }
+    let chain = Network::start_with_genesis(genesis.clone()).await.chain;
+    let data = SharedData::new(vec![7]).unwrap();
+    let key = DataFiles::encode_key(&hash_data_commitment(&data.get_commitment()));
+    let manifest = encode(&DataManifest::new(&data));
+    chain.lock().commit_state(&Changes::from_sorted(&[(&key, Some(&manifest))]));
+    let handle_query = async move |body: Bytes| {
+        let chain = chain.lock();
+        encode(&chain.create_reply(chain.get_height(), &decode(&body).unwrap()))
+    };
+    let (request_count, busy_count) = (Arc::new(AtomicUsize::new(0)), genesis.validators.0.len());
+    let routes = axum::Router::new()
+        .route(&format!("/{{index}}{QUERY_PATH}"), post(handle_query))
+        .fallback(async move || match request_count.fetch_add(1, Ordering::Relaxed) < busy_count {
+            true => Err(axum::http::StatusCode::SERVICE_UNAVAILABLE),
+            false => Ok(encode(&vec![7u8])),
+        });
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    let client = Client::new(genesis, ClientOptions::default()).unwrap();
+    assert_eq!(run_with_timeout(client.fetch_data(&data.get_commitment())).await.unwrap(), [7]);
 }
 
 #[tokio::test]
