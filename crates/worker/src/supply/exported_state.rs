@@ -151,6 +151,15 @@ mod tests {
         }
     }
 
+    #[test]
+    #[should_panic(expected = "known issue full-tmpdir-exceeds-worker-memory")]
+    fn exported_states_fit_in_the_base_memory_if_the_disk_is_full() {
+        let mut state = create_state();
+        state.file = Some(File::options().write(true).open("/dev/full").unwrap().into());
+        write_leaves(&mut state, &create_bytes(40 << 20));
+        assert!(state.buffer.len() <= 4 << 20, "known issue full-tmpdir-exceeds-worker-memory");
+    }
+
     #[tokio::test]
     async fn a_stalled_disk_blocks_neither_the_export_nor_the_upload() {
         let bytes = create_bytes(5 * BUFFER_BYTES);
