@@ -1,6 +1,6 @@
 //! The queue of downloads.
 
-use crate::cluster::{Cluster, wait_until};
+use crate::cluster::{Cluster, TEST_TIMEOUT, wait_until};
 use crate::fixture::*;
 use gerdt_types::api::{BINARY_CONTENT_TYPE, CREDENTIAL_HEADER, Credential};
 use gerdt_types::storage::{CHUNK_DOWNLOAD_PATH, ChunkId, DataManifest};
@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use std::sync::{Arc, mpsc};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::timeout;
 
 const BACKLOG_COUNT: usize = 200;
 
@@ -31,11 +32,15 @@ impl ValidatorHooks for ReadRecorder {
 enum Backlog {
     OneAddress,
     Cancelled,
+    /// One request from each address.
     ManyAddresses,
-    /// From many addresses, with the credential of one account.
+    /// Two requests from each address, which take all of its positions.
+    FullAddresses,
+    /// Like `FullAddresses`, with the credential of one account.
     OneAccount,
 }
 
+/// Returns once the validator's handler of downloads has received the request.
 async fn request_chunk(
     cluster: &Cluster,
     source_host: u8,
@@ -54,10 +59,14 @@ async fn request_chunk(
     let (mut stream, body) = (socket.connect(address).await.unwrap(), encode(&id));
     let head = format!(
         "POST {CHUNK_DOWNLOAD_PATH} HTTP/1.1\r\nhost: test\r\nconnection: close\r\n\
+         expect: 100-continue\r\n\
          {credential_header}content-type: {BINARY_CONTENT_TYPE}\r\ncontent-length: {}\r\n\r\n",
         body.len()
     );
     stream.write_all(&[head.as_bytes(), &body].concat()).await.unwrap();
+    let mut reply = [0; 25];
+    timeout(TEST_TIMEOUT, stream.read_exact(&mut reply)).await.unwrap().unwrap();
+    assert_eq!(&reply, b"HTTP/1.1 100 Continue\r\n\r\n");
     stream
 }
 
@@ -77,7 +86,8 @@ async fn count_earlier_reads(kind: Backlog, source_host: u8, has_credential: boo
     }
     for index in 0..BACKLOG_COUNT {
         let host = match kind {
-            Backlog::ManyAddresses | Backlog::OneAccount => 10 + (index / 2) as u8,
+            Backlog::ManyAddresses => 10 + index as u8,
+            Backlog::FullAddresses | Backlog::OneAccount => 10 + (index / 2) as u8,
             _ => 2,
         };
         backlog.push(
@@ -116,8 +126,10 @@ async fn a_download_does_not_wait_for_the_backlog_of_another_address() {
 
 #[tokio::test]
 async fn a_download_with_a_credential_does_not_wait_for_many_addresses() {
-    let read_count = count_earlier_reads(Backlog::ManyAddresses, 3, true).await;
-    assert!(read_count < BACKLOG_COUNT / 2, "{read_count}");
+    for kind in [Backlog::ManyAddresses, Backlog::FullAddresses] {
+        let read_count = count_earlier_reads(kind, 3, true).await;
+        assert!(read_count < BACKLOG_COUNT / 2, "{read_count}");
+    }
 }
 
 #[tokio::test]
@@ -130,7 +142,7 @@ async fn a_download_without_a_credential_does_not_wait_for_many_addresses() {
 #[tokio::test]
 async fn a_download_with_a_credential_does_not_wait_for_those_of_its_address_without_one() {
     let last_host = 9 + (BACKLOG_COUNT / 2) as u8;
-    let read_count = count_earlier_reads(Backlog::ManyAddresses, last_host, true).await;
+    let read_count = count_earlier_reads(Backlog::FullAddresses, last_host, true).await;
     assert!(read_count < BACKLOG_COUNT / 2, "{read_count}");
 }
 
