@@ -117,7 +117,7 @@ impl Command {
         let mut devnet;
         match self {
             Self::Up(shape) => {
-                devnet = shape.create_devnet(DevnetOptions::default())?;
+                devnet = shape.create_devnet(DevnetOptions::default())?.share_height_file();
                 if let Err(error) = run_until_interrupted(devnet.start_network()) {
                     devnet.kill_nodes(|_| true)?;
                     return Err(error);

@@ -18,6 +18,10 @@ impl TestNetwork {
     pub async fn create_worker_keys(&self) -> [String; 2] {
         let account =
             self.run_command("key generate account --dir bond --genesis genesis.json").await;
+        // Tests read with one configuration what they have written with the other.
+        let path = self.get_file_path("bond/client.toml");
+        let config = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(path, format!("height_file = '../client.height'\n{config}")).unwrap();
         let arguments = "key generate worker --dir worker --genesis genesis.json --account";
         let worker = self.run_command(&format!("{arguments} {}", account.trim())).await;
         let deposit = format!("bond deposit 50000 {BOND_KEY} --transfer-id first");

@@ -173,8 +173,6 @@ async fn a_dry_run_spends_nothing_and_states_what_the_submission_costs() {
     let parse_amount = |value: &Value| value.as_str().unwrap().parse::<Amount>().unwrap();
     let fetch_balance =
         async || parse_amount(&network.run_json::<Value>("account show").await["balance"]);
-    // A lagging validator could prove the balance from before the watchers' registration fees.
-    network.wait_for_lagging_validators().await;
     let balance = fetch_balance().await;
 
     let command = "batch submit jobs.csv --batch-id night";

@@ -1,6 +1,8 @@
 //! Validators serve their API over TLS, and every role verifies their certificates.
 
-use crate::support::{CommandNetwork, create_command, run_failing_command, wait_until};
+use crate::support::{
+    CommandNetwork, create_command, create_devnet, run_failing_command, wait_until,
+};
 use std::fs;
 
 /// Writes the self-signed certificate `NAME.crt` for `host`, and `NAME.key`.
@@ -14,7 +16,7 @@ fn write_certificate(network: &CommandNetwork, name: &str, host: &str) -> String
 #[tokio::test]
 async fn night_settles_over_https_and_an_unverified_validator_is_refused() {
     let network = CommandNetwork::create().await;
-    network.run_command("devnet create --dir . --executors 1 --watchers 1").await;
+    let _reservations = create_devnet(network.get_directory(), "--executors 1 --watchers 1").await;
     let read_file = |name: &str| fs::read_to_string(network.get_file_path(name)).unwrap();
     network.write_file("genesis.json", &read_file("genesis.json").replace("http://", "https://"));
     // The last validator's certificate is trusted, but names another host.

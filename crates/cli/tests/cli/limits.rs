@@ -100,7 +100,7 @@ async fn an_oversized_file_is_refused_without_reading_it() {
 #[tokio::test]
 async fn a_validator_refuses_a_limit_on_open_files_that_idle_connections_could_exhaust() {
     let network = crate::support::CommandNetwork::create().await;
-    network.run_command("devnet create --dir .").await;
+    let _reservations = crate::support::create_devnet(network.get_directory(), "").await;
     let script =
         "ulimit -n 1024 && exec \"$0\" validator run --config nodes/validator-0/config.toml";
     let mut command = Command::new("sh");

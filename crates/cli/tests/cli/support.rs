@@ -3,7 +3,8 @@
 use gerdt_testkit::devnet::{Devnet, DevnetOptions};
 use serde::de::DeserializeOwned;
 use std::{
-    fs,
+    fs, io,
+    net::UdpSocket,
     path::{Path, PathBuf},
     process::Output,
     sync::LazyLock,
@@ -30,6 +31,8 @@ pub async fn acquire_network_permit() -> SemaphorePermit<'static> {
 }
 
 /// A devnet in a temporary directory, which is also the working directory of its commands.
+/// They share one height file with `devnet.create_client()`, so a lagging validator cannot serve a
+/// state from before an earlier step of the test.
 pub struct TestNetwork {
     pub devnet: Devnet,
     directory: TempDir,
@@ -42,7 +45,7 @@ impl TestNetwork {
         let permit = acquire_network_permit().await;
         let directory = TempDir::with_prefix("gerdt-test-").unwrap();
         let devnet = Devnet::create(Path::new(BINARY), directory.path(), &options).unwrap();
-        Self { devnet, directory, _permit: permit }
+        Self { devnet: devnet.share_height_file(), directory, _permit: permit }
     }
 
     /// Extracts a stopped devnet from a `.tar.zst` archive.
@@ -51,34 +54,13 @@ impl TestNetwork {
         let directory = TempDir::with_prefix("gerdt-test-").unwrap();
         tar::Archive::new(zstd::Decoder::new(archive).unwrap()).unpack(&directory).unwrap();
         let devnet = Devnet::open(Path::new(BINARY), directory.path()).unwrap();
-        Self { devnet, directory, _permit: permit }
+        Self { devnet: devnet.share_height_file(), directory, _permit: permit }
     }
 
     pub async fn start(options: DevnetOptions) -> Self {
         let mut network = Self::create(options).await;
         network.devnet.start_network().await.unwrap();
         network
-    }
-
-    /// Waits until every validator serves the highest state that any has executed.
-    pub async fn wait_for_lagging_validators(&self) {
-        let validators = self.devnet.list_nodes(gerdt_testkit::devnet::NodeRole::Validator);
-        let clients = Vec::from_iter(
-            validators.map(|node| self.devnet.create_validator_client(&node.name).unwrap()),
-        );
-        let mut height = 0;
-        for client in &clients {
-            height = height.max(client.fetch_node_status().await.unwrap().executed_height);
-        }
-        for client in &clients {
-            wait_until("the validator has certified that height", async || {
-                client
-                    .fetch_node_status()
-                    .await
-                    .is_ok_and(|status| status.certified_height >= Some(height))
-            })
-            .await;
-        }
     }
 
     pub fn get_file_path(&self, file_name: &str) -> PathBuf {
@@ -179,6 +161,30 @@ impl CommandNetwork {
 impl Drop for CommandNetwork {
     fn drop(&mut self) {
         create_command(self.get_directory(), "devnet down --dir .").as_std_mut().output().unwrap();
+    }
+}
+
+/// Takes the reservations that a `devnet` command released at its exit. Without them, another
+/// devnet can be allocated a port of the one in `directory` while no validator listens on it.
+pub fn reserve_ports(directory: &Path) -> io::Result<Vec<UdpSocket>> {
+    let genesis = gerdt_client::files::load_genesis(&directory.join("genesis.json")).unwrap();
+    (genesis.validators.0.iter())
+        .flat_map(|member| [&member.peer_address, member.rpc_url.trim_start_matches("http://")])
+        .map(UdpSocket::bind)
+        .collect()
+}
+
+/// Runs `devnet create` in the empty `directory`, and returns the reservations of its ports.
+pub async fn create_devnet(directory: &Path, options: &str) -> Vec<UdpSocket> {
+    loop {
+        run_command(directory, format!("devnet create --dir . {options}").trim_end()).await;
+        match reserve_ports(directory) {
+            // Another devnet has been allocated a port since the command's exit.
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
+                fs::remove_dir_all(directory).and_then(|()| fs::create_dir(directory)).unwrap();
+            }
+            result => return result.unwrap(),
+        }
     }
 }
 

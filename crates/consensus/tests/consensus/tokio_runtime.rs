@@ -8,27 +8,30 @@ use gerdt_store::DiskFile;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{fs, net::TcpListener, time::Duration};
+use tokio::net::TcpSocket;
 
-/// Returns each validator's configuration with the socket that reserves its port.
-fn create_configs(validator_count: u8) -> (Vec<ConsensusConfig>, Vec<TcpListener>) {
+/// Returns each validator's configuration with the socket that reserves its port. It does not
+/// listen, so the validator can bind the port too.
+fn create_configs(validator_count: u8) -> (Vec<ConsensusConfig>, Vec<TcpSocket>) {
     let mut genesis = create_genesis(validator_count, 4);
-    let listeners =
-        Vec::from_iter((0..validator_count).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()));
-    for (validator, listener) in genesis.validators.0.iter_mut().zip(&listeners) {
-        validator.peer_address = listener.local_addr().unwrap().to_string();
+    let sockets = Vec::from_iter((0..validator_count).map(|_| TcpSocket::new_v4().unwrap()));
+    for (validator, socket) in genesis.validators.0.iter_mut().zip(&sockets) {
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        validator.peer_address = socket.local_addr().unwrap().to_string();
     }
     let genesis = Arc::new(genesis);
-    let configs = (0..).zip(&listeners).map(|(index, listener)| ConsensusConfig {
+    let configs = (0..).zip(&sockets).map(|(index, socket)| ConsensusConfig {
         validator_changes: Vec::new(),
-        listen_address: listener.local_addr().unwrap(),
+        listen_address: socket.local_addr().unwrap(),
         ..SimulatedIdentity(index).create_config(genesis.clone())
     });
-    (configs.collect(), listeners)
+    (configs.collect(), sockets)
 }
 
 #[test]
 fn validators_exchange_messages_and_restart_from_their_files() {
-    let (configs, _) = create_configs(2);
+    let (configs, _reservations) = create_configs(2);
     let nodes = Vec::from_iter(configs.into_iter().map(|config| {
         (config, tempfile::tempdir().unwrap(), Arc::new(TestApplication::default()))
     }));
@@ -74,8 +77,9 @@ fn validators_exchange_messages_and_restart_from_their_files() {
 
 #[test]
 fn an_address_in_use_is_reported() {
-    let (mut configs, _listeners) = create_configs(1);
+    let (mut configs, _reservations) = create_configs(1);
     let address = configs[0].listen_address;
+    let _listener = TcpListener::bind(address).unwrap();
     let directory = tempfile::tempdir().unwrap();
     let error = run_on_tokio(directory.path(), |context| {
         Consensus::new(context, configs.remove(0)).unwrap().run(Arc::<TestApplication>::default())

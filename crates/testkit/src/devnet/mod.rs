@@ -47,6 +47,7 @@ pub struct Devnet {
     parent_pipe: Option<(PipeReader, PipeWriter)>,
     children: Vec<Child>,
     ports: ports::PortAllocator,
+    shares_height_file: bool,
 }
 
 impl Devnet {
@@ -87,12 +88,20 @@ impl Devnet {
             parent_pipe: Some(io::pipe()?),
             children: Vec::new(),
             ports: ports::PortAllocator::default(),
+            shares_height_file: false,
         })
     }
 
     /// Makes nodes outlive this handle and this process. Call it before starting any.
     pub fn detach(mut self) -> Self {
         self.parent_pipe = None;
+        self
+    }
+
+    /// Makes [`Self::start_network`] and [`Self::create_client`] use the `height_file` of
+    /// `client.toml`, so that they and its commands never read a state older than one another's.
+    pub fn share_height_file(mut self) -> Self {
+        self.shares_height_file = true;
         self
     }
 
@@ -117,10 +126,11 @@ impl Devnet {
         self.directory.join(CLIENT_CONFIG_FILE)
     }
 
-    /// Creates a client with its own connections and its own verified height.
+    /// Creates a client with its own connections and, by default, its own verified height.
     pub fn create_client(&self) -> Result<Client> {
-        let config = ClientConfig::load(&self.get_client_config_path())?;
-        Ok(ClientConfig { height_file: None, ..config }.create_client()?)
+        let mut config = ClientConfig::load(&self.get_client_config_path())?;
+        config.height_file.take_if(|_| !self.shares_height_file);
+        Ok(config.create_client()?)
     }
 
     /// Creates a client that talks only to the validator `name`.

@@ -2,9 +2,11 @@
 
 use anyhow::{Context, Result};
 use std::{
-    net::{Ipv4Addr, TcpListener, UdpSocket},
+    io,
+    net::{Ipv4Addr, UdpSocket},
     ops::Range,
 };
+use tokio::net::TcpSocket;
 
 /// Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
 const PORT_RANGE: Range<u16> = 10_000..16_000;
@@ -23,10 +25,33 @@ impl PortAllocator {
             .chain(PORT_RANGE.start..first_port)
             .find_map(|port| {
                 let reservation = UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
-                TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok().map(|_| (port, reservation))
+                probe_port(port).ok().map(|_| (port, reservation))
             })
             .with_context(|| format!("no free port in {PORT_RANGE:?}"))?;
         self.reservations.push(reservation);
         Ok(port)
+    }
+}
+
+/// Fails if a socket listens on `port`. The probe must not listen itself: a process that another
+/// thread spawns holds a copy of it until `exec`, and that copy would fail a node's `bind`.
+fn probe_port(port: u16) -> io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind((Ipv4Addr::LOCALHOST, port).into())?;
+    Ok(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_probe_detects_a_listener_and_does_not_block_one() {
+        let mut allocator = PortAllocator::default();
+        let port = allocator.allocate_port().unwrap();
+        let _probe = probe_port(port).unwrap();
+        let _listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, port)).unwrap();
+        assert!(probe_port(port).is_err());
     }
 }

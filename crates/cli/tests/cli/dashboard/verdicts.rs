@@ -70,7 +70,6 @@ async fn missing_funds_of_an_overdue_verifier_block_a_batch() {
     let action = Action::RegisterWorker { role, slot_count: 1, core_count: 1, machine_version: 3 };
     client.submit_action(&owner, action).await.unwrap();
     network.submit_jobs("night", 1, 100_000).await;
-    client.fetch_barrier_height(&owner).await.unwrap();
     let account = client.get_row::<Accounts>(&owner.get_account()).await.unwrap().value.unwrap();
     let recipient = gerdt_types::SecretKey::from_seed([2; 32]).get_public_key();
     let amount = account.balance - Amount::from_units(50);
@@ -109,8 +108,6 @@ async fn missing_funds_block_a_batch() {
             .unwrap();
     }
     network.submit_jobs("night", 1, 100_000).await;
-    // Another process has submitted, so this client could read a balance from before its last fees.
-    client.fetch_barrier_height(&owner).await.unwrap();
     let account = client.get_row::<Accounts>(&owner.get_account()).await.unwrap().value.unwrap();
     transfer_funds(recipient.get_account(), account.balance - Amount::from_units(50)).await;
 
