@@ -2,7 +2,7 @@
 
 **Found by** two process tests that each failed once, and a model that read them.
 
-**Symptom.** `account show` gave a balance from before the watchers' registration fees. A test's own client read a balance from before a command's fees.
+**Symptom.** `account show` gave a balance from before the watchers' registration fees. A test's own client read a balance from before a command's fees. With one validator that took 300 or 400 ms to execute a block, each test failed in 1 of 8 runs.
 
 **Cause.** Heights are ordered only among clients that share a `height_file`, and the start of a devnet and the tests' clients used none. No promise was broken.
 
