@@ -10,4 +10,4 @@
 
 **Cost.** Any address can use up that time, which widens [an open bug](handshake-flood-delays-watcher.md) for a watcher that shares its address with busy connections.
 
-**Test.** `one_slow_handshake_exhausts_the_exempt_time_until_it_is_refilled`.
+**Tests.** `one_slow_handshake_exhausts_the_exempt_time_until_it_is_refilled` and `an_accepted_connection_loses_its_exemption_with_the_exempt_time`.

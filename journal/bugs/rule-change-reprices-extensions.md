@@ -7,5 +7,5 @@
   later lie uses the highest of the current `min_bond` and those of its other jobs.
 - **Failed attempt:** Reading only the oldest job missed those that were admitted between a rise and a fall.
 - **Cost:** 8 bytes per unpruned job, and one row for each height of admission. The watcher reads up to 32 evenly spaced ones per spending plan.
-- **Tests:** `a_rule_change_keeps_the_extension_price_of_an_admitted_job`, `a_lower_min_bond_does_not_lower_the_reserve_for_an_admitted_job`,
+- **Tests:** `a_rule_change_keeps_the_extension_price_of_an_admitted_job`, `the_reserve_covers_the_oldest_job_after_a_fall_of_a_high_min_bond`,
   `the_reserve_covers_a_job_that_was_admitted_between_a_rise_and_a_fall_of_min_bond`.

@@ -221,3 +221,15 @@ async fn the_reserve_covers_a_job_that_was_admitted_between_a_rise_and_a_fall_of
     change_min_bond(&fixture, 1, min_bond);
     assert_lie_leaves_balance(&fixture, high_min_bond).await;
 }
+
+/// With a `min_bond` as low as the genesis's, the reserve for fees alone defers the claim.
+#[tokio::test]
+async fn the_reserve_covers_the_oldest_job_after_a_fall_of_a_high_min_bond() {
+    let (fixture, specs) = start_chain(1600).await;
+    let min_bond = create_genesis().parameters.min_bond;
+    let high_min_bond = Amount(4 * min_bond.0);
+    change_min_bond(&fixture, 0, high_min_bond);
+    fixture.apply_actions(OWNER, create_batch_actions(0, &specs));
+    change_min_bond(&fixture, 1, min_bond);
+    assert_lie_leaves_balance(&fixture, high_min_bond).await;
+}
