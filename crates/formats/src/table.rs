@@ -101,9 +101,8 @@ static SPLIT_LIMIT: LazyLock<Regex> = LazyLock::new(|| {
     let scientific = "[0-9],[0-9]+[eE][-+]?[0-9]";
     // After a limit of 100 or more, four digits and any other word are a postcode and a town.
     let scale = r"(?i:k|m|mn|mln|mio|mrd|bn|tsd|thousand|mill?|[mb]ill?[ij][oa]\w+)\b";
-    let scaled = format!(
-        r"[0-9]{{1,2}},[0-9]{{4,}}\s*\p{{L}}|[0-9]{{1,3}},[0-9]{{4,}}[\s(\p{{Sc}}]*{scale}"
-    );
+    let decimals = r",[0-9]{4,}[\s(\p{Sc}]*";
+    let scaled = format!(r"[0-9]{{1,2}}{decimals}\p{{L}}|[0-9]{{1,3}}{decimals}{scale}");
     Regex::new(&format!(r"^(?:{grouped}|{scientific}|{scaled}|{number}[-./:]*(?:[^-./:0-9]|$))"))
         .expect("valid pattern")
 });

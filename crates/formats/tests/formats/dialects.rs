@@ -500,6 +500,22 @@ fn a_legacy_encoding_hides_no_split_value() {
 }
 
 #[test]
+fn a_parenthesis_hides_no_scale_of_a_limit_below_100_in_any_encoding() {
+    for cells in [
+        // Windows-1252, ISO 8859-15 and Windows-1251.
+        &b"1,2345 (\xa3m)"[..],
+        b"1,2345 (\xa4 Mio)",
+        b"12,3456 (k\xa4)",
+        b"1,2345 (\xec\xeb\xed)",
+        "1,2345 (млн)".as_bytes(),
+    ] {
+        let error = find_split_error("limit", cells).unwrap_or_default();
+        assert!(error.contains("(limit): the value may continue"), "{}", cells.escape_ascii());
+    }
+    assert!(accepts_limits(",", &["500,2027 (flood)", "50,2027 (3)"]));
+}
+
+#[test]
 fn a_sign_or_a_parenthesis_hides_no_scale_of_a_split_limit() {
     for limit in ["1,2345 €m", "1,2345 (Mio)", "125,2345 (€ bn)"] {
         assert!(!accepts_limits(",", &[limit]), "{limit}");
