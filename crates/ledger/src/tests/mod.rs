@@ -2,6 +2,7 @@
 
 mod accounts;
 mod batches;
+mod challenger_fees;
 mod claims;
 mod clock_attack;
 mod costs;

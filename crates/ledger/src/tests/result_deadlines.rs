@@ -24,7 +24,7 @@ fn start_claimed_job(protocol_version: u32, executor_root: u8) -> Scenario {
 }
 
 /// Advances until watcher 0 has a lease, and returns the blocks since `final_height`.
-fn wait_for_lease(chain: &mut TestChain, final_height: Height) -> u64 {
+pub fn wait_for_lease(chain: &mut TestChain, final_height: Height) -> u64 {
     let is_lease = |task: &Task| matches!(task, Task::Execute { .. });
     while !chain.list_tasks(get_worker(0)).iter().any(is_lease) {
         assert!(chain.height < RESULT_RETENTION_BLOCKS, "the job is never leased");

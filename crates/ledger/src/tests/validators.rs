@@ -1,5 +1,6 @@
 //! Changes of the validator set (V1-V4).
 
+mod fees;
 mod handover;
 
 use super::support::*;

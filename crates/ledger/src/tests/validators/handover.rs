@@ -27,13 +27,13 @@ fn create_chain(protocol_version: u32, seeds: &[u8], shard_count: u16) -> TestCh
 }
 
 impl TestChain {
-    fn apply_as_operators(&mut self, seeds: &[u8], action: Action) {
+    pub fn apply_as_operators(&mut self, seeds: &[u8], action: Action) {
         for &seed in seeds {
             self.apply_action(get_operator(seed), action.clone());
         }
     }
 
-    fn acknowledge_as_operators(&mut self, seeds: &[u8], number: EncodingNumber) {
+    pub fn acknowledge_as_operators(&mut self, seeds: &[u8], number: EncodingNumber) {
         self.apply_as_operators(
             seeds,
             Action::AcknowledgeShards { groups: vec![(0, 1 << number)] },

@@ -1,0 +1,8 @@
+# A lease holder that refuted another one stored no result and earned no fee
+
+- **Found by:** The tester of settlement, a model. Release 0.4.0 has it.
+- **Symptom:** An executor finished a job without a verifier during a network outage. A liar got the second lease and claimed first. The
+  executor returned, challenged and won, but got no upload task. `batch wait --results` failed, and the fee returned to the owner.
+- **Cause:** Every lease holder's claim after the first was treated as a possible copy (C5), whatever its trace. So the ledger ignored its
+  commitment, and the settlement did not know that it was a lease holder's.
+- **Test:** `a_late_executor_that_refutes_a_lease_holder_stores_its_result_and_earns_the_fee`.
