@@ -5,14 +5,14 @@
 
 use super::order::{list_missing_ranges, plan_index_ranges};
 use super::{BatchError, BatchRequest, pricing::Pricing};
-use crate::{Client, ClientError, Signer, program::CHUNK_BYTES};
+use crate::{Client, ClientError, EventDeclaration, Signer, program::CHUNK_BYTES};
 use gerdt_types::late_close::{LATE_CLOSE_REASON, format_confirmation_id};
 use gerdt_types::storage::{DataManifest, hash_data_commitment};
 use gerdt_types::tables::{Accounts, DataFiles, DataUploads, Programs};
 use gerdt_types::{
-    Account, AccountId, Amount, BatchNumber, BatchSpec, JobSpec, MIN_DECLARATION_WORK_BYTES,
-    Refusal, compute_upload_work_bytes, get_encoded_length, hash_program,
-    limits::MAX_FEE_MULTIPLIER,
+    Account, AccountId, Action, Amount, BatchEvent, BatchNumber, BatchSpec, JobSpec,
+    MIN_DECLARATION_WORK_BYTES, Refusal, compute_upload_work_bytes, get_encoded_length,
+    hash_program, limits::MAX_FEE_MULTIPLIER,
 };
 
 /// A bound on the size of a transaction of a submission without its payload.
@@ -94,11 +94,15 @@ impl Client {
         let pricing = self.fetch_pricing(rates.clone()).await?;
         let mut costs =
             Costs::for_missing_jobs(&pricing, jobs, &vec![false; jobs.len()], spec.verifiers.len());
-        costs.transaction_sizes.push(get_encoded_length(spec));
-        if event.is_some() {
+        costs.transaction_sizes.push(get_encoded_length(&(spec, rates)));
+        if let Some(declaration) = event {
             costs.add_fixed(pricing.parameters.compute_work_fee(MIN_DECLARATION_WORK_BYTES));
-            // A declaration fits in the one KiB that every transaction pays for.
-            costs.transaction_sizes.push(0);
+            let event = match declaration {
+                EventDeclaration::Event(name) => BatchEvent::Named(name.clone()),
+                EventDeclaration::RetryOf(_) => BatchEvent::RetryOf(0),
+            };
+            let action = Action::DeclareEvent { batch: 0, event, observed_height: 0 };
+            costs.transaction_sizes.push(get_encoded_length(&action));
         }
         let bonds = jobs.iter().map(|job| pricing.compute_terms(job).bond);
         let max_bond = bonds.clone().max().unwrap_or_default();

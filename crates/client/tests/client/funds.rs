@@ -2,7 +2,7 @@
 
 use crate::batches::{create_request, register_worker};
 use crate::mock::*;
-use gerdt_client::{BatchError, BatchRequest, Client, Signer};
+use gerdt_client::{BatchError, BatchRequest, Client, EventDeclaration, Signer};
 use gerdt_types::*;
 use gerdt_vm::{MACHINE_VERSION, SharedData};
 
@@ -152,4 +152,29 @@ async fn the_required_balance_covers_the_declaration_of_an_event() {
     let estimate = client.validate_submission(signer.get_account(), &request, None).await;
     reduce_balance(&network, &signer, estimate.unwrap().unwrap().min_required).await;
     client.submit_batch(&signer, &request, drop).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_required_balance_covers_the_bytes_of_an_event_name_and_of_rates() {
+    for (name_length, rate_count) in [(128, 0), (1, 8)] {
+        let mut genesis = create_genesis();
+        genesis.parameters.min_fee_per_kib = Amount(1024);
+        let network = Network::start_with_genesis(genesis).await;
+        let (client, signer, mut request) =
+            (network.create_client(), create_signer(0), create_request(8));
+        request.event = Some(EventDeclaration::Event("e".repeat(name_length)));
+        for (index, job) in request.jobs.iter_mut().enumerate().take(rate_count) {
+            // Trailing bytes give each job its own program.
+            let program = [&request.programs[0][..], &[index as u8]].concat();
+            job.program = client.upload_program(&signer, &program).await.unwrap();
+            request.rates.insert(job.program, 100_000_000);
+        }
+        client.upload_program(&signer, &request.programs[0]).await.unwrap();
+        let account = signer.get_account();
+        let estimate = client.validate_submission(account, &request, None).await.unwrap().unwrap();
+        let balance = network.get_balance(account);
+        client.submit_batch(&signer, &request, drop).await.unwrap();
+        let (spent, required) = (balance - network.get_balance(account), estimate.min_required);
+        assert!(spent <= required, "spent {spent}, but the estimate is {required}");
+    }
 }
