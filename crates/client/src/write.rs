@@ -415,8 +415,16 @@ impl PendingWrite<'_> {
                 >= min_count.min(url_count)
         });
         let refusal = candidates.max_by_key(count_copies)?;
+        let is_duplicate = match refusal {
+            Refusal::Duplicate | Refusal::AlreadyRefused { .. } => true,
+            // A concurrent submission of the same batch declares the same event.
+            Refusal::NewerDeclaration(_) => {
+                matches!(self.transaction.body.action, Action::DeclareEvent { .. })
+            }
+            _ => false,
+        };
         // Either another transaction did the same, or this one's receipt is not certified yet.
-        if matches!(refusal, Refusal::Duplicate | Refusal::AlreadyRefused { .. })
+        if is_duplicate
             && height < *self.duplicate_height.get_or_insert(height) + CERTIFICATION_BLOCKS
         {
             return None;

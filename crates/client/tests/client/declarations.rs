@@ -567,3 +567,24 @@ async fn no_correction_pays_an_event_twice_and_each_event_can_be_paid() {
     }
     assert_eq!(failed_cases, []);
 }
+
+#[tokio::test]
+async fn a_submission_waits_for_the_uncertified_declaration_of_a_concurrent_one() {
+    let network = Network::start().await;
+    let (client, owner) = (network.create_client(), create_signer(0));
+    let request = create_night("night", 0, Some(create_event("storm")));
+    create_partial_batch(&client, &request, &[]).await;
+    (0..4).for_each(|_| network.chain.lock().produce_block());
+    let event = BatchEvent::Named("storm".into());
+    let action = Action::DeclareEvent { batch: 0, event, observed_height: 0 };
+    let declared_height = client.submit_action(&owner, action).await.unwrap();
+    // Mempools have executed the declaration. Queries reach it only by waiting for later blocks.
+    network.set_all_faults(Fault::Forge(std::sync::Arc::new(move |chain, query| {
+        let height = query.min_height.max(declared_height - 4);
+        let height = if height < declared_height { height } else { chain.get_height() };
+        gerdt_types::encode(&chain.create_reply(height, query))
+    })));
+    let client = network.create_client();
+    let submitted = run_with_timeout(client.submit_batch(&owner, &request, drop)).await.unwrap();
+    assert_eq!(submitted.job_count, 2);
+}
