@@ -65,7 +65,7 @@ impl From<BatchError> for Error {
             DeclarationSaved(ref cause) if matches!(**cause, AmbiguousJobs { .. }) => {
                 Self::new::<NotReadyError>(error)
             }
-            DeclarationSaved(_) => Self::new::<UnknownOutcomeError>(error),
+            DeclarationSaved(_) | ReadAfterWrite { .. } => Self::new::<UnknownOutcomeError>(error),
             Conflict { .. }
             | EventConflict(_)
             | UnconfirmedSeparation { .. }

@@ -32,6 +32,9 @@ use crate::process::{disable_core_dumps, exit_on_panic, exit_on_signal};
 use anyhow::Result;
 use gerdt_types::Role;
 
+/// Precedes the error of a read that follows an operator's approval.
+const SAVED_APPROVAL_CONTEXT: &str = "the approval is saved, but its status could not be read";
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Settle a small batch on a temporary network with a lying executor

@@ -1,5 +1,6 @@
 //! `gerdt rules` (V5)
 
+use super::SAVED_APPROVAL_CONTEXT;
 use super::batch::{JobsFileArguments, parse_rate};
 use super::genesis::{list_parameters, set_parameter};
 use super::validator_set::{OperatorArgument, group_approvals, write_approvals};
@@ -132,7 +133,7 @@ impl Command {
         let signer = Signer::from(read_key(&operator.operator_key_file)?);
         let outcome = client.submit_action(&signer, Action::ApproveRules(change.into())).await;
         outcome.with_context(|| format!("operator {}", signer.get_account()))?;
-        Rules::fetch(&client).await?.print_status(context, &client)
+        Rules::fetch(&client).await.context(SAVED_APPROVAL_CONTEXT)?.print_status(context, &client)
     }
 }
 

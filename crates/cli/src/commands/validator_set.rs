@@ -1,5 +1,6 @@
 //! `gerdt validator-set` (V1-V3)
 
+use super::SAVED_APPROVAL_CONTEXT;
 use super::genesis::validate_fault_tolerance;
 use crate::json_file::{create_json, read_json};
 use crate::{context::Context, output::print_message, output::warn_without_quorum};
@@ -136,10 +137,14 @@ impl Command {
         };
         let signer = Signer::from(read_key(&operator.operator_key_file)?);
         current.warn_about_missing_keys(&client, &validators).await;
+        let mut read_context = "the change is certain, but its status could not be read";
         if current.get_certain_successor() != Some(&validators) {
             let digest = validators.compute_digest();
             let action = Action::ApproveValidators { set_index: current.set_index, validators };
             let outcome = client.submit_action(&signer, action).await;
+            if outcome.is_ok() {
+                read_context = SAVED_APPROVAL_CONTEXT;
+            }
             match outcome {
                 Ok(_) if allow_data_loss => waive_handover(&client, &signer, digest).await?,
                 Ok(_) => {}
@@ -150,7 +155,7 @@ impl Command {
                 }
             }
         }
-        Membership::fetch(&client).await?.print_status(context, &client)
+        Membership::fetch(&client).await.context(read_context)?.print_status(context, &client)
     }
 }
 
@@ -180,11 +185,12 @@ async fn is_surplus_approval(
 
 /// Has no effect before protocol version 5, or once the change is certain.
 async fn waive_handover(client: &Client, signer: &Signer, digest: Hash) -> Result<()> {
-    if client.fetch_protocol_version().await? >= 5
+    const CONTEXT: &str = "the approval stands, but without --allow-data-loss";
+    if client.fetch_protocol_version().await.context(CONTEXT)? >= 5
         && let Err(error) = client.submit_action(signer, Action::WaiveHandover { digest }).await
         && !matches!(error.get_confirmed_refusal(), Some(Refusal::ApprovalsClosed { .. }))
     {
-        return Err(error).context("the approval stands, but without --allow-data-loss");
+        return Err(error).context(CONTEXT);
     }
     Ok(())
 }

@@ -30,9 +30,19 @@ impl Client {
         if validate_complete(&self.fetch_batch(batch).await?).is_err() {
             // The cancellation can take as long as a running submission.
             self.abort_saved_jobs(signer, batch).await?;
-            self.cancel_batch(signer, batch).await?;
+            let abort_remaining_jobs = async {
+                self.cancel_batch(signer, batch).await?;
+                self.abort_saved_jobs(signer, batch).await
+            };
+            (abort_remaining_jobs.await)
+                .map_err(|error| error.with_saved_write("a part of the abort"))?;
+        } else {
+            self.abort_saved_jobs(signer, batch).await?;
         }
-        self.abort_saved_jobs(signer, batch).await?;
+        self.count_aborted_jobs(batch).await.map_err(|error| error.with_saved_write("the abort"))
+    }
+
+    async fn count_aborted_jobs(&self, batch: BatchNumber) -> Result<AbortedBatch, BatchError> {
         let mut jobs = self.scan_rows::<Jobs>(&batch).await?;
         self.remove_placeholders(&mut jobs.value).await?;
         let aborted_count =

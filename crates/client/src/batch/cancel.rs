@@ -36,14 +36,18 @@ impl Client {
         // A running submission makes attempts fail until one of the two has completed the batch.
         let (mut attempt_count, mut added_count) = (0, 0);
         while let Err(error) = self.attempt_cancellation(signer, number, &name_prefix).await {
-            let new_count = self.fetch_batch(number).await?.added_count;
+            // The failed attempt may have taken effect.
+            let new_count = self.fetch_batch(number).await.map_err(WriteError::from)?.added_count;
             attempt_count = if new_count > added_count { 0 } else { attempt_count + 1 };
             added_count = new_count;
             if attempt_count == MAX_ATTEMPT_COUNT || !is_caused_by_late_chunk(&error) {
                 return Err(error.into());
             }
         }
-        let rows = self.scan_rows::<JobSpecs>(&number).await?.value;
+        let rows = match self.scan_rows::<JobSpecs>(&number).await.map_err(BatchError::Read) {
+            Err(error) if !was_complete => return Err(error.with_saved_write("the cancellation")),
+            result => result?.value,
+        };
         let remaining_count = rows.iter().filter(|(_, job)| !is_placeholder(job)).count();
         let retained_count =
             rows.iter().filter(|(_, job)| !job.name.starts_with(&name_prefix)).count();

@@ -76,6 +76,8 @@ pub enum BatchError {
     UnconfirmedSeparation { batch_ids: Vec<String>, other_ids: Vec<String> },
     #[error("the declaration is saved, but jobs may stay ambiguous until it is repeated: {0}")]
     DeclarationSaved(Box<BatchError>),
+    #[error("{saved_write} is saved, but a later read failed (a retry is safe): {cause}")]
+    ReadAfterWrite { saved_write: &'static str, cause: ClientError },
     #[error(
         "batch {name:?} already exists with {option} {saved}, not {requested}; omit the option to \
          keep that. Its saved jobs run in any case, so do not submit them under another batch id; \
@@ -167,6 +169,16 @@ pub enum BatchError {
         "only {added_count} of {job_count} jobs are submitted; submit the batch again or cancel it"
     )]
     Incomplete { added_count: u32, job_count: u32 },
+}
+
+impl BatchError {
+    /// Makes the error of a read state that `saved_write` has preceded it. Other errors are unchanged.
+    pub(crate) fn with_saved_write(self, saved_write: &'static str) -> Self {
+        match self {
+            Self::Read(cause) => Self::ReadAfterWrite { saved_write, cause },
+            error => error,
+        }
+    }
 }
 
 impl Client {

@@ -21,6 +21,7 @@ use std::{
     time::Duration,
 };
 
+const CREATED_BATCH: &str = "a batch with this id, perhaps without all of its jobs,";
 /// A running watcher that is suspended registers again within this many polls (S4).
 const SUSPENSION_POLL_COUNT: usize = 8;
 const SUSPENSION_POLL_BLOCKS: u64 = 4;
@@ -119,7 +120,7 @@ impl Client {
         signer: &Signer,
         request: &BatchRequest,
         allows_late_close: bool,
-        mut on_progress: impl FnMut(u32),
+        on_progress: impl FnMut(u32),
     ) -> Result<SubmittedBatch, BatchError> {
         let spec = request.create_spec().map_err(BatchError::InvalidBatch)?;
         let number = match self.find_batch(signer.get_account(), &spec.name).await {
@@ -128,6 +129,20 @@ impl Client {
             }
             result => result?,
         };
+        (self.complete_batch(signer, number, request, spec, allows_late_close, on_progress).await)
+            .map_err(|error| error.with_saved_write(CREATED_BATCH))
+    }
+
+    /// Adds the event and the jobs of `request` that the existing batch `number` lacks.
+    async fn complete_batch(
+        &self,
+        signer: &Signer,
+        number: BatchNumber,
+        request: &BatchRequest,
+        spec: BatchSpec,
+        allows_late_close: bool,
+        mut on_progress: impl FnMut(u32),
+    ) -> Result<SubmittedBatch, BatchError> {
         let batch = self.fetch_batch(number).await?;
         self.validate_existing_batch(number, &batch, request, &spec).await?;
         if let Some(declaration) = &request.event {
@@ -323,7 +338,9 @@ impl Client {
         let outcome = self.submit_action(signer, action).await;
         // A concurrent submission may have created the batch first.
         let number = self.find_batch(signer.get_account(), &spec.name).await;
-        number.map_err(|error| outcome.err().map_or(error, BatchError::Write))
+        number.map_err(|error| {
+            outcome.map_or_else(BatchError::Write, |_| error.with_saved_write(CREATED_BATCH))
+        })
     }
 
     /// Returns the programs of `jobs` that machine version 1 cannot run.

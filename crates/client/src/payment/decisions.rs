@@ -38,7 +38,10 @@ impl Client {
         let indexes = Vec::from_iter(ids.iter().map(|id| id.index));
         let mut summary =
             self.control_payments(signer, batch, &indexes, decision, observed_height).await?;
-        if decision != PaymentDecision::Hold {
+        if decision == PaymentDecision::Hold {
+            return Ok(summary);
+        }
+        let count_unpaid_jobs = async move {
             let records = self.fetch_payment_records(batch).await?;
             let specs = self.read_job_rows::<JobSpecs>(&ids).await?;
             let jobs = self.read_job_rows::<Jobs>(&ids).await?;
@@ -48,8 +51,9 @@ impl Client {
             let jobs = specs.iter().zip(&jobs).map(|((id, spec), (_, job))| (*id, spec, job));
             let lookup = records.create_lookup(signer.get_account(), jobs);
             summary.duplicate_count = self.find_withheld_payments(lookup).await?.len();
-        }
-        Ok(summary)
+            Ok::<_, BatchError>(summary)
+        };
+        count_unpaid_jobs.await.map_err(|error| error.with_saved_write("the release"))
     }
 
     /// Releases every final, unverified job that is not held. That closes those without a payout.

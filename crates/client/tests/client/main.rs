@@ -15,6 +15,7 @@ mod machine_version;
 mod mock;
 mod payments;
 mod proofs;
+mod saved_writes;
 mod slow_links;
 mod uploads;
 mod validator_changes;

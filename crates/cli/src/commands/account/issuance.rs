@@ -1,6 +1,6 @@
 //! `gerdt account issue` (B6)
 
-use crate::context::Context;
+use crate::{commands::SAVED_APPROVAL_CONTEXT, context::Context};
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{Client, Signer, files::read_key};
 use gerdt_types::tables::{Accounts, IssuanceApprovals, Issuances};
@@ -39,7 +39,12 @@ impl Arguments {
         ensure!(is_known, "account {recipient} is not on the ledger: check the key");
         let outcome =
             client.submit_action(&signer, Action::ApproveIssuance(issuance.clone())).await;
-        let status = fetch_status(client, &issuance).await?;
+        let status = match (fetch_status(client, &issuance).await, &outcome) {
+            (Err(_), Err(error)) => {
+                return Err(error.clone()).context(format!("operator {}", signer.get_account()));
+            }
+            (status, _) => status.context(SAVED_APPROVAL_CONTEXT)?,
+        };
         // The other validators may have completed the quorum first.
         if status.issued_height.is_none() {
             outcome.with_context(|| format!("operator {}", signer.get_account()))?;

@@ -1,0 +1,78 @@
+//! A read that fails after a write does not hide the write.
+
+use crate::{batches::create_request, mock::*, withdrawals::create_partial_batch};
+use gerdt_client::BatchError;
+use gerdt_store::Snapshot;
+use gerdt_types::{JobId, JobStatus, PaymentDecision, TableRead, encode, tables::*};
+use std::sync::Arc;
+
+/// Makes queries of any table other than `Receipts` fail once the state `is_written`.
+fn fail_reads_after(network: &Network, is_written: fn(&Snapshot) -> bool) {
+    network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
+        let prefix = Receipts::get_prefix_range(&()).start;
+        let reads_table = query.ranges.iter().any(|range| !range.start.starts_with(&prefix));
+        if reads_table && is_written(chain.get_state()) {
+            return Vec::new();
+        }
+        encode(&chain.create_reply(chain.get_height(), query))
+    })));
+}
+
+fn assert_saved(error: BatchError, expected: &str) {
+    assert!(error.to_string().starts_with(&format!("{expected} is saved, but")), "{error}");
+}
+
+fn is_first_job_aborted(state: &Snapshot) -> bool {
+    let job = state.get_row::<Jobs>(&JobId { batch: 0, index: 0 }).unwrap();
+    job.unwrap().status == JobStatus::Aborted
+}
+
+#[tokio::test]
+async fn an_error_after_a_release_says_that_it_is_saved() {
+    let network = Network::start().await;
+    let (client, owner, request) = (network.create_client(), create_signer(0), create_request(2));
+    client.submit_batch(&owner, &request, drop).await.unwrap();
+    let job_ids = [request.jobs[0].name.clone()];
+    fail_reads_after(&network, |state| {
+        state.get_row::<PaymentControls>(&JobId { batch: 0, index: 0 }).unwrap().is_some()
+    });
+    let result = client.decide_payments(&owner, 0, &job_ids, PaymentDecision::ReleaseUnverified);
+    assert_saved(result.await.unwrap_err(), "the release");
+}
+
+#[tokio::test]
+async fn an_error_after_an_abort_says_that_it_is_saved() {
+    for (indexes, expected) in [(&[0, 1][..], "the abort"), (&[0], "a part of the abort")] {
+        let network = Network::start().await;
+        let client = network.create_client();
+        create_partial_batch(&client, &create_request(2), indexes).await;
+        fail_reads_after(&network, is_first_job_aborted);
+        assert_saved(client.abort_batch(&create_signer(0), 0).await.unwrap_err(), expected);
+    }
+}
+
+#[tokio::test]
+async fn an_error_after_a_cancellation_says_that_it_is_saved() {
+    let network = Network::start().await;
+    let client = network.create_client();
+    create_partial_batch(&client, &create_request(2), &[0]).await;
+    fail_reads_after(&network, |state| {
+        state.get_row::<Batches>(&0).unwrap().unwrap().spec.job_count == 1
+    });
+    assert_saved(client.cancel_batch(&create_signer(0), 0).await.unwrap_err(), "the cancellation");
+}
+
+#[tokio::test]
+async fn an_error_after_a_submission_says_that_the_batch_is_saved() {
+    let conditions: [fn(&Snapshot) -> bool; 2] = [
+        |state| state.get_row::<Batches>(&0).unwrap().is_some(),
+        |state| state.get_row::<Batches>(&0).unwrap().is_some_and(|batch| batch.added_count == 2),
+    ];
+    for is_written in conditions {
+        let network = Network::start().await;
+        let (client, request) = (network.create_client(), create_request(2));
+        fail_reads_after(&network, is_written);
+        let error = client.submit_batch(&create_signer(0), &request, drop).await.unwrap_err();
+        assert_saved(error, "a batch with this id, perhaps without all of its jobs,");
+    }
+}
