@@ -275,7 +275,8 @@ impl Client {
         request: &BatchRequest,
         spec: &BatchSpec,
     ) -> Result<(), BatchError> {
-        if batch.added_count > 0 {
+        // A cancellation reduces `job_count` to `added_count`, which can be 0.
+        if batch.added_count > 0 || batch.spec.job_count == 0 {
             self.validate_not_withdrawn(number).await?;
         }
         validate_same_spec(batch, spec)?;

@@ -32,10 +32,10 @@ async fn assert_withdrawn(client: &Client, request: &BatchRequest, cause: &'stat
 
 #[tokio::test]
 async fn a_cancelled_batch_cannot_be_submitted_again() {
-    for indexes in [[0, 4], [0, 2], [0, 1]] {
+    for indexes in [&[0, 4][..], &[0, 2], &[0, 1], &[]] {
         let (network, request) = (Network::start().await, create_request(5));
         let client = network.create_client();
-        create_partial_batch(&client, &request, &indexes).await;
+        create_partial_batch(&client, &request, indexes).await;
         client.cancel_batch(&create_signer(0), 0).await.unwrap();
         assert_withdrawn(&client, &request, "cancelled").await;
     }
