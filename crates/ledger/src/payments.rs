@@ -86,6 +86,8 @@ impl Ledger<'_> {
     ) -> PlanResult<'t> {
         let (job_count, max_count) = (job_indexes.len() as u64, MAX_PAYMENT_CONTROL_COUNT as u64);
         validate_range("the number of jobs", job_count, 1..=max_count)?;
+        let max_decision = PaymentDecision::ReleaseUnverifiedDuplicate as u64;
+        validate_range("decision", decision as u64, 0..=max_decision)?;
         self.get_owned_batch(owner, batch)?;
         let cutoff = self.get_payment_cutoff(batch)?;
         let mut payable_heights = Vec::new();

@@ -213,9 +213,22 @@ impl Ledger<'_> {
                 let batch_name = self.get_existing_row::<Batches>(&paid_job.batch)?.spec.name;
                 self.put_row::<DuplicatePayments>(&(id, height), &batch_name);
             }
-            (None, _) => self.index_paid_job(owner, id, keys, first_batch.is_some())?,
+            (None, _) => {
+                if is_tagged && matches!(runs, CheckedRuns::Observed(_)) {
+                    self.exclude_version_4_readers(id.batch);
+                }
+                self.index_paid_job(owner, id, keys, first_batch.is_some())?;
+            }
         }
         Ok(spec.input.len())
+    }
+
+    /// Makes release 0.4.0 refuse the payments of `batch`, because its file of a run would omit a
+    /// tagged payout. [`Ledger::exclude_version_3_readers`] rewrites the last index at every run.
+    fn exclude_version_4_readers(&mut self, batch: BatchNumber) {
+        let control =
+            PaymentControl { decision: PaymentDecision::ExcludeVersion4Readers, height: 0 };
+        self.put_row::<PaymentControls>(&JobId { batch, index: u32::MAX - 1 }, &control);
     }
 
     fn index_paid_job(

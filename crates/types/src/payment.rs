@@ -42,6 +42,8 @@ wire_types! {
         ReleaseDuplicate,
         /// Pay even if the job is not verified and another batch has paid it.
         ReleaseUnverifiedDuplicate,
+        /// Only the ledger writes it, on an index that no job has. Release 0.4.0 cannot decode it.
+        ExcludeVersion4Readers,
     }
 
     /// The latest decision about a job's payment.

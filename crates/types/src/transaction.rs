@@ -178,8 +178,12 @@ wire_types! {
 impl Action {
     /// Returns the first protocol version, from 3 on, in which a block can apply this action.
     pub fn get_min_protocol_version(&self) -> u32 {
-        if matches!(self, Self::ControlPayments { decision, .. } if decision.allows_duplicate()) {
-            return 4;
+        match self {
+            Self::ControlPayments { decision: PaymentDecision::ExcludeVersion4Readers, .. } => {
+                return 5;
+            }
+            Self::ControlPayments { decision, .. } if decision.allows_duplicate() => return 4,
+            _ => {}
         }
         // Borsh starts an enum with the index of its variant, and versions only append variants.
         const VERSION_3_VARIANT_COUNT: u8 = 23;

@@ -288,6 +288,52 @@ fn a_run_of_release_0_4_0_leaves_a_tagged_payout_to_the_next_run() {
     assert_ne!(chain.list_rows::<PaidJobs>(&SUBMITTER), []);
 }
 
+#[test]
+fn release_0_4_0_cannot_decode_the_payments_of_a_batch_that_has_paid_a_tagged_payout() {
+    const VERSION_4_DECISION_COUNT: u8 = 5;
+    let is_decodable = |chain: &TestChain, batch| {
+        let controls = chain.list_rows::<PaymentControls>(&batch);
+        controls.iter().all(|row| encode(&row.1)[0] < VERSION_4_DECISION_COUNT)
+    };
+    for (payout, expected) in
+        [(0x7fff_fffe, true), (0x4744_5433_7fff_ffff, false), (0x4744_5433_ffff_ffff, false)]
+    {
+        let mut chain = create_chain(5);
+        let [batch, copy] =
+            [0, 1].map(|_| chain.insert_batch(SUBMITTER, &create_specs(0..1), payout));
+        chain.advance_blocks(1);
+        let id = JobId { batch, index: 0 };
+        chain.decide_payment(id, PaymentDecision::Hold).unwrap();
+        chain.complete_observed_run(batch);
+        assert!(is_decodable(&chain, batch), "held payout {payout:#x}");
+        chain.decide_payment(id, PaymentDecision::Release).unwrap();
+        chain.advance_blocks(1);
+        // The second run is empty, and must keep the row of the first.
+        for _ in 0..2 {
+            chain.complete_observed_run(batch);
+            assert_eq!(is_decodable(&chain, batch), expected, "payout {payout:#x}");
+        }
+        assert_eq!(chain.complete_observed_run(copy), [0]);
+        assert!(is_decodable(&chain, copy), "duplicate payout {payout:#x}");
+    }
+}
+
+#[test]
+fn an_owner_cannot_send_the_decision_that_excludes_release_0_4_0() {
+    for protocol_version in [3, 4, 5] {
+        let mut chain = create_chain(protocol_version);
+        let id = JobId { batch: chain.insert_batch(SUBMITTER, &create_specs(0..1), 5), index: 0 };
+        let expected = match protocol_version {
+            5 => Refusal::OutOfRange { field: "decision".into(), value: 5, min: 0, max: 4 },
+            _ => Refusal::InactiveProtocol { version: 5 },
+        };
+        assert_eq!(
+            chain.decide_payment(id, PaymentDecision::ExcludeVersion4Readers),
+            Err(expected)
+        );
+    }
+}
+
 /// Only version 3 gives these bits a payout. Release 0.4.0 counts such a job as failed.
 #[test]
 fn a_run_of_version_4_neither_indexes_nor_moves_a_tagged_payout() {
