@@ -10,7 +10,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use gerdt_client::{Client, Signer, decode_rows, files::read_key};
 use gerdt_formats::measure_programs;
 use gerdt_types::tables::{ActiveParameters, DefaultOwners, ProgramCaps, RuleApprovals, Table};
-use gerdt_types::{AccountId, Action, ChainId, Hash, Height, Parameters, RuleChange};
+use gerdt_types::{AccountId, Action, ChainId, Hash, Height, Parameters, Refusal, RuleChange};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::{collections::BTreeMap, io, path::PathBuf};
@@ -153,11 +153,7 @@ impl SampleArguments {
 
 impl ProposeArguments {
     fn create_proposal(self, client: &Client, current: &Rules) -> Result<Proposal> {
-        let mut change = current.create_empty_change();
-        for text in &self.parameters {
-            set_parameter(&mut change.parameters, text)
-                .with_context(|| format!("--parameter {text:?}"))?;
-        }
+        let mut change = current.create_change(&self.parameters)?;
         change.program_caps.extend(self.remove_cap.iter().map(|&program| (program, None)));
         for (program, rate) in self.sample.measure_rates(&current.parameters)? {
             let cap = self.cap.unwrap_or((PROPOSED_CAP_SHARE * rate as f64).ceil() as u64);
@@ -203,6 +199,18 @@ impl Rules {
 
     fn create_empty_change(&self) -> RuleChange {
         RuleChange::create_empty(self.index, self.parameters)
+    }
+
+    /// Returns the change that the `--parameter` arguments in `assignments` make.
+    fn create_change(&self, assignments: &[String]) -> Result<RuleChange> {
+        // `watch_cores` is 0 until the activation of protocol version 4, and never afterwards.
+        ensure!(self.parameters.watch_cores > 0, Refusal::InactiveProtocol { version: 4 });
+        let mut change = self.create_empty_change();
+        for text in assignments {
+            set_parameter(&mut change.parameters, text)
+                .with_context(|| format!("--parameter {text:?}"))?;
+        }
+        Ok(change)
     }
 
     fn validate_proposal(&self, client: &Client, proposal: Proposal) -> Result<Proposal> {
@@ -308,4 +316,27 @@ fn write_entries<'a>(
     owners.iter().try_for_each(|(owner, is_served)| {
         writeln!(output, "owner       {owner}  {}", if *is_served { "added" } else { "removed" })
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proposal_before_version_4_is_refused_with_the_version() {
+        let create_change = |watch_cores| {
+            let rules = Rules {
+                height: 1,
+                index: 0,
+                parameters: Parameters { watch_cores, ..Parameters::default() },
+                program_caps: BTreeMap::new(),
+                default_owners: BTreeMap::new(),
+                approvals: BTreeMap::new(),
+            };
+            rules.create_change(&["watch_cores=2000".into()])
+        };
+        assert_eq!(create_change(64).unwrap().parameters.watch_cores, 2000);
+        let error = format!("{:#}", create_change(0).unwrap_err());
+        assert!(error.contains("needs protocol version 4"), "{error}");
+    }
 }
