@@ -100,7 +100,10 @@ impl Client {
                         .iter()
                         .any(|row| row.state == PaymentState::Unexported) =>
                 {
-                    if !self.wait_for_payment_index(owner, IndexWait::WithQuorum).await? {
+                    // Protocol version 3 has no index to wait for.
+                    if !self.is_version_4_active().await?
+                        || !self.wait_for_payment_index(owner, IndexWait::WithQuorum).await?
+                    {
                         break evidence;
                     }
                 }

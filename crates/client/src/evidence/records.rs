@@ -171,10 +171,12 @@ pub(super) async fn read_records(
     let mut records = PaymentRecords::new(version_3_runs, checked_runs, duplicates, controls);
     let rows =
         (0..).zip(&jobs).map(|(index, (spec, job))| (JobId { batch: number, index }, spec, job));
-    let mut withheld = HashMap::new();
+    // Only from protocol version 4 does the absence of a row in `PaidJobs` prove a job unpaid.
+    let (mut withheld, mut has_paid_jobs) = (HashMap::new(), false);
     if format_version >= 3 {
         let version = source.get_rows::<ActiveProtocolVersion>(&[()]).await?.remove(0);
-        records.has_version_5 = version.unwrap_or(genesis.protocol_version) >= 5;
+        let version = version.unwrap_or(genesis.protocol_version);
+        (has_paid_jobs, records.has_version_5) = (version >= 4, version >= 5);
         records.event = source.get_rows::<BatchEvents>(&[number]).await?.remove(0);
         if let Some(key) = records.event.as_ref().and_then(|row| row.get_event_key(owner)) {
             records.first_batch = source.get_rows::<EventFirstBatches>(&[key]).await?.remove(0);
@@ -198,7 +200,7 @@ pub(super) async fn read_records(
     }
     let mut payments = records.derive_payments(chain_id, rows, &withheld);
     for payment in &mut payments {
-        if format_version < 3 && payment.state == PaymentState::Payable {
+        if !has_paid_jobs && payment.state == PaymentState::Payable {
             payment.state = PaymentState::Unexported;
         }
     }

@@ -34,7 +34,7 @@ pub enum PaymentState {
     /// run is recorded until the owner declares whether its batch is a retry or a new event.
     Ambiguous,
     /// In no run, and it is unknown whether another batch has paid the job: the ledger is indexing
-    /// earlier runs, or the evidence has format 1 or 2.
+    /// earlier runs, or the evidence has format 1 or 2, or is of protocol version 3.
     Unexported,
 }
 
@@ -161,11 +161,15 @@ impl Client {
     /// it has a run, which release 0.4.0 could record. It waits for the index of earlier runs
     /// while the chain has a quorum, and otherwise can return [`PaymentState::Unexported`].
     pub async fn fetch_payments(&self, batch: BatchNumber) -> Result<Vec<Payment>, BatchError> {
-        self.fetch_ordered_payments(batch, &mut Vec::new(), IndexWait::WithQuorum).await
+        let mut payments =
+            self.fetch_ordered_payments(batch, &mut Vec::new(), IndexWait::WithQuorum).await?;
+        self.mark_version_3_copies(batch, &mut payments).await?;
+        Ok(payments)
     }
 
-    /// Like [`Client::fetch_payments`], but it fails if the index cannot complete. `jobs` is empty
-    /// or an earlier result of [`Client::fetch_jobs`], which is read again unless every job had ended.
+    /// Like [`Client::fetch_payments`], but it omits [`Client::mark_version_3_copies`] and fails
+    /// if the index cannot complete. `jobs` is empty or an earlier result of [`Client::fetch_jobs`],
+    /// which is read again unless every job had ended.
     pub async fn fetch_payments_with_jobs(
         &self,
         batch: BatchNumber,

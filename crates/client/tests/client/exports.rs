@@ -151,7 +151,15 @@ impl Exchange {
         let Batch { owner, spec, .. } = client.fetch_batch(batch).await.unwrap();
         let bundle = client.export_evidence(owner, &spec.name).await.unwrap();
         let payments = client.fetch_payments(batch).await.unwrap();
-        assert_eq!(verify_evidence(&bundle, client.get_genesis()).unwrap().payments, payments);
+        let mut expected = payments.clone();
+        if !client.is_version_4_active().await.unwrap() {
+            // The bundle proves nothing about the owner's other batches.
+            expected = client.fetch_payments_with_jobs(batch, &mut Vec::new()).await.unwrap();
+            for row in expected.iter_mut().filter(|row| row.state == PaymentState::Payable) {
+                row.state = PaymentState::Unexported;
+            }
+        }
+        assert_eq!(verify_evidence(&bundle, client.get_genesis()).unwrap().payments, expected);
         payments.iter().map(|payment| payment.state).collect()
     }
 }
@@ -466,6 +474,27 @@ async fn a_run_of_version_3_holds_the_copy_of_a_paid_job() {
     assert_eq!(exchange.export_counts("retry", "run").await.0, 2);
     assert_eq!(exchange.export_counts("night", "run").await.0, 1);
     assert_eq!(exchange.fetch_states(0).await, [PaymentState::Exported, PaymentState::Held]);
+}
+
+#[tokio::test]
+async fn the_list_of_version_3_shows_the_copy_of_a_paid_job_as_held() {
+    let exchange = start_version_3_copies().await;
+    exchange.export_counts("retry", "run").await;
+    let payments = exchange.network.create_client().fetch_payments(0).await.unwrap();
+    let states =
+        Vec::from_iter(payments.iter().map(|row| (row.state, row.paid_in_batch.as_deref())));
+    assert_eq!(states, [(PaymentState::Payable, None), (PaymentState::Held, Some("retry"))]);
+}
+
+#[tokio::test]
+async fn a_bundle_of_protocol_version_3_proves_no_job_payable() {
+    let exchange = start_version_3_copies().await;
+    exchange.export_counts("retry", "run").await;
+    let client = exchange.network.create_client();
+    let owner = client.fetch_batch(0).await.unwrap().owner;
+    let bundle = run_with_timeout(client.export_evidence(owner, "night")).await.unwrap();
+    let payments = verify_evidence(&bundle, client.get_genesis()).unwrap().payments;
+    assert_eq!(Vec::from_iter(payments.iter().map(|row| row.state)), [PaymentState::Unexported; 2]);
 }
 
 #[tokio::test]
