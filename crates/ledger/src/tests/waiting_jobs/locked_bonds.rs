@@ -306,3 +306,87 @@ fn the_defenders_reward_is_lower_by_the_reclaimed_amount() {
         assert_eq!(fleet.chain.get_account(SUBMITTER).earnings, expected);
     }
 }
+
+/// Plays a game on a job of 1,000 steps between [`EXECUTOR`] and `challenger`, of which `loser`
+/// lies. [`VERIFIER`] claims the right trace, and then has only that bond for another job's challenge.
+fn challenge_after_game(
+    steps_per_block: u64,
+    verifiers: &[AccountId],
+    challenger: AccountId,
+    loser: AccountId,
+) -> Result<(), Refusal> {
+    let elf = create_program(300);
+    let (mut genesis, spec) = (create_genesis(2), create_job_spec(0, hash_program(&elf), 1000));
+    genesis.parameters.steps_per_block = steps_per_block;
+    let (mut chain, truth) = TestChain::with_spec(genesis, &elf, spec.clone(), verifiers);
+    let lie = truth.forge_run(100, 300, 0);
+    let get_history = |account| if account == loser { &lie } else { &truth };
+    let mut players = vec![chain.claim_history(EXECUTOR, get_history(EXECUTOR))];
+    if challenger == loser {
+        chain.claim_history(VERIFIER, &truth);
+    }
+    players.push(chain.claim_history(challenger, get_history(challenger)));
+    let (sender, refutation) = chain.plan_refutations(&players).remove(0);
+    chain.apply_action(sender, refutation);
+    chain.advance_blocks(1);
+    if ![loser, VERIFIER].contains(&challenger) {
+        chain.claim_history(VERIFIER, &truth);
+    }
+    let amount = chain.get_account(VERIFIER).balance - Amount::from_units(20);
+    chain.apply_action(VERIFIER, Action::Transfer { recipient: SUBMITTER, amount });
+
+    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1, 1));
+    chain.submit_owned_batch(WATCHER, &[spec], &[VERIFIER]);
+    chain.advance_blocks(2 * chain.genesis.parameters.base_window_blocks);
+    let job = JobId { batch: 1, index: 0 };
+    chain.apply_action(EXECUTOR, create_claim(job, &chain.create_trace(&lie)));
+    assert_eq!(chain.get_job().settlement, None);
+    let result = chain.submit_action(VERIFIER, create_claim(job, &chain.create_trace(&truth)));
+    chain.advance_blocks(1);
+    result.map(drop)
+}
+
+/// The sole verifier wins the game, or confirms the right trace before or after it.
+#[test]
+#[should_panic(expected = "known issue long-window-locks-challenge-bond")]
+fn a_won_dispute_of_a_job_with_a_long_window_prevents_no_challenge() {
+    for (challenger, loser) in [(VERIFIER, EXECUTOR), (WATCHER, WATCHER), (WATCHER, EXECUTOR)] {
+        let result = challenge_after_game(2, &[VERIFIER], challenger, loser);
+        assert_eq!(result, Ok(()), "known issue long-window-locks-challenge-bond");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue earlier-dispute-locks-confirmation")]
+fn a_confirmation_after_a_dispute_prevents_no_challenge() {
+    let result = challenge_after_game(1000, &ACCOUNTS, WATCHER, EXECUTOR);
+    assert_eq!(result, Ok(()), "known issue earlier-dispute-locks-confirmation");
+}
+
+/// The verifier aborts its own job, which pays the fee to its second account's executor.
+#[test]
+#[should_panic(expected = "known issue execution-fee-bypasses-lien")]
+fn an_execution_fee_leaves_a_lien_in_the_balance() {
+    let mut fleet = create_false_claim(&[0; 2], &[VERIFIER, WATCHER]);
+    fleet.chain.apply_action(VERIFIER, create_job_claim(JOB, RIGHT_PAYOUT + 1));
+    fleet.add_funds(VERIFIER, LARGE_BOND);
+    fleet.add_funds(ACCOUNTS[1], 10 * LARGE_BOND);
+    fleet.chain.apply_action(ACCOUNTS[1], create_registration(Role::Executor, 1, 1));
+    let job = fleet.create_job(0, SMALL_BOND);
+    let job = JobSpec { limit: Amount(1), expected_steps: 500_000, step_limit: 500_000, ..job };
+    let spec = create_batch_spec("fees", std::slice::from_ref(&job), &[]);
+    // A refusal of any of these keeps the funds too.
+    for action in [
+        Action::CreateBatch(spec),
+        Action::AddJobs { batch: 1, first_index: 0, jobs: vec![job] },
+        Action::AbortJobs { batch: 1, first_index: 0, job_count: 1 },
+    ] {
+        _ = fleet.chain.submit_action(VERIFIER, action);
+        fleet.run_blocks(1);
+    }
+    let balance = fleet.chain.get_account(VERIFIER).balance;
+    assert!(
+        balance >= Amount::from_units(LARGE_BOND),
+        "known issue execution-fee-bypasses-lien: a balance of {balance} is below the lien"
+    );
+}
