@@ -487,6 +487,21 @@ async fn the_list_of_version_3_shows_the_copy_of_a_paid_job_as_held() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue version-3-dashboard-calls-copy-payable")]
+async fn the_dashboards_lookup_of_version_3_finds_the_copy_of_a_paid_job() {
+    let exchange = start_version_3_copies().await;
+    exchange.export_counts("retry", "run").await;
+    let client = exchange.network.create_client();
+    let owner = client.fetch_batch(0).await.unwrap().owner;
+    let records = client.fetch_payment_records(0).await.unwrap();
+    let (spec, job) = &client.fetch_jobs(0).await.unwrap().value[1];
+    let id = JobId { batch: 0, index: 1 };
+    let lookup = records.create_lookup(owner, std::iter::once((id, spec, job)));
+    let withheld = client.find_withheld_payments(lookup).await.unwrap();
+    assert!(withheld.contains_key(&id), "known issue version-3-dashboard-calls-copy-payable");
+}
+
+#[tokio::test]
 async fn a_bundle_of_protocol_version_3_proves_no_job_payable() {
     let exchange = start_version_3_copies().await;
     exchange.export_counts("retry", "run").await;
