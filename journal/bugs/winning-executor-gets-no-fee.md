@@ -5,4 +5,8 @@
   executor returned, challenged and won, but got no upload task. `batch wait --results` failed, and the fee returned to the owner.
 - **Cause:** Every lease holder's claim after the first was treated as a possible copy (C5), whatever its trace. So the ledger ignored its
   commitment, and the settlement did not know that it was a lease holder's.
+- **Fix:** Under protocol version 5, a later lease holder's claim on a trace on which no lease holder or verifier stands commits its encoding.
+  `RivalExecutions` records it, and the settlement makes it the first candidate for the fee. It does not replace the job's lease, because
+  a late liar could then take the fee from an honest first claim.
+- **Cost:** One row per such claim until finality, and one scan per challenged job. The claim still counts as no execution in reports.
 - **Test:** `a_late_executor_that_refutes_a_lease_holder_stores_its_result_and_earns_the_fee`.

@@ -4,6 +4,7 @@ use crate::accounts::add_to_total;
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, is_planted, require_condition};
 use crate::scheduler::Pool;
+use crate::schema::RivalExecutions;
 use crate::traces::{TraceHashes, validate_trace};
 use gerdt_types::limits::UNINDEXED_CLAIM_COUNT;
 use gerdt_types::storage::{ShardCommitment, Uploader};
@@ -140,6 +141,8 @@ impl Ledger<'_> {
         }
         let is_prepaid = self.protocol_version >= 4 && (lease.is_some() || is_verifier);
         let is_execution = lease.is_some() && self.is_first_execution(&job, trace_digest)?;
+        let is_rival_execution =
+            lease.is_some() && !is_execution && self.is_rival_execution(&job, trace_digest)?;
         // The job's owner has paid for one copy of the trace, and can name itself as 8 verifiers.
         let is_repeated = is_verifier && job.state.get_leading_digest() == Some(trace_digest);
         let work_bytes = match reference {
@@ -151,9 +154,14 @@ impl Ledger<'_> {
         let plan = Plan::new(move |ledger| {
             let trace =
                 trace.map_or_else(|| ledger.get_trace(id, trace_digest).map(Cow::Owned), Ok)?;
-            if let Some(shards) = shards.filter(|_| is_execution || is_verifier) {
+            if let Some(shards) =
+                shards.filter(|_| is_execution || is_rival_execution || is_verifier)
+            {
                 let uploader = Uploader { account, worker };
                 ledger.commit_result(&job, uploader, is_verifier, &trace.terminal_state, shards)?;
+            }
+            if is_rival_execution {
+                ledger.put_row::<RivalExecutions>(&(id, trace_digest), &job.record.claim_count);
             }
             let lease = lease.map(|(lease, _)| lease).filter(|_| is_execution);
             ledger.reclaim_bonds(&account, reclaimed)?;
@@ -211,6 +219,21 @@ impl Ledger<'_> {
         }
         let run_claims = self.find_run_claims(job, digest)?;
         Ok(job.state.runs[0].claim.is_none() && run_claims.iter().all(Option::is_none))
+    }
+
+    /// Returns whether a later lease holder's claim on `digest` stores its result and may earn the
+    /// fee, because no lease holder or verifier stands on that trace (C5).
+    fn is_rival_execution(&self, job: &JobEntry, digest: Hash) -> Result<bool> {
+        Ok(self.protocol_version >= 5
+            && self.find_run_claims(job, digest)?.iter().all(Option::is_none)
+            && self.find_rival_executor(job.id, digest)?.is_none())
+    }
+
+    /// Returns the account of the claim in [`RivalExecutions`] for `digest`, unless it is eliminated.
+    pub fn find_rival_executor(&self, id: JobId, digest: Hash) -> Result<Option<AccountId>> {
+        let Some(index) = self.get_row::<RivalExecutions>(&(id, digest))? else { return Ok(None) };
+        let claim = self.get_claim(id, index)?;
+        Ok(claim.eliminated_by.is_none().then_some(claim.account))
     }
 
     /// `lease` is present if the claim counts as the executors' execution.

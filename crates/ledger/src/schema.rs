@@ -102,6 +102,9 @@ define_tables! {
     RetentionTimers = 177: (Height, storage::EncodingNumber) => ();
     /// Present if a handover has kept something pending in this epoch (R11).
     DeferredTallies = 178: () => ();
+    /// Since version 5, by trace of an unsettled job, the claim of the first lease holder on it, if
+    /// another lease holder had claimed before (C5).
+    RivalExecutions = 179: (JobId, Hash) => ClaimIndex;
 }
 
 define_tables! {

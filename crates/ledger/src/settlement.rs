@@ -4,8 +4,11 @@ use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result, is_planted};
 use crate::results::UnpaidFee;
 use crate::review::Review;
-use gerdt_types::tables::{Batches, ExecutionCounts, JobSpecs, Replays};
-use gerdt_types::{AccountId, Amount, ClaimIndex, Hash, ReplayTarget, Settlement, settle_outcome};
+use crate::schema::RivalExecutions;
+use gerdt_types::tables::{Batches, ExecutionCounts, JobSpecs, Replays, Table};
+use gerdt_types::{
+    AccountId, Amount, ClaimIndex, Hash, ReplayTarget, Settlement, StateRead, settle_outcome,
+};
 use gerdt_vm::TerminalState;
 use std::collections::BTreeMap;
 
@@ -46,8 +49,15 @@ impl Ledger<'_> {
             job.record.defender = self.find_oldest_claim(job.id, trace_digest)?;
         }
         let run_claims = self.find_run_claims(job, trace_digest)?;
-        let candidates = Vec::from_iter(run_claims.iter().flatten().map(|(_, account)| *account));
+        let mut candidates =
+            Vec::from_iter(run_claims.iter().flatten().map(|(_, account)| *account));
         self.resolve_held_penalty(job, &candidates)?;
+        if self.protocol_version >= 5 && job.record.first_challenge_height.is_some() {
+            // Its claim precedes every one of `run_claims`.
+            candidates.splice(..0, self.find_rival_executor(job.id, trace_digest)?);
+            let range = RivalExecutions::get_prefix_range(&job.id);
+            self.delete_rows(self.state.scan_bytes(&range, usize::MAX)?);
+        }
         let is_self_verified =
             job.state.schedule.0.as_ref().is_some_and(|schedule| schedule.is_self_verified);
         let have_verifiers_agreed = run_claims.len() > 1 && !run_claims[1..].contains(&None);

@@ -58,7 +58,6 @@ impl Scenario {
 }
 
 #[test]
-#[should_panic(expected = "known issue winning-executor-gets-no-fee")]
 fn a_late_executor_that_refutes_a_lease_holder_stores_its_result_and_earns_the_fee() {
     for (protocol_version, verifiers) in [(4, &[][..]), (5, &[]), (5, &[WATCHER])] {
         let mut scenario = Scenario::new(protocol_version, &create_result_program(300), verifiers);
@@ -66,7 +65,7 @@ fn a_late_executor_that_refutes_a_lease_holder_stores_its_result_and_earns_the_f
         scenario.submit_claim(LIAR, false);
         scenario.submit_claim(EXECUTOR, true);
         let has_upload = scenario.chain.list_tasks(EXECUTOR).contains(&Task::Store { number: 1 });
-        assert_eq!(has_upload, protocol_version >= 5, "known issue winning-executor-gets-no-fee");
+        assert_eq!(has_upload, protocol_version >= 5);
         verifiers.iter().for_each(|&verifier| scenario.submit_claim(verifier, true));
         let expected = [if has_upload { fee } else { Amount::ZERO }, Amount::ZERO];
         assert_eq!(scenario.settle_and_store([EXECUTOR, WATCHER]), expected);
@@ -91,4 +90,18 @@ fn a_late_executor_takes_no_fee_from_an_earlier_claim_on_the_final_trace() {
         };
         assert_eq!(scenario.settle_and_store([LIAR, WATCHER, EXECUTOR]), expected);
     }
+}
+
+#[test]
+fn a_late_executor_that_refutes_a_lease_holder_earns_the_fee_of_an_empty_result() {
+    let earnings = [4, 5].map(|protocol_version| {
+        let mut scenario = Scenario::new(protocol_version, &create_program(300), &[]);
+        scenario.submit_claim(LIAR, false);
+        scenario.submit_claim(EXECUTOR, true);
+        scenario.settle_by_replay();
+        (scenario.chain.get_account(EXECUTOR).earnings, scenario.chain.get_terms().execution_fee)
+    });
+    // Version 4 pays only the reward.
+    let [(reward, _), (total, fee)] = earnings;
+    assert_eq!(total, reward + fee);
 }

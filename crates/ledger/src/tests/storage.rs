@@ -2,7 +2,8 @@
 
 use super::support::*;
 use crate::schema::{
-    EncodingTimers, ReassignmentTimers, ResultDeadlines, RetentionTimers, UnpaidFees,
+    EncodingTimers, ReassignmentTimers, ResultDeadlines, RetentionTimers, RivalExecutions,
+    UnpaidFees,
 };
 use gerdt_types::storage::*;
 use gerdt_vm::SharedData;
@@ -65,6 +66,7 @@ impl TestChain {
             ReassignmentTimers::ID,
             ResultDeadlines::ID,
             RetentionTimers::ID,
+            RivalExecutions::ID,
             Tasks::ID,
         ];
         assert_eq!(self.state.keys().find(|key| table_ids.contains(&key[0])), None);
