@@ -10,7 +10,7 @@ use crate::schema::UnpaidFees;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::MAX_VERIFIER_COUNT;
 use gerdt_types::storage::{EncodingNumber, ResultEncoding, ShardCommitment, Uploader};
-use gerdt_types::tables::{EncodingCounts, Encodings, JobEncodings, Tasks};
+use gerdt_types::tables::{EncodingCounts, Encodings, JobEncodings, Tasks, ValidatorChanges};
 use gerdt_types::{
     AccountId, Amount, Hash, JobId, MAX_VALIDATOR_COUNT, TableRead, TableRow, Task, TaskKey,
     WorkerId,
@@ -71,6 +71,22 @@ impl Ledger<'_> {
             fee.candidates.push(uploader.account);
             self.put_row::<UnpaidFees>(&job, &fee);
         }
+        // The deletion of the earlier encoding must not release the fee before the new one exists.
+        let fee = self.get_row::<UnpaidFees>(&job)?.filter(|_| self.protocol_version >= 5);
+        let Some(fee) = fee else { return self.replace_commitment(job, uploader, outcome, shards) };
+        self.delete_row::<UnpaidFees>(&job);
+        self.replace_commitment(job, uploader, outcome, shards)?;
+        self.put_row::<UnpaidFees>(&job, &fee);
+        self.review_unpaid_fee(job)
+    }
+
+    fn replace_commitment(
+        &mut self,
+        job: JobId,
+        uploader: Uploader,
+        outcome: &Outcome,
+        shards: ShardCommitment,
+    ) -> Result<()> {
         for (number, encoding) in self.list_encodings(job)? {
             let mut uploaders = encoding.uploaders.iter();
             let Some(index) = uploaders.position(|old| old.account == uploader.account) else {
@@ -242,7 +258,7 @@ impl Ledger<'_> {
     }
 
     /// Pays `fee` to the first candidate with one of `encodings`, or refunds it if there is none.
-    /// Returns false while that candidate's encoding is pending (R4).
+    /// Returns false while that candidate's encoding is pending and has no substitute (R4).
     fn try_release_fee(
         &mut self,
         fee: &UnpaidFee,
@@ -253,11 +269,39 @@ impl Ledger<'_> {
             Some((*account, encodings.find(|encoding| encoding.has_uploader(account))?))
         };
         match fee.candidates.iter().find_map(find_encoding) {
-            Some((_, encoding)) if encoding.stored_height.is_none() => return Ok(false),
+            Some((_, encoding))
+                if encoding.stored_height.is_none()
+                    && !self.has_stored_substitute(encoding, fee, encodings)? =>
+            {
+                return Ok(false);
+            }
             Some((recipient, _)) => self.pay_earnings(&recipient, fee.amount)?,
             None => self.refund_execution_fee(fee.owner, fee.amount)?,
         }
         Ok(true)
+    }
+
+    /// Returns whether a candidate of `fee` has a stored one of `encodings` that differs from
+    /// `pending` in its shard count, because the number of validators has changed (R4).
+    fn has_stored_substitute(
+        &self,
+        pending: &ResultEncoding,
+        fee: &UnpaidFee,
+        encodings: &[TableRow<Encodings>],
+    ) -> Result<bool> {
+        let substitutes = encodings.iter().map(|row| &row.1).filter(|encoding| {
+            encoding.stored_height.is_some()
+                && encoding.shards.shard_count != pending.shards.shard_count
+                && fee.candidates.iter().any(|account| encoding.has_uploader(account))
+        });
+        let stored_counts = Vec::from_iter(substitutes.map(|encoding| encoding.shards.shard_count));
+        if self.protocol_version < 5 || stored_counts.is_empty() {
+            return Ok(false);
+        }
+        let changes = self.state.scan_rows::<ValidatorChanges>(&(), usize::MAX)?;
+        let set_sizes = self.genesis.list_shard_counts(&changes, pending.created_height);
+        Ok(set_sizes.contains(&pending.shards.shard_count)
+            && stored_counts.iter().any(|count| set_sizes.contains(count)))
     }
 }
 

@@ -56,19 +56,17 @@ fn store_after_change(protocol_version: u32, has_executor_encoding: bool) -> (Am
 }
 
 #[test]
-#[should_panic(expected = "known issue set-change-moves-fee")]
 fn an_executor_keeps_its_fee_if_the_verifier_uploads_for_another_set() {
     assert_eq!(store_after_change(4, true).1, [Amount::ZERO; 2]);
     let (fee, earnings) = store_after_change(5, true);
-    assert_eq!(earnings, [fee, Amount::ZERO], "known issue set-change-moves-fee");
+    assert_eq!(earnings, [fee, Amount::ZERO]);
 }
 
 #[test]
-#[should_panic(expected = "known issue set-change-moves-fee")]
 fn a_verifier_keeps_its_fee_if_it_replaces_its_encoding() {
     assert_eq!(store_after_change(4, false).1, [Amount::ZERO; 2]);
     let (fee, earnings) = store_after_change(5, false);
-    assert_eq!(earnings, [Amount::ZERO, fee], "known issue set-change-moves-fee");
+    assert_eq!(earnings, [Amount::ZERO, fee]);
 }
 
 #[test]
