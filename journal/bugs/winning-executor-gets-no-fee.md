@@ -8,5 +8,7 @@
 - **Fix:** Under protocol version 5, a later lease holder's claim on a trace on which no lease holder or verifier stands commits its encoding.
   `RivalExecutions` records it, and the settlement makes it the first candidate for the fee. It does not replace the job's lease, because
   a late liar could then take the fee from an honest first claim.
+- **Failed attempt:** The commitment alone stored nothing on real processes. The lie had the right result, so the executor became the second
+  claimant of the liar's encoding, without a task. It now always gets the task.
 - **Cost:** One row per such claim until finality, and one scan per challenged job. The claim still counts as no execution in reports.
 - **Test:** `a_late_executor_that_refutes_a_lease_holder_stores_its_result_and_earns_the_fee`.

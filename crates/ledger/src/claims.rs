@@ -162,6 +162,8 @@ impl Ledger<'_> {
             }
             if is_rival_execution {
                 ledger.put_row::<RivalExecutions>(&(id, trace_digest), &job.record.claim_count);
+                // A false trace can have the right result, whose first uploader may withhold it.
+                ledger.start_late_upload(id, Uploader { account, worker })?;
             }
             let lease = lease.map(|(lease, _)| lease).filter(|_| is_execution);
             ledger.reclaim_bonds(&account, reclaimed)?;

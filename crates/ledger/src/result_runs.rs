@@ -116,7 +116,7 @@ impl Ledger<'_> {
     }
 
     /// Gives `uploader` the task of its pending encoding, beside that encoding's first uploader.
-    fn start_late_upload(&mut self, id: JobId, uploader: Uploader) -> Result<()> {
+    pub fn start_late_upload(&mut self, id: JobId, uploader: Uploader) -> Result<()> {
         for (number, encoding) in self.list_encodings(id)? {
             let is_pending = self.protocol_version >= 4 && encoding.stored_height.is_none();
             if is_pending && encoding.uploaders.contains(&uploader) {

@@ -71,11 +71,12 @@ impl Ledger<'_> {
             fee.candidates.push(uploader.account);
             self.put_row::<UnpaidFees>(&job, &fee);
         }
+        let content = (outcome.result_root, outcome.result_bytes, shards);
         // The deletion of the earlier encoding must not release the fee before the new one exists.
         let fee = self.get_row::<UnpaidFees>(&job)?.filter(|_| self.protocol_version >= 5);
-        let Some(fee) = fee else { return self.replace_commitment(job, uploader, outcome, shards) };
+        let Some(fee) = fee else { return self.replace_commitment(job, uploader, content) };
         self.delete_row::<UnpaidFees>(&job);
-        self.replace_commitment(job, uploader, outcome, shards)?;
+        self.replace_commitment(job, uploader, content)?;
         self.put_row::<UnpaidFees>(&job, &fee);
         self.review_unpaid_fee(job)
     }
@@ -84,8 +85,7 @@ impl Ledger<'_> {
         &mut self,
         job: JobId,
         uploader: Uploader,
-        outcome: &Outcome,
-        shards: ShardCommitment,
+        content @ (_, _, shards): (Hash, u64, ShardCommitment),
     ) -> Result<()> {
         for (number, encoding) in self.list_encodings(job)? {
             let mut uploaders = encoding.uploaders.iter();
@@ -103,7 +103,6 @@ impl Ledger<'_> {
                 self.update_encoding(number, |encoding| _ = encoding.uploaders.remove(index))?;
             }
         }
-        let content = (outcome.result_root, outcome.result_bytes, shards);
         self.add_uploader(job, self.list_encodings(job)?, uploader, content)
     }
 

@@ -105,3 +105,15 @@ fn a_late_executor_that_refutes_a_lease_holder_earns_the_fee_of_an_empty_result(
     let [(reward, _), (total, fee)] = earnings;
     assert_eq!(total, reward + fee);
 }
+
+#[test]
+fn a_late_executor_uploads_the_encoding_that_a_liar_has_committed_to_and_withholds() {
+    let mut scenario = Scenario::new(5, &create_result_program(300), &[]);
+    let fee = scenario.chain.get_terms().execution_fee;
+    let mut lie = scenario.chain.create_trace(&scenario.truth);
+    lie.checkpoints[0] = Hash([9; 32]);
+    scenario.chain.apply_action(LIAR, create_shard_claim(JOB, &lie, 4, GOOD_ROOT));
+    scenario.submit_claim(EXECUTOR, true);
+    assert!(scenario.chain.list_tasks(EXECUTOR).contains(&Task::Store { number: 0 }));
+    assert_eq!(scenario.settle_and_store([EXECUTOR]), [fee]);
+}
