@@ -2,6 +2,7 @@
 
 mod abort;
 mod accounts;
+mod acknowledgements;
 mod batches;
 mod browser;
 mod byzantine;

@@ -27,7 +27,7 @@ impl TestNetwork {
         self.submit_results_with(result_sizes, "").await;
     }
 
-    async fn submit_results_with(&self, result_sizes: &[u64], options: &str) {
+    pub async fn submit_results_with(&self, result_sizes: &[u64], options: &str) {
         let rows = (result_sizes.iter().enumerate())
             .map(|(index, size)| format!("job-{index},policy,10.00,{STEP_COUNT},{size}\n"));
         let text =
@@ -97,7 +97,7 @@ impl TestNetwork {
         fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
     }
 
-    fn restart_without_files(&mut self, name: &str, directory_name: &str) {
+    pub fn restart_without_files(&mut self, name: &str, directory_name: &str) {
         self.devnet.kill_nodes(|node| node.name == name).unwrap();
         self.list_stored_files(name, directory_name).iter().try_for_each(fs::remove_file).unwrap();
         self.devnet.start_nodes(|node| node.name == name).unwrap();
