@@ -355,11 +355,9 @@ impl Ledger<'_> {
         let burned = Amount(claim.bond.0.div_ceil(2));
         let replay_share = job.state.terms.replay_share.min(claim.bond - burned);
         let refund = if was_escalated { Amount::ZERO } else { replay_share };
-        let withheld = self.compute_withheld_reward(job, claim)?;
-        let reward = (claim.bond - burned - replay_share).checked_sub(withheld).unwrap_or_default();
-        self.chain.burned += claim.bond - replay_share - reward;
+        self.chain.burned += burned;
         job.state.signer_reward += replay_share - refund;
-        job.state.claimant_reward += reward;
+        job.state.claimant_reward += claim.bond - burned - replay_share;
         self.record_penalty(claim.account, job.id, |penalty| {
             penalty.slashed_bond += claim.bond - refund
         })?;

@@ -4,7 +4,6 @@
 //! Their jobs' owners decide when they return. They are summed per account, so that a challenge takes
 //! constant time however many of them it needs.
 
-use crate::accounts::add_to_total;
 use crate::job::{AdmissionTerms, JobEntry};
 use crate::ledger::{Ledger, Result};
 use gerdt_types::tables::{Accounts, Claims, ConfirmationBonds, Debts, Version5Heights};
@@ -51,22 +50,6 @@ impl Ledger<'_> {
             self.change_bond(verifier, Amount::ZERO, amount)?;
         }
         Ok(())
-    }
-
-    /// Returns what the balance lacks for the lien and debt of the account of `claim`, if `claim` could
-    /// reclaim its bond. The winners get that much less (B2), because the account may own them.
-    pub fn compute_withheld_reward(&self, job: &JobEntry, claim: &Claim) -> Result<Amount> {
-        let id = &claim.account;
-        if self.protocol_version < 5
-            || !job.state.is_verifier(*id)
-            || Some(claim.height) < job.record.first_challenge_height
-        {
-            return Ok(Amount::ZERO);
-        }
-        let mut required = self.get_lien(id)?;
-        add_to_total(&mut required, self.get_row::<Debts>(id)?.unwrap_or_default());
-        let balance = self.get_row::<Accounts>(id)?.unwrap_or_default().balance;
-        Ok(required.checked_sub(balance).unwrap_or_default())
     }
 
     /// Adds the bond of the new `claim` to the sums, if it is such a confirmation.
