@@ -10,7 +10,8 @@ Open for first claims. Fixed for won challenges, and for confirmations that have
 - **Fix for challenges:** Once a dispute has left one trace and the job waits for a verifier, its verifiers' bonds are reclaimable until
   the next challenge (S8). Each trace without a posted bond has therefore cost a loser's bond, whose replay share stays with the job.
 - **Cost:** A loser gets no replay share back while one verifier's claim stands and another's is missing. Each job's state grows by a byte.
-  The bond stays locked during the dispute, and if the loser got its share back before any verifier had claimed.
+  The bond stays locked during the dispute. The fix missed [long windows](long-window-locks-challenge-bond.md) and
+  [disputes before any verifier's claim](earlier-dispute-locks-confirmation.md), which are fixed too.
 - **Rejected for first claims:** Reclaiming them. One bond could then back any number of false traces, and nothing would pay for their
   replays (B2). A challenge against a lien on the account's other bonds would leave its replay unpaid too.
 - **Tests:** `a_challenge_that_waits_for_another_verifier_prevents_no_other`, `one_bond_stops_every_lie_of_a_batch_whose_second_verifier_is_offline`,

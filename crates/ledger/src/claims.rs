@@ -317,7 +317,8 @@ impl Ledger<'_> {
             || !matches!(evidence, Evidence::Step { .. })
             || claim.bond < job.state.terms.bond
             || self.is_replayed_after_elimination(job, index)
-            || self.has_unbonded_claim(job)?;
+            || self.has_unbonded_claim(job)?
+            || self.needs_reclaimable_bonds(job);
         self.slash_bond(job, &claim, was_escalated)?;
         self.update_worker_state(claim.worker, |worker, state| {
             (worker.is_suspended, state.has_failed) = (true, true)
@@ -333,17 +334,14 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// The replay that eliminates such a claim is paid from the other claims' bonds. While another
-    /// verifier is missing, a verifier may reclaim its bond after the dispute, so its claim counts too.
+    /// The replay that eliminates such a claim is paid from the other claims' bonds.
     fn has_unbonded_claim(&self, job: &JobEntry) -> Result<bool> {
         if self.protocol_version < 5 {
             return Ok(false);
         }
         for index in job.state.get_verifier_runs().iter().filter_map(|run| run.claim) {
             let Claim { bond, eliminated_by, .. } = self.get_claim(job.id, index)?;
-            let may_lack_bond = bond < job.state.terms.bond
-                || (job.record.settlement.is_none() && !job.state.have_verifiers_claimed());
-            if bond == Amount::ZERO || (may_lack_bond && eliminated_by.is_none()) {
+            if bond == Amount::ZERO || (bond < job.state.terms.bond && eliminated_by.is_none()) {
                 return Ok(true);
             }
         }

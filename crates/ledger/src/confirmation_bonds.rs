@@ -1,5 +1,5 @@
 //! The bonds of a verifier's confirmations of undisputed jobs, which its challenges may reclaim (S8).
-//! A challenge that it has won counts as a confirmation while the job waits for another verifier.
+//! A challenge that it has won counts as a confirmation until the job settles or is challenged again.
 //!
 //! Their jobs' owners decide when they return. They are summed per account, so that a challenge takes
 //! constant time however many of them it needs.
@@ -101,8 +101,24 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// Locks the verifiers' bonds of a challenged `job` during a dispute, and unlocks them if it then
-    /// waits for a verifier. A loser's replay share replaces them as the payment for a replay (B2).
+    /// Returns whether a verifier's present or later claim on `job` can wait for another verifier, or
+    /// for longer than `base_window_blocks`. The job then keeps a loser's replay share, to unlock it.
+    pub fn needs_reclaimable_bonds(&self, job: &JobEntry) -> bool {
+        let (record, state) = (&job.record, &job.state);
+        if self.protocol_version < 5 || record.has_ended() {
+            return false;
+        }
+        let min_close_height = self.height + self.get_admission_terms(state).base_window_blocks;
+        let has_long_window = record.window_deadline_height > Some(min_close_height);
+        match state.get_verifier_runs().len() {
+            0 => false,
+            1 => has_long_window,
+            _ => has_long_window || !state.have_verifiers_claimed(),
+        }
+    }
+
+    /// Locks the verifiers' bonds of a challenged `job` during a dispute, and unlocks them after it
+    /// if a loser's replay share replaces them as the payment for a replay (B2).
     pub fn update_dispute_bonds(&mut self, job: &mut JobEntry) -> Result<()> {
         let (record, state) = (&job.record, &job.state);
         if self.protocol_version < 5
@@ -114,10 +130,7 @@ impl Ledger<'_> {
         if state.rival_count > 0 || state.review.is_some() || state.is_job_replay_requested {
             return self.lock_confirmation_bonds(job);
         }
-        if !job.has_reclaimable_bonds()
-            && !state.have_verifiers_claimed()
-            && state.signer_reward >= state.terms.replay_share
-        {
+        if !job.has_reclaimable_bonds() && state.signer_reward >= state.terms.replay_share {
             let terms =
                 AdmissionTerms { is_dispute_resolved: true, ..self.get_admission_terms(state) };
             job.state.admission.0 = Some(terms);

@@ -320,7 +320,7 @@ impl TestChain {
             && self.list_rows::<Replays>(&id).is_empty()
             && !state.is_job_replay_requested
             && state.signer_reward >= state.terms.replay_share;
-        assert!(is_resolved == may_be_resolved || (!is_resolved && state.have_verifiers_claimed()));
+        assert_eq!(is_resolved, may_be_resolved);
         is_resolved
     }
 

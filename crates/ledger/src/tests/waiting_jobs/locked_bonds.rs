@@ -188,8 +188,8 @@ fn a_won_game_unlocks_the_bonds_of_all_verifiers_until_the_next_challenge() {
 }
 
 /// Verifiers with scarce funds and others make random claims and extensions. Every block is audited.
-#[test]
-fn random_disputes_keep_every_bond_posted_or_under_a_lien() {
+/// With `outstanding_steps`, an earlier job of the owner keeps the windows open.
+fn run_random_disputes(verifiers: &[AccountId], outstanding_steps: Option<u64>) {
     let first_seed = read_setting("GERDT_SEED", 0);
     for seed in first_seed..first_seed + read_setting("GERDT_SEED_COUNT", 30) {
         println!("GERDT_SEED={seed}");
@@ -200,8 +200,16 @@ fn random_disputes_keep_every_bond_posted_or_under_a_lien() {
         }));
         let mut fleet = Fleet::new(5, &balances);
         let bonds = [(); 8].map(|()| [SMALL_BOND, 400, LARGE_BOND][random.random_range(0..3)]);
-        let verifiers = [get_sybil(0), get_sybil(1), get_sybil(2), WATCHER];
-        let batch = fleet.submit_batch(SUBMITTER, &bonds, &verifiers, 1);
+        if let Some(steps) = outstanding_steps {
+            let job = fleet.create_job(0, SMALL_BOND);
+            let job = JobSpec { expected_steps: steps, step_limit: steps, ..job };
+            fleet.chain.submit_owned_batch(SUBMITTER, &[job], &[]);
+        }
+        let batch = fleet.submit_batch(SUBMITTER, &bonds, verifiers, 1);
+        if outstanding_steps.is_some() {
+            let record = fleet.chain.get_row::<Jobs>(&JobId { batch, index: 0 });
+            assert!(record.window_deadline_height > Some(TIMEOUT_BLOCKS / 2));
+        }
         for _ in 0..TIMEOUT_BLOCKS {
             fleet.run_blocks(1);
             let job = JobId { batch, index: random.random_range(0..8) };
@@ -225,7 +233,7 @@ fn random_disputes_keep_every_bond_posted_or_under_a_lien() {
             };
             _ = fleet.chain.submit_action(get_sybil(index), action);
         }
-        for verifier in verifiers {
+        for &verifier in verifiers {
             fleet.add_funds(verifier, 20 * LARGE_BOND);
             fleet.start_worker(verifier, Role::Watcher, 8, 3);
         }
@@ -233,6 +241,20 @@ fn random_disputes_keep_every_bond_posted_or_under_a_lien() {
         assert_eq!(fleet.count_settled_jobs(), bonds.len());
         assert_eq!(fleet.chain.list_rows::<ConfirmationBonds>(&()), []);
         assert_eq!(fleet.chain.list_rows::<Liens>(&()), []);
+    }
+}
+
+#[test]
+fn random_disputes_keep_every_bond_posted_or_under_a_lien() {
+    run_random_disputes(&[get_sybil(0), get_sybil(1), get_sybil(2), WATCHER], None);
+}
+
+#[test]
+fn random_disputes_in_long_windows_keep_every_bond_posted_or_under_a_lien() {
+    let Parameters { steps_per_block, watch_cores, .. } = create_genesis(0).parameters;
+    let outstanding_steps = TIMEOUT_BLOCKS * steps_per_block * watch_cores;
+    for verifiers in [&ACCOUNTS[..1], &ACCOUNTS] {
+        run_random_disputes(verifiers, Some(outstanding_steps));
     }
 }
 
@@ -346,19 +368,34 @@ fn challenge_after_game(
 
 /// The sole verifier wins the game, or confirms the right trace before or after it.
 #[test]
-#[should_panic(expected = "known issue long-window-locks-challenge-bond")]
 fn a_won_dispute_of_a_job_with_a_long_window_prevents_no_challenge() {
     for (challenger, loser) in [(VERIFIER, EXECUTOR), (WATCHER, WATCHER), (WATCHER, EXECUTOR)] {
         let result = challenge_after_game(2, &[VERIFIER], challenger, loser);
-        assert_eq!(result, Ok(()), "known issue long-window-locks-challenge-bond");
+        assert_eq!(result, Ok(()));
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue earlier-dispute-locks-confirmation")]
 fn a_confirmation_after_a_dispute_prevents_no_challenge() {
     let result = challenge_after_game(1000, &ACCOUNTS, WATCHER, EXECUTOR);
-    assert_eq!(result, Ok(()), "known issue earlier-dispute-locks-confirmation");
+    assert_eq!(result, Ok(()));
+}
+
+/// No owner can prolong the lock of these jobs' bonds, or they have no verifier.
+#[test]
+fn the_loser_of_a_game_keeps_its_replay_share_if_no_verifier_bond_can_wait() {
+    for (steps_per_block, verifiers) in [(1000, &ACCOUNTS[..1]), (2, &[])] {
+        let mut genesis = create_genesis(1);
+        genesis.parameters.steps_per_block = steps_per_block;
+        let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), verifiers);
+        let JobTerms { bond, replay_share, .. } = chain.get_job_state(JOB).terms;
+        let loser = chain.claim_history(EXECUTOR, &truth.forge_run(100, 300, 0));
+        let players = [loser, chain.claim_history(WATCHER, &truth)];
+        chain.advance_blocks(1);
+        let (sender, refutation) = chain.plan_refutations(&players).remove(0);
+        chain.apply_action(sender, refutation);
+        assert_eq!(chain.get_account(EXECUTOR).slashed, bond - replay_share);
+    }
 }
 
 /// The verifier aborts its own job, which pays the fee to its second account's executor.
