@@ -213,6 +213,35 @@ fn a_late_executor_pays_no_penalty_while_a_closed_window_refuses_its_claim() {
     assert_eq!((account.penalties, account.bonded), (Amount::ZERO, deposit));
 }
 
+/// The executor sends its claim again every 8 blocks, as the daemon does.
+#[test]
+#[should_panic(expected = "known issue refused-claim-fined-after-dispute")]
+fn a_late_executor_pays_no_penalty_if_the_dispute_ends_just_before_its_expiry() {
+    let (mut chain, executor) = create_dispute_beside_late_lease();
+    while !chain.list_tasks(executor).is_empty() {
+        assert!(chain.height < 6 * JOB_BLOCKS, "the lease does not expire");
+        chain.advance_blocks(1);
+    }
+    // The timer fires after the lease's `deadline_height` (T4), so a first run measures its height.
+    let expiry_height = chain.height;
+    let (mut chain, executor) = create_dispute_beside_late_lease();
+    let trace = create_night_trace(7);
+    chain.advance_to_height(expiry_height - 6);
+    chain.assert_refused(executor, create_claim(JOB, &trace), Refusal::WindowClosed);
+    let [ReplayTarget::Segment { segment_index, start_hash }, ..] = chain.list_replay_targets()[..]
+    else {
+        panic!("expected a segment replay")
+    };
+    let end_hash = trace.get_end_hash(segment_index as usize);
+    let statement = ReplayStatement::Segment { job: JOB, segment_index, start_hash, end_hash };
+    chain.certify_statement(&statement);
+    chain.advance_to_height(expiry_height + 2);
+    assert!(chain.get_job().settlement.unwrap().height < expiry_height);
+    _ = chain.submit_action(executor, create_claim(JOB, &trace));
+    let penalties = chain.get_account(executor).penalties;
+    assert_eq!(penalties, Amount::ZERO, "known issue refused-claim-fined-after-dispute");
+}
+
 /// A decline has no expiry, so anyone can copy it from its block.
 #[test]
 fn a_repeated_decline_does_not_end_a_later_lease_of_the_same_job() {
