@@ -34,9 +34,13 @@ pub fn exit_on_panic() {
 /// Makes SIGTERM and SIGINT end the process with `exit_code`. Without a handler, the kernel
 /// discards them if this is the first process of a container.
 pub fn exit_on_signal(exit_code: i32) -> Result<()> {
+    exit_on_signal_while(&Arc::new(AtomicBool::new(true)), exit_code)
+}
+
+/// Like [`exit_on_signal`], but the handlers do nothing once `is_enabled` is false.
+pub fn exit_on_signal_while(is_enabled: &Arc<AtomicBool>, exit_code: i32) -> Result<()> {
     for signal in [SIGTERM, SIGINT] {
-        let is_enabled = Arc::new(AtomicBool::new(true));
-        signal_hook::flag::register_conditional_shutdown(signal, exit_code, is_enabled)
+        signal_hook::flag::register_conditional_shutdown(signal, exit_code, is_enabled.clone())
             .context("cannot install a signal handler")?;
     }
     Ok(())

@@ -36,14 +36,18 @@ pub use task::{HonestHooks, TaskContext, TaskOutput, WorkerHooks, perform_task};
 pub use view::Capacity;
 
 use gerdt_types::Role;
+use std::sync::atomic::{AtomicBool, Ordering};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Runs a worker process. The first SIGTERM or SIGINT drains it: it takes no new lease, and returns
 /// once its tasks are done. The second one makes it return at once.
+///
+/// It clears `exits_on_signal`, the condition of the caller's handlers, once its own are installed.
 pub async fn run_worker(
     config: WorkerConfig,
     role: Role,
     hooks: impl WorkerHooks,
+    exits_on_signal: &AtomicBool,
 ) -> Result<(), WorkerError> {
     let capacity = config.resolve_capacity(role)?;
     let signer = config.load_signer()?;
@@ -55,6 +59,7 @@ pub async fn run_worker(
 
     let mut terminate = signal(SignalKind::terminate()).map_err(WorkerError::Signal)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(WorkerError::Signal)?;
+    exits_on_signal.store(false, Ordering::SeqCst);
     let mut wait_for_signal = async move || {
         tokio::select! {
             _ = terminate.recv() => {}

@@ -5,7 +5,7 @@ use gerdt_testkit::adversary::{ValidatorBehavior, run_adversarial_worker};
 use gerdt_types::Role;
 use gerdt_validator::ValidatorHooks;
 use gerdt_worker::WorkerConfig;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicBool};
 
 pub fn create_validator_hooks(behavior_json: &str) -> Result<Arc<dyn ValidatorHooks>> {
     let behavior: ValidatorBehavior =
@@ -13,7 +13,12 @@ pub fn create_validator_hooks(behavior_json: &str) -> Result<Arc<dyn ValidatorHo
     Ok(behavior.into_hooks())
 }
 
-pub async fn run_worker(config: WorkerConfig, role: Role, behavior_json: &str) -> Result<()> {
+pub async fn run_worker(
+    config: WorkerConfig,
+    role: Role,
+    behavior_json: &str,
+    exits_on_signal: &AtomicBool,
+) -> Result<()> {
     let behavior = serde_json::from_str(behavior_json).context("invalid --behavior")?;
-    run_adversarial_worker(config, role, behavior).await
+    run_adversarial_worker(config, role, behavior, exits_on_signal).await
 }

@@ -1,13 +1,13 @@
 //! Limits on open files, connections and file sizes, and the handling of signals.
 
 use crate::monitoring::{find_metrics_url, scrape_metrics};
-use crate::support::{BINARY, TestNetwork, wait_until};
+use crate::support::{BINARY, TestNetwork, create_command, wait_until};
 use gerdt_client::files::{load_config, write_config};
 use gerdt_testkit::devnet::{DevnetOptions, NodeRole};
 use gerdt_worker::WorkerConfig;
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use std::{fs, io::Write, num::NonZeroUsize, process::Stdio};
-use tokio::{net::TcpStream, process::Command};
+use tokio::{net::TcpStream, net::unix::pipe, process::Command};
 
 #[tokio::test]
 async fn an_executor_outlives_many_uploads_idle_connections_and_a_lack_of_descriptors() {
@@ -69,6 +69,27 @@ async fn a_validator_handles_sigterm() {
     wait_until("the validator listens", async || client.fetch_node_status().await.is_ok()).await;
     kill_process(Pid::from_raw(validator.id().unwrap() as i32).unwrap(), Signal::TERM).unwrap();
     assert_eq!(validator.wait().await.unwrap().code(), Some(0));
+}
+
+/// The configuration file is a FIFO without data, which blocks the start.
+#[tokio::test]
+async fn a_starting_worker_handles_sigterm_and_sigint() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("worker.toml");
+    assert!(Command::new("mkfifo").arg(&path).status().await.unwrap().success());
+    for (role, signal) in [("executor", Signal::TERM), ("watcher", Signal::INT)] {
+        let arguments = format!("{role} run --config worker.toml");
+        let mut worker = create_command(directory.path(), &arguments).spawn().unwrap();
+        let mut writer = None;
+        wait_until("the worker opens its configuration", async || {
+            writer = pipe::OpenOptions::new().open_sender(&path).ok();
+            writer.is_some()
+        })
+        .await;
+        kill_process(Pid::from_raw(worker.id().unwrap() as i32).unwrap(), signal).unwrap();
+        wait_until("the worker exits", async || worker.try_wait().unwrap().is_some()).await;
+        assert_eq!(worker.wait().await.unwrap().code(), Some(0), "{role}");
+    }
 }
 
 #[tokio::test]

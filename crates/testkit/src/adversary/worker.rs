@@ -1,6 +1,6 @@
 //! Workers that lie, stall or withhold. A liar is the honest player on an altered execution.
 
-use std::{future::pending, time::Duration};
+use std::{future::pending, sync::atomic::AtomicBool, time::Duration};
 
 use anyhow::ensure;
 use gerdt_client::files::load_genesis;
@@ -89,9 +89,10 @@ pub async fn run_adversarial_worker(
     config: WorkerConfig,
     role: Role,
     behavior: WorkerBehavior,
+    exits_on_signal: &AtomicBool,
 ) -> anyhow::Result<()> {
     ensure_test_network(&load_genesis(&config.genesis)?)?;
-    Ok(run_worker(config, role, behavior).await?)
+    Ok(run_worker(config, role, behavior, exits_on_signal).await?)
 }
 
 pub(crate) fn ensure_test_network(genesis: &Genesis) -> anyhow::Result<()> {
