@@ -11,4 +11,6 @@
 - **Failed attempt:** The commitment alone stored nothing on real processes. The lie had the right result, so the executor became the second
   claimant of the liar's encoding, without a task. It now always gets the task.
 - **Cost:** One row per such claim until finality, and one scan per challenged job. The claim still counts as no execution in reports.
+  A late liar that withholds a bad encoding now delays `batch wait --results` by one upload period, and loses its bond. On a devnet that
+  took 61 s against 0.1 s, in one run each.
 - **Test:** `a_late_executor_that_refutes_a_lease_holder_stores_its_result_and_earns_the_fee`.

@@ -117,3 +117,41 @@ fn a_late_executor_uploads_the_encoding_that_a_liar_has_committed_to_and_withhol
     assert!(scenario.chain.list_tasks(EXECUTOR).contains(&Task::Store { number: 0 }));
     assert_eq!(scenario.settle_and_store([EXECUTOR]), [fee]);
 }
+
+#[test]
+#[should_panic(expected = "known issue executor-refutes-verifier-stores-nothing")]
+fn an_executor_uploads_the_encoding_that_a_lying_verifier_has_committed_to_and_withholds() {
+    for protocol_version in [4, 5] {
+        let mut scenario = Scenario::new(protocol_version, &create_result_program(300), &[WATCHER]);
+        let fee = scenario.chain.get_terms().execution_fee;
+        while !scenario.chain.get_job_state(JOB).is_claimable {
+            scenario.chain.advance_blocks(1);
+        }
+        let mut lie = scenario.chain.create_trace(&scenario.truth);
+        lie.checkpoints[0] = Hash([9; 32]);
+        scenario.chain.apply_action(WATCHER, create_shard_claim(JOB, &lie, 4, GOOD_ROOT));
+        scenario.submit_claim(EXECUTOR, true);
+        let has_upload = scenario.chain.list_tasks(EXECUTOR).contains(&Task::Store { number: 0 });
+        assert_eq!(
+            has_upload,
+            protocol_version >= 5,
+            "known issue executor-refutes-verifier-stores-nothing"
+        );
+        if has_upload {
+            assert_eq!(scenario.settle_and_store([EXECUTOR]), [fee]);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue superseded-executor-gets-no-fee")]
+fn an_on_time_executor_that_refutes_a_late_liar_stores_its_result_and_earns_the_fee() {
+    let mut scenario = Scenario::new(5, &create_result_program(300), &[]);
+    let fee = scenario.chain.get_terms().execution_fee;
+    // The holder of the late lease lies, and the holder of the second one is honest.
+    let (late_account, on_time_account) = (EXECUTOR, LIAR);
+    scenario.submit_claim(late_account, false);
+    scenario.submit_claim(on_time_account, true);
+    let fees = scenario.settle_and_store([on_time_account]);
+    assert_eq!(fees, [fee], "known issue superseded-executor-gets-no-fee");
+}
