@@ -162,6 +162,9 @@ impl Ledger<'_> {
             }
             if is_rival_execution {
                 ledger.put_row::<RivalExecutions>(&(id, trace_digest), &job.record.claim_count);
+            }
+            let is_later_execution = is_execution && job.state.leader.is_some();
+            if is_rival_execution || (is_later_execution && ledger.protocol_version >= 5) {
                 // A false trace can have the right result, whose first uploader may withhold it.
                 ledger.start_late_upload(id, Uploader { account, worker })?;
             }

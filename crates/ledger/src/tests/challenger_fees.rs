@@ -119,7 +119,6 @@ fn a_late_executor_uploads_the_encoding_that_a_liar_has_committed_to_and_withhol
 }
 
 #[test]
-#[should_panic(expected = "known issue executor-refutes-verifier-stores-nothing")]
 fn an_executor_uploads_the_encoding_that_a_lying_verifier_has_committed_to_and_withholds() {
     for protocol_version in [4, 5] {
         let mut scenario = Scenario::new(protocol_version, &create_result_program(300), &[WATCHER]);
@@ -132,11 +131,7 @@ fn an_executor_uploads_the_encoding_that_a_lying_verifier_has_committed_to_and_w
         scenario.chain.apply_action(WATCHER, create_shard_claim(JOB, &lie, 4, GOOD_ROOT));
         scenario.submit_claim(EXECUTOR, true);
         let has_upload = scenario.chain.list_tasks(EXECUTOR).contains(&Task::Store { number: 0 });
-        assert_eq!(
-            has_upload,
-            protocol_version >= 5,
-            "known issue executor-refutes-verifier-stores-nothing"
-        );
+        assert_eq!(has_upload, protocol_version >= 5);
         if has_upload {
             assert_eq!(scenario.settle_and_store([EXECUTOR]), [fee]);
         }
