@@ -9,7 +9,11 @@ pays the penalty, against P8. No payout is wrong.
 **Cause.** The ledger waives the penalty only if the window is closed at the expiry (S4). The executor's task does not change when
 the dispute ends, and it sends its claim only every 8 blocks.
 
-**Status.** Open. No change was implemented.
+**Fix.** Under protocol version 5, when a window that was closed during a dispute opens again or its job settles, each late executor's
+lease lasts at least another half of `base_lease_blocks`, as after a first claim. The executor's next claim then counts or ends the lease.
+
+**Cost.** A silent executor is fined that much later, and its job is pruned no sooner. Finality does not wait for a late lease. The
+extensions do not add up, a job settles once, and each reopening takes the elimination of a claim.
 
 **Rejected.**
 
@@ -18,7 +22,5 @@ the dispute ends, and it sends its claim only every 8 blocks.
   executor's claim then came 2 blocks later and eliminated the lie. After a decline, nobody would have challenged it.
 - Sending the claim more often. Inclusion takes blocks, so a shorter interval remains in which the executor is fined.
 
-**Not tried.** The ledger could extend late executors' leases by half of `base_lease_blocks` when a closed window opens again or its
-job settles, as `extend_superseded_leases` does at a first claim. That gives up no claim, but changes the state transition.
-
-**Test.** `a_late_executor_pays_no_penalty_if_the_dispute_ends_just_before_its_expiry`, in the ledger's `scheduling_attacks`, is expected to fail.
+**Test.** `a_late_executor_pays_no_penalty_if_the_dispute_ends_just_before_its_expiry` and
+`a_late_executor_pays_no_penalty_if_the_window_reopens_just_before_its_expiry`, in the ledger's `scheduling_attacks`.

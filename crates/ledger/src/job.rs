@@ -323,6 +323,14 @@ impl Ledger<'_> {
     pub fn save_job(&mut self, mut job: JobEntry) -> Result<()> {
         self.update_dispute_bonds(&mut job)?;
         self.settle_if_undisputed(&mut job)?;
+        if let Some((record, state, _)) = &job.stored
+            && state.is_window_closed()
+            && record.settlement.is_none()
+            && (job.record.settlement.is_some() || !job.state.is_window_closed())
+        {
+            // The closed window has refused the claims of late executors until now (P8).
+            self.extend_late_leases(&mut job);
+        }
         job.update_runs();
         self.end_obsolete_leases(&mut job)?;
         job.record.status = job.compute_status();

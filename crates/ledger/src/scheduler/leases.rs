@@ -278,7 +278,14 @@ impl Ledger<'_> {
 
     /// Leaves the late executors of `job`, which is getting a standing trace, time to decline (S4).
     pub fn extend_superseded_leases(&self, job: &mut JobEntry) {
-        if self.protocol_version < 5 || job.state.leader.is_some() {
+        if job.state.leader.is_none() {
+            self.extend_late_leases(job);
+        }
+    }
+
+    /// Leaves the late executors of `job` half of `base_lease_blocks` to claim or decline (S4).
+    pub fn extend_late_leases(&self, job: &mut JobEntry) {
+        if self.protocol_version < 5 {
             return;
         }
         let min_height = self.height + self.get_base_late_blocks();

@@ -213,10 +213,19 @@ fn a_late_executor_pays_no_penalty_while_a_closed_window_refuses_its_claim() {
     assert_eq!((account.penalties, account.bonded), (Amount::ZERO, deposit));
 }
 
-/// The executor sends its claim again every 8 blocks, as the daemon does.
 #[test]
-#[should_panic(expected = "known issue refused-claim-fined-after-dispute")]
 fn a_late_executor_pays_no_penalty_if_the_dispute_ends_just_before_its_expiry() {
+    end_dispute_before_expiry(true);
+}
+
+#[test]
+fn a_late_executor_pays_no_penalty_if_the_window_reopens_just_before_its_expiry() {
+    end_dispute_before_expiry(false);
+}
+
+/// The job settles if `is_leader_right`, and its window opens again otherwise. The executor sends
+/// its claim again every 8 blocks, as the daemon does.
+fn end_dispute_before_expiry(is_leader_right: bool) {
     let (mut chain, executor) = create_dispute_beside_late_lease();
     while !chain.list_tasks(executor).is_empty() {
         assert!(chain.height < 6 * JOB_BLOCKS, "the lease does not expire");
@@ -225,7 +234,7 @@ fn a_late_executor_pays_no_penalty_if_the_dispute_ends_just_before_its_expiry() 
     // The timer fires after the lease's `deadline_height` (T4), so a first run measures its height.
     let expiry_height = chain.height;
     let (mut chain, executor) = create_dispute_beside_late_lease();
-    let trace = create_night_trace(7);
+    let trace = create_night_trace(if is_leader_right { 7 } else { 9 });
     chain.advance_to_height(expiry_height - 6);
     chain.assert_refused(executor, create_claim(JOB, &trace), Refusal::WindowClosed);
     let [ReplayTarget::Segment { segment_index, start_hash }, ..] = chain.list_replay_targets()[..]
@@ -236,10 +245,17 @@ fn a_late_executor_pays_no_penalty_if_the_dispute_ends_just_before_its_expiry() 
     let statement = ReplayStatement::Segment { job: JOB, segment_index, start_hash, end_hash };
     chain.certify_statement(&statement);
     chain.advance_to_height(expiry_height + 2);
-    assert!(chain.get_job().settlement.unwrap().height < expiry_height);
+    let is_settled_early = chain.get_job().settlement.map(|row| row.height < expiry_height);
+    assert_eq!(is_settled_early, is_leader_right.then_some(true));
+    let mut silent_chain = chain.clone();
     _ = chain.submit_action(executor, create_claim(JOB, &trace));
-    let penalties = chain.get_account(executor).penalties;
-    assert_eq!(penalties, Amount::ZERO, "known issue refused-claim-fined-after-dispute");
+    for chain in [&mut chain, &mut silent_chain] {
+        chain.advance_blocks(chain.genesis.parameters.base_lease_blocks.div_ceil(2) + 2);
+        assert_eq!(chain.list_tasks(executor), []);
+    }
+    assert_eq!(chain.get_account(executor).penalties, Amount::ZERO);
+    // An executor that does not answer within the extension still pays.
+    assert!(silent_chain.get_account(executor).penalties > Amount::ZERO);
 }
 
 /// A decline has no expiry, so anyone can copy it from its block.
