@@ -1,7 +1,7 @@
 //! Payment runs, holds and releases. They record exports and move no money.
 
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
-use crate::run_checks::TURN_JOB_COUNT;
+use crate::run_checks::{TURN_JOB_COUNT, VERSION_4_EXCLUSION_INDEX};
 use crate::schema::{
     BatchRetries, DuplicateReleaseHeights, EventChangeHeights, EventJoins, RedundantReleaseHeights,
 };
@@ -48,6 +48,12 @@ impl Ledger<'_> {
         if let Some(observed_height) = observed_height {
             let change_height = self.get_row::<EventChangeHeights>(&batch)?.unwrap_or_default();
             require_condition(change_height <= observed_height, Refusal::NewerDeclaration(batch))?;
+        } else if self.protocol_version >= 5
+            && self
+                .has_row::<PaymentControls>(&JobId { batch, index: VERSION_4_EXCLUSION_INDEX })?
+        {
+            // Release 0.4.0 could not write the run's file. It can decode this refusal.
+            validate_range("the client's protocol version", 4, 5..=5)?;
         }
         let start_height = self.get_payment_cutoff(batch)?;
         let end_height = observed_height.map_or(self.height, |height| {

@@ -25,6 +25,8 @@ pub const BLOCK_TURN_COUNT: usize = 8;
 pub const VERSION_4_BLOCK_TURN_COUNT: usize = 24;
 /// A turn ends early once it has hashed this much job input.
 const TURN_INPUT_BYTES: usize = 1 << 20;
+/// The index of the row of [`PaymentControls`] that release 0.4.0 cannot decode.
+pub const VERSION_4_EXCLUSION_INDEX: u32 = u32::MAX - 1;
 
 /// The event of a check's batch.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -228,7 +230,10 @@ impl Ledger<'_> {
     fn exclude_version_4_readers(&mut self, batch: BatchNumber) {
         let control =
             PaymentControl { decision: PaymentDecision::ExcludeVersion4Readers, height: 0 };
-        self.put_row::<PaymentControls>(&JobId { batch, index: u32::MAX - 1 }, &control);
+        self.put_row::<PaymentControls>(
+            &JobId { batch, index: VERSION_4_EXCLUSION_INDEX },
+            &control,
+        );
     }
 
     fn index_paid_job(

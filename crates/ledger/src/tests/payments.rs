@@ -319,6 +319,19 @@ fn release_0_4_0_cannot_decode_the_payments_of_a_batch_that_has_paid_a_tagged_pa
 }
 
 #[test]
+fn release_0_4_0_cannot_record_a_run_of_a_batch_that_excludes_it() {
+    let field = "the client's protocol version".into();
+    let refusal = Refusal::OutOfRange { field, value: 4, min: 5, max: 5 };
+    for (payout, expected) in [(0x7fff_fffe, None), (0x4744_5433_7fff_ffff, Some(refusal))] {
+        let mut chain = create_chain(5);
+        let batch = chain.insert_batch(SUBMITTER, &create_specs(0..1), payout);
+        chain.advance_blocks(1);
+        chain.complete_observed_run(batch);
+        assert_eq!(chain.record_run(batch, "old").err(), expected, "payout {payout:#x}");
+    }
+}
+
+#[test]
 fn an_owner_cannot_send_the_decision_that_excludes_release_0_4_0() {
     for protocol_version in [3, 4, 5] {
         let mut chain = create_chain(protocol_version);
