@@ -34,7 +34,8 @@ pub enum PaymentState {
     /// run is recorded until the owner declares whether its batch is a retry or a new event.
     Ambiguous,
     /// In no run, and it is unknown whether another batch has paid the job: the ledger is indexing
-    /// earlier runs, or the evidence has format 1 or 2, or is of protocol version 3.
+    /// earlier runs, or the evidence has format 1 or 2, or is of protocol version 3. With
+    /// `paid_in_batch`, it is a copy under that version, which only an earlier release would pay.
     Unexported,
 }
 
@@ -49,7 +50,8 @@ pub struct Payment {
     pub run_id: Option<String>,
     /// Depends only on the chain and the job, so that a bank can detect a duplicate.
     pub payment_id: String,
-    /// The batch that has paid a [`PaymentState::Duplicate`] or [`PaymentState::Ambiguous`] job.
+    /// The batch that has paid a [`PaymentState::Duplicate`] or [`PaymentState::Ambiguous`] job,
+    /// or a copy under protocol version 3.
     pub paid_in_batch: Option<String>,
 }
 
@@ -163,11 +165,11 @@ impl Client {
     pub async fn fetch_payments(&self, batch: BatchNumber) -> Result<Vec<Payment>, BatchError> {
         let mut payments =
             self.fetch_ordered_payments(batch, &mut Vec::new(), IndexWait::WithQuorum).await?;
-        self.mark_version_3_copies(batch, &mut payments).await?;
+        self.mark_paid_copies(batch, &mut payments, PaymentState::Unexported).await?;
         Ok(payments)
     }
 
-    /// Like [`Client::fetch_payments`], but it omits [`Client::mark_version_3_copies`] and fails
+    /// Like [`Client::fetch_payments`], but it marks no copies under protocol version 3 and fails
     /// if the index cannot complete. `jobs` is empty or an earlier result of [`Client::fetch_jobs`],
     /// which is read again unless every job had ended.
     pub async fn fetch_payments_with_jobs(

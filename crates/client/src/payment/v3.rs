@@ -82,6 +82,17 @@ impl Client {
         batch: BatchNumber,
         payments: &mut [Payment],
     ) -> Result<(), BatchError> {
+        self.mark_paid_copies(batch, payments, PaymentState::Held).await
+    }
+
+    /// Under protocol version 3, sets `paid_in_batch` of the copies of paid jobs among `payments`.
+    /// Those without a hold get `unheld_state`.
+    pub(super) async fn mark_paid_copies(
+        &self,
+        batch: BatchNumber,
+        payments: &mut [Payment],
+        unheld_state: PaymentState,
+    ) -> Result<(), BatchError> {
         let is_open =
             |row: &Payment| matches!(row.state, PaymentState::Payable | PaymentState::Held);
         if !payments.iter().any(is_open) || self.is_version_4_active().await? {
@@ -92,7 +103,10 @@ impl Client {
             self.find_paid_copies(owner, self.find_copies(owner, batch).await?, None).await?;
         for payment in payments.iter_mut().filter(|payment| is_open(payment)) {
             if let Some(Payer { batch_id, .. }) = copies.remove(&payment.job_id) {
-                (payment.state, payment.paid_in_batch) = (PaymentState::Held, Some(batch_id));
+                payment.paid_in_batch = Some(batch_id);
+                if payment.state == PaymentState::Payable {
+                    payment.state = unheld_state;
+                }
             }
         }
         Ok(())

@@ -154,9 +154,11 @@ impl Exchange {
         let mut expected = payments.clone();
         if !client.is_version_4_active().await.unwrap() {
             // The bundle proves nothing about the owner's other batches.
-            expected = client.fetch_payments_with_jobs(batch, &mut Vec::new()).await.unwrap();
-            for row in expected.iter_mut().filter(|row| row.state == PaymentState::Payable) {
-                row.state = PaymentState::Unexported;
+            for row in &mut expected {
+                row.paid_in_batch = None;
+                if row.state == PaymentState::Payable {
+                    row.state = PaymentState::Unexported;
+                }
             }
         }
         assert_eq!(verify_evidence(&bundle, client.get_genesis()).unwrap().payments, expected);
@@ -477,13 +479,20 @@ async fn a_run_of_version_3_holds_the_copy_of_a_paid_job() {
 }
 
 #[tokio::test]
-async fn the_list_of_version_3_shows_the_copy_of_a_paid_job_as_held() {
-    let exchange = start_version_3_copies().await;
+async fn the_list_of_version_3_shows_the_copy_of_a_paid_job_as_held_only_with_a_hold() {
+    let (exchange, owner) = (start_version_3_copies().await, create_signer(0));
     exchange.export_counts("retry", "run").await;
-    let payments = exchange.network.create_client().fetch_payments(0).await.unwrap();
-    let states =
-        Vec::from_iter(payments.iter().map(|row| (row.state, row.paid_in_batch.as_deref())));
-    assert_eq!(states, [(PaymentState::Payable, None), (PaymentState::Held, Some("retry"))]);
+    for expected in [PaymentState::Unexported, PaymentState::Held] {
+        if expected == PaymentState::Held {
+            let (client, hold) = (&exchange.client, PaymentDecision::Hold);
+            client.control_payments(&owner, 0, &[1], hold, Height::MAX).await.unwrap();
+        }
+        let payments = exchange.network.create_client().fetch_payments(0).await.unwrap();
+        let states =
+            Vec::from_iter(payments.iter().map(|row| (row.state, row.paid_in_batch.as_deref())));
+        assert_eq!(states, [(PaymentState::Payable, None), (expected, Some("retry"))]);
+        assert_eq!(exchange.fetch_states(0).await, [PaymentState::Payable, expected]);
+    }
 }
 
 #[tokio::test]
