@@ -7,7 +7,8 @@
 **Cause.** Reads for the summary follow the write, and their errors were returned unchanged. So were those after a batch's creation, an abort, a cancellation
 and an operator's approval of rules, validators or an issuance. A hold has no such read, and exports and transfers already named their outcome.
 
-**Fix.** Each such error says what is saved. Python raises `UnknownOutcomeError`.
+**Fix.** Each such error says what is saved. Python raises `UnknownOutcomeError` if the validators were unavailable.
+At first it did so for a damaged height file too, which no retry repairs. That raises `ConfigError` again.
 
 **Cost.** Python raised `UnavailableError` there before.
 

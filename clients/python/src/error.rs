@@ -65,7 +65,12 @@ impl From<BatchError> for Error {
             DeclarationSaved(ref cause) if matches!(**cause, AmbiguousJobs { .. }) => {
                 Self::new::<NotReadyError>(error)
             }
-            DeclarationSaved(_) | ReadAfterWrite { .. } => Self::new::<UnknownOutcomeError>(error),
+            DeclarationSaved(_)
+            | ReadAfterWrite {
+                cause: ClientError::Unavailable { .. } | ClientError::NoQuorum { .. },
+                ..
+            } => Self::new::<UnknownOutcomeError>(error),
+            ReadAfterWrite { .. } => Self::new::<ConfigError>(error),
             Conflict { .. }
             | EventConflict(_)
             | UnconfirmedSeparation { .. }

@@ -34,6 +34,7 @@ use gerdt_types::Role;
 
 /// Precedes the error of a read that follows an operator's approval.
 const SAVED_APPROVAL_CONTEXT: &str = "the approval is saved, but its status could not be read";
+const SAVED_WITHDRAWAL_CONTEXT: &str = "the withdrawal is saved, but its status could not be read";
 
 #[derive(clap::Subcommand)]
 pub enum Command {

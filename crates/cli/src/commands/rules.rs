@@ -1,9 +1,9 @@
 //! `gerdt rules` (V5)
 
-use super::SAVED_APPROVAL_CONTEXT;
 use super::batch::{JobsFileArguments, parse_rate};
 use super::genesis::{list_parameters, set_parameter};
 use super::validator_set::{OperatorArgument, group_approvals, write_approvals};
+use super::{SAVED_APPROVAL_CONTEXT, SAVED_WITHDRAWAL_CONTEXT};
 use crate::json_file::{create_json, read_json};
 use crate::{context::Context, output::warn_without_quorum};
 use anyhow::{Context as _, Result, bail, ensure};
@@ -110,6 +110,10 @@ impl Command {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.load_client_config()?.create_client()?;
         let current = Rules::fetch(&client).await?;
+        let saved_context = match self {
+            Self::Withdraw(_) => SAVED_WITHDRAWAL_CONTEXT,
+            _ => SAVED_APPROVAL_CONTEXT,
+        };
         let (operator, change) = match self {
             Self::Show => {
                 warn_without_quorum(&client).await;
@@ -133,7 +137,7 @@ impl Command {
         let signer = Signer::from(read_key(&operator.operator_key_file)?);
         let outcome = client.submit_action(&signer, Action::ApproveRules(change.into())).await;
         outcome.with_context(|| format!("operator {}", signer.get_account()))?;
-        Rules::fetch(&client).await.context(SAVED_APPROVAL_CONTEXT)?.print_status(context, &client)
+        Rules::fetch(&client).await.context(saved_context)?.print_status(context, &client)
     }
 }
 

@@ -1,7 +1,7 @@
 //! `gerdt validator-set` (V1-V3)
 
-use super::SAVED_APPROVAL_CONTEXT;
 use super::genesis::validate_fault_tolerance;
+use super::{SAVED_APPROVAL_CONTEXT, SAVED_WITHDRAWAL_CONTEXT};
 use crate::json_file::{create_json, read_json};
 use crate::{context::Context, output::print_message, output::warn_without_quorum};
 use anyhow::{Context as _, Result, ensure};
@@ -109,6 +109,10 @@ impl Command {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.load_client_config()?.create_client()?;
         let current = Membership::fetch(&client).await?;
+        let saved_context = match self {
+            Self::Withdraw(_) => SAVED_WITHDRAWAL_CONTEXT,
+            _ => SAVED_APPROVAL_CONTEXT,
+        };
         let (operator, validators, allow_data_loss) = match self {
             Self::Show => {
                 warn_without_quorum(&client).await;
@@ -143,7 +147,7 @@ impl Command {
             let action = Action::ApproveValidators { set_index: current.set_index, validators };
             let outcome = client.submit_action(&signer, action).await;
             if outcome.is_ok() {
-                read_context = SAVED_APPROVAL_CONTEXT;
+                read_context = saved_context;
             }
             match outcome {
                 Ok(_) if allow_data_loss => waive_handover(&client, &signer, digest).await?,

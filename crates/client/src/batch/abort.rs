@@ -27,19 +27,24 @@ impl Client {
         if !self.fetch_batch_pricing(batch).await?.has_version_4 {
             return Err(WriteError::Refused(Refusal::InactiveProtocol { version: 4 }).into());
         }
-        if validate_complete(&self.fetch_batch(batch).await?).is_err() {
-            // The cancellation can take as long as a running submission.
-            self.abort_saved_jobs(signer, batch).await?;
+        let is_partial = validate_complete(&self.fetch_batch(batch).await?).is_err();
+        // This precedes the cancellation, which can take as long as a running submission.
+        let mut is_saved = self.abort_saved_jobs(signer, batch).await?;
+        if is_partial {
             let abort_remaining_jobs = async {
-                self.cancel_batch(signer, batch).await?;
-                self.abort_saved_jobs(signer, batch).await
+                is_saved |= self.cancel_batch(signer, batch).await?.cancelled_count > 0;
+                is_saved |= self.abort_saved_jobs(signer, batch).await?;
+                Ok::<_, BatchError>(())
             };
-            (abort_remaining_jobs.await)
-                .map_err(|error| error.with_saved_write("a part of the abort"))?;
-        } else {
-            self.abort_saved_jobs(signer, batch).await?;
+            match abort_remaining_jobs.await {
+                Err(error) if is_saved => return Err(error.with_saved_write("a part of the abort")),
+                result => result?,
+            }
         }
-        self.count_aborted_jobs(batch).await.map_err(|error| error.with_saved_write("the abort"))
+        match self.count_aborted_jobs(batch).await {
+            Err(error) if is_saved => Err(error.with_saved_write("the abort")),
+            result => result,
+        }
     }
 
     async fn count_aborted_jobs(&self, batch: BatchNumber) -> Result<AbortedBatch, BatchError> {
@@ -51,11 +56,12 @@ impl Client {
         Ok(AbortedBatch { aborted_count, claimed_count, height: jobs.height })
     }
 
+    /// Returns whether it has saved an action.
     async fn abort_saved_jobs(
         &self,
         signer: &Signer,
         batch: BatchNumber,
-    ) -> Result<(), BatchError> {
+    ) -> Result<bool, BatchError> {
         let rows = self.scan_rows::<Jobs>(&batch).await?.value.into_iter();
         let rows = rows.filter(|(_, job)| job.claim_count == 0 && !job.has_ended());
         let indexes = Vec::from_iter(rows.map(|(id, _)| id.index));
@@ -69,6 +75,6 @@ impl Client {
         for outcome in self.submit_actions(signer, actions.collect()).await {
             outcome?;
         }
-        Ok(())
+        Ok(!indexes.is_empty())
     }
 }

@@ -34,18 +34,26 @@ impl Client {
         // No job can have the digest of all jobs in its name, so these names are free.
         let name_prefix = format!("{PLACEHOLDER_PREFIX}{}-", hex::encode(&spec.jobs_digest.0[..8]));
         // A running submission makes attempts fail until one of the two has completed the batch.
-        let (mut attempt_count, mut added_count) = (0, 0);
-        while let Err(error) = self.attempt_cancellation(signer, number, &name_prefix).await {
+        let (mut attempt_count, mut added_count, mut has_failed_attempt) = (0, 0, false);
+        let is_saved = loop {
+            let error = match self.attempt_cancellation(signer, number, &name_prefix).await {
+                Ok(is_saved) => break is_saved,
+                Err(error) => error,
+            };
             // The failed attempt may have taken effect.
+            has_failed_attempt = true;
             let new_count = self.fetch_batch(number).await.map_err(WriteError::from)?.added_count;
             attempt_count = if new_count > added_count { 0 } else { attempt_count + 1 };
             added_count = new_count;
             if attempt_count == MAX_ATTEMPT_COUNT || !is_caused_by_late_chunk(&error) {
                 return Err(error.into());
             }
-        }
-        let rows = match self.scan_rows::<JobSpecs>(&number).await.map_err(BatchError::Read) {
-            Err(error) if !was_complete => return Err(error.with_saved_write("the cancellation")),
+        };
+        let rows = match self.scan_rows::<JobSpecs>(&number).await {
+            Err(cause) if is_saved => {
+                return Err(BatchError::Read(cause).with_saved_write("the cancellation"));
+            }
+            Err(cause) if has_failed_attempt => return Err(WriteError::from(cause).into()),
             result => result?.value,
         };
         let remaining_count = rows.iter().filter(|(_, job)| !is_placeholder(job)).count();
@@ -81,19 +89,23 @@ impl Client {
         Ok(specs.len())
     }
 
+    /// Returns whether it has saved an action, which it has not if the batch was complete.
     async fn attempt_cancellation(
         &self,
         signer: &Signer,
         number: BatchNumber,
         name_prefix: &str,
-    ) -> Result<(), WriteError> {
+    ) -> Result<bool, WriteError> {
         let rows = self.scan_rows::<JobSpecs>(&number).await?.value;
-        self.submit_chunks(signer, create_placeholder_actions(rows, name_prefix), drop).await?;
+        let actions = create_placeholder_actions(rows, name_prefix);
+        let has_placeholders = !actions.is_empty();
+        self.submit_chunks(signer, actions, drop).await?;
         // If the last job was there, the placeholders have completed the batch.
         if super::validate_complete(&self.fetch_batch(number).await?).is_err() {
             self.submit_action(signer, Action::CancelBatch { batch: number }).await?;
+            return Ok(true);
         }
-        Ok(())
+        Ok(has_placeholders)
     }
 }
 

@@ -1,0 +1,8 @@
+# A saved withdrawal was called a saved approval
+
+- **Found by:** The tester of receipts, a model.
+- **Symptom:** The link failed after the receipt of `rules withdraw` or `validator-set withdraw`, which said "the approval is saved".
+- **Cause:** A withdrawal is an approval of the current state, and [the earlier fix](failed-release-applies.md) gave both one message.
+- **Fix:** They say "the withdrawal is saved".
+- **Cost:** None.
+- **Test:** None in the suite. Both commands were run through a proxy that fails after the receipt.
