@@ -5,4 +5,4 @@
 - **Cause:** A withdrawal is an approval of the current state, and [the earlier fix](failed-release-applies.md) gave both one message.
 - **Fix:** They say "the withdrawal is saved".
 - **Cost:** None.
-- **Test:** None in the suite. Both commands were run through a proxy that fails after the receipt.
+- **Test:** `an_error_after_a_withdrawal_says_that_it_is_saved`.

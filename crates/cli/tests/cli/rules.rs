@@ -1,11 +1,14 @@
 //! `gerdt rules`
 
-use crate::support::{TestNetwork, wait_until};
+use crate::mock::{BALANCE, Fault, Network, create_genesis, create_signer};
+use crate::support::{TestNetwork, run_failing_command, wait_until};
+use gerdt_client::files::{write_genesis, write_key};
 use gerdt_engine::workloads::Kernel;
 use gerdt_testkit::devnet::DevnetOptions;
-use gerdt_types::{Amount, Parameters, tables::Accounts};
+use gerdt_types::tables::{Accounts, Receipts, Table};
+use gerdt_types::{Amount, Parameters, TableRead, encode};
 use serde_json::Value;
-use std::fs;
+use std::{fs, sync::Arc};
 
 #[tokio::test]
 async fn a_quorum_approves_a_parameter_and_a_cap_that_each_validator_has_measured() {
@@ -95,4 +98,32 @@ async fn commands_use_the_changed_fee_and_bond() {
         account.unwrap().value.is_some_and(|account| account.balance == Amount::ZERO)
     })
     .await;
+}
+
+#[tokio::test]
+async fn an_error_after_a_withdrawal_says_that_it_is_saved() {
+    for command in ["rules", "validator-set"] {
+        let (operator, mut genesis) = (create_signer(100), create_genesis());
+        genesis.balances.extend([(operator.get_account(), BALANCE)]);
+        let network = Network::start_with_genesis(genesis.clone()).await;
+        let directory = tempfile::tempdir().unwrap();
+        let directory = directory.path();
+        write_genesis(&directory.join("genesis.json"), &genesis).unwrap();
+        write_key(&directory.join("key"), &operator.key).unwrap();
+        let config = format!("genesis = 'genesis.json'\nvalidator_urls = {:?}", network.urls);
+        fs::write(directory.join("client.toml"), config).unwrap();
+        // Once the withdrawal has a receipt, queries of other tables fail.
+        network.set_all_faults(Fault::Forge(Arc::new(|chain, query| {
+            let prefix = Receipts::get_prefix_range(&()).start;
+            if query.ranges.iter().any(|range| !range.start.starts_with(&prefix))
+                && !chain.get_state().scan_rows::<Receipts>(&(), 1).unwrap().is_empty()
+            {
+                return Vec::new();
+            }
+            encode(&chain.create_reply(chain.get_height(), query))
+        })));
+        let arguments = format!("{command} withdraw --operator-key-file key --config client.toml");
+        let error = run_failing_command(directory, &arguments).await;
+        assert!(error.contains("the withdrawal is saved, but"), "{command}: {error}");
+    }
 }
