@@ -1,4 +1,4 @@
-# Acknowledgements of wiped validators made a result stored with too few shards
+# Acknowledgements of wiped validators made a result stored with too few shards (open)
 
 **Found by** the tester of shards, a model. Release 0.4.0 has it too.
 
@@ -7,23 +7,18 @@ wiped in turn, and each reported `results: complete` first. The executor returne
 `stored` with one shard of the two required, and `result get --no-recompute` failed.
 
 **Cause.** The repair skipped a pending encoding even if the validator had acknowledged it, and nothing withdraws an acknowledgement.
+A validator that has lost the chunks of a pending data file also reports `complete`, although it does copy them.
 
-**Fix.** A shard that a validator has acknowledged and lacks counts as missing, and is rebuilt at once. A failed download is repeated when
-another holder acknowledges or the encoding is stored, and otherwise after 5 minutes, or 16 s while a holder does not reply. An uploader may
-never complete its encoding, so after five upload periods the shard counts as lost, and only the 5 minutes apply.
+**Failed attempt** (926d98b, undone). An acknowledged shard or chunk counted as missing and was rebuilt at once. A shard counted as lost after
+five upload periods, so that an abandoned upload could not keep a validator incomplete, and the bug returned after that time.
+The tester of repairs, a model, found three regressions. The first is worse than the bug, because it endangers stored results.
 
-Data files had the same untrue report, although their chunks were copied. The chunks of a pending file that the validator has acknowledged
-now count as missing until it has them, or until the file is abandoned after 16,384 blocks.
+| Regression | Effect | Untried remedy |
+|---|---|---|
+| pending-delays-stored-repair | With one validator paused and 40 pending results, 0 of 10 stored shards were rebuilt in 150 s, instead of all in 7 s | Rebuild stored encodings first, and skip pending ones with fewer than f+1 other holders |
+| complete-while-rebuildable | A disk that was full until the timeout made rebuildable shards `lost`, and the status `complete` | Expire a shard only after a failed download |
+| abandoned-upload-blocks-change | An abandoned data file made `validator-set approve` refuse a safe change | Leave pending uploads out of the flags that `approve` reads |
 
-**Cost.** A wiped validator can report `repairing` for 15 minutes longer, counted from its latest start. For a data file of which no other
-validator has a copy, that lasts until the file is abandoned.
+**To try.** Withdraw the acknowledgement on the ledger.
 
-**Still open** (`wiped-acknowledgements-count`). After the timeout the status is `complete` with `1 lost`, and the acknowledgement still
-counts. A full fix withdraws it on the ledger, which was not attempted.
-
-**Rejected.** Reporting `repairing` until the encoding is deleted. An uploader that sends one shard could then keep a wiped validator
-incomplete for the whole retention period.
-
-**Test.** `an_acknowledged_shard_is_missing_while_its_encoding_is_pending`, `an_acknowledged_shard_is_rebuilt_while_its_encoding_is_pending`,
-`an_acknowledged_chunk_is_missing_while_its_data_file_is_pending` and `an_encoding_that_stays_pending_does_not_keep_the_repair_incomplete`.
-`acknowledgements_of_lost_shards_do_not_make_an_encoding_stored` is the expected failure.
+**Test.** `acknowledgements_of_lost_shards_do_not_make_an_encoding_stored`, an expected failure.

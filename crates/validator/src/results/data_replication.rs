@@ -69,22 +69,12 @@ pub(super) async fn run_replication(service: &Arc<Service>) -> anyhow::Result<In
             continue;
         }
         let min_height = service.node.get_executed_state().get_height();
-        let operator_key = service.node.get_operator_key().get_public_key();
         let files = service.run_blocking(review_files).await?;
         let (mut old_handles, mut missing_count) = (std::mem::take(&mut handles), 0);
         for (&id, &(ref manifest, availability)) in &files {
             let is_pending = availability != Availability::Stored;
             let chunk_count = service.data_files.list_missing_chunks(manifest).len();
-            // Its acknowledgement of a pending file still counts towards the quorum.
-            let is_required = match availability {
-                Availability::Acknowledged if chunk_count > 0 => {
-                    let upload = service.node.get_executed_state().get_row::<DataUploads>(&id)?;
-                    // Without a row, the file may have been stored since `review_files`.
-                    upload.is_none_or(|upload| upload.acknowledgers.contains(&operator_key))
-                }
-                _ => !is_pending,
-            };
-            missing_count += if is_required { chunk_count } else { 0 };
+            missing_count += if is_pending { 0 } else { chunk_count };
             if is_pending || chunk_count > 0 {
                 let handle = old_handles.remove(&(id, availability)).unwrap_or_else(|| {
                     tasks.spawn(replication.clone().replicate_file(manifest.clone(), availability))

@@ -21,19 +21,6 @@ const LOST_RETRY_INTERVAL: Duration = Duration::from_secs(300);
 /// The passes in a row that download nothing while offers wait. Their shards cost 1/(f+1) of a repair.
 const MAX_DEFERRED_PASS_COUNT: u32 = 60;
 
-/// How long an acknowledged shard of a pending encoding counts as missing, in upload periods. That
-/// exceeds a hold period and the first deadline (R8, R10). An uploader may never complete it.
-const PENDING_TIMEOUT_PERIOD_COUNT: u64 = 5;
-
-/// The repair of an acknowledged shard of a pending encoding.
-struct PendingRepair {
-    /// From this height the shard counts as lost instead of missing.
-    timeout_height: Height,
-    acknowledgement_count: usize,
-    /// The earliest next download, unless `acknowledgement_count` changes.
-    retry_time: Instant,
-}
-
 /// The repair of the shards that one list of holders assigns to this validator.
 struct Repair<'a> {
     service: &'a Arc<Service>,
@@ -42,7 +29,6 @@ struct Repair<'a> {
     /// The encodings of which all validators together served too few shards, and when. A bad
     /// encoding ends so, because nobody can rebuild its shards.
     loss_times: BTreeMap<EncodingNumber, Instant>,
-    pending_repairs: BTreeMap<EncodingNumber, PendingRepair>,
     /// The height of the state that the latest pass has read.
     state_height: Height,
     deferred_pass_count: u32,
@@ -80,7 +66,6 @@ impl<'a> Repair<'a> {
             holders,
             planner,
             loss_times: BTreeMap::new(),
-            pending_repairs: BTreeMap::new(),
             state_height: 0,
             deferred_pass_count: 0,
             repaired_count: 0,
@@ -99,13 +84,8 @@ impl<'a> Repair<'a> {
             let plan = planner.lock().plan_pass(&service.shards, &state)?;
             service.confirm_handover(&state, position, &plan).map(|()| plan)
         };
-        let RepairPlan { mut missing_count, mut due_numbers, acknowledgement_counts, .. } =
+        let RepairPlan { mut missing_count, due_numbers, .. } =
             self.service.run_blocking(plan_pass).await?;
-        self.update_pending_repairs(acknowledgement_counts);
-        let now = Instant::now();
-        due_numbers.retain(|number| {
-            self.pending_repairs.get(number).is_none_or(|repair| repair.retry_time <= now)
-        });
         self.publish_status(missing_count)?;
         if self.service.shard_window.available_permits() == 0
             && self.deferred_pass_count < MAX_DEFERRED_PASS_COUNT
@@ -119,14 +99,6 @@ impl<'a> Repair<'a> {
         let mut is_successful = true;
         while let Some(outcomes) = batches.try_next().await? {
             for (number, outcome) in outcomes {
-                if let Err(DownloadError::TooFewShards { have_all_replied, .. }) = outcome
-                    && let Some(repair) = self.pending_repairs.get_mut(&number)
-                {
-                    let is_lost = have_all_replied || repair.timeout_height <= self.state_height;
-                    let delay = if is_lost { LOST_RETRY_INTERVAL } else { MAX_PASS_INTERVAL };
-                    repair.retry_time = Instant::now() + delay;
-                    continue;
-                }
                 match outcome {
                     Ok(()) => self.repaired_count += 1,
                     Err(DownloadError::BadEncoding) => self.bad_encoding_count += 1,
@@ -139,35 +111,14 @@ impl<'a> Repair<'a> {
                     }
                 }
                 self.planner.lock().incomplete_numbers.remove(&number);
-                missing_count -= usize::from(self.pending_repairs.remove(&number).is_none());
+                missing_count -= 1;
             }
             self.publish_status(missing_count)?;
         }
         Ok(is_successful)
     }
 
-    /// Keeps one [`PendingRepair`] for each of `acknowledgement_counts`.
-    fn update_pending_repairs(&mut self, acknowledgement_counts: BTreeMap<EncodingNumber, usize>) {
-        let period_blocks = self.service.node.get_genesis().parameters.compute_upload_blocks();
-        let timeout_height = self.state_height + PENDING_TIMEOUT_PERIOD_COUNT * period_blocks;
-        let (old_repairs, now) = (std::mem::take(&mut self.pending_repairs), Instant::now());
-        for (number, acknowledgement_count) in acknowledgement_counts {
-            let old = old_repairs.get(&number);
-            let unchanged = old.filter(|old| old.acknowledgement_count == acknowledgement_count);
-            let repair = PendingRepair {
-                timeout_height: old.map_or(timeout_height, |old| old.timeout_height),
-                acknowledgement_count,
-                retry_time: unchanged.map_or(now, |old| old.retry_time),
-            };
-            self.pending_repairs.insert(number, repair);
-        }
-    }
-
-    /// `missing_count` excludes `pending_repairs`.
     fn publish_status(&self, missing_count: usize) -> std::io::Result<()> {
-        let is_expired = |repair: &&PendingRepair| repair.timeout_height <= self.state_height;
-        let expired_count = self.pending_repairs.values().filter(is_expired).count();
-        let missing_count = missing_count + self.pending_repairs.len() - expired_count;
         let summary = if missing_count == 0 { "complete" } else { "repairing" };
         let shortage = self.service.find_disk_shortage()?;
         let is_complete = missing_count == 0 && shortage.is_none();
@@ -180,7 +131,7 @@ impl<'a> Repair<'a> {
             self.service.shards.log.count_shards(),
             self.repaired_count,
             self.bad_encoding_count,
-            self.loss_times.len() + expired_count,
+            self.loss_times.len(),
             self.service.dispersal_count.load(Ordering::Relaxed),
         );
         self.service.node.set_component_status(STATUS_COMPONENT, description);

@@ -25,14 +25,11 @@ pub struct RepairPlanner {
 /// The outcome of one pass.
 #[derive(Default)]
 pub struct RepairPlan {
-    /// The stored or overdue encodings that lack a shard here, except `acknowledgement_counts`.
+    /// The stored or overdue encodings that lack a shard here.
     pub missing_count: usize,
     /// The lowest height at which one of them was stored.
     pub min_stored_height: Option<Height>,
-    /// The pending encodings that lack a shard which this holder has acknowledged, each with the
-    /// number of its acknowledgements.
-    pub acknowledgement_counts: BTreeMap<EncodingNumber, usize>,
-    /// Those of both kinds to rebuild now, ascending.
+    /// Those to rebuild now, ascending.
     pub due_numbers: Vec<EncodingNumber>,
 }
 
@@ -83,32 +80,19 @@ impl RepairPlanner {
         // A backlog of encodings that too few validators hold must not cost a read each per pass.
         let required_count =
             ShardCommitment::compute_required_count(self.position.holder_count as u16);
-        let position = self.position;
-        let find_acknowledged_group = |number: EncodingNumber| {
-            groups.get(&(number / GROUP_SIZE)).filter(|group| {
-                let bits = group.pending_bits & !group.get_awaited_bits(position.index);
-                bits & get_group_bit(number) != 0
-            })
-        };
-        let needs_check = |number: &EncodingNumber| {
+        let is_rebuildable = |number: &EncodingNumber| {
             groups.get(&(number / GROUP_SIZE)).is_none_or(|group| {
                 group.pending_bits & get_group_bit(*number) == 0
                     || group.count_acknowledgements(*number) >= required_count
-            }) || find_acknowledged_group(*number).is_some()
+            })
         };
         let mut plan = RepairPlan::default();
-        for number in Vec::from_iter(self.incomplete_numbers.extract_if(.., needs_check)) {
+        for number in Vec::from_iter(self.incomplete_numbers.extract_if(.., is_rebuildable)) {
             let Some(encoding) = state.get_row::<Encodings>(&number)? else { continue };
             if shards.has_own_shards(self.position, (number, &encoding)) {
                 continue;
             }
             self.incomplete_numbers.insert(number);
-            // The acknowledgement still counts towards the quorum (R2).
-            if let Some(group) = find_acknowledged_group(number) {
-                plan.acknowledgement_counts.insert(number, group.count_acknowledgements(number));
-                plan.due_numbers.push(number);
-                continue;
-            }
             let is_due = match encoding.stored_height {
                 Some(height) => height + GRACE_BLOCKS <= state.get_height(),
                 // Its uploader stopped part-way, and the repair completes the quorum (R8).
