@@ -14,3 +14,6 @@ A foreign file or a diverging change fails a later read instead of the current o
 **Limit.** A worker cannot start while the disk is stalled.
 
 **Test.** `watch_reads_while_a_write_of_the_height_file_blocks`.
+
+That test once failed under load, because it stalled the disk as soon as a height was stored. The check of the accounts stores one before
+the watcher has started, so the test met the limit above. A stall immediately after that write reproduced the failure. It now waits for the watcher's first counts.

@@ -98,8 +98,12 @@ async fn watch_reads_while_a_write_of_the_height_file_blocks() {
         chain.get_height()
     };
     let mut command = create_watch_command(directory, &network.urls);
-    command.env("LD_PRELOAD", library_path).stdout(Stdio::null()).stderr(Stdio::null());
-    let _watcher = command.spawn().unwrap();
+    let counts_path = directory.join("counts");
+    command.stdout(fs::File::create(&counts_path).unwrap()).stderr(Stdio::null());
+    let _watcher = command.env("LD_PRELOAD", library_path).spawn().unwrap();
+    // The check of the accounts stores a height before the watcher has loaded the file.
+    wait_until("the watcher has started", async || !fs::read(&counts_path).unwrap().is_empty())
+        .await;
     wait_until("a height is stored", async || read_stored_height(directory) > 0).await;
 
     fs::write(directory.join("stall"), "").unwrap();
