@@ -9,5 +9,7 @@
   window's deadline is more than `base_window_blocks` away (S8).
 - **Cost:** The loser of a game on such a job loses its whole bond. The share is burned if nothing is replayed. A bond stays locked during a
   dispute. After a loser got its share back, it stays locked for `base_window_blocks` and any paid extensions (C10).
+- **Remainder:** The owner's rate also sets how long [a silent liar's dispute](silent-dispute-locks-challenge-bond.md) lasts, and a verifier's
+  [first claim](first-claim-in-long-window-locks-bond.md) stays locked for the whole window. Both are open.
 - **Tests:** `a_won_dispute_of_a_job_with_a_long_window_prevents_no_challenge` and
   `random_disputes_in_long_windows_keep_every_bond_posted_or_under_a_lien`.

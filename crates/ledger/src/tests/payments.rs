@@ -1,7 +1,9 @@
 //! The check of payment runs for jobs that another batch has paid.
 
 use super::support::*;
-use crate::run_checks::{BLOCK_TURN_COUNT, TURN_JOB_COUNT, VERSION_4_BLOCK_TURN_COUNT};
+use crate::run_checks::{
+    BLOCK_TURN_COUNT, TURN_JOB_COUNT, VERSION_4_BLOCK_TURN_COUNT, VERSION_4_EXCLUSION_INDEX,
+};
 use gerdt_store::{MemoryDisk, Store, StoreConfig};
 use gerdt_vm::{Outcome, Status};
 use std::ops::Range;
@@ -329,6 +331,24 @@ fn release_0_4_0_cannot_record_a_run_of_a_batch_that_excludes_it() {
         chain.complete_observed_run(batch);
         assert_eq!(chain.record_run(batch, "old").err(), expected, "payout {payout:#x}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue old-client-run-precedes-exclusion")]
+fn release_0_4_0_cannot_record_a_run_while_the_check_that_excludes_it_is_pending() {
+    let mut chain = create_chain(5);
+    let batch = chain.insert_batch(SUBMITTER, &create_specs(0..1), 0x4744_5433_7fff_ffff);
+    chain.advance_blocks(1);
+    let (name, observed_height) = ("new".into(), chain.height);
+    let action = Action::RecordObservedRun { batch, name, timestamp_s: 0, observed_height };
+    chain.submit_action(SUBMITTER, action).unwrap();
+    _ = chain.record_run(batch, "old");
+    chain.advance_blocks(2);
+    assert!(chain.is_run_published(batch, "new"));
+    let control =
+        chain.get_row::<PaymentControls>(&JobId { batch, index: VERSION_4_EXCLUSION_INDEX });
+    assert_eq!(control.decision, PaymentDecision::ExcludeVersion4Readers);
+    assert!(!chain.is_run_published(batch, "old"), "known issue old-client-run-precedes-exclusion");
 }
 
 #[test]

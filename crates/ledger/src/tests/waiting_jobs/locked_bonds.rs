@@ -381,6 +381,82 @@ fn a_confirmation_after_a_dispute_prevents_no_challenge() {
     assert_eq!(result, Ok(()));
 }
 
+/// Submits [`JOB`] with a declared rate of one step a second, while `account` has the only worker.
+/// `submit_claims` posts the bond of [`VERIFIER`] on it. With no other funds, the verifier then
+/// challenges another owner's lie in every block. Returns whether the ledger accepts that in time.
+fn challenge_during_slow_job(
+    (account, role): (AccountId, Role),
+    submit_claims: fn(&mut TestChain, &History),
+) -> bool {
+    let elf = create_program(300);
+    let specs = [create_job_spec(0, hash_program(&elf), 1000)];
+    let truth = History::execute_job(&elf, &specs[0]);
+    let mut chain = TestChain::new(create_genesis(1));
+    chain.apply_action(SUBMITTER, create_upload(&elf));
+    chain.apply_action(account, create_registration(role, 1, 1));
+    chain.submit_rated_batch(SUBMITTER, &specs, &[VERIFIER], Some(1));
+    while chain.get_job().lease.is_none() && !chain.get_job_state(JOB).is_claimable {
+        assert!(chain.height < TIMEOUT_BLOCKS, "{JOB:?} is neither leased nor claimable");
+        chain.advance_blocks(1);
+    }
+    submit_claims(&mut chain, &truth);
+    chain.advance_blocks(1);
+    let amount = chain.get_account(VERIFIER).balance - Amount::from_units(20);
+    chain.apply_action(VERIFIER, Action::Transfer { recipient: SUBMITTER, amount });
+
+    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 2, 2));
+    chain.submit_owned_batch(WATCHER, &specs, &[VERIFIER]);
+    chain.advance_blocks(1);
+    let job = JobId { batch: 1, index: 0 };
+    let lie = chain.create_trace(&truth.forge_run(100, 300, 0));
+    chain.apply_action(EXECUTOR, create_claim(job, &lie));
+    while chain.get_row::<Jobs>(&job).settlement.is_none() {
+        assert!(chain.height < TIMEOUT_BLOCKS, "{job:?} does not settle");
+        match chain.submit_action(VERIFIER, create_claim(job, &chain.create_trace(&truth))) {
+            Err(Refusal::InsufficientFunds { .. }) => chain.advance_blocks(1),
+            result => return result.map(|_| true).unwrap(),
+        };
+    }
+    false
+}
+
+#[test]
+#[should_panic(expected = "known issue silent-dispute-locks-challenge-bond")]
+fn a_dispute_of_a_slow_job_with_a_silent_liar_prevents_no_challenge() {
+    let is_accepted = challenge_during_slow_job((EXECUTOR, Role::Executor), |chain, truth| {
+        chain.claim_history(EXECUTOR, &truth.forge_run(100, 300, 0));
+        chain.claim_history(VERIFIER, truth);
+    });
+    assert!(is_accepted, "known issue silent-dispute-locks-challenge-bond");
+}
+
+#[test]
+fn a_won_game_of_a_slow_job_prevents_no_challenge() {
+    assert!(challenge_during_slow_job((EXECUTOR, Role::Executor), |chain, truth| {
+        let liar = chain.claim_history(EXECUTOR, &truth.forge_run(100, 300, 0));
+        let players = [liar, chain.claim_history(VERIFIER, truth)];
+        let (sender, refutation) = chain.plan_refutations(&players).remove(0);
+        chain.apply_action(sender, refutation);
+    }));
+}
+
+#[test]
+#[should_panic(expected = "known issue first-claim-in-long-window-locks-bond")]
+fn a_first_claim_of_a_slow_job_prevents_no_challenge() {
+    let is_accepted = challenge_during_slow_job((VERIFIER, Role::Watcher), |chain, truth| {
+        chain.claim_history(VERIFIER, truth);
+    });
+    assert!(is_accepted, "known issue first-claim-in-long-window-locks-bond");
+}
+
+#[test]
+fn a_confirmation_of_a_slow_job_prevents_no_challenge() {
+    assert!(challenge_during_slow_job((EXECUTOR, Role::Executor), |chain, truth| {
+        chain.claim_history(EXECUTOR, truth);
+        chain.claim_history(VERIFIER, truth);
+    }));
+}
+
 /// No owner can prolong the lock of these jobs' bonds, or they have no verifier.
 #[test]
 fn the_loser_of_a_game_keeps_its_replay_share_if_no_verifier_bond_can_wait() {
