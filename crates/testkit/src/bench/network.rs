@@ -77,12 +77,12 @@ impl BenchNetwork {
                 devnet
             }
         };
-        devnet.start_network().await?;
+        let client = devnet.start_network().await?;
         let honest_nodes =
             devnet.get_manifest().nodes.iter().filter(|node| node.behavior.is_none());
         Ok(Self {
             honest_accounts: honest_nodes.map(|node| node.account).collect(),
-            client: devnet.create_client()?,
+            client,
             submitter: devnet.load_submitter()?,
             devnet,
             timeout: Duration::from_secs(options.timeout.into()),

@@ -18,7 +18,9 @@ const EXIT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 impl Devnet {
     /// Starts this machine's nodes, and returns once blocks flow and every worker is registered.
     /// Nodes on other hosts must be started there.
-    pub async fn start_network(&mut self) -> Result<()> {
+    ///
+    /// The returned client reads no state from before the workers' registrations.
+    pub async fn start_network(&mut self) -> Result<Client> {
         let client = self.create_client()?;
         for node in self.manifest.nodes.iter_mut().filter(|node| !node.is_running()) {
             node.pid = None;
@@ -27,7 +29,8 @@ impl Devnet {
         self.run_stage("blocks", wait_for_new_block(&client)).await?;
         self.run_stage("the authorization of watchers", self.authorize_watchers(&client)).await??;
         self.start_nodes(|node| node.host == LOCAL_HOST)?;
-        self.run_stage("the registration of workers", self.wait_for_workers(&client)).await?
+        self.run_stage("the registration of workers", self.wait_for_workers(&client)).await??;
+        Ok(client)
     }
 
     /// Returns when a node that was started on this machine has exited, with the end of its log.
