@@ -13,8 +13,12 @@ const OUTSIDER: AccountId = get_sybil(0);
 
 /// Creates a chain with `executor_count` one-core executors, whose accounts follow [`OUTSIDER`].
 fn create_chain(executor_count: usize, watch_cores: u64) -> (TestChain, Hash) {
+    create_chain_with_rules(executor_count, Parameters { watch_cores, ..Parameters::default() })
+}
+
+fn create_chain_with_rules(executor_count: usize, parameters: Parameters) -> (TestChain, Hash) {
     let mut chain = TestChain::new(Genesis {
-        parameters: Parameters { watch_cores, ..Parameters::default() },
+        parameters,
         validators: create_validators(100),
         ..create_genesis(executor_count + 1)
     });
@@ -188,7 +192,12 @@ fn a_denial_that_the_verifier_never_checks_is_unverified() {
 
 /// Returns a chain on which two false traces of [`JOB`] stand, and the executor whose lease is late.
 fn create_dispute_beside_late_lease() -> (TestChain, AccountId) {
-    let (mut chain, program) = create_chain(1, 64);
+    create_late_lease_dispute(Parameters::default().base_lease_blocks)
+}
+
+fn create_late_lease_dispute(base_lease_blocks: u64) -> (TestChain, AccountId) {
+    let parameters = Parameters { watch_cores: 64, base_lease_blocks, ..Parameters::default() };
+    let (mut chain, program) = create_chain_with_rules(1, parameters);
     let (executor, liar) = (get_sybil(1), EXECUTOR);
     chain.submit_rated_batch(SUBMITTER, &create_night(program, 1), &[], JOB_RATE);
     chain.advance_blocks(1);
@@ -223,20 +232,18 @@ fn a_late_executor_pays_no_penalty_if_the_window_reopens_just_before_its_expiry(
     end_dispute_before_expiry(false);
 }
 
-/// The job settles if `is_leader_right`, and its window opens again otherwise. The executor sends
-/// its claim again every 8 blocks, as the daemon does.
-fn end_dispute_before_expiry(is_leader_right: bool) {
-    let (mut chain, executor) = create_dispute_beside_late_lease();
+/// The timer fires after the lease's `deadline_height` (T4), so a copy of `chain` measures its height.
+fn measure_expiry_height(chain: &TestChain, executor: AccountId) -> u64 {
+    let mut chain = chain.clone();
     while !chain.list_tasks(executor).is_empty() {
         assert!(chain.height < 6 * JOB_BLOCKS, "the lease does not expire");
         chain.advance_blocks(1);
     }
-    // The timer fires after the lease's `deadline_height` (T4), so a first run measures its height.
-    let expiry_height = chain.height;
-    let (mut chain, executor) = create_dispute_beside_late_lease();
-    let trace = create_night_trace(if is_leader_right { 7 } else { 9 });
-    chain.advance_to_height(expiry_height - 6);
-    chain.assert_refused(executor, create_claim(JOB, &trace), Refusal::WindowClosed);
+    chain.height
+}
+
+/// Decides the first requested segment replay in favour of `trace`.
+fn certify_segment_replay(chain: &mut TestChain, trace: &Trace) {
     let [ReplayTarget::Segment { segment_index, start_hash }, ..] = chain.list_replay_targets()[..]
     else {
         panic!("expected a segment replay")
@@ -244,6 +251,17 @@ fn end_dispute_before_expiry(is_leader_right: bool) {
     let end_hash = trace.get_end_hash(segment_index as usize);
     let statement = ReplayStatement::Segment { job: JOB, segment_index, start_hash, end_hash };
     chain.certify_statement(&statement);
+}
+
+/// The job settles if `is_leader_right`, and its window opens again otherwise. The executor sends
+/// its claim again every 8 blocks, as the daemon does.
+fn end_dispute_before_expiry(is_leader_right: bool) {
+    let (mut chain, executor) = create_dispute_beside_late_lease();
+    let expiry_height = measure_expiry_height(&chain, executor);
+    let trace = create_night_trace(if is_leader_right { 7 } else { 9 });
+    chain.advance_to_height(expiry_height - 6);
+    chain.assert_refused(executor, create_claim(JOB, &trace), Refusal::WindowClosed);
+    certify_segment_replay(&mut chain, &trace);
     chain.advance_to_height(expiry_height + 2);
     let is_settled_early = chain.get_job().settlement.map(|row| row.height < expiry_height);
     assert_eq!(is_settled_early, is_leader_right.then_some(true));
@@ -256,6 +274,21 @@ fn end_dispute_before_expiry(is_leader_right: bool) {
     assert_eq!(chain.get_account(executor).penalties, Amount::ZERO);
     // An executor that does not answer within the extension still pays.
     assert!(silent_chain.get_account(executor).penalties > Amount::ZERO);
+}
+
+/// The daemon sends a refused claim again after 8 blocks, and the next block includes it.
+#[test]
+#[should_panic(expected = "known issue short-extension-fines-executor")]
+fn a_late_executor_has_time_for_its_next_claim_with_a_short_base_lease() {
+    let (mut chain, executor) = create_late_lease_dispute(10);
+    let (expiry_height, trace) = (measure_expiry_height(&chain, executor), create_night_trace(7));
+    chain.advance_to_height(expiry_height - 6);
+    chain.assert_refused(executor, create_claim(JOB, &trace), Refusal::WindowClosed);
+    certify_segment_replay(&mut chain, &trace);
+    chain.advance_to_height(expiry_height + 2);
+    _ = chain.submit_action(executor, create_claim(JOB, &trace));
+    let penalties = chain.get_account(executor).penalties;
+    assert_eq!(penalties, Amount::ZERO, "known issue short-extension-fines-executor");
 }
 
 /// A decline has no expiry, so anyone can copy it from its block.
