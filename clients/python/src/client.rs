@@ -5,10 +5,11 @@ use crate::runtime::{Runtime, load_amount_format, run_computation};
 use gerdt_client::{
     BatchPlan, BatchRequest, Client, ClientConfig, ClientError, EventDeclaration, Signer,
 };
-use gerdt_formats::{
-    JobList, ProgramOptions, SampleOptions, TableError, choose_rates, export_payments,
-    read_chain_jobs, validate_sample,
+use gerdt_jobs_file::{
+    JobList, ProgramOptions, SampleOptions, TableError, choose_rates, read_chain_jobs,
+    validate_sample,
 };
+use gerdt_payments::export_payments;
 use gerdt_types::{AmountFormat, BatchNumber, Genesis};
 use gerdt_vm::SharedData;
 use pyo3::prelude::*;

@@ -1,7 +1,7 @@
 //! Maps the client's errors to the exception classes of `gerdt.errors`.
 
 use gerdt_client::{BatchError, ClientError, EvidenceError, TransferError, WriteError};
-use gerdt_formats::ExportError;
+use gerdt_payments::ExportError;
 use pyo3::{PyErr, PyTypeInfo, import_exception};
 use std::fmt::Display;
 

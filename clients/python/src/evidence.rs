@@ -4,7 +4,7 @@ use crate::client::encode_json;
 use crate::error::{ConfigError, Error, InvalidInputError, VerificationError};
 use crate::runtime::{Runtime, load_amount_format};
 use gerdt_client::files::load_genesis;
-use gerdt_formats::{BankDetails, reconcile_payments};
+use gerdt_payments::{BankDetails, reconcile_payments};
 use gerdt_types::hash_program;
 use gerdt_vm::SharedData;
 use pyo3::prelude::*;

@@ -5,7 +5,7 @@ use gerdt_client::ReportRow;
 use gerdt_engine::{
     Cancellation, Engine, Execution, JobDefinition, JobOutput, LoadedProgram, SnapshotCache,
 };
-use gerdt_formats::JobList;
+use gerdt_jobs_file::JobList;
 use gerdt_types::{JobSpec, PROTOCOL_VERSION, hash_program, settle_outcome};
 use gerdt_vm::{MachineVersion, SharedData};
 use rayon::prelude::*;

@@ -54,7 +54,7 @@ impl Arguments {
         let index =
             jobs.iter().position(|row| row.eliminated_claims > 0).context("no lie was caught")?;
         let disputed_job = client.fetch_job_details(JobId { batch, index: index as u32 }).await?;
-        file.commit(|output| gerdt_formats::write_csv(output, &ReportRow::COLUMNS, &jobs))?;
+        file.commit(|output| gerdt_jobs_file::write_csv(output, &ReportRow::COLUMNS, &jobs))?;
         let summary = Summary { disputed_job, jobs, output: self.output };
         context.print_data(&summary, |stdout| write_summary(stdout, &summary))
     }

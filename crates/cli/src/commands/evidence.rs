@@ -10,9 +10,9 @@ use gerdt_client::{
     read_bundle, verify_evidence,
 };
 use gerdt_engine::{Cancellation, Engine, LoadedProgram};
-use gerdt_formats::{
+use gerdt_jobs_file::write_csv;
+use gerdt_payments::{
     BankDetails, PayoutUnit, Reconciliation, UnitConversion, reconcile_converted_payments,
-    write_csv,
 };
 use gerdt_reference::compute_output;
 use gerdt_types::{AmountFormat, JobId, hash_program};

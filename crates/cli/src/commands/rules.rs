@@ -8,7 +8,7 @@ use crate::json_file::{create_json, read_json};
 use crate::{context::Context, output::warn_without_quorum};
 use anyhow::{Context as _, Result, bail, ensure};
 use gerdt_client::{Client, Signer, decode_rows, files::read_key};
-use gerdt_formats::measure_programs;
+use gerdt_jobs_file::measure_programs;
 use gerdt_types::tables::{ActiveParameters, DefaultOwners, ProgramCaps, RuleApprovals, Table};
 use gerdt_types::{AccountId, Action, ChainId, Hash, Height, Parameters, Refusal, RuleChange};
 use serde::{Deserialize, Serialize};

@@ -5,7 +5,7 @@ use gerdt_client::{
     BatchError, BatchRequest, Client, ClientConfig, EventDeclaration, PaymentState,
     SubmissionState, files::write_key, verify_evidence,
 };
-use gerdt_formats::{
+use gerdt_payments::{
     ExportError, ExportRequest, ExportSummary, PaymentFormat, PayoutUnit, export_payments,
 };
 use gerdt_types::{tables::*, *};
@@ -442,7 +442,7 @@ async fn a_repeated_yen_export_with_another_unit_has_no_other_amounts() {
 }
 
 fn is_unit_conflict(result: &Result<ExportSummary, ExportError>) -> bool {
-    matches!(result, Err(ExportError::Unit(gerdt_formats::UnitError::Conflict(_))))
+    matches!(result, Err(ExportError::Unit(gerdt_payments::UnitError::Conflict(_))))
 }
 
 #[tokio::test]
@@ -1144,7 +1144,7 @@ async fn evidence_takes_only_the_latest_payout_unit() {
         let bundle =
             exchange.network.create_client().export_evidence(owner, "night").await.unwrap();
         for unit in units {
-            let conversion = gerdt_formats::UnitConversion::new(genesis, unit).unwrap();
+            let conversion = gerdt_payments::UnitConversion::new(genesis, unit).unwrap();
             let result =
                 conversion.convert_evidence(&mut verify_evidence(&bundle, genesis).unwrap());
             assert_eq!(result.is_ok(), unit == payout_unit, "{result:?}");
@@ -1157,7 +1157,7 @@ async fn list_accepted_units(exchange: &Exchange, run_id: &str) -> Vec<PayoutUni
     let (owner, genesis) = (create_signer(0).get_account(), exchange.client.get_genesis());
     let bundle = exchange.network.create_client().export_evidence(owner, "night").await.unwrap();
     Vec::from_iter([PayoutUnit::Minor, PayoutUnit::Hundredths].into_iter().filter(|&unit| {
-        let conversion = gerdt_formats::UnitConversion::new(genesis, Some(unit)).unwrap();
+        let conversion = gerdt_payments::UnitConversion::new(genesis, Some(unit)).unwrap();
         let mut evidence = verify_evidence(&bundle, genesis).unwrap();
         conversion.convert_evidence(&mut evidence).is_ok()
             && conversion.validate_run(&evidence, run_id).is_ok()
@@ -1184,11 +1184,11 @@ async fn evidence_refuses_the_unconverted_file_of_a_run_that_records_a_unit() {
     let (owner, genesis) = (create_signer(0).get_account(), exchange.client.get_genesis());
     let bundle = exchange.network.create_client().export_evidence(owner, "night").await.unwrap();
     let (mut evidence, paths) = (verify_evidence(&bundle, genesis).unwrap(), [export.output_path]);
-    let error = gerdt_formats::reconcile_payments(&paths, &evidence, None).unwrap_err();
+    let error = gerdt_payments::reconcile_payments(&paths, &evidence, None).unwrap_err();
     assert!(error.to_string().contains("--payout-unit"), "{error}");
     // Release 0.3.0 records no unit.
     evidence.unit_transfer_amounts.clear();
-    gerdt_formats::reconcile_payments(&paths, &evidence, None).unwrap();
+    gerdt_payments::reconcile_payments(&paths, &evidence, None).unwrap();
 }
 
 #[tokio::test]
@@ -1211,11 +1211,11 @@ async fn evidence_accepts_an_unconverted_file_from_before_a_repeated_export() {
     let sent_path = exchange.directory.path().join("sent.csv");
     fs::write(&sent_path, fs::read_to_string(&paths[0]).unwrap().replace(",42,", ",0.42,"))
         .unwrap();
-    gerdt_formats::reconcile_payments(&[sent_path], &evidence, None).unwrap();
-    let conversion = gerdt_formats::UnitConversion::new(genesis, payout_unit).unwrap();
+    gerdt_payments::reconcile_payments(&[sent_path], &evidence, None).unwrap();
+    let conversion = gerdt_payments::UnitConversion::new(genesis, payout_unit).unwrap();
     conversion.convert_evidence(&mut evidence).unwrap();
     conversion.format.run_scoped(|| {
-        gerdt_formats::reconcile_converted_payments(&paths, &evidence, None, payout_unit).unwrap()
+        gerdt_payments::reconcile_converted_payments(&paths, &evidence, None, payout_unit).unwrap()
     });
 }
 
@@ -1243,7 +1243,7 @@ async fn evidence_refuses_the_unconverted_file_of_an_interrupted_export() {
     let (owner, genesis) = (create_signer(0).get_account(), exchange.client.get_genesis());
     let bundle = exchange.network.create_client().export_evidence(owner, "night").await.unwrap();
     let evidence = verify_evidence(&bundle, genesis).unwrap();
-    let result = gerdt_formats::reconcile_payments(&[export.output_path], &evidence, None);
+    let result = gerdt_payments::reconcile_payments(&[export.output_path], &evidence, None);
     assert!(result.unwrap_err().to_string().contains("--payout-unit"));
 }
 
@@ -1262,7 +1262,7 @@ async fn evidence_accepts_the_file_of_release_0_3_0_after_an_interrupted_export(
     let client = exchange.network.create_client();
     let bundle = client.export_evidence(owner.get_account(), "night").await.unwrap();
     let evidence = verify_evidence(&bundle, client.get_genesis()).unwrap();
-    gerdt_formats::reconcile_payments(&[export.output_path], &evidence, None)
+    gerdt_payments::reconcile_payments(&[export.output_path], &evidence, None)
         .expect("known issue early-unit-invalidates-old-file");
 }
 
@@ -1328,7 +1328,7 @@ fn the_heading_of_the_limit_has_no_sign_of_another_currency() {
     for (currency, sign, is_valid) in cases {
         let genesis = gerdt_types::Genesis { currency: currency.into(), ..create_genesis() };
         let file = [b"job_id,beneficiary,kernel,limit (", sign, b")\nj,b,scatter,9\n"].concat();
-        let result = gerdt_formats::read_chain_jobs(&file[..], None, Some(&genesis), false);
+        let result = gerdt_jobs_file::read_chain_jobs(&file[..], None, Some(&genesis), false);
         assert_eq!(result.is_ok(), is_valid, "{currency} {sign:?}");
     }
 }
@@ -1338,6 +1338,6 @@ fn the_heading_of_the_limit_has_no_sign_of_another_currency() {
 fn a_yuan_sign_in_gbk_is_refused_on_a_chain_in_dollars() {
     let genesis = gerdt_types::Genesis { currency: "USD".into(), ..create_genesis() };
     let file = b"job_id,beneficiary,kernel,limit (\xa3\xa4)\nj,b,scatter,9\n";
-    let result = gerdt_formats::read_chain_jobs(&file[..], None, Some(&genesis), false);
+    let result = gerdt_jobs_file::read_chain_jobs(&file[..], None, Some(&genesis), false);
     assert!(result.is_err(), "known issue legacy-sign-passes-for-other-currency");
 }

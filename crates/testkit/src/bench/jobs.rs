@@ -3,7 +3,7 @@
 
 use anyhow::{Context, Result, ensure};
 use gerdt_engine::workloads::{DEFAULT_RESULT_BYTES, Kernel};
-use gerdt_formats::{JobList, read_jobs};
+use gerdt_jobs_file::{JobList, read_jobs};
 use gerdt_types::{Amount, limits::MAX_BATCH_JOB_COUNT};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

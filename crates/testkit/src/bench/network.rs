@@ -4,7 +4,8 @@ use super::Distribution;
 use crate::devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole, ResourceUsage};
 use anyhow::Result;
 use gerdt_client::{BatchError, BatchRequest, Client, ClientConfig, Signer, WriteError};
-use gerdt_formats::{ExportRequest, JobList, PaymentFormat, export_payments};
+use gerdt_jobs_file::JobList;
+use gerdt_payments::{ExportRequest, PaymentFormat, export_payments};
 use gerdt_types::{AccountId, BatchNumber, tables::Workers};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -95,7 +96,7 @@ impl BenchNetwork {
         let parameters = &self.client.get_genesis().parameters;
         let name = format!("bench-{:016x}", rand::random::<u64>());
         let request = BatchRequest {
-            rates: gerdt_formats::choose_rates(&list, None, parameters, None)?,
+            rates: gerdt_jobs_file::choose_rates(&list, None, parameters, None)?,
             // Every batch has the same job ids.
             event: choose_event(&self.client, &name).await?,
             name,

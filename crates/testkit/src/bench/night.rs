@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use gerdt_client::ReportRow;
 use gerdt_engine::Engine;
-use gerdt_formats::JobList;
+use gerdt_jobs_file::JobList;
 use gerdt_reference::{ReferenceRun, execute_jobs};
 use gerdt_types::{
     Amount, Batch, BatchNumber, Hash, JobSpec, Parameters, ProgramRates,
@@ -183,7 +183,7 @@ fn measure_limits(options: &NightOptions, list: &JobList) -> Result<(u64, BTreeM
     if options.network.network.is_some() {
         return Ok((watch_cores, BTreeMap::new()));
     }
-    let speeds = gerdt_formats::measure_programs(list, None, &Parameters::default())?;
+    let speeds = gerdt_jobs_file::measure_programs(list, None, &Parameters::default())?;
     Ok((
         watch_cores,
         speeds.into_iter().map(|(program, speed)| (program, speed.min_rate)).collect(),

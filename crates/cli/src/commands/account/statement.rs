@@ -4,7 +4,7 @@ use super::funds::{Funds, fetch_funds};
 use crate::{context::Context, output::warn_without_quorum};
 use anyhow::Result;
 use gerdt_client::{Client, Verified};
-use gerdt_formats::write_csv;
+use gerdt_jobs_file::write_csv;
 use gerdt_types::tables::SubmitterAuthorizations;
 use gerdt_types::{AccountId, Height, Statement};
 use serde::Serialize;

@@ -3,7 +3,7 @@
 use crate::{context::Context, output::warn_without_quorum};
 use anyhow::Result;
 use gerdt_client::{Client, Verified};
-use gerdt_formats::write_csv;
+use gerdt_jobs_file::write_csv;
 use gerdt_types::tables::{AccountWorkers, Authorizations, Workers};
 use gerdt_types::{AccountId, Amount, Role, Worker, WorkerId};
 use serde::Serialize;

@@ -3,7 +3,7 @@
 use crate::{context::Context, output::warn_without_quorum};
 use anyhow::Result;
 use gerdt_client::{BatchRow, Verified};
-use gerdt_formats::write_csv;
+use gerdt_jobs_file::write_csv;
 
 pub async fn list_batches(context: &Context) -> Result<()> {
     let config = context.load_client_config()?;

@@ -18,7 +18,7 @@ use crate::{
 };
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{Client, files::read_file};
-use gerdt_formats::{JobList, ProgramOptions, SampleOptions, read_chain_jobs, validate_sample};
+use gerdt_jobs_file::{JobList, ProgramOptions, SampleOptions, read_chain_jobs, validate_sample};
 use gerdt_types::{BatchNumber, Genesis, limits::MAX_STEP_LIMIT};
 use gerdt_vm::{MAX_ELF_BYTES, SharedData};
 use std::{

@@ -4,7 +4,7 @@ use super::BatchArgument;
 use crate::{context::Context, output::warn_without_quorum};
 use anyhow::Result;
 use gerdt_client::ReportRow;
-use gerdt_formats::write_csv;
+use gerdt_jobs_file::write_csv;
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -9,7 +9,7 @@ use crate::{
 };
 use anyhow::{Result, bail};
 use gerdt_client::{BatchError, BatchRequest, Client, FundsEstimate, SubmittedBatch};
-use gerdt_formats::{JobList, choose_rates};
+use gerdt_jobs_file::{JobList, choose_rates};
 use gerdt_types::{AccountId, Amount, tables::Accounts};
 use gerdt_vm::MachineVersion;
 

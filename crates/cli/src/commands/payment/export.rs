@@ -3,7 +3,7 @@
 use crate::{commands::batch::BatchArgument, context::Context, output::print_message};
 use anyhow::{Result, bail};
 use gerdt_client::SubmissionState;
-use gerdt_formats::{ExportRequest, ExportSummary, PaymentFormat, PayoutUnit, export_payments};
+use gerdt_payments::{ExportRequest, ExportSummary, PaymentFormat, PayoutUnit, export_payments};
 use std::{
     io::{self, Write},
     path::{Path, PathBuf},

@@ -13,7 +13,7 @@ use crate::{
 };
 use anyhow::Result;
 use gerdt_client::{Payment, validate_complete};
-use gerdt_formats::write_csv;
+use gerdt_jobs_file::write_csv;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -4,7 +4,7 @@ use super::history::{Observation, ObservedTransfer};
 use super::load::{ConfirmedBatch, RecordingClient};
 use anyhow::Result;
 use gerdt_client::ClientConfig;
-use gerdt_formats::{ExportRequest, PaymentFormat, export_payments};
+use gerdt_payments::{ExportRequest, PaymentFormat, export_payments};
 use gerdt_types::{Amount, hash_value};
 use quick_xml::{Reader, events::Event};
 use std::{collections::BTreeSet, fs};

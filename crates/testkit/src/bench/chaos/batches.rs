@@ -7,7 +7,7 @@ use crate::bench::JobOptions;
 use anyhow::Result;
 use gerdt_client::{BatchRequest, Client, ReportRow, SubmittedBatch};
 use gerdt_engine::Engine;
-use gerdt_formats::{JobList, ProgramOptions, read_jobs};
+use gerdt_jobs_file::{JobList, ProgramOptions, read_jobs};
 use gerdt_reference::execute_jobs_with_data;
 use gerdt_types::tables::{Jobs, Traces};
 use gerdt_types::{Action, Amount, Height, JobId, JobStatus, SecretKey, Trace, Transaction};

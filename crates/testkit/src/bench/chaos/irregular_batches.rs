@@ -8,7 +8,7 @@ use crate::bench::JobOptions;
 use anyhow::Result;
 use gerdt_client::{BatchRequest, ReportRow};
 use gerdt_engine::{Cancellation, Engine, Execution, JobDefinition, LoadedProgram, SnapshotCache};
-use gerdt_formats::JobList;
+use gerdt_jobs_file::JobList;
 use gerdt_reference::execute_jobs;
 use gerdt_types::{
     Action, Amount, BatchNumber, BatchSpec, Genesis, JobSpec, JobStatus, Trace, TraceReference,

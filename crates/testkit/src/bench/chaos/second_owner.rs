@@ -6,7 +6,7 @@ use super::load::{ConfirmedBatch, POLL_INTERVAL, RecordingClient};
 use anyhow::Result;
 use gerdt_client::{BatchRequest, Client, ReportRow};
 use gerdt_engine::{Engine, workloads::Kernel};
-use gerdt_formats::{JobList, read_jobs};
+use gerdt_jobs_file::{JobList, read_jobs};
 use gerdt_reference::execute_jobs;
 use gerdt_types::{Action, JobSpec, JobStatus, Role, limits::MAX_STEP_LIMIT};
 use gerdt_worker::{Capacity, HonestHooks, WorkerRuntime, run_daemon};

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use futures::{FutureExt, StreamExt, stream};
 use gerdt_client::{BatchRequest, Signer, WriteOutcome};
 use gerdt_engine::Engine;
-use gerdt_formats::JobList;
+use gerdt_jobs_file::JobList;
 use gerdt_types::{
     Action, Amount, BatchNumber, Height, Refusal, Role, SecretKey, TableRow, TraceReference,
     Transaction, limits::MAX_QUERY_RANGE_COUNT, tables::Traces,

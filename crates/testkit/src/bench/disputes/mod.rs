@@ -16,7 +16,7 @@ use crate::devnet::{Devnet, DevnetOptions, NodeRole};
 use anyhow::{Result, ensure};
 use attack::Attack;
 use gerdt_client::{Client, ClientOptions};
-use gerdt_formats::JobList;
+use gerdt_jobs_file::JobList;
 use gerdt_types::{BatchNumber, Evidence, Job, Parameters, tables::Claims};
 use ordinary::OrdinaryJobs;
 use std::{cell::Cell, collections::BTreeMap};

@@ -4,7 +4,7 @@ use crate::adversary::Strategy;
 use crate::bench::{JobOptions, NetworkOptions};
 use anyhow::Result;
 use gerdt_engine::workloads::{Kernel, Workload};
-use gerdt_formats::JobList;
+use gerdt_jobs_file::JobList;
 use gerdt_types::{Amount, Parameters};
 use std::{num::NonZeroU32, path::PathBuf};
 

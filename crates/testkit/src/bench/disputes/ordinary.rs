@@ -11,7 +11,7 @@ use anyhow::Result;
 use futures::future::try_join_all;
 use gerdt_client::{Client, ReportRow, Signer, WriteError};
 use gerdt_engine::Engine;
-use gerdt_formats::JobList;
+use gerdt_jobs_file::JobList;
 use gerdt_reference::execute_jobs;
 use gerdt_types::limits::MAX_BATCH_JOB_COUNT;
 use gerdt_types::{Action, Amount, BatchNumber, BatchSpec, Job, JobSpec, hash_value};

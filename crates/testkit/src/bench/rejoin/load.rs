@@ -7,7 +7,7 @@ use anyhow::Result;
 use futures::{StreamExt, stream::FuturesUnordered};
 use gerdt_client::{BatchRequest, Client, Signer};
 use gerdt_engine::workloads::{Kernel, Workload};
-use gerdt_formats::JobList;
+use gerdt_jobs_file::JobList;
 use gerdt_types::BatchNumber;
 use std::{convert::Infallible, time::Duration};
 use tokio::sync::watch;

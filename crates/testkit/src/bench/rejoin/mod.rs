@@ -12,7 +12,7 @@ use crate::devnet::{Devnet, DevnetOptions, LOCAL_HOST};
 use anyhow::{Context, Result, ensure};
 use gerdt_client::ReportRow;
 use gerdt_engine::Engine;
-use gerdt_formats::JobList;
+use gerdt_jobs_file::JobList;
 use gerdt_reference::execute_jobs;
 use gerdt_validator::MIN_RETAINED_BLOCK_COUNT;
 use load::Load;

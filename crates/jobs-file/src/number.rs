@@ -8,7 +8,7 @@ const UNAMBIGUOUS_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '_', '\'',
 const ROUNDED_DIGIT_COUNT: usize = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum NumberError {
+pub enum NumberError {
     #[error("expected a number without a sign or unit")]
     Malformed,
     #[error(
@@ -23,22 +23,22 @@ pub(crate) enum NumberError {
     Overflow,
 }
 
-pub(crate) fn parse_integer(text: &str) -> Result<u64, NumberError> {
+pub fn parse_integer(text: &str) -> Result<u64, NumberError> {
     parse_scaled(text, 0)
 }
 
-pub(crate) fn parse_amount(text: &str) -> Result<Amount, NumberError> {
+pub fn parse_amount(text: &str) -> Result<Amount, NumberError> {
     parse_scaled(text, AmountFormat::get_current().decimal_count).map(Amount)
 }
 
 /// Like [`parse_amount`], for a file whose numbers have a decimal point. In a currency with three
 /// decimals, `250.000` is then the usual form of an amount, and not ambiguous.
-pub(crate) fn parse_point_amount(text: &str) -> Result<Amount, NumberError> {
+pub fn parse_point_amount(text: &str) -> Result<Amount, NumberError> {
     text.parse().or_else(|_| parse_amount(text))
 }
 
 /// Returns whether `text` is a number, valid or not, with at most a sign and a currency around it.
-pub(crate) fn resembles_number(text: &str) -> bool {
+pub fn resembles_number(text: &str) -> bool {
     const MAX_CURRENCY_LENGTH: usize = 3;
     let number = text.trim_matches(|character: char| !character.is_ascii_digit());
     let count_letters = |text: &str| text.chars().filter(|letter| letter.is_alphabetic()).count();

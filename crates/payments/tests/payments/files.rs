@@ -1,7 +1,7 @@
 //! Bank details and payment files.
 
 use gerdt_client::{BatchEvidence, EvidenceSummary, Payment, PaymentExport, PaymentState};
-use gerdt_formats::{BankDetails, Notice, PaymentFile, PaymentFormat, reconcile_payments};
+use gerdt_payments::{BankDetails, Notice, PaymentFile, PaymentFormat, reconcile_payments};
 use gerdt_types::{
     Amount, Hash, MAX_RUN_TIMESTAMP_S, PaymentRun, PublicKey, limits::MAX_NAME_BYTES,
 };

@@ -2,12 +2,10 @@
 
 use crate::{
     Iban,
-    damage::validate_value,
-    jobs::parse_name,
     scheme::{MAX_NAME_LENGTH, convert_text},
-    table::{Schema, TableError, TableRow, read_table},
 };
 use gerdt_client::files::FileError;
+use gerdt_jobs_file::{Schema, TableError, TableRow, parse_name, read_table, validate_value};
 use std::{collections::HashMap, fs::File, io::Read, path::Path};
 
 const SCHEMA: Schema = Schema {

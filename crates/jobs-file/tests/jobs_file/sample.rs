@@ -1,6 +1,6 @@
 //! A sample of the jobs reveals an absent input or data file.
 
-use gerdt_formats::{ProgramOptions, SampleError, SampleOptions, read_jobs, validate_sample};
+use gerdt_jobs_file::{ProgramOptions, SampleError, SampleOptions, read_jobs, validate_sample};
 use gerdt_vm::{
     SharedData,
     assembler::{

@@ -131,7 +131,7 @@ pub fn read_chain_jobs(
 }
 
 /// Accepts only text that stays text in a terminal, an XML file and a spreadsheet.
-pub(crate) fn parse_name(text: &str) -> Result<String, gerdt_types::Refusal> {
+pub fn parse_name(text: &str) -> Result<String, gerdt_types::Refusal> {
     validate_name("the value", text)?;
     validate_csv_name(text).map(|()| text.to_owned())
 }

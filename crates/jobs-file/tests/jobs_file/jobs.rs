@@ -1,7 +1,7 @@
 //! Reading `jobs.csv`.
 
 use gerdt_engine::workloads::{Kernel, Workload};
-use gerdt_formats::{ProgramOptions, read_jobs};
+use gerdt_jobs_file::{ProgramOptions, read_jobs};
 use gerdt_types::Amount;
 
 const CLEAN_FILE: &str =

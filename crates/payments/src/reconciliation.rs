@@ -6,16 +6,16 @@
 
 use crate::unit::{PayoutUnit, UnitError, validate_run_unit};
 use crate::{
-    Address, BankAccount, BankDetails, IbanError, Notice, PaymentFile, PaymentFormat, TableError,
+    Address, BankAccount, BankDetails, IbanError, Notice, PaymentFile, PaymentFormat,
     bank::parse_account,
     pain001::{Document, Profile},
     payments::{CSV_COLUMNS, NOTICE_COLUMN},
-    table::{Schema, read_table},
 };
 use gerdt_client::{
     BatchEvidence, Payment,
     files::{FileError, read_text},
 };
+use gerdt_jobs_file::{Schema, TableError, read_table};
 use jiff::civil::Date;
 use quick_xml::{Reader, escape::unescape, events::Event};
 use serde::Serialize;

@@ -1,6 +1,6 @@
 //! CSV tables: finding the header and the separator, and naming the position of an error.
 
-use crate::{Iban, number::resembles_number};
+use crate::number::resembles_number;
 use csv::{ByteRecord, ReaderBuilder};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use iso_currency::Currency;
@@ -163,7 +163,7 @@ pub enum TableError {
 }
 
 /// The columns of one kind of table.
-pub(crate) struct Schema {
+pub struct Schema {
     pub required: &'static [&'static str],
     pub optional: &'static [&'static str],
     /// Optional columns without a default. Their absence does not make an unknown column an error.
@@ -190,7 +190,7 @@ enum RowPattern {
 }
 
 /// A non-empty data row.
-pub(crate) struct TableRow<'a> {
+pub struct TableRow<'a> {
     pub line: u64,
     pub separator: u8,
     columns: &'a [Column],
@@ -198,7 +198,7 @@ pub(crate) struct TableRow<'a> {
 }
 
 /// Identifies a cell in an error, also after its row has been read.
-pub(crate) struct CellPosition<'a> {
+pub struct CellPosition<'a> {
     line: u64,
     column: usize,
     name: &'a str,
@@ -510,7 +510,7 @@ impl TableRow<'_> {
                 .map(String::from_utf8_lossy),
         );
         values.len() >= MIN_ROW_CELL_COUNT
-            && values.iter().any(|text| resembles_number(text) || text.parse::<Iban>().is_ok())
+            && values.iter().any(|text| resembles_number(text) || is_iban(text))
     }
 
     /// Rejects a truncated row, and a row whose cells an unquoted separator has shifted.
@@ -678,7 +678,7 @@ fn has_spaced_separators(cells: &[&[u8]]) -> bool {
 }
 
 /// Streams the data rows of `input` to `visit_row`. Titles above the header and empty rows are skipped.
-pub(crate) fn read_table(
+pub fn read_table(
     input: impl Read,
     schema: &Schema,
     mut visit_row: impl FnMut(&TableRow) -> Result<(), TableError>,
@@ -762,6 +762,11 @@ pub fn write_csv(
     writer.write_record(header).map_err(convert_error)?;
     rows.into_iter().try_for_each(|row| writer.serialize(row)).map_err(convert_error)?;
     writer.flush()
+}
+
+fn is_iban(text: &str) -> bool {
+    let text = text.split_whitespace().collect::<String>().to_ascii_uppercase();
+    iban_validation_rs::validate_iban_str(&text).is_ok()
 }
 
 fn create_reader<R: Read>(input: R, separator: u8) -> csv::Reader<R> {

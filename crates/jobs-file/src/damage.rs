@@ -74,7 +74,7 @@ define_pattern!(
 
 /// What a file's numeric columns and separator show about the locale of its numbers.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct NumberStyle {
+pub struct NumberStyle {
     separator: u8,
     has_decimal_comma: bool,
     has_decimal_point: bool,
@@ -83,7 +83,7 @@ pub(crate) struct NumberStyle {
 
 /// What the text cells of the `input` column show about each other.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct InputStyle {
+pub struct InputStyle {
     has_plain_number: bool,
     /// Some cell is no number in [`SPACE_FORMAT`], so spaces separate values.
     has_other_format: bool,
@@ -135,7 +135,7 @@ impl NumberStyle {
 
 /// A cell cannot be passed on as it is.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum Damage {
+pub enum Damage {
     #[error("it is a spreadsheet's error value")]
     FormulaError,
     #[error(
@@ -154,22 +154,18 @@ pub(crate) enum Damage {
 }
 
 /// Rejects what a spreadsheet shows in place of a formula's result.
-pub(crate) fn validate_value(text: &str) -> Result<(), Damage> {
+pub fn validate_value(text: &str) -> Result<(), Damage> {
     if FORMULA_ERROR.is_match(text) { Err(Damage::FormulaError) } else { Ok(()) }
 }
 
 /// Rejects an id that no longer identifies one job or beneficiary.
-pub(crate) fn validate_id(text: &str) -> Result<(), Damage> {
+pub fn validate_id(text: &str) -> Result<(), Damage> {
     validate_value(text)?;
     if EXPONENT_FORM.is_match(text) { Err(Damage::Rounded) } else { Ok(()) }
 }
 
 /// Rejects a job's `input` that a program in the C locale could misread.
-pub(crate) fn validate_input(
-    text: &str,
-    style: NumberStyle,
-    inputs: InputStyle,
-) -> Result<(), Damage> {
+pub fn validate_input(text: &str, style: NumberStyle, inputs: InputStyle) -> Result<(), Damage> {
     validate_value(text)?;
     if parse_integer(text) == Err(NumberError::Rounded) {
         return Err(Damage::Rounded);
@@ -212,7 +208,7 @@ pub(crate) fn validate_input(
 }
 
 /// The long numeric ids of a column, of which too many have only zeros after the 15th digit.
-pub(crate) struct RoundedIds {
+pub struct RoundedIds {
     pub long_count: usize,
     pub zeroed_count: usize,
     /// The index of the first row with such an id.
@@ -220,7 +216,7 @@ pub(crate) struct RoundedIds {
 }
 
 /// Returns the ids among `ids`, one per row, whose last digits a spreadsheet has zeroed.
-pub(crate) fn find_rounded_ids(ids: &[&str]) -> Option<RoundedIds> {
+pub fn find_rounded_ids(ids: &[&str]) -> Option<RoundedIds> {
     let is_long = |id: &str| {
         id.len() > SPREADSHEET_DIGIT_COUNT && id.bytes().all(|byte| byte.is_ascii_digit())
     };

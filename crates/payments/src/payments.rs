@@ -4,9 +4,9 @@ use crate::{
     BankAccount, BankDetails, MissingAccount, PaymentFormat,
     pain001::{Document, Profile},
     scheme::Transfer,
-    write_csv,
 };
 use gerdt_client::{Payment, PaymentExport};
+use gerdt_jobs_file::write_csv;
 use jiff::civil::Date;
 use std::io::{self, Write};
 

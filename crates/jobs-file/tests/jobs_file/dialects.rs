@@ -1,7 +1,7 @@
 //! Generated jobs files give the jobs of the clean file. Only an ambiguous one may be refused.
 
 use gerdt_engine::workloads::Kernel;
-use gerdt_formats::{ProgramOptions, read_jobs};
+use gerdt_jobs_file::{ProgramOptions, read_jobs};
 use gerdt_types::JobSpec;
 use rayon::prelude::*;
 

@@ -1,0 +1,5 @@
+//! Jobs files as users save them.
+
+mod dialects;
+mod jobs;
+mod sample;

@@ -1,0 +1,3 @@
+//! Payment files as banks read them.
+
+mod files;
