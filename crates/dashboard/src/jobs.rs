@@ -1,6 +1,6 @@
 //! One page of a batch's jobs.
 
-use super::snapshot::{BatchSnapshot, DisplayStatus, JobView};
+use crate::snapshot::{BatchSnapshot, DisplayStatus, JobView};
 use gerdt_client::PaymentState;
 use gerdt_types::{Amount, Job, JobStatus};
 use serde::{Deserialize, Serialize};

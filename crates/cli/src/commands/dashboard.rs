@@ -1,21 +1,8 @@
-//! `gerdt dashboard`: a read-only web page over the verifying client. See `docs/dashboard.md`.
-//!
-//! This process checks the proofs, aggregates and paginates. The browser receives totals and one
-//! page of jobs, so its work does not grow with the batch.
-
-mod clock;
-mod dispute;
-mod jobs;
-mod network;
-mod overview;
-mod projection;
-mod routes;
-mod snapshot;
+//! `gerdt dashboard`.
 
 use crate::context::Context;
 use anyhow::{Context as _, Result};
 use gerdt_validator::serve_connections;
-use routes::Dashboard;
 use std::{net::SocketAddr, num::NonZeroUsize};
 use tokio::net::TcpListener;
 
@@ -38,16 +25,8 @@ impl Arguments {
         let listener = TcpListener::bind(self.listen).await;
         let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
         let url = format!("http://{}/", listener.local_addr()?);
-        let network = network::start_polling(client.clone()).await;
-        let dashboard = Dashboard {
-            client,
-            owner,
-            cutoff: self.cutoff,
-            network,
-            snapshots: Default::default(),
-        };
+        let router = gerdt_dashboard::create_router(client, owner, self.cutoff).await;
         context.print_server_url(url);
-        let router = dashboard.into_router();
         serve_connections(listener, router, MAX_CONNECTION_COUNT, NonZeroUsize::MIN).await;
         Ok(())
     }

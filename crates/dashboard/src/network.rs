@@ -1,6 +1,6 @@
 //! The quorum, the validators' health and the measured block rate.
 
-use super::clock::LedgerClock;
+use crate::clock::LedgerClock;
 use gerdt_client::{Client, NetworkStatus, ValidatorHealth};
 use gerdt_types::Height;
 use serde::{Serialize, Serializer};

@@ -1,6 +1,6 @@
 //! A batch's finish against its cut-off. Times are Unix seconds, and past ones are certified.
 
-use super::overview::Total;
+use crate::overview::Total;
 use gerdt_types::Amount;
 use jiff::civil::Time;
 use serde::Serialize;

@@ -1,6 +1,6 @@
 //! The embedded assets and the JSON endpoints that they call.
 
-use super::{
+use crate::{
     dispute::fetch_dispute_sides,
     jobs::{JobPage, JobQuery, JobRow},
     network::NetworkView,
@@ -25,12 +25,12 @@ use tokio::sync::watch;
 
 /// The path, media type and content of each file.
 const ASSETS: [(&str, &str, &str); 6] = [
-    ("/", "text/html", include_str!("assets/index.html")),
-    ("/style.css", "text/css", include_str!("assets/style.css")),
-    ("/main.js", "text/javascript", include_str!("assets/main.js")),
-    ("/dom.js", "text/javascript", include_str!("assets/dom.js")),
-    ("/overview.js", "text/javascript", include_str!("assets/overview.js")),
-    ("/jobs.js", "text/javascript", include_str!("assets/jobs.js")),
+    ("/", "text/html", include_str!("../assets/index.html")),
+    ("/style.css", "text/css", include_str!("../assets/style.css")),
+    ("/main.js", "text/javascript", include_str!("../assets/main.js")),
+    ("/dom.js", "text/javascript", include_str!("../assets/dom.js")),
+    ("/overview.js", "text/javascript", include_str!("../assets/overview.js")),
+    ("/jobs.js", "text/javascript", include_str!("../assets/jobs.js")),
 ];
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'";
 const NOT_FOUND_PAGE: &str = "<!doctype html>No such page. <a href=\"/\">Open the dashboard</a>";

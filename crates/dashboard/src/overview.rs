@@ -1,6 +1,6 @@
 //! A batch's totals, and what keeps it from finishing.
 
-use super::{
+use crate::{
     network::NetworkView,
     projection::{Progress, Projection},
     snapshot::{BatchSnapshot, DisplayStatus},

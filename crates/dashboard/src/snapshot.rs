@@ -1,6 +1,6 @@
 //! The jobs, payments and block times of recently viewed batches, shared by all browsers.
 
-use super::routes::ApiError;
+use crate::routes::ApiError;
 use axum::http::StatusCode;
 use gerdt_client::{
     Client, ClientError, PaymentRecords, PaymentState, SubmissionState, Verified, WaitReason,
