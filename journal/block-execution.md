@@ -89,7 +89,7 @@ validators each admits nearly every transaction and serves a quarter of the work
 
 ### The cost budget
 
-A leader estimates each transaction's cost, and [limits it per lane](../docs/mempool.md). The weights
+A leader estimates each transaction's cost, and [limits it per lane](../docs/design/mempool.md). The weights
 are rounded from the figures above and from block logs: adding a job takes about 20 µs, and 60 µs more
 are allowed for its two leases.
 

@@ -79,7 +79,7 @@ cores become idle one at a time B matters: 248 jobs in 6.7 hours against 55.
 
 ## Left
 
-[protocol.md](../docs/protocol.md#limits) publishes these.
+[protocol.md](../docs/reference/protocol.md#limits) publishes these.
 
 | Attack | Price | Why it stays |
 |---|---|---|

@@ -3,7 +3,7 @@
 ## Problem
 
 Each component was tested together with its implementation, mostly under one fault at a time. Nothing recorded what clients
-see when faults combine under load. The [promises](../docs/guarantees.md) were listed from the design and the manual, and
+see when faults combine under load. The [promises](../docs/reference/guarantees.md) were listed from the design and the manual, and
 `bench chaos` was written against public APIs and the test harness. The independence is partial: the client's query and
 height code and the finality verifier had been read by then, for the suspicions below. The ledger, the voting logic and the store had not.
 
@@ -182,7 +182,7 @@ Nineteen runs of 300 s, as release builds on a memory file system, at load avera
 
 In seed 802 a pending encoding outlived the retention, because it was kept for at least `verification_blocks`. When its job's stored
 encoding expired, the job went back to `upload pending`, and a wait for its batch hung. Default parameters do not reach this. Under
-protocol version 3 a pending encoding expires with the retention. Seed 604 is fixed by [R8](../docs/results.md#rules). A seed does not fix
+protocol version 3 a pending encoding expires with the retention. Seed 604 is fixed by [R8](../docs/reference/results.md#rules). A seed does not fix
 thread timing, so its pass proves little; `a_watcher_stores_a_withheld_result_that_a_replay_made_final_without_it` forces that case.
 
 A rehearsal of the run on 11 machines below, with seed 1201 on e8860c3, passed too.
@@ -255,7 +255,7 @@ below was reproduced on the real ledger before its fix. Prices are in EUR at the
 
 ### As a user
 
-A release build passed the eight scripts that reproduce faults of 0.3.0, the README's commands, and the [model guide](../docs/own-model.md) in C, C++ and
+A release build passed the eight scripts that reproduce faults of 0.3.0, the README's commands, and the [model guide](../docs/guides/own-model.md) in C, C++ and
 Fortran. The Rust target was not installed. The guide failed after the README, whose `payments.csv` an export does not replace; it now uses another name.
 
 | Input | Result |

@@ -20,7 +20,7 @@ These were judged before the implementation, on small throwaway models (k = 2, u
 | Vetoing blocks that omit a local transaction | With f down, one abstainer blocks a view, so a user who feeds transactions selectively could stall honest leaders |
 
 We chose: only evidence eliminates, and a timeout escalates to a replay by validators. The price is that an attacker can always
-force that replay; [docs/sizing.md](../docs/sizing.md) has its cost.
+force that replay; [docs/guides/sizing.md](../docs/guides/sizing.md) has its cost.
 
 ## Applying evidence to any number of claims
 

@@ -6,7 +6,7 @@ Under version 3, leases and windows followed one rate for all programs, which wa
 lease and a window of 4.6 hours. One queue served all owners, so 2,000 endless jobs stopped 4,000 honest ones for a day. Five dead
 watchers held a job for over 421 s, and a program 45 times slower than the rate got its executors fined.
 
-The rules that replace this are S1 to S7 and C6 in [protocol.md](../docs/protocol.md). Version 3 stays in one module, pinned by 109
+The rules that replace this are S1 to S7 and C6 in [protocol.md](../docs/reference/protocol.md). Version 3 stays in one module, pinned by 109
 recorded chains.
 
 ## Holes in the first design

@@ -1,4 +1,4 @@
-# Expects the scrape jobs gerdt-monitor, gerdt-validator and gerdt-worker. See docs/monitoring.md.
+# Expects the scrape jobs gerdt-monitor, gerdt-validator and gerdt-worker. See docs/guides/monitoring.md.
 groups:
   - name: gerdt
     rules:

@@ -15,7 +15,7 @@ older unnamed batches, from all other names, and from the batches that it left.
 [advice-merges-two-events](advice-merges-two-events.md).
 
 **Fix.** `DeclareLateEvent` moves a batch and its retries in one transaction, and its new name answers for no older batch. The client refuses it
-until `--distinct-from` names each batch that it [separates](../../docs/payments.md#correcting-a-declaration). The random test showed that the
+until `--distinct-from` names each batch that it [separates](../../docs/guides/payments.md#correcting-a-declaration). The random test showed that the
 error must list all batches of the new event if the statement is about an unnamed payer.
 
 **Limit.** A wrong `--retry-of` that leads to a named event has the bytes of a true one, so that batch is paid as that event until it is corrected.

@@ -2,7 +2,7 @@
 
 - **Found by:** A model, as the remainder of [start-states-exceed-worker-memory](start-states-exceed-worker-memory.md).
 - **Symptom:** After one failed or slow write, an exported state of 40 MiB stays in memory whole. A worker can exceed its
-  [documented memory](../../docs/workers.md#memory) by the largest job's `memory_bytes` and 160 MiB.
+  [documented memory](../../docs/guides/workers.md#memory) by the largest job's `memory_bytes` and 160 MiB.
 - **Cause:** The export is one sequential pass, and its recipients read it at different offsets, so the bytes must be stored somewhere.
 - **Rejected:** Failing the export. The dispute would then wait for a replay of the whole job.
 - **Untried:** Exporting each range again from the snapshot, which needs an export that can seek.

@@ -6,7 +6,7 @@
 
 **Cause.** The budgets of the selection and the revalidation counted only valid transactions.
 
-**Fix.** Each pass over a lane has a [budget for refusals](../../docs/mempool.md#admission) of transactions without a job. The check
+**Fix.** Each pass over a lane has a [budget for refusals](../../docs/design/mempool.md#admission) of transactions without a job. The check
 of the whole pool after a validator change, an activation or a state sync has the same limit.
 
 **Rejected.** Counting estimates: five invalid one-byte uploads would spend the budget. Ending the selection at the budget: 64

@@ -7,4 +7,4 @@ Its `validator-set approve --allow-data-loss` succeeds but records no waiver.
 
 **Cause.** That release checks the version itself, cannot decode the new terminal state, and has no handover.
 
-**Fix.** An upgrade step, and a row in docs/upgrades.md. The released binary cannot change, so there is no new test.
+**Fix.** An upgrade step, and a row in docs/guides/upgrades.md. The released binary cannot change, so there is no new test.

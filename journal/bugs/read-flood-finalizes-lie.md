@@ -10,7 +10,7 @@ query of 256 ranges. The watcher's reads lost their connections, and a false pay
 **First attempt.** A request's age restarts when it gets a queue position, and queries of 16 or more ranges have their own positions.
 With 15 ranges per query the lie still became final: nothing told the watcher's queries from the flood's.
 
-**Fix.** Workers sign a [credential](../../docs/api.md#credentials) for each validator's URL. Queue positions, the request limit and both connection limits
+**Fix.** Workers sign a [credential](../../docs/reference/api.md#credentials) for each validator's URL. Queue positions, the request limit and both connection limits
 are shared by address, then by funded account, then by URL. That covers every endpoint, also mailbox polls, which the same limits closed.
 Under 4,500 narrow queries a second the watcher challenged after 45 of 150 blocks (a development build, one run).
 

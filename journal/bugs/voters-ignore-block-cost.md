@@ -6,7 +6,7 @@
 
 **Cause.** Only the selection used the estimates, and a transaction that is invalid on the parent's state pays nothing.
 
-**Fix.** Since protocol version 5, voters [limit](../../docs/consensus.md#views-and-blocks) the part of the estimates that needs no state.
+**Fix.** Since protocol version 5, voters [limit](../../docs/design/consensus.md#views-and-blocks) the part of the estimates that needs no state.
 [The other part](refused-claims-slow-blocks.md) is open.
 
 **Cost.** A release that doubles an estimate needs a protocol version, or its voters could refuse an earlier release's full blocks.

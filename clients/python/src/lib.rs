@@ -1,4 +1,4 @@
-//! `gerdt._native`: the Rust client behind the Python package. See `docs/python.md`.
+//! `gerdt._native`: the Rust client behind the Python package. See `docs/guides/python.md`.
 //!
 //! Records cross the boundary as the JSON that the commands print. The Python layer turns them into
 //! dataclasses, and `gerdt/_native.pyi` declares this module's types.

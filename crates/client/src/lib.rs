@@ -3,7 +3,7 @@
 //! It trusts only the genesis. Every reply is checked against a finalization certificate and a
 //! range proof, and its height is at least that of every reply received before the request was
 //! sent. Requests go to one nearby *primary* validator, which is replaced when it fails, lies, is
-//! silent or lags. See `docs/client.md`.
+//! silent or lags. See `docs/reference/client.md`.
 
 mod authorization;
 mod batch;

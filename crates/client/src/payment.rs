@@ -1,4 +1,4 @@
-//! Payment runs, holds and releases. `docs/payments.md` explains why each payment is in one run.
+//! Payment runs, holds and releases. `docs/guides/payments.md` explains why each payment is in one run.
 
 mod decisions;
 mod events;

@@ -1,4 +1,4 @@
-//! A read-only web page over the verifying client. See `docs/dashboard.md`.
+//! A read-only web page over the verifying client. See `docs/guides/dashboard.md`.
 //!
 //! This process checks the proofs, aggregates and paginates. The browser receives totals and one
 //! page of jobs, so its work does not grow with the batch.

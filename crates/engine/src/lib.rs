@@ -1,6 +1,6 @@
 //! Runs jobs: traces for claims, and hashes, witnesses and states for disputes.
 //!
-//! Every call blocks and is CPU-bound. `docs/engine.md` describes the design.
+//! Every call blocks and is CPU-bound. `docs/design/engine.md` describes the design.
 //!
 //! ```
 //! use gerdt_engine::workloads::{Kernel, Workload};

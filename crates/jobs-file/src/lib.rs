@@ -1,4 +1,4 @@
-//! Jobs files and other tables that users save. See `docs/batches.md`.
+//! Jobs files and other tables that users save. See `docs/guides/batches.md`.
 
 mod damage;
 mod jobs;

@@ -1,4 +1,4 @@
-//! The settlement protocol of `docs/protocol.md` as a pure state transition.
+//! The settlement protocol of `docs/reference/protocol.md` as a pure state transition.
 //!
 //! [`apply_block`] maps a state and a block to the block's writes. [`BlockExecutor`] does the same
 //! one transaction at a time, for proposers and the mempool. Callers verify signatures.

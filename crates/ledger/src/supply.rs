@@ -1,5 +1,5 @@
 //! The rules that keep a chain funded: payouts stay with their owner (B5), and validators issue
-//! money (B6). `docs/accounts.md` relates the ledger's money to the bank's.
+//! money (B6). `docs/guides/accounts.md` relates the ledger's money to the bank's.
 
 use crate::accounts::add_to_total;
 use crate::executor::split_error;

@@ -1,9 +1,5 @@
-//! Local networks, adversaries and benchmarks.
+//! Adversaries, benchmarks and the seeded simulation.
 
-#[cfg(feature = "adversaries")]
 pub mod adversary;
-#[cfg(feature = "adversaries")]
 pub mod bench;
-pub mod devnet;
-#[cfg(feature = "adversaries")]
 pub mod simulation;

@@ -1,4 +1,4 @@
-//! Payment runs. `docs/payments.md` describes the workflow.
+//! Payment runs. `docs/guides/payments.md` describes the workflow.
 //!
 //! A run stores no list of jobs, only a range of heights: it covers the jobs that became payable in
 //! that range. The ranges of a batch's runs are adjacent and disjoint, and the ledger freezes a

@@ -1,4 +1,4 @@
-//! Results and data files, whose bytes stay off the ledger (R1-R7 in `docs/results.md`).
+//! Results and data files, whose bytes stay off the ledger (R1-R7 in `docs/reference/results.md`).
 //!
 //! The ledger holds a commitment to every byte that a validator stores. Shards and chunks are
 //! checked against it, so the storage endpoints need no signature and accept any sender.

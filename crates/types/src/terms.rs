@@ -1,4 +1,4 @@
-//! The durations and prices that a chain derives for a job. `docs/sizing.md` explains them.
+//! The durations and prices that a chain derives for a job. `docs/guides/sizing.md` explains them.
 
 use crate::limits::{MAX_ELF_BYTES, MAX_EXTENSION_COUNT, MAX_STEP_LIMIT, MAX_TRANSACTION_BYTES};
 use crate::{Amount, Genesis, JobSpec, Parameters};

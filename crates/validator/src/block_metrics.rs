@@ -1,4 +1,4 @@
-//! What each block cost, as a log line and as histograms. `docs/monitoring.md` describes both.
+//! What each block cost, as a log line and as histograms. `docs/guides/monitoring.md` describes both.
 
 use gerdt_types::{Block, get_encoded_length};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};

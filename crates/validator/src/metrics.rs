@@ -1,4 +1,4 @@
-//! Prometheus metrics. `docs/monitoring.md` lists them.
+//! Prometheus metrics. `docs/guides/monitoring.md` lists them.
 
 use crate::{
     Node,

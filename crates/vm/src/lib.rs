@@ -2,7 +2,7 @@
 //!
 //! [`execute_step`] defines the semantics once, over the [`Memory`] trait. [`Machine`] runs it on full
 //! memory and [`verify_step`] on the few leaves of a [`Witness`]. Another engine implements [`MemoryTree`]
-//! to get hashes, witnesses and exported states in the same formats. `docs/machine.md` is the specification.
+//! to get hashes, witnesses and exported states in the same formats. `docs/reference/machine.md` is the specification.
 //!
 //! ```
 //! use gerdt_vm::{Machine, MachineConfig, Program, assembler::*, verify_step};

@@ -4,7 +4,7 @@
 //! `Tasks` table, and deletes a row once it is done or no longer needed. The daemon mirrors those
 //! rows through verified long polls, a pure planner decides what to do about them, and a
 //! transaction is sent again until its row is gone. A worker therefore stores nothing that it needs
-//! after a restart. See `docs/workers.md`.
+//! after a restart. See `docs/guides/workers.md`.
 
 mod config;
 mod core_queue;

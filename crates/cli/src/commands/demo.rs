@@ -4,10 +4,8 @@ use super::job::write_job;
 use crate::{context::Context, output::print_message, progress::Progress};
 use anyhow::{Context as _, Result};
 use gerdt_client::{BatchRequest, Client, JobDetails, ReportRow, Signer, files::AtomicFile};
-use gerdt_testkit::{
-    bench::JobOptions,
-    devnet::{Devnet, DevnetOptions},
-};
+use gerdt_devnet::{Devnet, DevnetOptions};
+use gerdt_testkit::{adversary::list_liars, bench::JobOptions};
 use gerdt_types::{Amount, BatchNumber, JobId};
 use std::{
     io::{self, Write},
@@ -37,8 +35,11 @@ struct Summary {
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let file = AtomicFile::create(&self.output)?;
-        let options =
-            DevnetOptions { executor_count: 3, lying_executor_count: 1, ..Default::default() };
+        let options = DevnetOptions {
+            executor_count: 3,
+            executor_behaviors: list_liars(1),
+            ..Default::default()
+        };
         let DevnetOptions { validator_count, executor_count, watcher_count, .. } = options;
         print_message(format_args!(
             "Starting {validator_count} validators, {executor_count} executors (one lies) and {watcher_count} watchers"

@@ -4,7 +4,7 @@ use super::worker;
 use crate::context::{Context, block_on, run_until_interrupted};
 use anyhow::{Result, ensure};
 use gerdt_client::files::load_config;
-use gerdt_testkit::devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole, authorize_watcher};
+use gerdt_devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole, authorize_watcher};
 use gerdt_types::Role;
 use std::{env::current_exe, path::PathBuf};
 
@@ -73,10 +73,10 @@ pub struct Shape {
     currency: String,
     #[cfg(feature = "adversaries")]
     #[command(flatten)]
-    scenario: gerdt_testkit::devnet::Scenario,
+    scenario: gerdt_testkit::adversary::Scenario,
     #[cfg(not(feature = "adversaries"))]
     #[command(flatten)]
-    rules: gerdt_testkit::devnet::RuleOptions,
+    rules: gerdt_devnet::RuleOptions,
 }
 
 impl Shape {

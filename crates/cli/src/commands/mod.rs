@@ -65,7 +65,7 @@ pub enum Command {
     /// Export the proofs of a settled batch, and verify them offline
     #[command(subcommand)]
     Evidence(evidence::Command),
-    /// Print docs/cli.md
+    /// Print docs/reference/cli.md
     #[command(hide = true)]
     HelpMarkdown,
     /// Run guest programs without a network

@@ -2,7 +2,7 @@
 
 use crate::support::{TestNetwork, wait_until};
 use gerdt_client::ReportRow;
-use gerdt_testkit::devnet::{DevnetOptions, NodeRole};
+use gerdt_devnet::{DevnetOptions, NodeRole};
 use gerdt_types::JobStatus;
 use serde_json::Value;
 use std::fs;

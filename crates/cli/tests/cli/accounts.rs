@@ -2,7 +2,7 @@
 
 use crate::support::{TIMEOUT, TestNetwork, wait_until};
 use gerdt_client::ReportRow;
-use gerdt_testkit::devnet::DevnetOptions;
+use gerdt_devnet::DevnetOptions;
 use gerdt_types::{Action, Amount, BatchSpec, JobSpec, tables::JobSpecs};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -133,7 +133,7 @@ async fn independent_watcher_defends_only_its_beneficiary() {
         gerdt_types::Parameters { base_window_blocks: 60, ..gerdt_types::Parameters::for_devnet() };
     let options = DevnetOptions {
         executor_count: 2,
-        lying_executor_count: 1,
+        executor_behaviors: gerdt_testkit::adversary::list_liars(1),
         watcher_count: 0,
         parameters,
         ..Default::default()
@@ -229,7 +229,10 @@ async fn independent_watcher_waits_out_an_outage_at_its_start() {
 
 #[tokio::test]
 async fn owner_statement_reconciles_through_a_night_and_an_issuance() {
-    let options = DevnetOptions { lying_executor_count: 1, ..Default::default() };
+    let options = DevnetOptions {
+        executor_behaviors: gerdt_testkit::adversary::list_liars(1),
+        ..Default::default()
+    };
     let network = TestNetwork::start(options).await;
     let owner = network.devnet.load_submitter().unwrap().get_account();
     // Returns the statement's amounts by kind.

@@ -4,7 +4,7 @@ use crate::disputes::scan_table;
 use crate::results::create_options;
 use crate::support::{TestNetwork, wait_until};
 use gerdt_client::encode_result;
-use gerdt_testkit::devnet::{DevnetOptions, NodeRole};
+use gerdt_devnet::{DevnetOptions, NodeRole};
 use gerdt_types::storage::{SHARD_UPLOAD_PATH, ShardUpload};
 use gerdt_types::tables::{AcknowledgementGroups, Encodings};
 use gerdt_types::{Parameters, encode};

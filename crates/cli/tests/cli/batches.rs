@@ -5,7 +5,7 @@ use gerdt_client::{
     ReportRow,
     files::{load_genesis, write_genesis},
 };
-use gerdt_testkit::devnet::DevnetOptions;
+use gerdt_devnet::DevnetOptions;
 use gerdt_types::{Amount, Genesis, JobStatus};
 use gerdt_vm::assembler::*;
 use serde_json::Value;
@@ -270,6 +270,6 @@ async fn a_closed_pipe_is_not_an_error() {
 async fn the_command_reference_is_current() {
     let repository = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let is_current = run_command(&repository, "help-markdown").await
-        == fs::read_to_string(repository.join("docs/cli.md")).unwrap();
-    assert!(is_current, "run `cargo run -q -- help-markdown > docs/cli.md`");
+        == fs::read_to_string(repository.join("docs/reference/cli.md")).unwrap();
+    assert!(is_current, "run `cargo run -q -- help-markdown > docs/reference/cli.md`");
 }

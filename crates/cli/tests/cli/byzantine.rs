@@ -1,10 +1,10 @@
 //! Batches and transfers on real processes while one of four validators misbehaves or fails.
 
 use crate::support::{TestNetwork, wait_until};
+use gerdt_devnet::{Devnet, DevnetOptions, Node, Signal};
 use gerdt_testkit::adversary::{
     ReplyPolicy, Strategy, ValidatorBehavior, WatermarkPolicy, WorkerBehavior,
 };
-use gerdt_testkit::devnet::{Devnet, DevnetOptions, Node, Signal};
 use gerdt_types::api::{NodeStatus, STATUS_PATH};
 use serde_json::Value;
 use std::time::{Duration, Instant};

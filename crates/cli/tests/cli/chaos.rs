@@ -1,7 +1,7 @@
 //! `bench chaos`, which fails if its history breaks a promise.
 
 use crate::support::{TestNetwork, acquire_network_permit, run_json};
-use gerdt_testkit::devnet::DevnetOptions;
+use gerdt_devnet::DevnetOptions;
 use serde_json::{Value, json};
 
 #[tokio::test]

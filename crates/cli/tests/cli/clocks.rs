@@ -1,7 +1,7 @@
 //! Steps of the wall clocks of real processes.
 
 use crate::support::{TestNetwork, wait_until};
-use gerdt_testkit::devnet::{DevnetOptions, Node};
+use gerdt_devnet::{DevnetOptions, Node};
 use serde_json::Value;
 use std::fs;
 

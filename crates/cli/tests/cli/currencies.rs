@@ -1,7 +1,7 @@
 //! Amounts have the ISO 4217 minor unit of the chain's currency.
 
 use crate::support::{CommandNetwork, TestNetwork, run_failing_command, run_json};
-use gerdt_testkit::devnet::DevnetOptions;
+use gerdt_devnet::DevnetOptions;
 use serde_json::Value;
 use std::fs;
 

@@ -1,7 +1,7 @@
 //! `gerdt devnet`, and restarts of its nodes.
 
 use crate::support::*;
-use gerdt_testkit::devnet::{Devnet, DevnetOptions, Manifest, Node, NodeRole};
+use gerdt_devnet::{Devnet, DevnetOptions, Manifest, Node, NodeRole};
 use serde_json::Value;
 use std::path::Path;
 

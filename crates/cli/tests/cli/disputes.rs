@@ -1,8 +1,8 @@
 //! Games between real workers, misbehaving workers, floods and storms.
 
 use crate::support::{TestNetwork, acquire_network_permit, run_json, wait_until};
+use gerdt_devnet::{DevnetOptions, NodeRole, Signal};
 use gerdt_testkit::adversary::{ClaimPolicy, Strategy, Sybil, WorkerBehavior};
-use gerdt_testkit::devnet::{DevnetOptions, NodeRole, Signal};
 use gerdt_types::game::{
     MAILBOX_PATH, MOVES_PATH, MailboxPage, MailboxQuery, Move, MoveKey, SignedMove, StepAssertion,
 };

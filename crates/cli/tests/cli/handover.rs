@@ -2,8 +2,8 @@
 
 use crate::results::create_options;
 use crate::support::{TestNetwork, wait_until};
+use gerdt_devnet::{DevnetOptions, NodeRole};
 use gerdt_testkit::adversary::{ValidatorBehavior, WatermarkPolicy};
-use gerdt_testkit::devnet::{DevnetOptions, NodeRole};
 use gerdt_types::Parameters;
 use gerdt_types::tables::{ActiveValidators, Handovers};
 use serde_json::{Value, json};

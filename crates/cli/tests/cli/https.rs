@@ -90,11 +90,9 @@ async fn night_settles_over_https_and_an_unverified_validator_is_refused() {
 
     // A running executor adopts root certificates that change after its first request.
     network.write_file("renewed.pem", &certificates[1]);
-    let mut devnet = gerdt_testkit::devnet::Devnet::open(
-        crate::support::BINARY.as_ref(),
-        network.get_directory(),
-    )
-    .unwrap();
+    let mut devnet =
+        gerdt_devnet::Devnet::open(crate::support::BINARY.as_ref(), network.get_directory())
+            .unwrap();
     devnet.kill_nodes(|node| node.name == "executor-0").unwrap();
     let mut command = create_command(
         network.get_directory(),
@@ -125,7 +123,7 @@ async fn the_documented_self_signed_certificate_certifies_no_other_host() {
         let output = command.args(["-c", script]).current_dir(&directory).output().unwrap();
         assert!(output.status.success(), "{output:?}");
     };
-    let mut blocks = include_str!("../../../../docs/deployment.md").split("```");
+    let mut blocks = include_str!("../../../../docs/guides/deployment.md").split("```");
     let script = blocks.find_map(|block| block.strip_prefix("sh\nopenssl req")).unwrap();
     fs::create_dir(directory.join("validator")).unwrap();
     let node = network.devnet.get_node("validator-0").unwrap().clone();
@@ -171,7 +169,7 @@ async fn the_documented_self_signed_certificate_certifies_no_other_host() {
 
 #[test]
 fn the_documented_rotation_keeps_the_url_of_the_ceremony() {
-    let words = include_str!("../../../../docs/deployment.md").split_whitespace();
+    let words = include_str!("../../../../docs/guides/deployment.md").split_whitespace();
     let urls = Vec::from_iter(words.filter(|word| word.ends_with("://alpha.example:7601")));
     assert!(urls.len() >= 3 && urls.iter().all(|url| url.starts_with("https://")), "{urls:?}");
 }

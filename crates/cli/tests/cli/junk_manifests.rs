@@ -2,7 +2,7 @@
 
 use crate::support::{TestNetwork, wait_until};
 use gerdt_client::files;
-use gerdt_testkit::devnet::{DevnetOptions, Signal};
+use gerdt_devnet::{DevnetOptions, Signal};
 use gerdt_types::storage::{
     CHUNK_UPLOAD_PATH, ChunkId, ChunkUpload, DATA_CHUNK_BYTES, DataManifest, hash_stored_bytes,
 };

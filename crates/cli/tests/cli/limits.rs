@@ -3,7 +3,7 @@
 use crate::monitoring::{find_metrics_url, scrape_metrics};
 use crate::support::{BINARY, TestNetwork, create_command, wait_until};
 use gerdt_client::files::{load_config, write_config};
-use gerdt_testkit::devnet::{DevnetOptions, NodeRole};
+use gerdt_devnet::{DevnetOptions, NodeRole};
 use gerdt_worker::WorkerConfig;
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use std::{fs, io::Write, num::NonZeroUsize, process::Stdio};

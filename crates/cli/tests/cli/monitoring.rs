@@ -1,7 +1,7 @@
 //! Metrics and the alert rules that read them.
 
 use crate::support::{TestNetwork, wait_until};
-use gerdt_testkit::devnet::DevnetOptions;
+use gerdt_devnet::DevnetOptions;
 use serde_json::{Value, json};
 use std::process::{Command, Stdio};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -46,7 +46,7 @@ async fn scrape_independent_watcher(network: &TestNetwork) -> String {
 async fn metrics_show_fraud_and_a_lost_quorum_and_cover_every_alert() {
     let options = DevnetOptions {
         executor_count: 1,
-        lying_executor_count: 1,
+        executor_behaviors: gerdt_testkit::adversary::list_liars(1),
         watcher_count: 1,
         ..Default::default()
     };

@@ -2,8 +2,8 @@
 
 use crate::disputes::{create_network, list_eliminations, scan_table};
 use crate::support::wait_until;
+use gerdt_devnet::{NodeRole, Signal};
 use gerdt_testkit::adversary::{ValidatorBehavior, WorkerBehavior};
-use gerdt_testkit::devnet::{NodeRole, Signal};
 use gerdt_types::{Parameters, tables::Claims};
 use std::time::Duration;
 

@@ -2,7 +2,7 @@
 
 use crate::support::{TIMEOUT, TestNetwork, wait_until};
 use gerdt_client::ReportRow;
-use gerdt_testkit::devnet::DevnetOptions;
+use gerdt_devnet::DevnetOptions;
 use gerdt_types::Parameters;
 use procfs::process::{LimitValue, Process};
 use rustix::io::ioctl_fionbio;
@@ -30,7 +30,7 @@ fn open_full_device() -> OwnedFd {
 async fn assert_watcher_challenges(output: OwnedFd) {
     let options = DevnetOptions {
         executor_count: 1,
-        lying_executor_count: 1,
+        executor_behaviors: gerdt_testkit::adversary::list_liars(1),
         watcher_count: 0,
         parameters: Parameters { base_window_blocks: 60, ..Parameters::for_devnet() },
         ..Default::default()

@@ -1,4 +1,4 @@
-//! The steps of docs/own-model.md.
+//! The steps of docs/guides/own-model.md.
 
 use crate::disputes::create_network;
 use gerdt_client::ReportRow;

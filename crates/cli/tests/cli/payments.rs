@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use gerdt_client::ReportRow;
-use gerdt_testkit::devnet::{DevnetOptions, NodeRole, Signal};
+use gerdt_devnet::{DevnetOptions, NodeRole, Signal};
 use gerdt_types::Amount;
 use serde_json::Value;
 use std::{fs, os::unix::process::ExitStatusExt, time::Duration};

@@ -1,8 +1,8 @@
 //! Validators that return with an empty, old or damaged data directory.
 
 use crate::support::*;
+use gerdt_devnet::{Devnet, DevnetOptions, Node, NodeRole, Signal};
 use gerdt_testkit::adversary::{SyncPolicy, ValidatorBehavior};
-use gerdt_testkit::devnet::{Devnet, DevnetOptions, Node, NodeRole, Signal};
 use gerdt_types::{Parameters, PublicKey, api::NodeStatus, hash_value};
 use gerdt_validator::MIN_RETAINED_BLOCK_COUNT;
 use serde_json::Value;

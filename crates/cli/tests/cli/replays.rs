@@ -2,12 +2,12 @@
 
 use crate::disputes::{UNREACHED_BLOCKS, create_network, list_eliminations, scan_table};
 use crate::support::{BINARY, TestNetwork, wait_until};
+use gerdt_devnet::{NodeRole, Signal};
 use gerdt_engine::Engine;
 use gerdt_testkit::adversary::{
     ClaimPolicy, LiePosition, Strategy, ValidatorBehavior, WorkerBehavior,
 };
 use gerdt_testkit::bench::disputes::fetch_replay_counters;
-use gerdt_testkit::devnet::{NodeRole, Signal};
 use gerdt_types::{Evidence, Parameters, tables::Claims};
 use gerdt_validator::SubprocessRunner;
 use procfs::process::Process;

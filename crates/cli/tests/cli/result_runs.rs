@@ -4,7 +4,7 @@ use crate::disputes::scan_table;
 use crate::results::create_options;
 use crate::support::{TestNetwork, wait_until};
 use gerdt_client::{ClientConfig, Signer, files};
-use gerdt_testkit::devnet::{DevnetOptions, NodeRole};
+use gerdt_devnet::{DevnetOptions, NodeRole};
 use gerdt_types::tables::{Jobs, Traces};
 use gerdt_types::{Action, Amount, Parameters, Role, SecretKey, TraceReference};
 use serde_json::{Value, json};

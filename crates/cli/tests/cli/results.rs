@@ -2,7 +2,7 @@
 
 use crate::support::{TestNetwork, run_failing_command, wait_until};
 use gerdt_client::{Client, ReplyError, ReportRow, encode_result, files};
-use gerdt_testkit::devnet::{DevnetOptions, NodeRole, Signal};
+use gerdt_devnet::{DevnetOptions, NodeRole, Signal};
 use gerdt_types::{
     Hash, JobId, Parameters, api, encode,
     storage::*,
@@ -459,7 +459,11 @@ async fn shards_are_deleted_after_the_retention_period() {
 
 #[tokio::test]
 async fn a_data_file_reaches_workers_and_is_repaired_from_peers() {
-    let options = DevnetOptions { executor_count: 2, lying_executor_count: 1, ..create_options() };
+    let options = DevnetOptions {
+        executor_count: 2,
+        executor_behaviors: gerdt_testkit::adversary::list_liars(1),
+        ..create_options()
+    };
     let mut network = TestNetwork::start(options).await;
     network.devnet.kill_nodes(|node| node.name == "validator-0").unwrap();
     network.submit_model().await;

@@ -3,8 +3,8 @@
 use crate::mock::{BALANCE, Fault, Network, create_genesis, create_signer};
 use crate::support::{TestNetwork, run_failing_command, wait_until};
 use gerdt_client::files::{write_genesis, write_key};
+use gerdt_devnet::DevnetOptions;
 use gerdt_engine::workloads::Kernel;
-use gerdt_testkit::devnet::DevnetOptions;
 use gerdt_types::tables::{Accounts, Receipts, Table};
 use gerdt_types::{Amount, Parameters, TableRead, encode};
 use serde_json::Value;

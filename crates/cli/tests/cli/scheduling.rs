@@ -2,7 +2,7 @@
 
 use crate::support::{TestNetwork, wait_until};
 use gerdt_client::files;
-use gerdt_testkit::devnet::{DevnetOptions, NodeRole};
+use gerdt_devnet::{DevnetOptions, NodeRole};
 use gerdt_types::tables::{Accounts, Batches, ExecutionCounts, Jobs, Programs, Workers};
 use gerdt_types::{AccountId, Action, Amount, BatchSpec, PublicKey};
 use gerdt_worker::WorkerConfig;
@@ -30,7 +30,7 @@ async fn dead_watchers_cost_a_job_one_late_lease() {
     watchers.retain(|(_, worker)| worker.role == gerdt_types::Role::Watcher);
     let (live_id, _) =
         watchers.iter().max_by_key(|(id, worker)| (!worker.last_lease_height, *id)).unwrap();
-    let is_dead = |node: &gerdt_testkit::devnet::Node| {
+    let is_dead = |node: &gerdt_devnet::Node| {
         let key = files::read_key(&node.get_file_path("node.key")).unwrap();
         node.role == NodeRole::Watcher && key.get_public_key() != *live_id
     };
@@ -46,8 +46,11 @@ async fn dead_watchers_cost_a_job_one_late_lease() {
 
 #[tokio::test]
 async fn a_faulty_executor_on_the_verifiers_account_decides_no_payout() {
-    let options =
-        DevnetOptions { executor_count: 1, lying_executor_count: 1, ..Default::default() };
+    let options = DevnetOptions {
+        executor_count: 1,
+        executor_behaviors: gerdt_testkit::adversary::list_liars(1),
+        ..Default::default()
+    };
     let mut network = TestNetwork::create(options).await;
     let verifier = network.devnet.load_submitter().unwrap().get_account();
     let executor = network.devnet.get_node("executor-0").unwrap().account;

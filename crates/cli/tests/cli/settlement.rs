@@ -1,13 +1,16 @@
 //! The main job, with liars.
 
 use crate::support::{TestNetwork, acquire_network_permit, run_failing_command, run_json};
-use gerdt_testkit::devnet::DevnetOptions;
+use gerdt_devnet::DevnetOptions;
 use serde_json::Value;
 
 #[tokio::test]
 async fn payouts_equal_local_execution_when_half_the_executors_lie() {
-    let options =
-        DevnetOptions { executor_count: 4, lying_executor_count: 2, ..Default::default() };
+    let options = DevnetOptions {
+        executor_count: 4,
+        executor_behaviors: gerdt_testkit::adversary::list_liars(2),
+        ..Default::default()
+    };
     let network = TestNetwork::start(options).await;
     network.submit_jobs("night", 12, 3_000_000).await;
     let rows = network.assert_settles_correctly("night").await;

@@ -1,6 +1,6 @@
 //! Starts networks and runs commands against them.
 
-use gerdt_testkit::devnet::{Devnet, DevnetOptions};
+use gerdt_devnet::{Devnet, DevnetOptions};
 use serde::de::DeserializeOwned;
 use std::{
     fs, io,

@@ -2,7 +2,7 @@
 //! `tests/fixtures` describe them.
 
 use crate::support::*;
-use gerdt_testkit::devnet::NodeRole;
+use gerdt_devnet::NodeRole;
 use gerdt_types::{Amount, PROTOCOL_VERSION, tables::Accounts};
 use std::path::{Path, PathBuf};
 use std::{collections::BTreeMap, fs, net::UdpSocket};

@@ -3,7 +3,7 @@
 use crate::results::create_options;
 use crate::support::{TestNetwork, wait_until};
 use gerdt_client::{Client, ReplyError, encode_result, files};
-use gerdt_testkit::devnet::DevnetOptions;
+use gerdt_devnet::DevnetOptions;
 use gerdt_types::tables::Encodings;
 use gerdt_types::{Parameters, decode, encode, storage::*};
 use gerdt_validator::ValidatorConfig;

@@ -4,8 +4,8 @@ use crate::disputes::{UNREACHED_BLOCKS, create_network, list_eliminations, scan_
 use crate::results::create_options;
 use crate::support::{self, TestNetwork, wait_until};
 use gerdt_client::ReportRow;
+use gerdt_devnet::{DevnetOptions, NodeRole};
 use gerdt_testkit::adversary::{Strategy, WorkerBehavior};
-use gerdt_testkit::devnet::{DevnetOptions, NodeRole};
 use gerdt_types::storage::{SHARD_DOWNLOAD_PATH, Shard};
 use gerdt_types::tables::{ActiveValidators, Replays};
 use gerdt_types::{Genesis, Parameters, ValidatorInfo, api, decode, encode};

@@ -1,7 +1,7 @@
 //! On one thread, the executions of many short jobs delay the polls of `gerdt watch`.
 
 use crate::support::{TestNetwork, wait_until};
-use gerdt_testkit::devnet::DevnetOptions;
+use gerdt_devnet::DevnetOptions;
 use std::process::Stdio;
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 //!
 //! A bundle is the transcript of the replies to a fixed sequence of range queries. It stores no
 //! query: the verifier derives each range from the rows before it, with the code that the exporter
-//! ran, so a bundle cannot choose what it proves. See `docs/audit.md`.
+//! ran, so a bundle cannot choose what it proves. See `docs/guides/audit.md`.
 
 mod model;
 mod records;

@@ -1,4 +1,4 @@
-//! Results and data files: erasure coding, upload and verified download. See `docs/results.md`.
+//! Results and data files: erasure coding, upload and verified download. See `docs/reference/results.md`.
 
 mod coding;
 mod data;

@@ -6,7 +6,7 @@ use gerdt_types::{api::QueryReply, certificate::FinalityProof, *};
 use gerdt_vm::assembler::{A1, ZERO, addi, build_elf, exit_program, store_payout};
 use std::sync::Arc;
 
-/// The layout that `docs/audit.md` specifies: prefix, set changes, replies and data files.
+/// The layout that `docs/guides/audit.md` specifies: prefix, set changes, replies and data files.
 type Bundle = (
     ([u8; 15], u32, ChainId, AccountId, String),
     Vec<FinalityProof>,

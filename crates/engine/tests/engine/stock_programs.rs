@@ -55,7 +55,7 @@ fn assert_example_outcomes(elf: &[u8], source: &str) {
 #[test]
 #[ignore = "needs gcc-riscv64-linux-gnu, and Rust's target riscv64gc-unknown-linux-gnu"]
 fn rust_example_pays_the_same_as_the_others() {
-    // The command of docs/own-model.md.
+    // The command of docs/guides/own-model.md.
     let arguments = "--edition 2024 -O --target riscv64gc-unknown-linux-gnu \
         -C linker=riscv64-linux-gnu-gcc -C strip=symbols -C target-feature=+crt-static \
         -C relocation-model=static examples/gauge.rs -o";

@@ -91,7 +91,7 @@ pub fn read_all_rows(snapshot: &Snapshot) -> Model {
     snapshot.scan_bytes(&FULL_RANGE, usize::MAX).unwrap().into_iter().collect()
 }
 
-/// Computes the root from its definition in docs/storage.md, bit by bit.
+/// Computes the root from its definition in docs/design/storage.md, bit by bit.
 pub fn compute_reference_root(model: &Model) -> Hash {
     fn hash_subtree(leaves: &[(String, Hash)], bit_index: usize) -> Option<Hash> {
         if leaves.len() <= 1 {

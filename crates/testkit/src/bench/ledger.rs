@@ -6,9 +6,10 @@
 use super::{
     BenchNetwork, BenchReport, Distribution, HeightClock, NetworkOptions, RoleUsage, Violations,
 };
-use crate::devnet::{DevnetOptions, NodeRole};
+use crate::adversary::set_censors;
 use anyhow::Result;
 use gerdt_client::{Client, Signer, WriteOutcome};
+use gerdt_devnet::{DevnetOptions, NodeRole};
 use gerdt_types::limits::MAX_TRANSACTION_LIFETIME_BLOCKS;
 use gerdt_types::{
     AccountId, Action, Amount, Expiry, Parameters, PublicKey, SecretKey, Transaction, hash_value,
@@ -81,7 +82,7 @@ pub async fn run_ledger(options: LedgerOptions) -> Result<BenchReport<LedgerFigu
         ..DevnetOptions::default()
     };
     let network =
-        BenchNetwork::start(&options.network, shape, |devnet| devnet.set_censors(options.censors))
+        BenchNetwork::start(&options.network, shape, |devnet| set_censors(devnet, options.censors))
             .await?;
     let create_client = |_| network.devnet.create_client();
     let clients =

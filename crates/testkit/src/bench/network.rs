@@ -1,9 +1,9 @@
 //! The network under a benchmark: a new devnet, or one that was started elsewhere.
 
 use super::Distribution;
-use crate::devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole, ResourceUsage};
 use anyhow::Result;
 use gerdt_client::{BatchError, BatchRequest, Client, ClientConfig, Signer, WriteError};
+use gerdt_devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole, ResourceUsage};
 use gerdt_jobs_file::JobList;
 use gerdt_payments::{ExportRequest, PaymentFormat, export_payments};
 use gerdt_types::{AccountId, BatchNumber, tables::Workers};

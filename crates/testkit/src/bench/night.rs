@@ -7,10 +7,11 @@ use super::{
     BenchNetwork, BenchReport, Distribution, HeightClock, JobOptions, NetworkOptions, RoleUsage,
     Violations,
 };
-use crate::devnet::{DevnetOptions, NodeRole, Scenario, Signal};
+use crate::adversary::Scenario;
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use gerdt_client::ReportRow;
+use gerdt_devnet::{DevnetOptions, NodeRole, Signal};
 use gerdt_engine::Engine;
 use gerdt_jobs_file::JobList;
 use gerdt_reference::{ReferenceRun, execute_jobs};

@@ -2,7 +2,7 @@
 //!
 //! The service mirrors the `Replays` table. Each row that this validator has not attested gets
 //! one task, which is cancelled when the row disappears. Nothing is stored, so a restart resumes
-//! from the table. See `docs/replays.md`.
+//! from the table. See `docs/design/replays.md`.
 
 mod assignment;
 mod inbox;

@@ -1,4 +1,4 @@
-//! Storage of result shards and data files (R1-R7 in `docs/results.md`).
+//! Storage of result shards and data files (R1-R7 in `docs/reference/results.md`).
 //!
 //! ```text
 //! worker -> admission -> uploads -> shard_store -> acknowledgement -> ledger

@@ -7,7 +7,7 @@ use axum::{
     http::{HeaderMap, Uri},
 };
 use gerdt_client::{ClientConfig, files};
-use gerdt_testkit::devnet::DevnetOptions;
+use gerdt_devnet::DevnetOptions;
 use gerdt_types::{
     api::{QUERY_PATH, Query},
     decode,

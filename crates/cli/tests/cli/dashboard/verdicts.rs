@@ -4,7 +4,7 @@ use super::{create_dashboard_command, format_cutoff, spawn_dashboard, start_dash
 use crate::browser::Browser;
 use crate::disputes::UNREACHED_BLOCKS;
 use crate::support::{TestNetwork, wait_until};
-use gerdt_testkit::devnet::DevnetOptions;
+use gerdt_devnet::DevnetOptions;
 use gerdt_types::{
     Action, Amount, BatchEvent, BatchSpec, JobId, Parameters, Role,
     tables::{Accounts, JobSpecs},

@@ -2,8 +2,8 @@
 //! must delay no block and falsify no timestamp.
 
 use super::{load::Load, schedule::Topology};
-use crate::devnet::Node;
 use anyhow::Result;
+use gerdt_devnet::Node;
 use rand::{RngExt, seq::IndexedRandom};
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};

@@ -3,9 +3,9 @@
 use super::ChaosOptions;
 use super::history::{History, Observation, read_time_ms};
 use crate::bench::BenchNetwork;
-use crate::devnet::{Node, NodeRole};
 use anyhow::Result;
 use gerdt_client::{BatchRequest, Client, ClientOptions, ReportRow, Signer};
+use gerdt_devnet::{Node, NodeRole};
 use gerdt_types::{AccountId, BatchNumber, Genesis, Height, PublicKey, SecretKey, hash_value};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};

@@ -2,9 +2,9 @@
 
 use super::history::{Observation, read_time_ms};
 use super::load::{Load, POLL_INTERVAL, RecordingClient};
-use crate::devnet::Node;
 use anyhow::{Context, Result};
 use gerdt_client::{Signer, Verified, files};
+use gerdt_devnet::Node;
 use gerdt_types::tables::{ActiveValidators, ValidatorChanges};
 use gerdt_types::{Action, ValidatorSet, certificate::ConsensusKey};
 use gerdt_validator::{ValidatorConfig, get_next_key_path};

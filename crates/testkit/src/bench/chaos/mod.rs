@@ -1,5 +1,5 @@
 //! Records what clients send and receive while nodes fail under load, heals the network, and
-//! checks the history against the promises of docs/guarantees.md.
+//! checks the history against the promises of docs/reference/guarantees.md.
 
 mod audits;
 mod bank_files;
@@ -32,9 +32,9 @@ use crate::adversary::{
     ReplyPolicy, ResultPolicy, Strategy, SyncPolicy, ValidatorBehavior, WatermarkPolicy,
     WorkerBehavior,
 };
-use crate::devnet::{Devnet, DevnetOptions, Node, NodeRole};
 use anyhow::{Context, Result, ensure};
 use gerdt_client::ClientOptions;
+use gerdt_devnet::{Devnet, DevnetOptions, Node, NodeRole};
 use gerdt_types::Parameters;
 use history::{Event, Observation, read_time_ms};
 use injector::Injector;

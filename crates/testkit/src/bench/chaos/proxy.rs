@@ -1,8 +1,8 @@
 //! TCP proxies in front of every validator of a single-machine devnet, which cut chosen links.
 
-use crate::devnet::{Devnet, NodeRole};
 use anyhow::{Context, Result};
 use gerdt_client::files;
+use gerdt_devnet::{Devnet, NodeRole};
 use gerdt_types::PublicKey;
 use gerdt_validator::ValidatorConfig;
 use std::collections::BTreeSet;

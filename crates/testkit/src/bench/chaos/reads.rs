@@ -2,9 +2,9 @@
 
 use super::history::{Observation, ObservedClaim, ObservedHeader, ObservedWindow};
 use super::load::{Load, MAX_CALL_TIMEOUT, POLL_INTERVAL, RecordingClient, select_validator};
-use crate::devnet::Node;
 use anyhow::{Context, Result};
 use gerdt_client::{Client, ClientOptions, TransferError, Verified};
+use gerdt_devnet::Node;
 use gerdt_types::api::{
     NodeStatus, QUERY_PATH, Query, QueryReply, STATUS_PATH, VALIDATOR_CHANGES_PATH,
 };

@@ -3,9 +3,9 @@
 use super::history::Observation;
 use super::load::RecordingClient;
 use super::schedule::Topology;
-use crate::devnet::Devnet;
 use anyhow::{Context, Result, ensure};
 use gerdt_client::files;
+use gerdt_devnet::Devnet;
 use gerdt_types::{PROTOCOL_VERSION, tables::ActiveProtocolVersion};
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;

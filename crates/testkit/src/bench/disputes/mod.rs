@@ -12,10 +12,11 @@ use super::{
     BenchNetwork, BenchReport, Distribution, HeightClock, RoleUsage, Violations,
     night::create_reference,
 };
-use crate::devnet::{Devnet, DevnetOptions, NodeRole};
+use crate::adversary::set_censors;
 use anyhow::{Result, ensure};
 use attack::Attack;
 use gerdt_client::{Client, ClientOptions};
+use gerdt_devnet::{Devnet, DevnetOptions, NodeRole};
 use gerdt_jobs_file::JobList;
 use gerdt_types::{BatchNumber, Evidence, Job, Parameters, tables::Claims};
 use ordinary::OrdinaryJobs;
@@ -147,7 +148,8 @@ async fn start_network(options: &AttackOptions, executor_count: usize) -> Result
         snapshot_cache_mib,
         ..DevnetOptions::default()
     };
-    BenchNetwork::start(&options.network, shape, |devnet| devnet.set_censors(options.censors)).await
+    BenchNetwork::start(&options.network, shape, |devnet| set_censors(devnet, options.censors))
+        .await
 }
 
 async fn count_step_eliminations(network: &BenchNetwork, batch: BatchNumber) -> Result<usize> {

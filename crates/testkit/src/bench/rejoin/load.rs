@@ -2,10 +2,10 @@
 
 use super::{RejoinOptions, compute_expected_rows};
 use crate::bench::{BenchNetwork, JobOptions, Violations, network::submit_until_decided};
-use crate::devnet::Devnet;
 use anyhow::Result;
 use futures::{StreamExt, stream::FuturesUnordered};
 use gerdt_client::{BatchRequest, Client, Signer};
+use gerdt_devnet::Devnet;
 use gerdt_engine::workloads::{Kernel, Workload};
 use gerdt_jobs_file::JobList;
 use gerdt_types::BatchNumber;

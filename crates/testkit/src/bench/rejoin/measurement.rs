@@ -2,8 +2,8 @@
 
 use super::{POLL_INTERVAL, REJOINING_VALIDATOR, RejoinOptions, load::Load};
 use crate::bench::{BenchNetwork, HeightClock};
-use crate::devnet::{Devnet, NodeRole};
 use anyhow::{Context, Result, ensure};
+use gerdt_devnet::{Devnet, NodeRole};
 use gerdt_types::{Height, api::NodeStatus};
 use std::ops::Range;
 use std::time::{Duration, Instant};

@@ -8,9 +8,9 @@ pub use measurement::{PeriodFigures, RejoinFigures};
 pub use setup::{SetupOptions, prepare_host};
 
 use super::{BenchNetwork, BenchReport, JobOptions, NetworkOptions, Violations};
-use crate::devnet::{Devnet, DevnetOptions, LOCAL_HOST};
 use anyhow::{Context, Result, ensure};
 use gerdt_client::ReportRow;
+use gerdt_devnet::{Devnet, DevnetOptions, LOCAL_HOST};
 use gerdt_engine::Engine;
 use gerdt_jobs_file::JobList;
 use gerdt_reference::execute_jobs;

@@ -4,9 +4,9 @@
 //! pseudorandom rows with the sizes of settled jobs' rows, in tables that the ledger does not use.
 
 use crate::adversary::{SyncPolicy, ValidatorBehavior};
-use crate::devnet::{Devnet, LOCAL_HOST, NodeRole};
 use anyhow::{Result, ensure};
 use gerdt_client::files;
+use gerdt_devnet::{Devnet, LOCAL_HOST, NodeRole};
 use gerdt_store::Store;
 use gerdt_types::{Changes, limits::MAX_SLOT_COUNT};
 use gerdt_validator::MIN_RETAINED_BLOCK_COUNT;

@@ -1,4 +1,4 @@
-//! Checks a history against the promises of docs/guarantees.md. It uses nothing but the history.
+//! Checks a history against the promises of docs/reference/guarantees.md. It uses nothing but the history.
 
 mod batches;
 mod money;
