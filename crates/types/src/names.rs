@@ -1,6 +1,7 @@
 //! The texts that users choose, and that reports and payment files repeat verbatim.
 
 use crate::{Action, BatchSpec, JobSpec, Refusal, limits::MAX_NAME_BYTES, validate_range};
+use unicode_normalization::UnicodeNormalization;
 
 /// A spreadsheet evaluates a cell that starts with one of these.
 const FORMULA_PREFIXES: [char; 4] = ['=', '+', '-', '@'];
@@ -46,6 +47,36 @@ pub fn validate_csv_name(name: &str) -> Result<(), Refusal> {
     Ok(())
 }
 
+/// Returns a key that is equal for ids which look the same. It is for comparison, never for display.
+///
+/// It ignores invisible characters, repeated and outer spaces, Unicode's equivalent and confusable
+/// forms of a character, and what spreadsheets and data frames change in a whole number: leading
+/// zeros and a fraction of zeros. Other ASCII ids stay distinct, such as `a1`, `A1` and `al`.
+pub fn normalize_id(id: &str) -> String {
+    let text = match id.is_ascii() {
+        true => id.to_owned(),
+        false => id.nfkd().map(replace_confusable).collect(),
+    };
+    let text = Vec::from_iter(text.split_ascii_whitespace()).join(" ");
+    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
+    let integer = text.strip_suffix(".0").or(text.strip_suffix(".00")).or(text.strip_suffix(",00"));
+    match integer.unwrap_or(&text) {
+        digits if is_digits(digits) => format!("{:0>1}", digits.trim_start_matches('0')),
+        _ => text,
+    }
+}
+
+/// Returns the prototype of `character` by Unicode's UTS 39, which is empty for an invisible one.
+fn replace_confusable(character: char) -> String {
+    match character {
+        ..='\x7f' => character.into(),
+        // The standard merges the Latin `I` with `l`, so it maps the Greek and Cyrillic ones to that.
+        '\u{399}' | '\u{406}' | '\u{4c0}' => "I".into(),
+        '\u{2010}'..='\u{2015}' => "-".into(),
+        _ => unicode_security::skeleton(character.encode_utf8(&mut [0; 4])).collect(),
+    }
+}
+
 impl JobSpec {
     /// Applies [`validate_csv_name`] to the job's name and beneficiary.
     pub fn validate_csv_names(&self) -> Result<(), Refusal> {
@@ -66,6 +97,34 @@ impl Action {
             | Self::RecordPaymentRun { name, .. } => validate_csv_name(name),
             Self::AddJobs { jobs, .. } => jobs.iter().try_for_each(JobSpec::validate_csv_names),
             _ => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::normalize_id;
+
+    #[test]
+    fn ids_that_look_the_same_have_one_key() {
+        for (expected, ids) in [
+            ("12345", &["0012345", "12345.0", "012345.00", "12345,00", "１２３４５"][..]),
+            ("0", &["0", "000", "0.0"]),
+            ("Mu\u{308}ller", &["Müller", "Mül\u{ad}ler", "\u{feff}Müller\u{200b}"]),
+            ("site 1", &["site\u{a0}1", "site  1", " site 1\u{3000}"]),
+            ("PI-1", &["\u{420}\u{406}-1", "PI\u{2011}1", "PI\u{2014}1", "PI\u{2212}1"]),
+        ] {
+            for id in ids {
+                assert_eq!(normalize_id(id), expected, "{id:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn other_ids_keep_their_text() {
+        for id in ["a1", "A1", "al", "aI", "O", "1.10", "1.1", "1.000", "p007", ".0", "", "東京"]
+        {
+            assert_eq!(normalize_id(id), id);
         }
     }
 }
