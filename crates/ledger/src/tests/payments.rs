@@ -475,6 +475,26 @@ fn a_late_release_overrides_no_later_decision() {
 }
 
 #[test]
+fn a_second_release_in_the_block_of_a_run_leaves_the_job_in_that_run() {
+    let mut chain = create_chain(PROTOCOL_VERSION);
+    let id = JobId { batch: chain.insert_batch(SUBMITTER, &create_specs(0..1), 5), index: 0 };
+    for decision in [PaymentDecision::Hold, PaymentDecision::Hold, PaymentDecision::Release] {
+        chain.decide_payment(id, decision).unwrap();
+        chain.advance_blocks(1);
+    }
+    let release_height = chain.height;
+    chain.decide_payment(id, PaymentDecision::Release).unwrap();
+    chain.complete_run(id.batch, "run");
+    let run = chain.get_row::<PaymentRuns>(&(id.batch, hash_name("run")));
+    assert_eq!(run.end_height, release_height);
+    let payable_height =
+        chain.get_row::<Jobs>(&id).get_payable_height(chain.find_row::<PaymentControls>(&id));
+    assert!((run.start_height..run.end_height).contains(&payable_height.unwrap()));
+    let refusal = chain.decide_payment(id, PaymentDecision::Release);
+    assert_eq!(refusal, Err(Refusal::PaymentExported(id)));
+}
+
+#[test]
 fn a_run_omits_what_became_payable_after_its_observed_height() {
     let mut chain = create_chain(PROTOCOL_VERSION);
     let batch = chain.insert_batch(SUBMITTER, &create_specs(0..2), 5);

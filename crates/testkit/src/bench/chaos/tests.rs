@@ -294,7 +294,8 @@ fn each_planted_bug_fails_exactly_its_check() {
         ),
         (PaymentRuns, vec![create_decision(Hold, Some(9))]),
         (PaymentRuns, vec![create_decision(Hold, Some(12))]),
-        (PaymentRuns, vec![create_decision(Release, Some(11))]),
+        (PaymentRuns, vec![create_decision(Hold, Some(9)), create_decision(Release, Some(11))]),
+        (PaymentRuns, vec![create_decision(Release, Some(12))]),
         (Durability, vec![create_claims(7, &[])]),
         (Slashing, vec![create_claims(10, &[(LIAR, false), (HONEST, false)])]),
         (Evidence, vec![WrongVerdict(String::new())]),
@@ -383,6 +384,23 @@ fn only_a_job_that_nobody_checked_may_be_wrong_and_it_needs_a_release() {
     }
     let rows = vec![ReportRow { verified: false, ..create_row("job", 5, Some(10)) }];
     assert_eq!(list_failed_checks(&[Report { batch: 0, height: 10, rows }]), [Verification]);
+}
+
+#[test]
+fn a_release_that_changes_nothing_does_not_move_a_job_to_a_later_run() {
+    let release = Decision { batch: 1, job_index: 0, decision: Release, saved_height: Some(11) };
+    for (payouts, expected) in
+        [([Some(5), None], None), ([None, Some(5)], Some(Check::PaymentRuns))]
+    {
+        let planted = [
+            create_submission(1),
+            create_report(1, 10, 5, Some(10)),
+            release.clone(),
+            create_run(1, "first", 11, payouts[0]),
+            create_run(1, "second", 12, payouts[1]),
+        ];
+        assert_eq!(list_failed_checks(&planted), expected.as_slice(), "{planted:?}");
+    }
 }
 
 #[test]

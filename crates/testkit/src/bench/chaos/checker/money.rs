@@ -7,6 +7,19 @@ use gerdt_types::{Amount, Height, JobStatus, PaymentDecision};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+/// Returns the height since which `decisions`, in the order of their saving, allow a job's payment.
+/// A release of a job that needs none changes nothing.
+fn find_release_height(
+    decisions: &[(PaymentDecision, Height)],
+    is_verified: bool,
+) -> Option<Height> {
+    decisions.iter().fold(is_verified.then_some(0), |release_height, &(decision, height)| {
+        let allows_payment = decision != PaymentDecision::Hold
+            && (is_verified || decision == PaymentDecision::ReleaseUnverified);
+        allows_payment.then(|| release_height.unwrap_or(height))
+    })
+}
+
 impl Checker<'_> {
     /// A run never changes, and covers exactly the jobs that became payable since the previous one.
     /// Of the copies of a job, exactly one is paid, by the earliest run that covers any.
@@ -15,8 +28,8 @@ impl Checker<'_> {
         let (mut runs, mut decisions) = (BTreeMap::<_, BTreeMap<_, _>>::new(), BTreeMap::new());
         for (event, reply) in self.list_replies() {
             if let Observation::Decision { batch, job_index, decision, saved_height } = *reply {
-                decisions
-                    .extend(saved_height.map(|height| ((batch, job_index), (decision, height))));
+                let saved: &mut Vec<_> = decisions.entry((batch, job_index)).or_default();
+                saved.extend(saved_height.map(|height| (decision, height)));
             } else if let Observation::Resubmission { batch, original_batch } = *reply {
                 original_batches.insert(batch, original_batch);
             } else if let Observation::PaymentRun {
@@ -37,30 +50,33 @@ impl Checker<'_> {
         // By original batch and job id: the payments that runs cover, and those that they make.
         let mut jobs = BTreeMap::<_, (_, Vec<_>, Vec<_>)>::new();
         for (batch, runs) in runs {
-            // A paid job admits no decision, so its last one determines its run.
+            let list_decisions =
+                |job_index| decisions.get(&(batch, job_index)).map_or(&[][..], Vec::as_slice);
             let get_payment = |(job_index, job_id)| {
                 let row = self.final_rows.get(&(batch, job_id))?;
-                let (decision, height) =
-                    *decisions.get(&(batch, job_index)).unwrap_or(&(PaymentDecision::Release, 0));
+                let height = find_release_height(list_decisions(job_index), row.verified)?;
                 let (payable_height, payout) = (row.final_height?.max(height), row.payout?);
                 let end_heights = runs.values().map(|((end_height, _), _)| *end_height);
                 let end_height = end_heights.filter(|height| *height > payable_height).min()?;
-                (row.status == JobStatus::Final
-                    && (row.verified || decision == PaymentDecision::ReleaseUnverified)
-                    && payout > Amount::ZERO
-                    && decision != PaymentDecision::Hold)
+                (row.status == JobStatus::Final && payout > Amount::ZERO)
                     .then_some((end_height, job_id, payout))
             };
             let job_ids = self.expected_rows[&batch].iter().map(|row| row.job_id.as_str());
             let last_run = runs.values().max_by_key(|(run, _)| run.0);
             let (_, event) = *last_run.expect("each entry has a run");
             let original_batch = *original_batches.get(&batch).unwrap_or(&batch);
-            for (end_height, job_id, payout) in job_ids.enumerate().filter_map(get_payment) {
+            for (end_height, job_id, payout) in job_ids.clone().enumerate().filter_map(get_payment)
+            {
                 let entry = jobs.entry((original_batch, job_id)).or_insert((event, vec![], vec![]));
                 entry.1.push((end_height, batch, payout));
             }
-            for &((end_height, payouts), _) in runs.values() {
+            for &((end_height, payouts), run_event) in runs.values() {
                 for (job_id, payout) in payouts {
+                    // A paid job admits no decision. One at `end_height` can precede the run in its block.
+                    let job_index = job_ids.clone().position(|id| id == job_id);
+                    let last = job_index.and_then(|index| list_decisions(index).last());
+                    let is_closed = last.is_none_or(|(_, height)| *height <= end_height);
+                    self.require_condition(Check::PaymentRuns, run_event, is_closed);
                     let entry =
                         jobs.entry((original_batch, job_id)).or_insert((event, vec![], vec![]));
                     entry.2.push((end_height, batch, *payout));
