@@ -34,11 +34,12 @@ function createJobRow(route, row) {
   return createElement("tr", { "aria-current": Number(route.job) === row.index }, ...cells);
 }
 
-export function renderJobPage(route, { rows, match_count, page_index, page_count }) {
+export function renderJobPage(route, { rows, match_count, hidden_count, page_index, page_count }) {
   const pageLabel = `page ${formatCount(page_index + 1)} of ${formatCount(page_count)}`;
   const filters = ["filter", "payment", "run"]
     .filter((name) => route[name] !== undefined && (name !== "filter" || route.filter !== "all"))
     .map((name) => `${name} ${route[name]}`);
+  if (hidden_count > 0) filters.push(`${formatCount(hidden_count)} hidden`);
   const summary = [`${formatCount(match_count)} matching`, ...filters, pageLabel].join(" · ");
   const links = Object.entries({ Previous: page_index - 1, Next: page_index + 1 }).map(
     ([label, page]) => {
@@ -68,15 +69,14 @@ function createTimelineItem({ height, description, disputed_steps }, maxSteps) {
 }
 
 function createSideItem(side, isSettled, currency) {
-  const { party, claim_count, payout, failure, refutation, bonds } = side;
+  const { party, claim_count, payout, failure, refutation, slashed } = side;
   const claimants = claim_count > 1 ? `${party} and ${formatCount(claim_count - 1)} more` : party;
   const outcome =
     payout === null ? (failure ?? "another outcome") : `${formatAmount(payout)} ${currency}`;
   const standing = isSettled ? ["ok", "upheld"] : ["warning", "stands"];
   const badge = createBadge(...(refutation ? ["error", "refuted"] : standing));
-  const decision = refutation
-    ? ` ${refutation}, and slashed ${formatAmount(bonds)} ${currency}.`
-    : "";
+  const penalty = slashed === null ? "" : `, and slashed ${formatAmount(slashed)} ${currency}`;
+  const decision = refutation ? ` ${refutation}${penalty}.` : "";
   const text = [`${claimants} claimed `, createElement("b", {}, outcome), `.${decision}`];
   return createElement(
     "li",
@@ -98,11 +98,21 @@ function createDisputeSummary({ row, sides, claim_count, eliminated_count }, cur
   return [createElement("ul", { id: "dispute", "aria-label": "Dispute" }, ...items)];
 }
 
+/** Says why no job is shown. */
+export function renderAbsentJob(route, { hidden_count }) {
+  const isHidden = route.job === undefined && hidden_count > 0;
+  const text = route.job === undefined ? "No job matches." : "The batch has no such job.";
+  const href = formatRoute({ batch: route.batch, search: route.search });
+  const content = isHidden
+    ? [
+        `The filter hides ${formatCount(hidden_count)} matching job(s). `,
+        createElement("a", { href, "data-key": "unfiltered" }, "Search all jobs"),
+      ]
+    : [text];
+  setChildren("job", createElement("p", { class: "muted" }, ...content));
+}
+
 export function renderJob(details, currency) {
-  if (details === null) {
-    setChildren("job", createElement("p", { class: "muted" }, "No job matches."));
-    return;
-  }
   const { row, failure, settled_ms, storage, timeline } = details;
   const payout = row.payout === null ? "not settled" : formatAmount(row.payout);
   const fields = {

@@ -1,7 +1,7 @@
 // Polling and navigation.
 
 import { createBadge, createElement, formatRoute, getRoute, setChildren } from "./dom.js";
-import { renderJob, renderJobPage } from "./jobs.js";
+import { renderAbsentJob, renderJob, renderJobPage } from "./jobs.js";
 import { renderNetwork, renderOverview, renderVerdict } from "./overview.js";
 
 const POLL_INTERVAL_MS = 2000;
@@ -96,7 +96,8 @@ async function loadBatch(route, signal) {
   shown = { batch, overview, timeMs };
   renderOverview({ ...route, batch }, overview, currency);
   renderJobPage({ ...route, batch, job }, page);
-  renderJob(details, currency);
+  if (details === null) renderAbsentJob({ ...route, batch, job }, page);
+  else renderJob(details, currency);
   renderAge();
   jobList.ariaBusy = false;
 }

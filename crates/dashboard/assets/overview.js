@@ -43,6 +43,9 @@ const VERDICT_BADGES = {
   at_risk: ["error", "at risk"],
   missed: ["error", "cut-off missed"],
   incomplete: ["error", "incomplete"],
+  export_overdue: ["error", "not exported by the cut-off"],
+  awaits_export: ["warning", "awaits export"],
+  payments_held: ["warning", "payments held"],
   jobs_failed: ["warning", "jobs failed"],
   unknown: ["warning", "no estimate yet"],
   checking: ["warning", "checking payments"],
@@ -74,7 +77,7 @@ export function renderOverview(route, overview, currency) {
 
   const filters = [
     ["all", "All", overview.job_count],
-    ["unsettled", "Blocking", overview.unsettled_count],
+    ["blocking", "Blocking", overview.blocking_count],
     ["fraud", "Proven fraud", overview.fraud_count],
   ].map(([filter, label, count]) =>
     createFilterLink(route, { filter }, filter, `${label} ${formatCount(count)}`),
@@ -114,9 +117,8 @@ function renderProjection(overview, formatValue) {
   if (finish_s !== null) {
     parts.push(`${unsettled_count > 0 ? "finish about" : "finished"} ${formatTime(finish_s)}`);
   }
-  parts.push(
-    cutoff_s === null ? "submitted before protocol version 4" : `cut-off ${formatTime(cutoff_s)}`,
-  );
+  if (cutoff_s !== null) parts.push(`cut-off ${formatTime(cutoff_s)}`);
+  if (overview.retry_of !== null) parts.push(`retry of ${overview.retry_of}`);
   const problems = [...blockers, ...overview.warnings];
   const unpaidTotals = { "are overdue": overdue, "were aborted": aborted, failed };
   for (const [outcome, total] of Object.entries(unpaidTotals)) {
@@ -128,6 +130,12 @@ function renderProjection(overview, formatValue) {
   if (overview.cancelled_limit !== null) {
     problems.push(
       `The batch was cancelled: jobs with limits of ${formatValue(overview.cancelled_limit)} never ran.`,
+    );
+  }
+  const { payable } = overview.payments;
+  if (payable && unsettled_count === 0) {
+    problems.push(
+      `${formatCount(payable.count)} job(s) paying ${formatValue(payable.value)} are not exported.`,
     );
   }
   if (late.count > 0) {
@@ -156,7 +164,7 @@ function renderChart({ history, finish_s, cutoff_s }, jobCount) {
   const [start] = history[0];
   const latest = history.at(-1);
   const duration = Math.max((finish_s ?? latest[0]) - start, 1);
-  const hasCutoff = cutoff_s - start < MAX_CHART_SPAN_FACTOR * duration;
+  const hasCutoff = cutoff_s >= start && cutoff_s - start < MAX_CHART_SPAN_FACTOR * duration;
   const span = hasCutoff ? Math.max(duration, cutoff_s - start) : duration;
   const scaleTime = (time) => 1 + ((time - start) / span) * (width - 2);
   const scaleCount = (count) => bottom - (count / Math.max(jobCount, 1)) * (bottom - top);
@@ -207,7 +215,10 @@ export function renderNetwork(network) {
     return createBadge(validator.className, validator.name + validator.suffix, title);
   });
   const healthyCount = validators.filter(({ className }) => className === "ok").length;
-  const parts = [`${healthyCount} of ${validators.length} healthy`, `quorum ${quorum_count}`];
+  const reachableCount = validators.filter(({ height }) => height !== null).length;
+  // Without a quorum an intact validator stops voting too, so its health is unknown.
+  const state = healthyCount === reachableCount ? "healthy" : "reachable";
+  const parts = [`${reachableCount} of ${validators.length} ${state}`, `quorum ${quorum_count}`];
   if (has_quorum && block_interval_s) parts.push(`${block_interval_s.toFixed(2)} s per block`);
   setChildren("validators", ...badges);
   setChildren("validator-summary", parts.join(" · "));

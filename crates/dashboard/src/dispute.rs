@@ -2,10 +2,12 @@
 
 use gerdt_client::{Client, ClientError, JobDetails};
 use gerdt_types::{
-    Amount, Batch, Claim, Evidence, Hash, JobStatus, PROTOCOL_VERSION, Trace, settle_outcome,
-    tables::Traces,
+    Amount, Batch, Claim, ClaimIndex, DisputeEventKind, Evidence, JobStatus, PROTOCOL_VERSION,
+    Trace, settle_outcome,
+    tables::{Penalties, Traces},
 };
 use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A flood may have hundreds of traces, and each is a large row.
 const MAX_SIDE_COUNT: usize = 6;
@@ -21,7 +23,8 @@ pub struct DisputeSide {
     failure: Option<String>,
     /// Absent while the claims stand.
     refutation: Option<String>,
-    bonds: Amount,
+    /// What the claimants' statements show as slashed for this job. Absent if it is not proven.
+    slashed: Option<Amount>,
 }
 
 /// Returns the first sides in order of admission, and always the final one. A job on which all
@@ -32,14 +35,14 @@ pub async fn fetch_dispute_sides(
     details: &JobDetails,
 ) -> Result<Vec<DisputeSide>, ClientError> {
     let final_digest = details.job.settlement.as_ref().map(|settlement| settlement.trace_digest);
-    let mut groups: Vec<((Hash, bool), Vec<&Claim>)> = Vec::new();
-    for claim in details.claims.values() {
+    let mut groups: Vec<(_, BTreeMap<ClaimIndex, &Claim>)> = Vec::new();
+    for (&index, claim) in &details.claims {
         let key = (claim.trace_digest, claim.eliminated_by.is_some());
         let has_capacity =
             groups.len() < MAX_SIDE_COUNT || Some(key) == final_digest.zip(Some(false));
         match groups.iter_mut().find(|group| group.0 == key) {
-            Some((_, claims)) => claims.push(claim),
-            None if has_capacity => groups.push((key, vec![claim])),
+            Some((_, claims)) => _ = claims.insert(index, claim),
+            None if has_capacity => groups.push((key, [(index, claim)].into())),
             None => {}
         }
     }
@@ -48,8 +51,34 @@ pub async fn fetch_dispute_sides(
     }
     let keys = Vec::from_iter(groups.iter().map(|((digest, _), _)| (details.id, *digest)));
     let traces = client.get_rows::<Traces>(&keys).await?.value;
-    let sides = groups.iter().zip(traces);
-    Ok(sides.map(|((_, claims), trace)| create_side(batch, details, claims, trace)).collect())
+    let mut sides = Vec::new();
+    for ((_, claims), trace) in groups.iter().zip(traces) {
+        let slashed = fetch_slashed_amount(client, details, claims).await?;
+        let claims = Vec::from_iter(claims.values().copied());
+        sides.push(DisputeSide { slashed, ..create_side(batch, details, &claims, trace) });
+    }
+    Ok(sides)
+}
+
+/// Sums the penalties that the eliminations of `claims` have recorded. A claim's bond is not its
+/// loss, because an unused replay share is refunded.
+async fn fetch_slashed_amount(
+    client: &Client,
+    details: &JobDetails,
+    claims: &BTreeMap<ClaimIndex, &Claim>,
+) -> Result<Option<Amount>, ClientError> {
+    let keys = Vec::from_iter(details.events.iter().filter_map(|event| match event.kind {
+        DisputeEventKind::Eliminated { claim, .. } => {
+            Some((claims.get(&claim)?.account, event.height, details.id))
+        }
+        _ => None,
+    }));
+    if keys.len() < claims.len() {
+        return Ok(None);
+    }
+    let keys = Vec::from_iter(BTreeSet::from_iter(keys));
+    let penalties = client.get_rows::<Penalties>(&keys).await?.value;
+    Ok(penalties.into_iter().map(|penalty| Some(penalty?.slashed_bond)).sum())
 }
 
 fn create_side(
@@ -81,6 +110,6 @@ fn create_side(
             }
             Evidence::JobReplay => "Validators replayed the job".to_owned(),
         }),
-        bonds: claims.iter().map(|claim| claim.bond).sum(),
+        slashed: None,
     }
 }

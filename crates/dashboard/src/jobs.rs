@@ -12,7 +12,8 @@ const PAGE_SIZE: usize = 12;
 #[serde(rename_all = "snake_case")]
 enum JobFilter {
     All,
-    Unsettled,
+    #[serde(alias = "unsettled")]
+    Blocking,
     Fraud,
     #[serde(untagged)]
     Status(DisplayStatus),
@@ -46,6 +47,8 @@ pub struct JobRow {
 #[derive(Serialize)]
 pub struct JobPage {
     match_count: usize,
+    /// The jobs that match a non-empty search, but not the filter.
+    hidden_count: usize,
     page_index: usize,
     page_count: usize,
     rows: Vec<JobRow>,
@@ -85,22 +88,23 @@ impl JobQuery {
             name if name == lowercase_search => Some(MatchRank::OtherCase),
             name => name.contains(&lowercase_search).then_some(MatchRank::Partial),
         };
-        let matches =
-            snapshot.iter_jobs().filter(|view| self.matches_job(view)).filter_map(|view| {
-                let JobView { spec, job, .. } = view;
-                let name_rank = rank_name(&spec.name);
-                let rank = name_rank.into_iter().chain(rank_name(&spec.beneficiary)).min()?;
-                let is_beneficiary_match = rank != MatchRank::Partial && name_rank != Some(rank);
-                let urgency = (job.has_ended(), job.status != JobStatus::Disputed);
-                Some(((rank, is_beneficiary_match, urgency, Reverse(spec.limit)), view))
-            });
+        let matches = snapshot.iter_jobs().filter_map(|view| {
+            let JobView { spec, job, .. } = view;
+            let name_rank = rank_name(&spec.name);
+            let rank = name_rank.into_iter().chain(rank_name(&spec.beneficiary)).min()?;
+            let is_beneficiary_match = rank != MatchRank::Partial && name_rank != Some(rank);
+            let urgency = (job.has_ended(), job.status != JobStatus::Disputed);
+            Some(((rank, is_beneficiary_match, urgency, Reverse(spec.limit)), view))
+        });
         let mut jobs = Vec::from_iter(matches);
+        let filtered_count = jobs.extract_if(.., |(_, view)| !self.matches_job(view)).count();
+        let hidden_count = if search.is_empty() { 0 } else { filtered_count };
         jobs.sort_by_key(|(order, _)| *order);
         let page_count = jobs.len().div_ceil(PAGE_SIZE).max(1);
         let page_index = self.page_index.min(page_count - 1);
         let page = jobs.iter().skip(page_index * PAGE_SIZE).take(PAGE_SIZE);
         let rows = page.map(|(_, view)| JobRow::new(view, snapshot)).collect();
-        JobPage { match_count: jobs.len(), page_index, page_count, rows }
+        JobPage { match_count: jobs.len(), hidden_count, page_index, page_count, rows }
     }
 
     fn matches_job(&self, view: &JobView) -> bool {
@@ -109,7 +113,7 @@ impl JobQuery {
             && (self.run.is_none() || self.run.as_ref() == run_id)
             && match self.filter {
                 JobFilter::All => true,
-                JobFilter::Unsettled => !view.job.has_ended(),
+                JobFilter::Blocking => view.is_blocking(),
                 JobFilter::Fraud => view.job.eliminated_claim_count > 0,
                 JobFilter::Status(status) => view.get_status() == status,
             }

@@ -27,7 +27,11 @@ pub struct Overview {
     settled_count: usize,
     /// Jobs that are neither settled nor aborted, submitted or not.
     unsettled_count: usize,
+    /// Those, and the jobs that need a release or a declaration.
+    blocking_count: usize,
     fraud_count: usize,
+    /// The batch whose cut-off applies, because this one is its retry.
+    retry_of: Option<String>,
     /// The limits of the jobs that a cancellation has dropped. The ledger does not keep their number.
     cancelled_limit: Option<Amount>,
     totals: BTreeMap<DisplayStatus, Total>,
@@ -68,6 +72,7 @@ impl Overview {
                 overview.runs.entry(run_id.clone()).or_default().add_job(value);
             }
             progress.has_failures |= view.job.has_failed();
+            overview.blocking_count += usize::from(view.is_blocking());
             overview.fraud_count += usize::from(view.job.eliminated_claim_count > 0);
             if let Some(settlement) = &view.job.settlement {
                 overview.settled_count += 1;
@@ -85,7 +90,9 @@ impl Overview {
         overview.job_count = added_count;
         if batch.added_count < batch.spec.job_count {
             overview.job_count = batch.spec.job_count;
-            overview.unsettled_count += (batch.spec.job_count - added_count) as usize;
+            let missing_count = (batch.spec.job_count - added_count) as usize;
+            overview.unsettled_count += missing_count;
+            overview.blocking_count += missing_count;
             progress.unsettled_limit += missing_limit;
         } else if snapshot.submission == SubmissionState::Cancelled
             || snapshot.submission == SubmissionState::Aborted && missing_limit > Amount::ZERO
@@ -100,6 +107,12 @@ impl Overview {
         overview.blockers = overview.list_blockers(snapshot, network);
         progress.settlements.sort_by(|left, right| left.0.total_cmp(&right.0));
         progress.created_s = get_time_s(batch.created_height);
+        if let Some((name, time_ms)) = &snapshot.first_attempt {
+            overview.retry_of = Some(name.clone());
+            progress.first_attempt_s = Some(*time_ms as f64 / 1000.0);
+        }
+        progress.has_payable_jobs = overview.payments.contains_key(&PaymentState::Payable);
+        progress.has_held_jobs = overview.payments.contains_key(&PaymentState::Held);
         progress.unsettled_count = overview.unsettled_count;
         progress.is_incomplete =
             matches!(snapshot.submission, SubmissionState::Cancelled | SubmissionState::Aborted);
@@ -135,10 +148,7 @@ impl Overview {
                     .push("The batch has no verifier, so its jobs will need a release.".to_owned());
             }
         }
-        let count = (snapshot.iter_jobs())
-            .filter(|view| view.get_status() == DisplayStatus::Unverified)
-            .filter(|view| matches!(view.payment, PaymentState::Unverified | PaymentState::Held))
-            .count();
+        let count = snapshot.iter_jobs().filter(|view| view.needs_release()).count();
         if count > 0 {
             blockers
                 .push(format!("{count} unverified job(s) stay unpaid until they are released."));

@@ -14,8 +14,10 @@ const CHART_POINT_COUNT: usize = 240;
 
 #[derive(Default)]
 pub struct Progress {
-    /// Absent for a batch from before protocol version 4.
+    /// Absent if the ledger has no timestamp of that block.
     pub created_s: Option<f64>,
+    /// The submission of the batch that this one is a retry of. A retry gains no day.
+    pub first_attempt_s: Option<f64>,
     /// The time and payout of each settled job, in order of time.
     pub settlements: Vec<(f64, Amount)>,
     pub unsettled_count: usize,
@@ -24,6 +26,8 @@ pub struct Progress {
     /// Whether jobs were aborted or cancelled. The ledger does not record when.
     pub is_incomplete: bool,
     pub has_failures: bool,
+    pub has_payable_jobs: bool,
+    pub has_held_jobs: bool,
     /// Whether it is still unknown if some jobs are ambiguous, which would block the batch.
     pub has_pending_lookup: bool,
 }
@@ -40,7 +44,10 @@ enum Verdict {
     Missed,
     Incomplete,
     Checking,
+    ExportOverdue,
     JobsFailed,
+    AwaitsExport,
+    PaymentsHeld,
     Settled,
     SettledLate,
 }
@@ -71,7 +78,8 @@ impl Projection {
         };
         let count_settled = |time_s| settlements.partition_point(|row| row.0 <= time_s);
         let cutoff_offset_s = cutoff.duration_since(Time::midnight()).as_secs_f64();
-        let cutoff_s = ((created_s - cutoff_offset_s) / DAY_S).ceil() * DAY_S + cutoff_offset_s;
+        let start_s = progress.first_attempt_s.unwrap_or(created_s);
+        let cutoff_s = ((start_s - cutoff_offset_s) / DAY_S).ceil() * DAY_S + cutoff_offset_s;
         let last_s = settlements.last().map_or(created_s, |row| row.0.max(created_s));
         let now_s = now_s.max(last_s);
 
@@ -105,7 +113,12 @@ impl Projection {
             {
                 Verdict::Checking
             }
+            Verdict::Settled if progress.has_payable_jobs && now_s > cutoff_s => {
+                Verdict::ExportOverdue
+            }
             Verdict::Settled | Verdict::OnTime if progress.has_failures => Verdict::JobsFailed,
+            Verdict::Settled if progress.has_payable_jobs => Verdict::AwaitsExport,
+            Verdict::Settled if progress.has_held_jobs => Verdict::PaymentsHeld,
             verdict => verdict,
         };
         // With a power of two, a point that is drawn after more jobs settle was also drawn before.
@@ -176,6 +189,49 @@ mod tests {
             (Progress { is_incomplete: true, ..create_progress() }, Verdict::Incomplete),
         ] {
             assert_eq!(Projection::new(&progress, 1200.0, Time::MAX).verdict, expected);
+        }
+    }
+
+    #[test]
+    fn a_batch_is_settled_only_without_payable_or_held_jobs() {
+        for (now_s, has_payable_jobs, has_held_jobs, expected) in [
+            (7200.0, true, true, Verdict::AwaitsExport),
+            (7201.0, true, false, Verdict::ExportOverdue),
+            (7201.0, false, true, Verdict::PaymentsHeld),
+            (7201.0, false, false, Verdict::Settled),
+        ] {
+            let progress = Progress {
+                created_s: Some(1000.0),
+                settlements: vec![(1100.0, Amount(5))],
+                has_payable_jobs,
+                has_held_jobs,
+                ..Progress::default()
+            };
+            assert_eq!(
+                Projection::new(&progress, now_s, "02:00".parse().unwrap()).verdict,
+                expected
+            );
+        }
+    }
+
+    #[test]
+    fn a_retry_keeps_the_cutoff_of_its_first_attempt() {
+        for (first_attempt_s, unsettled_count, expected) in [
+            (None, 1, Verdict::OnTime),
+            (Some(1000.0), 1, Verdict::Missed),
+            (Some(1000.0), 0, Verdict::SettledLate),
+        ] {
+            let progress = Progress {
+                created_s: Some(8000.0),
+                first_attempt_s,
+                settlements: vec![(8100.0, Amount(5))],
+                unsettled_count,
+                ..Progress::default()
+            };
+            assert_eq!(
+                Projection::new(&progress, 8200.0, "02:00".parse().unwrap()).verdict,
+                expected
+            );
         }
     }
 

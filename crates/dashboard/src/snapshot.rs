@@ -54,7 +54,9 @@ pub struct BatchSnapshot {
     pub fetch_time: Instant,
     pub height: Height,
     pub batch: Batch,
-    /// Unix milliseconds of the batch's creation and settlements, from protocol version 4 on.
+    /// The id and the submission's Unix milliseconds of the batch that this one is a retry of.
+    pub first_attempt: Option<(String, u64)>,
+    /// Unix milliseconds of the batch's creation and settlements.
     pub block_times: BTreeMap<Height, u64>,
     pub submission: SubmissionState,
     /// The workers and funds that unsettled jobs lack.
@@ -90,6 +92,17 @@ impl JobView<'_> {
             _ if self.job.has_failed() => DisplayStatus::Ledger(JobStatus::Failed),
             _ => DisplayStatus::Ledger(self.job.status),
         }
+    }
+
+    /// Returns whether the job stays unpaid until its unconfirmed outcome is released.
+    pub fn needs_release(&self) -> bool {
+        self.get_status() == DisplayStatus::Unverified
+            && matches!(self.payment, PaymentState::Unverified | PaymentState::Held)
+    }
+
+    /// Returns whether the job keeps its batch from finishing.
+    pub fn is_blocking(&self) -> bool {
+        !self.job.has_ended() || self.needs_release() || self.payment == PaymentState::Ambiguous
     }
 
     /// Returns the payout, which is zero while the job is unsettled.
@@ -165,6 +178,7 @@ impl BatchSnapshot {
             fetch_time,
             height,
             batch,
+            first_attempt: fetch_first_attempt(client, number).await?,
             block_times: previous.map(|snapshot| snapshot.block_times.clone()).unwrap_or_default(),
             submission,
             shortages,
@@ -217,6 +231,19 @@ impl BatchSnapshot {
         self.paying_batches.extend(withheld.into_iter().map(|(id, reason)| (id, Some(reason))));
         Ok(self)
     }
+}
+
+async fn fetch_first_attempt(
+    client: &Client,
+    number: BatchNumber,
+) -> Result<Option<(String, u64)>, ClientError> {
+    let first_number = client.find_first_attempt(number).await?;
+    if first_number == number {
+        return Ok(None);
+    }
+    let batch = client.fetch_batch(first_number).await?;
+    let time_ms = client.get_row::<BlockTimes>(&batch.created_height).await?.value;
+    Ok(time_ms.map(|time_ms| (batch.spec.name, time_ms)))
 }
 
 /// Returns the runs and declarations of `owner`, and the protocol version. Nothing else changes

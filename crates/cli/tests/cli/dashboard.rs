@@ -7,7 +7,7 @@ use crate::{
 };
 use gerdt_client::ReportRow;
 use gerdt_testkit::adversary::WorkerBehavior;
-use gerdt_types::{Action, Amount, BatchSpec, Parameters};
+use gerdt_types::{Action, Amount, BatchSpec, Parameters, tables::Penalties};
 use jiff::{SignedDuration, Timestamp};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -94,6 +94,12 @@ async fn dashboard_follows_a_disputed_batch_and_an_outage() {
     let liar = network.devnet.get_node("executor-0").unwrap().account;
     browser.wait_for_text("#dispute li", &format!("refutedExecutor {liar:.8} claimed ")).await;
     browser.wait_for_text("#dispute li", "EUR. Validators executed step").await;
+    let client = network.devnet.create_client().unwrap();
+    let id = client.find_job(0, &row.job_id).await.unwrap();
+    let penalties = client.scan_rows::<Penalties>(&liar).await.unwrap().value;
+    let (_, penalty) = penalties.iter().find(|(key, _)| key.2 == id).unwrap();
+    let text = browser.get_text("#dispute li").await.replace(',', "");
+    assert!(text.ends_with(&format!("slashed {} EUR.", penalty.slashed_bond)), "{text}");
     browser.wait_for_text("#dispute li + li", "upheldVerifier").await;
     wait_for_amount(&browser, "#dispute li + li b", row.payout.unwrap()).await;
     let script = "return [...element.querySelectorAll('.interval')].map((bar) => bar.offsetWidth)";
@@ -102,6 +108,10 @@ async fn dashboard_follows_a_disputed_batch_and_an_outage() {
     assert!(widths.iter().rev().is_sorted() && widths.first() > widths.last(), "{widths:?}");
     assert_eq!(browser.run_script("mark", "return element === null").await, true);
     browser.click_element("#totals .queued").await;
+    browser.wait_for_text("#job", "The filter hides 1 matching job(s)").await;
+    browser.click_element("#job a").await;
+    browser.wait_for_text("#job h2", &row.job_id).await;
+    search_jobs(&browser, "absent").await;
     browser.wait_for_text("#job", "No job matches").await;
 
     fs::write(network.get_file_path("lie.csv"), format!("{HEADER}lie,payee,1e6,2000000,0\n"))
@@ -114,6 +124,9 @@ async fn dashboard_follows_a_disputed_batch_and_an_outage() {
     browser.wait_for_text("#job h2", "lie unverified").await;
     assert_eq!(browser.get_text("#totals .final strong").await, "0");
     assert_eq!(browser.get_text("#verdict").await, "blocked");
+    assert_eq!(browser.get_text("#filters .blocking").await, "Blocking 1");
+    browser.click_element("#filters .blocking").await;
+    browser.wait_for_text("#pages", "1 matching · filter blocking").await;
 
     network
         .devnet
@@ -121,6 +134,8 @@ async fn dashboard_follows_a_disputed_batch_and_an_outage() {
         .unwrap();
     browser.wait_for_text("#network-error", "No quorum").await;
     browser.wait_for_text("#validators .badge", "validator-2: no proof").await;
+    browser.wait_for_text("#validators .warning", "not voting").await;
+    browser.wait_for_text("#validator-summary", "2 of 4 reachable").await;
     server.kill().await.unwrap();
     browser.wait_for_text("#batch-error", "may be outdated").await;
 }

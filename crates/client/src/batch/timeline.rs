@@ -48,12 +48,24 @@ impl JobDetails {
         let mut entries: Vec<_> = std::iter::once((self.job.added_height, "submitted".to_owned()))
             .chain(lease)
             .chain(claims)
+            .chain(self.describe_pruned_dispute())
             .map(create_entry)
             .chain(events)
             .chain(settlement.map(create_entry))
             .collect();
         entries.sort_by_key(|entry| entry.height);
         entries
+    }
+
+    /// Without this entry, a pruned history would lead from a liar's lease straight to the payout.
+    fn describe_pruned_dispute(&self) -> Option<(Height, String)> {
+        let (job, count) = (&self.job, self.job.eliminated_claim_count);
+        let height = job.last_elimination_height.or(job.settlement.as_ref().map(|row| row.height));
+        let description = format!(
+            "{count} of {} claims are eliminated as false and do not decide the payout; the ledger has pruned who made them",
+            job.claim_count
+        );
+        Some((height?, description)).filter(|_| count > 0 && self.claims.is_empty())
     }
 }
 

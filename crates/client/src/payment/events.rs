@@ -41,6 +41,20 @@ pub fn validate_unambiguous(payments: &[Payment]) -> Result<(), BatchError> {
 }
 
 impl Client {
+    /// Returns the first attempt of which `batch` is a declared retry, or else `batch`.
+    pub async fn find_first_attempt(
+        &self,
+        mut batch: BatchNumber,
+    ) -> Result<BatchNumber, crate::ClientError> {
+        while let Some(row) = self.get_row::<BatchEvents>(&batch).await?.value
+            && let BatchEvent::RetryOf(original) = row.declaration
+            && original < batch
+        {
+            batch = original;
+        }
+        Ok(batch)
+    }
+
     /// Like [`Client::declare_distinct_event`], without any `distinct_ids`.
     pub async fn declare_event(
         &self,

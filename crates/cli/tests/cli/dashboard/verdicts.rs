@@ -2,9 +2,10 @@
 
 use super::{create_dashboard_command, format_cutoff, spawn_dashboard, start_dashboard};
 use crate::browser::Browser;
-use crate::disputes::UNREACHED_BLOCKS;
+use crate::disputes::{UNREACHED_BLOCKS, create_network};
 use crate::support::{TestNetwork, wait_until};
 use gerdt_devnet::DevnetOptions;
+use gerdt_testkit::adversary::WorkerBehavior;
 use gerdt_types::{
     Action, Amount, BatchEvent, BatchSpec, JobId, Parameters, Role,
     tables::{Accounts, JobSpecs},
@@ -290,4 +291,41 @@ async fn a_release_ends_the_ambiguity_of_an_excluded_job() {
     wait_until("the job is ambiguous", async || has_state("ambiguous").await).await;
     network.run_command("payment release tuesday policy").await;
     wait_until("the job is payable", async || has_state("payable").await).await;
+}
+
+#[tokio::test]
+async fn unexported_money_and_a_late_retry_are_not_green() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    network.submit_jobs("night", 2, 1_000_000).await;
+    network.run_command("batch wait night").await;
+    let (_server, url) = start_dashboard(&network, &format_cutoff(7200)).await;
+    let (_late_server, late_url) = start_dashboard(&network, &format_cutoff(2)).await;
+    let wait_for_verdict = async |url: &str, path: &str, expected: &str| {
+        let has_verdict = async || fetch_json(url, path).await["projection"]["verdict"] == expected;
+        wait_until(&format!("the verdict of {path} is {expected}"), has_verdict).await;
+    };
+    wait_for_verdict(&url, "batches/0", "awaits_export").await;
+    wait_for_verdict(&late_url, "batches/0", "export_overdue").await;
+
+    network.run_command("batch submit night.csv --batch-id retry --retry-of night").await;
+    wait_for_verdict(&late_url, "batches/1", "settled_late").await;
+    assert_eq!(fetch_json(&late_url, "batches/1").await["retry_of"], "night");
+    network.run_command("payment export night --run-id morning --output morning.csv").await;
+    wait_for_verdict(&url, "batches/0", "settled").await;
+}
+
+#[tokio::test]
+async fn a_pruned_history_keeps_the_elimination() {
+    let parameters = Parameters { retention_blocks: 20, ..Parameters::for_devnet() };
+    let mut network = create_network(parameters, &[WorkerBehavior::create_liar(1)]).await;
+    network.devnet.start_network().await.unwrap();
+    network.submit_jobs("night", 1, 1_000_000).await;
+    network.run_command("batch wait night").await;
+    let (_server, url) = start_dashboard(&network, &format_cutoff(7200)).await;
+    wait_until("the history names the pruned elimination", async || {
+        let timeline = fetch_json(&url, "batches/0/jobs/0").await["timeline"].to_string();
+        timeline.contains("1 of 2 claims are eliminated as false")
+    })
+    .await;
 }
