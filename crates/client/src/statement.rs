@@ -44,8 +44,6 @@ impl Client {
     /// Returns ranges that hold every batch that adds to a total of `account`, now or later. They
     /// omit the existing batches of other owners, whose number could exceed one reply.
     async fn list_batch_ranges(&self, account: AccountId) -> Result<Vec<KeyRange>, ClientError> {
-        let version = self.get_row::<ActiveProtocolVersion>(&()).await?.value;
-        let has_spent_payouts = version.unwrap_or(self.get_genesis().protocol_version) < 4;
         let names = self.scan_rows::<BatchNames>(&account).await?.value;
         let mut own_numbers = Vec::from_iter(names.into_iter().map(|(_, number)| number));
         own_numbers.sort_unstable();
@@ -57,7 +55,7 @@ impl Client {
         let end_number = batches.last().map_or(0, |(number, _)| number + 1);
         let numbers = Vec::from_iter(batches.into_iter().filter_map(|(number, batch)| {
             let is_open = batch.settled_count < batch.spec.job_count;
-            (batch.owner == account && (is_open || has_spent_payouts)).then_some(number)
+            (batch.owner == account && is_open).then_some(number)
         }));
         let groups = numbers.chunks(numbers.len().div_ceil(MAX_BATCH_RANGE_COUNT).max(1));
         let group_ranges = groups.map(|group| KeyRange {

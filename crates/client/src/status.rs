@@ -160,7 +160,7 @@ impl Client {
         let validators = self.get_validators();
         let inclusion_heights = compute_inclusion_heights(
             lane_heights.value.unwrap_or_default(),
-            validators.get_expiry_count(protocol_version),
+            validators.get_quorum_count(),
         );
         let lags = [Lane::Claim, Lane::Challenge, Lane::Dispute].map(|lane| {
             (lane, lane_heights.height.saturating_sub(inclusion_heights[lane as usize]))

@@ -2,12 +2,12 @@
 
 use crate::{Client, ClientError, Delivery, decode_rows, poller::BlockPoller};
 use gerdt_types::{
-    AccountId, Action, Claim, Expiry, Height, KeyRange, MIN_EXECUTABLE_PROTOCOL_VERSION, PublicKey,
-    Refusal, Row, SecretKey, TraceReference, Transaction,
+    AccountId, Action, Claim, Expiry, Height, KeyRange, PublicKey, Refusal, Row, SecretKey,
+    TraceReference, Transaction,
     api::MAX_RESEND_INTERVAL_MS,
     get_encoded_length,
     limits::{RECEIPT_RETENTION_BLOCKS, UNINDEXED_CLAIM_COUNT},
-    tables::{AccountClaims, Claims, Receipts, Table, Version4Heights},
+    tables::{AccountClaims, Claims, Receipts, Table},
 };
 use std::mem::discriminant;
 
@@ -177,10 +177,7 @@ impl Client {
         while !pending.is_empty() && height <= start_height + RECEIPT_RETENTION_BLOCKS {
             if height >= sent_height + self.get_resend_interval(&pending, attempt) {
                 (sent_height, attempt) = (height, attempt + 1);
-                self.remove_inactive_actions(&mut pending).await?;
-                if pending.is_empty() {
-                    break;
-                }
+
                 let copies: Vec<_> =
                     pending.iter().map(|write| write.transaction.clone()).collect();
                 let deliveries = self.send_transactions(&copies, attempt).await;
@@ -191,26 +188,6 @@ impl Client {
             let resend_height = sent_height + self.get_resend_interval(&pending, attempt);
             let wait_blocks = resend_height.saturating_sub(height).max(1) as u32;
             height = self.remove_decided(&mut pending, &mut poller, wait_blocks).await?;
-        }
-        Ok(())
-    }
-
-    /// Stops waiting for actions of a protocol version that is not active. A validator of an earlier
-    /// release cannot decode them, so it names no refusal.
-    async fn remove_inactive_actions(
-        &self,
-        pending: &mut Vec<PendingWrite<'_>>,
-    ) -> Result<(), ClientError> {
-        let get_version =
-            |write: &PendingWrite| write.transaction.body.action.get_min_protocol_version();
-        let initial_version =
-            self.get_genesis().protocol_version.max(MIN_EXECUTABLE_PROTOCOL_VERSION);
-        if pending.iter().any(|write| get_version(write) > initial_version) {
-            let active_version = self.fetch_protocol_version().await?.max(initial_version);
-            for write in pending.extract_if(.., |write| get_version(write) > active_version) {
-                let refusal = Refusal::InactiveProtocol { version: get_version(&write) };
-                *write.outcome = Some(Err(WriteError::Unknown(UnknownCause::NotAdmitted(refusal))));
-            }
         }
         Ok(())
     }
@@ -315,12 +292,11 @@ impl Client {
     ) -> Result<Vec<Option<Claim>>, ClientError> {
         let (mut claims, mut indexes, mut keys) =
             (vec![None; pending.len()], Vec::new(), Vec::new());
-        let mut activation_height = None;
+
         for (index, (write, rows)) in pending.iter().zip(records).enumerate() {
             let [claim_rows, index_rows] = &rows[..] else { continue };
             for (_, claim) in decode_rows::<Claims>(claim_rows)? {
-                if self.is_deciding_claim(&claim, write.transaction, &mut activation_height).await?
-                {
+                if claim.account == write.transaction.body.get_account() {
                     claims[index] = Some(claim);
                 }
             }
@@ -336,35 +312,10 @@ impl Client {
             for (index, claim) in
                 indexes.into_iter().zip(self.get_rows::<Claims>(&keys).await?.value)
             {
-                let transaction = pending[index].transaction;
-                if let Some(claim) = claim
-                    && self.is_deciding_claim(&claim, transaction, &mut activation_height).await?
-                {
-                    claims[index] = Some(claim);
-                }
+                claims[index] = claim;
             }
         }
         Ok(claims)
-    }
-
-    /// Returns whether `claim` is that of `transaction` or excludes it. A watcher's claim can follow
-    /// one that another worker of its account made under version 3 (C4). `activation_height`
-    /// caches the row of [`Version4Heights`].
-    async fn is_deciding_claim(
-        &self,
-        claim: &Claim,
-        Transaction { body, .. }: &Transaction,
-        activation_height: &mut Option<Height>,
-    ) -> Result<bool, ClientError> {
-        let is_same_account = claim.account == body.get_account();
-        if !is_same_account || claim.worker == body.signer {
-            return Ok(is_same_account);
-        }
-        if activation_height.is_none() {
-            *activation_height =
-                Some(self.get_row::<Version4Heights>(&()).await?.value.unwrap_or(0));
-        }
-        Ok(Some(claim.height) >= *activation_height)
     }
 }
 

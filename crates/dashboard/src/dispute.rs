@@ -2,8 +2,7 @@
 
 use gerdt_client::{Client, ClientError, JobDetails};
 use gerdt_types::{
-    Amount, Batch, Claim, ClaimIndex, DisputeEventKind, Evidence, JobStatus, PROTOCOL_VERSION,
-    Trace, settle_outcome,
+    Amount, Batch, Claim, ClaimIndex, DisputeEventKind, Evidence, JobStatus, Trace, settle_outcome,
     tables::{Penalties, Traces},
 };
 use serde::Serialize;
@@ -96,8 +95,7 @@ fn create_side(
         "Challenger"
     };
     let outcome = trace.and_then(|trace| trace.terminal_state.get_outcome().ok());
-    let settlement =
-        outcome.as_ref().map(|row| settle_outcome(row, details.spec.limit, PROTOCOL_VERSION));
+    let settlement = outcome.as_ref().map(|row| settle_outcome(row, details.spec.limit));
     DisputeSide {
         party: format!("{role} {account:.8}"),
         claim_count: claims.len(),

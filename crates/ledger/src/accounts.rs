@@ -98,7 +98,7 @@ impl Ledger<'_> {
         let mut account = self.get_row::<Accounts>(id)?.unwrap_or_default();
         update(&mut account);
         let has_loss = account.slashed.max(account.penalties) > Amount::ZERO;
-        if self.protocol_version >= 5 && has_loss && account.balance > Amount::ZERO {
+        if has_loss && account.balance > Amount::ZERO {
             self.slashed_accounts.insert(*id);
         }
         self.put_row::<Accounts>(id, &account);

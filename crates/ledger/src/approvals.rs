@@ -27,9 +27,7 @@ impl Ledger<'_> {
     ) {
         let (digest, proposal) = approval.unzip();
         self.set_row::<A>(signer, digest);
-        if self.protocol_version >= 5 {
-            self.set_row::<P>(signer, proposal);
-        }
+        self.set_row::<P>(signer, proposal);
     }
 
     /// Follows a change of the validator set, which may have lowered the quorum.

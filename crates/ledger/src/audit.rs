@@ -1,7 +1,7 @@
 //! The check that money is conserved.
 
 use crate::schema::{ChainStates, JobStates, UnpaidFees};
-use gerdt_types::tables::{Accounts, Batches, BeneficiaryPayouts, IssuedTotals, Table};
+use gerdt_types::tables::{Accounts, Batches, IssuedTotals, Table};
 use gerdt_types::{Amount, Genesis, StateRead, StorageError, TableRead};
 
 /// Why the supply audit failed.
@@ -19,15 +19,10 @@ pub enum AuditError {
 pub fn audit_supply(genesis: &Genesis, state: &dyn StateRead) -> Result<(), AuditError> {
     let expected = genesis.balances.values().map(|balance| u128::from(balance.0)).sum::<u128>()
         + sum_rows::<IssuedTotals, _>(state, |total| [total])?;
-    let spent_payouts = match genesis.load_protocol_version(state)? {
-        ..4 => sum_rows::<BeneficiaryPayouts, _>(state, |payout| [payout])?,
-        _ => 0,
-    };
     let actual = sum_rows::<Accounts, _>(state, |account| [account.balance, account.bonded])?
         + sum_rows::<Batches, _>(state, |batch| [batch.escrow])?
         + sum_rows::<JobStates, _>(state, |job| [job.0.signer_reward, job.0.claimant_reward])?
         + sum_rows::<UnpaidFees, _>(state, |fee| [fee.amount])?
-        + spent_payouts
         + sum_rows::<ChainStates, _>(state, |chain| [chain.burned])?;
     if actual == expected { Ok(()) } else { Err(AuditError::WrongSupply { expected, actual }) }
 }

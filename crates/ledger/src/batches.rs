@@ -123,10 +123,7 @@ impl Ledger<'_> {
         let fees: Amount = states.iter().map(|state| state.terms.execution_fee).sum();
         let compute_claim_fee =
             |spec| self.rules.compute_claim_fee(spec, batch.spec.verifiers.len());
-        let claim_fees = match self.protocol_version {
-            ..4 => Amount::ZERO,
-            _ => specs.iter().map(compute_claim_fee).sum(),
-        };
+        let claim_fees = specs.iter().map(compute_claim_fee).sum();
 
         let plan = Plan::new(move |ledger| {
             ledger.charge_fee(&owner, claim_fees)?;
@@ -135,7 +132,7 @@ impl Ledger<'_> {
                 let id = JobId { batch: number, index };
                 ledger.put_row::<JobNames>(&(number, name_hash), &index);
                 ledger.put_row::<JobSpecs>(&id, spec);
-                if ledger.protocol_version >= 5 && spec.input.len() > MAX_SMALL_INPUT_BYTES {
+                if spec.input.len() > MAX_SMALL_INPUT_BYTES {
                     ledger
                         .put_row::<JobHeaders>(&id, &JobSpec { input: Vec::new(), ..spec.clone() });
                 }
@@ -193,9 +190,7 @@ impl Ledger<'_> {
             batch.escrow -= refund;
             ledger.put_row::<Batches>(&number, &batch);
             ledger.delete_row::<UnallocatedLimits>(&number);
-            if ledger.protocol_version >= 5 {
-                ledger.put_row::<CancelledBatches>(&number, &());
-            }
+            ledger.put_row::<CancelledBatches>(&number, &());
             ledger.update_account(&owner, |account| account.balance += refund)
         });
         Ok(Plan { conflict_key: Some(hash_value("cancellation slot", &number)), ..plan })

@@ -60,7 +60,7 @@ impl Ledger<'_> {
     ) -> PlanResult<'t> {
         let mut job = match self.load_unsettled_job(id) {
             Err(PlanError::Refused(Refusal::JobSettled(_))) => {
-                if self.protocol_version >= 4 && self.is_executor(worker)? {
+                if self.is_executor(worker)? {
                     // The executor's lease was superseded, and this ends it (S4).
                     return self.plan_slot_release(worker, &[id]).map_err(|error| match error {
                         PlanError::Refused(_) => Refusal::JobSettled(id).into(),
@@ -72,13 +72,10 @@ impl Ledger<'_> {
             }
             result => result?,
         };
-        if self.has_claimed(&job, account)? {
-            require_condition(self.is_awaited_watcher(&job, account, worker)?, Refusal::Duplicate)?;
-        }
+        require_condition(!self.has_claimed(&job, account)?, Refusal::Duplicate)?;
         require_condition(!job.state.is_window_closed(), Refusal::WindowClosed)?;
         let (trace_digest, trace) = match reference {
             TraceReference::Full(trace) => {
-                self.validate_v3_result_length(&trace.terminal_state)?;
                 validate_trace(trace, &job.state)
                     .map_err(|reason| Refusal::InvalidTrace { reason })?;
                 (trace.compute_digest(), Some(Cow::Borrowed(&**trace)))
@@ -95,10 +92,7 @@ impl Ledger<'_> {
                 (digest, Some(Cow::Owned(trace.ok_or(Refusal::UnknownTrace(digest))?)))
             }
         };
-        if self.protocol_version >= 4
-            && job.state.is_verifier(account)
-            && !is_planted!(VerifierExecutes)
-        {
+        if job.state.is_verifier(account) && !is_planted!(VerifierExecutes) {
             require_condition(!self.is_executor(worker)?, Refusal::VerifierExecutor)?;
         }
         let may_claim = job.state.is_claimable || job.is_run_owner(Pool::Executors, account);
@@ -128,7 +122,7 @@ impl Ledger<'_> {
             true => self.compute_reclaimed_amount(&account, debit)?,
             false => Amount::ZERO,
         };
-        if self.protocol_version >= 5 && is_verifier && job.state.leader.is_none() {
+        if is_verifier && job.state.leader.is_none() {
             // S8: a first claim has no deadline, so it leaves the bond for a challenge.
             for (_, reserved_bond) in self.list_reserved_challenges(&account)? {
                 let balance = self.get_row::<Accounts>(&account)?.unwrap_or_default().balance;
@@ -139,7 +133,7 @@ impl Ledger<'_> {
                 )?;
             }
         }
-        let is_prepaid = self.protocol_version >= 4 && (lease.is_some() || is_verifier);
+        let is_prepaid = lease.is_some() || is_verifier;
         let is_execution = lease.is_some() && self.is_first_execution(&job, trace_digest)?;
         let is_rival_execution =
             lease.is_some() && !is_execution && self.is_rival_execution(&job, trace_digest)?;
@@ -164,7 +158,7 @@ impl Ledger<'_> {
                 ledger.put_row::<RivalExecutions>(&(id, trace_digest), &job.record.claim_count);
             }
             let is_later_execution = is_execution && job.state.leader.is_some();
-            if is_rival_execution || (is_later_execution && ledger.protocol_version >= 5) {
+            if is_rival_execution || (is_later_execution) {
                 // A false trace can have the right result, whose first uploader may withhold it.
                 ledger.start_late_upload(id, Uploader { account, worker })?;
             }
@@ -182,8 +176,7 @@ impl Ledger<'_> {
     /// waits for another account's (S8).
     fn get_claim_bond(&self, job: &JobEntry, account: AccountId, digest: Hash) -> Result<Amount> {
         let (state, bond) = (&job.state, job.state.terms.bond);
-        let is_unbonded = self.protocol_version >= 5
-            && state.is_verifier(account)
+        let is_unbonded = state.is_verifier(account)
             && state.get_leading_digest() == Some(digest)
             && state.rival_count == 0
             && job.find_lease(account).is_none()
@@ -194,7 +187,7 @@ impl Ledger<'_> {
 
     /// Returns whether the claim `index` has rows in `AccountClaims` and `TraceClaims`.
     pub fn is_indexed_claim(&self, index: ClaimIndex) -> bool {
-        index >= UNINDEXED_CLAIM_COUNT || self.protocol_version < 4
+        index >= UNINDEXED_CLAIM_COUNT
     }
 
     /// C4.
@@ -219,7 +212,7 @@ impl Ledger<'_> {
     /// Returns whether a lease holder's claim on `digest` counts as the executors' execution. One
     /// that follows another lease holder's, or a verifier's equal one, could be a copy (C5).
     fn is_first_execution(&self, job: &JobEntry, digest: Hash) -> Result<bool> {
-        if self.protocol_version < 4 || job.state.leader.is_none() {
+        if job.state.leader.is_none() {
             return Ok(true);
         }
         let run_claims = self.find_run_claims(job, digest)?;
@@ -229,8 +222,7 @@ impl Ledger<'_> {
     /// Returns whether a later lease holder's claim on `digest` stores its result and may earn the
     /// fee, because no lease holder or verifier stands on that trace (C5).
     fn is_rival_execution(&self, job: &JobEntry, digest: Hash) -> Result<bool> {
-        Ok(self.protocol_version >= 5
-            && self.find_run_claims(job, digest)?.iter().all(Option::is_none)
+        Ok(self.find_run_claims(job, digest)?.iter().all(Option::is_none)
             && self.find_rival_executor(job.id, digest)?.is_none())
     }
 
@@ -339,9 +331,6 @@ impl Ledger<'_> {
 
     /// The replay that eliminates such a claim is paid from the other claims' bonds.
     fn has_unbonded_claim(&self, job: &JobEntry) -> Result<bool> {
-        if self.protocol_version < 5 {
-            return Ok(false);
-        }
         for index in job.state.get_verifier_runs().iter().filter_map(|run| run.claim) {
             let Claim { bond, eliminated_by, .. } = self.get_claim(job.id, index)?;
             if bond == Amount::ZERO || (bond < job.state.terms.bond && eliminated_by.is_none()) {

@@ -6,13 +6,12 @@
 
 use crate::job::{AdmissionTerms, JobEntry};
 use crate::ledger::{Ledger, Result};
-use gerdt_types::tables::{Accounts, Claims, ConfirmationBonds, Debts, Version5Heights};
+use gerdt_types::tables::{Accounts, Claims, ConfirmationBonds, Debts};
 use gerdt_types::{AccountId, Amount, BondSums, Claim, ClaimIndex};
 
 impl JobEntry {
     fn has_reclaimable_bonds(&self) -> bool {
-        self.record.first_challenge_height.is_none()
-            || self.state.admission.0.is_some_and(|terms| terms.is_dispute_resolved)
+        self.record.first_challenge_height.is_none() || self.state.admission.is_dispute_resolved
     }
 }
 
@@ -88,15 +87,13 @@ impl Ledger<'_> {
 
     /// Precedes a challenge of `job`. A verifier that sees it cannot reclaim the bond at stake.
     pub fn lock_confirmation_bonds(&mut self, job: &mut JobEntry) -> Result<()> {
-        if self.protocol_version >= 5 && job.has_reclaimable_bonds() {
+        if job.has_reclaimable_bonds() {
             for index in job.state.get_verifier_runs().iter().filter_map(|run| run.claim) {
                 let mut claim = self.get_claim(job.id, index)?;
                 self.remove_confirmation_bond(job, index, &mut claim)?;
                 self.ensure_row::<Claims>(&(job.id, index), &claim)?;
             }
-            if let Some(terms) = &mut job.state.admission.0 {
-                terms.is_dispute_resolved = false;
-            }
+            job.state.admission.is_dispute_resolved = false;
         }
         Ok(())
     }
@@ -105,10 +102,10 @@ impl Ledger<'_> {
     /// for longer than `base_window_blocks`. The job then keeps a loser's replay share, to unlock it.
     pub fn needs_reclaimable_bonds(&self, job: &JobEntry) -> bool {
         let (record, state) = (&job.record, &job.state);
-        if self.protocol_version < 5 || record.has_ended() {
+        if record.has_ended() {
             return false;
         }
-        let min_close_height = self.height + self.get_admission_terms(state).base_window_blocks;
+        let min_close_height = self.height + state.admission.base_window_blocks;
         let has_long_window = record.window_deadline_height > Some(min_close_height);
         match state.get_verifier_runs().len() {
             0 => false,
@@ -121,19 +118,15 @@ impl Ledger<'_> {
     /// if a loser's replay share replaces them as the payment for a replay (B2).
     pub fn update_dispute_bonds(&mut self, job: &mut JobEntry) -> Result<()> {
         let (record, state) = (&job.record, &job.state);
-        if self.protocol_version < 5
-            || record.first_challenge_height.is_none()
-            || record.has_ended()
-        {
+        if record.first_challenge_height.is_none() || record.has_ended() {
             return Ok(());
         }
         if state.rival_count > 0 || state.review.is_some() || state.is_job_replay_requested {
             return self.lock_confirmation_bonds(job);
         }
         if !job.has_reclaimable_bonds() && state.signer_reward >= state.terms.replay_share {
-            let terms =
-                AdmissionTerms { is_dispute_resolved: true, ..self.get_admission_terms(state) };
-            job.state.admission.0 = Some(terms);
+            let terms = AdmissionTerms { is_dispute_resolved: true, ..state.admission };
+            job.state.admission = terms;
             for index in job.state.get_verifier_runs().iter().filter_map(|run| run.claim) {
                 self.add_confirmation_bond(job, index, &self.get_claim(job.id, index)?)?;
             }
@@ -142,12 +135,10 @@ impl Ledger<'_> {
     }
 
     fn is_reclaimable(&self, job: &JobEntry, index: ClaimIndex, claim: &Claim) -> Result<bool> {
-        Ok(self.protocol_version >= 5
-            && job.has_reclaimable_bonds()
+        Ok(job.has_reclaimable_bonds()
             && index > 0
             && job.state.is_verifier_claim(index)
-            && claim.bond > Amount::ZERO
-            && Some(claim.height) >= self.get_row::<Version5Heights>(&())?)
+            && claim.bond > Amount::ZERO)
     }
 
     fn save_bond_sums(&mut self, verifier: &AccountId, posted: Amount, reclaimed: Amount) {

@@ -9,8 +9,7 @@ use crate::settlement::IMMEDIATE_CLAIM_COUNT;
 use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_SERVED_OWNER_COUNT};
 use gerdt_types::storage::list_group_members;
 use gerdt_types::tables::{
-    AcknowledgementGroups, Batches, JobSpecs, Jobs, Replays, Table, Traces, Version5Heights,
-    WorkerStates,
+    AcknowledgementGroups, Batches, JobSpecs, Jobs, Replays, Table, Traces, WorkerStates,
 };
 use gerdt_types::{
     AccountId, Action, Hash, JobId, Lane, MAX_VALIDATOR_COUNT, TraceReference, Transaction,
@@ -32,8 +31,6 @@ const RESERVED_JOB_US: u64 = 10;
 const CONFIRMATION_US: u64 = 7;
 /// Refunding one claim of a settled job, and paying its reward.
 const CLOSED_CLAIM_US: u64 = 20;
-/// Reading the longest input of a job.
-const INPUT_READ_US: u64 = 135;
 /// Applying a certificate, which can settle the job and close its first claims.
 const CERTIFICATE_US: u64 = 370;
 /// Marking one encoding as stored or overdue, and paying its fee.
@@ -82,8 +79,6 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         Action::ReleaseSlots { jobs } => 10 + MAX_LISTING_US + 40 * jobs.len() as u64,
         Action::Claim { .. } | Action::ExtendWindow { .. } => 70,
         Action::AcknowledgeData { .. } => 100,
-        Action::Dissect { .. } | Action::Select { .. } => 80,
-        Action::Prove { .. } => 150,
         // It reads the approval of every validator.
         Action::ApproveIssuance(_) => 30 + 2 * MAX_VALIDATOR_COUNT as u64,
         // A witness, the signature of its assertion, and an elimination.
@@ -91,9 +86,7 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         Action::Attest(_) | Action::ConfirmHandover { .. } => 30,
         // It reads the waiver of every validator, and may copy the successor.
         Action::WaiveHandover { .. } => 400 + 2 * MAX_VALIDATOR_COUNT as u64,
-        Action::AcknowledgeShards { groups } | Action::ReportMissingShards { groups } => {
-            30 + 15 * groups.len() as u64
-        }
+        Action::AcknowledgeShards { groups } => 30 + 15 * groups.len() as u64,
         Action::ApproveValidators { validators, .. } => {
             POSSESSION_PROOF_US * validators.0.len() as u64
         }
@@ -128,19 +121,8 @@ impl Ledger<'_> {
                 // The owner's share of each verifier counts as one more job.
                 VERIFIER_RUN_US * (verifier_count.saturating_sub(1) * (jobs.len() + 1)) as u64
             }
-            // A job from before version 5 has no row in `JobHeaders`, so its whole input is read.
-            Action::AbortJobs { batch, job_count, .. } => {
-                let created_height = self.get_existing_row::<Batches>(batch)?.created_height;
-                let has_headers = self.protocol_version >= 5
-                    && Some(created_height) >= self.get_row::<Version5Heights>(&())?;
-                u64::from(!has_headers) * INPUT_READ_US * u64::from(*job_count)
-            }
             Action::AcknowledgeShards { groups } => {
                 groups.iter().map(|group| self.estimate_tally_us(*group)).sum::<Result<_>>()?
-            }
-            Action::ReportMissingShards { groups } => {
-                ENCODING_US
-                    * groups.iter().map(|(_, bits)| u64::from(bits.count_ones())).sum::<u64>()
             }
             _ => 0,
         };
@@ -156,8 +138,7 @@ impl Ledger<'_> {
         let action = &transaction.body.action;
         let confirmations_us = match (action, action.get_job()) {
             (Action::Claim { .. } | Action::ExtendWindow { .. } | Action::Refute(_), Some(job))
-                if self.protocol_version >= 5
-                    && matches!(lane, Lane::Challenge | Lane::Dispute) =>
+                if matches!(lane, Lane::Challenge | Lane::Dispute) =>
             {
                 let count = self.get_existing_row::<Jobs>(&job)?.claim_count.saturating_sub(1);
                 let verifiers = self.get_existing_row::<Batches>(&job.batch)?.spec.verifiers;

@@ -66,14 +66,12 @@ impl Ledger<'_> {
         if upload.acknowledgers.len() < self.validators.get_quorum_count() {
             return Ok(());
         }
-        if self.protocol_version >= 5 {
-            let indexes = upload.acknowledgers.iter().map(|&key| self.find_holder_index(key));
-            let indexes = indexes.filter_map(Result::transpose).collect::<Result<_>>()?;
-            if !self
-                .admit_stored_bytes(indexes, |indexes, faulty_count| indexes.len() > faulty_count)?
-            {
-                return Ok(());
-            }
+        let indexes = upload.acknowledgers.iter().map(|&key| self.find_holder_index(key));
+        let indexes = indexes.filter_map(Result::transpose).collect::<Result<_>>()?;
+        if !self
+            .admit_stored_bytes(indexes, |indexes, faulty_count| indexes.len() > faulty_count)?
+        {
+            return Ok(());
         }
         let key = hash_data_commitment(&upload.manifest.commitment);
         self.put_row::<DataFiles>(&key, &upload.manifest);

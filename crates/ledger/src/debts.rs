@@ -11,9 +11,6 @@ use gerdt_types::{AccountId, Amount, Claim};
 impl Ledger<'_> {
     /// Returns what a transfer must leave in the balance of `account`.
     pub fn get_lien(&self, account: &AccountId) -> Result<Amount> {
-        if self.protocol_version < 5 {
-            return Ok(Amount::ZERO);
-        }
         let lien = self.get_row::<Liens>(account)?.unwrap_or(0);
         Ok(Amount(lien.try_into().unwrap_or(u64::MAX)))
     }

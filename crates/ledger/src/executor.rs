@@ -5,7 +5,8 @@ use gerdt_types::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_LIFETIME_BLOCKS
 use gerdt_types::tables::{Accounts, Authorizations, Receipts};
 use gerdt_types::{
     Action, Amount, Block, Changes, Expiry, Genesis, Hash, Height, Lane, Receipt, Refusal, Role,
-    StateRead, Transaction, TransactionBody, get_encoded_length, validate_range,
+    StateRead, Transaction, TransactionBody, get_encoded_length, validate_protocol_version,
+    validate_range,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,7 +34,7 @@ pub fn apply_block(genesis: &Genesis, state: &dyn StateRead, block: &Block) -> R
         let id = transaction.body.compute_id(&chain_id);
         let is_first_copy = ids.insert(id);
         if let Err(refusal) = executor.apply_transaction(transaction, &id)? {
-            if is_first_copy && parent.protocol_version >= 4 {
+            if is_first_copy {
                 executor.charge_conflict(&parent, transaction, &id)?;
             }
             executor.ledger.record_refusal(&transaction.body, &id, refusal)?;
@@ -117,7 +118,7 @@ impl<'a> BlockExecutor<'a> {
     fn finish_block(self, block: &Block) -> Result<Changes> {
         let (mut ledger, header) = (self.ledger, &block.header);
         ledger.adjust_fees(header, self.applied_bytes);
-        let inclusion_heights = ledger.advance_lanes(header)?;
+        let inclusion_heights = ledger.get_inclusion_heights(&ledger.validators)?;
         ledger.fire_timers(inclusion_heights)?;
         ledger.collect_debts()?;
         ledger.schedule_pools()?;
@@ -133,9 +134,9 @@ impl<'a> BlockExecutor<'a> {
         ledger.continue_run_checks()?;
         ledger.collect_debts()?;
         ledger.record_block_time(header);
-        if let Some(version) = block.find_activated_version() {
-            ledger.activate_protocol(version)?;
-        }
+
+        // A validator never commits a block that activates rules which it lacks.
+        block.find_activated_version().map_or(Ok(()), validate_protocol_version)?;
         ledger.queue_changed_groups()?;
         Ok(ledger.into_changes())
     }
@@ -161,17 +162,13 @@ impl Ledger<'_> {
         self.validate_expiry(body, id)?;
         body.validate_key_orders()?;
         body.action.validate_csv_names()?;
-        let version = body.action.get_min_protocol_version();
-        require_condition(version <= self.protocol_version, Refusal::InactiveProtocol { version })?;
         self.validate_authority(body)?;
         let plan = self.plan_action(body, id)?;
         let mut fee = match plan.is_prepaid {
             true => Amount::ZERO,
             false => self.compute_fee(&body.action, plan.lane, byte_count),
         };
-        if self.protocol_version >= 4 {
-            fee += self.rules.compute_work_fee(plan.work_bytes);
-        }
+        fee += self.rules.compute_work_fee(plan.work_bytes);
         let classification = Classification {
             lane: plan.lane,
             reserved_funds: self.validate_funds(&body.get_account(), plan.debit, fee)?,
@@ -251,19 +248,9 @@ impl Ledger<'_> {
             Action::ExtendWindow { job, deadline_height } => {
                 self.plan_extension(account, job, deadline_height)
             }
-            Action::Dissect { job, game, ref interior_hashes } => {
-                self.plan_dissection(account, job, game, interior_hashes)
-            }
-            Action::Select { job, game, dissection_hash, part_index } => {
-                self.plan_selection(account, job, game, dissection_hash, part_index)
-            }
-            Action::Prove { job, game, ref witness } => self.plan_proof(job, game, witness),
             Action::Refute(ref refutation) => self.plan_refutation(refutation),
             Action::AcknowledgeShards { ref groups } => {
                 self.plan_shard_acknowledgement(body.signer, groups)
-            }
-            Action::ReportMissingShards { ref groups } => {
-                self.plan_missing_shard_report(body.signer, groups)
             }
             Action::RegisterData(ref manifest) => self.plan_data_registration(account, manifest),
             Action::AcknowledgeData { manifest_id } => {
@@ -283,7 +270,7 @@ impl Ledger<'_> {
             Action::CancelBatch { batch } => self.plan_cancellation(account, batch),
             Action::Attest(ref statement) => self.plan_attestation(body.signer, statement),
             Action::Watermark(watermark) => self.plan_watermark(body.signer, watermark),
-            // The refusal keeps it out of every mempool. `finish_block` applies it.
+            // The refusal keeps it out of every mempool.
             Action::ActivateProtocol { .. } => Err(Refusal::ProposerOnly.into()),
         }
     }
@@ -317,9 +304,6 @@ impl Ledger<'_> {
             | Action::ReleaseSlots { .. }
             | Action::Claim { .. }
             | Action::ExtendWindow { .. }
-            | Action::Dissect { .. }
-            | Action::Select { .. }
-            | Action::Prove { .. }
             | Action::Refute(_) => {}
             _ => Err(Refusal::AccountKeyRequired)?,
         }

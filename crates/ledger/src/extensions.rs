@@ -26,7 +26,7 @@ impl Ledger<'_> {
         let is_obsolete = deadline_height < current_height || job.state.awaits_replay();
         require_condition(!is_obsolete, Refusal::Duplicate)?;
         validate_range("deadline_height", deadline_height, current_height..=current_height)?;
-        let extension_count = self.get_admission_terms(&job.state).extension_count + 1;
+        let extension_count = job.state.admission.extension_count + 1;
         Ok(self.plan_extensions_up_to(account, job, extension_count))
     }
 
@@ -62,14 +62,14 @@ impl Ledger<'_> {
         extension_count: u8,
     ) -> Plan<'static> {
         let current_height = job.record.window_deadline_height.expect("a trace stands");
-        let (id, mut terms) = (job.id, self.get_admission_terms(&job.state));
+        let (id, mut terms) = (job.id, job.state.admission);
         let price = (terms.extension_count..extension_count)
             .map(|count| job.state.terms.compute_extension_price(terms.min_bond, count))
             .sum();
         let plan = Plan::new(move |ledger| {
             ledger.charge_fee(&account, price)?;
             terms.extension_count = extension_count;
-            job.state.admission.0 = Some(terms);
+            job.state.admission = terms;
             job.state.is_window_expired = false;
             let block_count = EXTENSION_WINDOW_FACTOR * terms.base_window_blocks;
             job.extend_window(current_height.max(ledger.height) + block_count);

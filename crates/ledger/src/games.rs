@@ -9,28 +9,6 @@ use gerdt_types::{
     Claim, ClaimIndex, DisputeEventKind, Evidence, Game, Hash, Interval, JobId, Lane, Refusal,
     Task, TaskKey, Trace, WorkerId, hash_value,
 };
-use gerdt_vm::{Status, Trap, WitnessError};
-
-/// The last failure reason of the runtime that release 0.4.0 describes.
-const MAX_DESCRIBED_REASON: u64 = 8;
-
-/// The reason is part of a receipt, and so of the state. It keeps the releases' text for each trap.
-pub fn create_witness_refusal(error: WitnessError) -> Refusal {
-    let format_reason =
-        |trap: &str| format!("witness variant does not match its status (trapped: {trap})");
-    let reason = match error {
-        WitnessError::WrongStatus(Status::Trapped(Trap::Breakpoint)) => {
-            format_reason("ebreak instruction")
-        }
-        WitnessError::WrongStatus(Status::Trapped(Trap::Runtime(code)))
-            if code >> 32 > MAX_DESCRIBED_REASON =>
-        {
-            format_reason(&format!("runtime failure {code:#x}"))
-        }
-        error => error.to_string(),
-    };
-    Refusal::InvalidWitness { reason }
-}
 
 impl Ledger<'_> {
     /// Starts the game of the new challenge `claim` on `trace` (D1).
@@ -56,19 +34,12 @@ impl Ledger<'_> {
             .clamp(start + 1, start + job.state.terms.stride);
         let game = Game { defender, interval: Interval { start, end } };
         self.record_event(job, DisputeEventKind::Challenged { claim: index, game });
-        if self.protocol_version < 4 {
-            let hashes = [segment.start_hash, leading_hashes.get_end_hash(segment.index)];
-            return self.join_version_3_game(job, claim, game, hashes);
-        }
         claim.game = Some(game);
         self.set_play_tasks(job.id, index, claim.worker, game, true)
     }
 
     /// Takes `claim` out of its game, if it is in one. The caller writes `claim`.
     pub fn leave_game(&mut self, id: JobId, index: ClaimIndex, claim: &mut Claim) -> Result<()> {
-        if self.protocol_version < 4 {
-            return self.leave_version_3_game(id, claim);
-        }
         let Some(game) = claim.game.take() else { return Ok(()) };
         self.set_play_tasks(id, index, claim.worker, game, false)
     }
@@ -109,7 +80,7 @@ impl Ledger<'_> {
         require_condition(is_authorized, Refusal::UnauthorizedWorker { account, signer: worker })?;
 
         let end_hash = gerdt_vm::verify_step(&assertion.start_hash, witness)
-            .map_err(create_witness_refusal)?;
+            .map_err(|error| Refusal::InvalidWitness { reason: error.to_string() })?;
         let reason = "it confirms the assertion".to_owned();
         require_condition(end_hash != assertion.end_hash, Refusal::InvalidWitness { reason })?;
         let signed = SignedMove { key, content: Move::Assertion(assertion), signature };

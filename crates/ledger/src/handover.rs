@@ -162,9 +162,6 @@ impl Ledger<'_> {
     /// Ends a block. A closing period may complete the handover, and the block after it stores
     /// what it has kept pending.
     pub fn advance_handover(&mut self, inclusion_heights: &InclusionHeights) -> Result<()> {
-        if self.protocol_version < 5 {
-            return Ok(());
-        }
         self.advance_awaited_lane(inclusion_heights)?;
         if self.height.is_multiple_of(self.rules.epoch_length_blocks)
             && self.has_row::<DeferredTallies>(&())?

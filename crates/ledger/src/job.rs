@@ -4,7 +4,7 @@ use crate::ledger::{Ledger, PlanError, Result, is_planted, require_condition};
 use crate::replays::SegmentCertificate;
 use crate::review::Review;
 use crate::scheduler::overruns::OverrunState;
-use crate::scheduler::{Appended, LateLease, Pool, Run, RunStage, Schedule};
+use crate::scheduler::{LateLease, Pool, Run, RunStage, Schedule};
 use crate::schema::JobStates;
 use crate::stored_state::{RecordProgress, StoredState};
 use crate::traces::LeadingTrace;
@@ -46,14 +46,12 @@ pub struct JobState {
     pub signer_reward: Amount,
     pub claimant_reward: Amount,
     pub event_count: u32,
-    /// Present in every job that is loaded under version 4.
-    pub schedule: Appended<Schedule>,
-    /// Present in a job that was admitted or extended under version 5, or that has `overrun`.
-    pub admission: Appended<AdmissionTerms>,
-    pub overrun: Appended<OverrunState>,
+    pub schedule: Schedule,
+    pub admission: AdmissionTerms,
+    pub overrun: Option<OverrunState>,
 }
 
-/// What version 5 fixes at a job's admission beside [`JobTerms`], and the state that it adds.
+/// What a job's admission fixes beside [`JobTerms`], and the state that belongs to it.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct AdmissionTerms {
     /// What the job adds to [`OutstandingWork`] (C6).
@@ -104,7 +102,7 @@ impl JobState {
     }
 
     pub fn list_late_leases(&self) -> &[LateLease] {
-        self.schedule.0.as_ref().map_or(&[], |schedule| &schedule.late_leases)
+        &self.schedule.late_leases
     }
 
     pub fn has_late_executor(&self) -> bool {
@@ -112,21 +110,21 @@ impl JobState {
     }
 
     pub fn get_schedule(&self) -> &Schedule {
-        self.schedule.0.as_ref().expect("version 4 gives every loaded job a schedule")
+        &self.schedule
     }
 
     pub fn get_schedule_mut(&mut self) -> &mut Schedule {
-        self.schedule.0.as_mut().expect("version 4 gives every loaded job a schedule")
+        &mut self.schedule
     }
 
     pub fn is_verifier_claim(&self, index: ClaimIndex) -> bool {
         self.get_verifier_runs().iter().any(|run| run.claim == Some(index))
     }
 
-    /// Returns whether every verifier has a claim. From version 5 on, an eliminated one is none.
+    /// Returns whether every verifier has a claim. An eliminated one is none.
     pub fn have_verifiers_claimed(&self) -> bool {
         self.get_verifier_runs().iter().all(|run| run.claim.is_some())
-            && !self.admission.0.is_some_and(|terms| terms.has_eliminated_verifier)
+            && !self.admission.has_eliminated_verifier
     }
 
     /// C6.
@@ -136,12 +134,7 @@ impl JobState {
 
     /// Returns whether the last extension has left the job to its whole replay (C10).
     pub fn awaits_replay(&self) -> bool {
-        self.admission.0.is_some_and(|terms| terms.extension_count == MAX_EXTENSION_COUNT)
-    }
-
-    /// Returns what the job adds to [`OutstandingWork`]. Version 4 added its declared time.
-    pub fn get_check_ms(&self) -> u64 {
-        self.admission.0.map_or_else(|| self.get_schedule().run_ms, |terms| terms.check_ms)
+        self.admission.extension_count == MAX_EXTENSION_COUNT
     }
 
     pub fn get_leading_digest(&self) -> Option<Hash> {
@@ -174,16 +167,12 @@ impl JobEntry {
 impl Ledger<'_> {
     /// Admits a job, which fixes the earliest close of its window (P7).
     pub fn create_job(&mut self, id: JobId, state: JobState) -> Result<()> {
-        let mut window_deadline_height = None;
-        if let Some(Schedule { owner, limit, .. }) = state.schedule.0 {
-            let check_ms = state.get_check_ms();
-            let outstanding_ms = self.add_outstanding_work(owner, check_ms as i64)?;
-            let outstanding_ms = if is_planted!(WindowIgnoresQueue) { 0 } else { outstanding_ms };
-            let close_blocks =
-                self.rules.compute_close_blocks(&state.terms, check_ms, outstanding_ms);
-            let max_blocks = self.get_max_close_blocks(limit, state.step_limit);
-            window_deadline_height = Some(self.height + close_blocks.min(max_blocks));
-        }
+        let (Schedule { owner, limit, .. }, check_ms) = (&state.schedule, state.admission.check_ms);
+        let outstanding_ms = self.add_outstanding_work(*owner, check_ms as i64)?;
+        let outstanding_ms = if is_planted!(WindowIgnoresQueue) { 0 } else { outstanding_ms };
+        let close_blocks = self.rules.compute_close_blocks(&state.terms, check_ms, outstanding_ms);
+        let max_blocks = self.get_max_close_blocks(*limit, state.step_limit);
+        let window_deadline_height = Some(self.height + close_blocks.min(max_blocks));
         let record = Job {
             status: JobStatus::Queued,
             added_height: self.height,
@@ -199,11 +188,6 @@ impl Ledger<'_> {
             settlement: None,
         };
         self.save_job(JobEntry { id, record, state, stored: None })
-    }
-
-    /// A job from before version 5 follows the current rules.
-    pub fn get_admission_terms(&self, state: &JobState) -> AdmissionTerms {
-        state.admission.0.unwrap_or_else(|| AdmissionTerms::new(&self.rules, state.get_check_ms()))
     }
 
     /// Adds `change_ms` to the checking time of the unsettled jobs of `owner`. Returns the old sum.
@@ -246,20 +230,12 @@ impl Ledger<'_> {
     fn create_job_state(&self, batch: &Batch, spec: &JobSpec, rates: ProgramRates) -> JobState {
         let verifiers = batch.spec.verifiers.iter().copied();
         let pools = [Pool::Executors].into_iter().chain(verifiers.map(Pool::Watchers));
-        let (terms, schedule) = if self.protocol_version < 4 {
-            (crate::v3::terms::compute_job_terms(self.genesis, spec), None)
-        } else {
-            let run_ms = self.rules.compute_run_ms(spec, rates);
-            (
-                self.rules.compute_job_terms(self.validators.get_quorum_count(), spec, rates),
-                Some(Schedule::new(batch.owner, batch.spec.machine_version, spec.limit, run_ms)),
-            )
+        let run_ms = self.rules.compute_run_ms(spec, rates);
+        let terms = self.rules.compute_job_terms(self.validators.get_quorum_count(), spec, rates);
+        let check_ms = match is_planted!(QueueUsesDeclaredRate) {
+            true => run_ms,
+            false => self.rules.compute_check_ms(spec, rates),
         };
-        let admission = (self.protocol_version >= 5).then(|| {
-            let version =
-                if is_planted!(QueueUsesDeclaredRate) { 4 } else { self.protocol_version };
-            AdmissionTerms::new(&self.rules, self.rules.compute_check_ms(spec, rates, version))
-        });
         JobState {
             terms,
             step_limit: spec.step_limit,
@@ -278,9 +254,9 @@ impl Ledger<'_> {
             signer_reward: Amount::ZERO,
             claimant_reward: Amount::ZERO,
             event_count: 0,
-            schedule: Appended(schedule),
-            admission: Appended(admission),
-            overrun: Appended(None),
+            schedule: Schedule::new(batch.owner, batch.spec.machine_version, spec.limit, run_ms),
+            admission: AdmissionTerms::new(&self.rules, check_ms),
+            overrun: None,
         }
     }
 
@@ -311,11 +287,9 @@ impl Ledger<'_> {
 
     fn load_job_state(&self, id: JobId, record: Job) -> Result<JobEntry> {
         let row = self.get_existing_row::<JobStates>(&id)?;
-        let mut state = self.restore_job_state(id, &record, row.clone())?;
+        let state = self.restore_job_state(id, &record, row.clone())?;
         let stored = Some((record.clone(), state.clone(), row));
-        if self.protocol_version >= 4 && state.schedule.0.is_none() {
-            state.schedule = self.load_initial_state(id)?.schedule;
-        }
+
         Ok(JobEntry { id, stored, record, state })
     }
 
@@ -334,9 +308,7 @@ impl Ledger<'_> {
         job.update_runs();
         self.end_obsolete_leases(&mut job)?;
         job.record.status = job.compute_status();
-        if let Some(schedule) = &mut job.state.schedule.0 {
-            schedule.progress = RecordProgress::new(&job.record);
-        }
+        job.state.schedule.progress = RecordProgress::new(&job.record);
         let JobEntry { id, record, state, stored } = job;
         let (old, row) = stored.map(|(record, state, row)| ((record, state), row)).unzip();
         let (old_record, old_state) = old.as_ref().map(|(record, state)| (record, state)).unzip();
@@ -346,17 +318,10 @@ impl Ledger<'_> {
         if !row.is_some_and(|row| row.implies_state(&record, &state, self.get_base_late_blocks())) {
             self.put_row::<JobStates>(&id, &StoredState(state.clone()));
         }
-        if let Some(schedule) = &state.schedule.0 {
-            self.move_loads(old_state, &state)?;
-            self.update_unfunded_loads(id, old_state, &state)?;
-            if record.has_ended() && old_record.is_some_and(|old| !old.has_ended()) {
-                self.add_outstanding_work(schedule.owner, -(state.get_check_ms() as i64))?;
-            }
-        } else {
-            for (index, run) in state.runs.iter().enumerate() {
-                let old_stage = old_state.map_or(RunStage::Idle, |state| state.runs[index].stage);
-                self.move_load(run, old_stage, state.terms.run_steps)?;
-            }
+        self.move_loads(old_state, &state)?;
+        self.update_unfunded_loads(id, old_state, &state)?;
+        if record.has_ended() && old_record.is_some_and(|old| !old.has_ended()) {
+            self.add_outstanding_work(state.schedule.owner, -(state.admission.check_ms as i64))?;
         }
         self.replace_job_rows(id, old_record.zip(old_state), (&record, &state))
     }

@@ -3,18 +3,18 @@
 use crate::job::JobState;
 use crate::ledger::{Ledger, Result, is_planted};
 use crate::scheduler::index::QueueId;
-use crate::scheduler::{Assignment, LateLease, Pool, RunStage};
-use crate::schema::{JobQueues, JobStates};
+use crate::scheduler::{Assignment, LateLease, RunStage};
+use crate::schema::JobQueues;
 use crate::timers::{Timer, TimerEvent, TimerQueue};
-use crate::v3::scheduler::QueuedJobs;
-use gerdt_types::tables::{Jobs, ResultRuns, Tasks};
+
+use gerdt_types::tables::{ResultRuns, Tasks};
 use gerdt_types::{Hash, Height, Job, JobId, Task, TaskKey, WorkerId};
 
 /// A row, or a bit of a row, that one job implies.
 #[derive(Clone, Copy, PartialEq)]
 pub enum DerivedRow {
     Queued(QueueId),
-    Version3Queued { pool: Pool, priority: u64 },
+
     Task(WorkerId, ExecutionTask),
     ResultRun,
     Timer(TimerQueue, Height, TimerEvent),
@@ -45,11 +45,8 @@ impl Ledger<'_> {
         (record, state): (&Job, &JobState),
     ) -> Result<()> {
         let old_rows = old.map(|(record, state)| self.derive_job_rows(id, record, state));
-        let (mut old_rows, mut rows) =
+        let (old_rows, rows) =
             (old_rows.unwrap_or_default(), self.derive_job_rows(id, record, state));
-        if self.protocol_version < 4 {
-            self.replace_v3_tasks(id, &mut old_rows, &mut rows);
-        }
         // Deletions come first, because a changed task keeps its key.
         for row in old_rows.iter().filter(|row| !rows.contains(row)) {
             self.set_derived_row(id, row, false)?;
@@ -60,12 +57,11 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// Writes or deletes every row that the current protocol version derives from the job `id`.
+    /// Writes or deletes every row that is derived from the job `id`.
+    #[cfg(test)]
     pub fn set_job_rows(&mut self, id: JobId, exists: bool) -> Result<()> {
-        let record = self.get_existing_row::<Jobs>(&id)?;
-        let state =
-            self.restore_job_state(id, &record, self.get_existing_row::<JobStates>(&id)?)?;
-        let rows = self.derive_job_rows(id, &record, &state);
+        let job = self.load_job(id)?;
+        let rows = self.derive_job_rows(id, &job.record, &job.state);
         rows.iter().try_for_each(|row| self.set_derived_row(id, row, exists))
     }
 
@@ -74,9 +70,6 @@ impl Ledger<'_> {
         match *row {
             DerivedRow::Queued(queue) => {
                 self.set_membership::<JobQueues, _>(queue, id.index, exists)?
-            }
-            DerivedRow::Version3Queued { pool, priority } => {
-                self.set_row::<QueuedJobs>(&(pool, priority, id), unit)
             }
             DerivedRow::Task(worker, task) => {
                 let task = exists.then(|| task.into());
@@ -101,19 +94,13 @@ impl Ledger<'_> {
             };
             DerivedRow::Task(worker, task)
         };
-        let (job, schedule) = ((id, record, state), state.schedule.0.as_ref());
+        let (job, schedule) = ((id, record, state), &state.schedule);
         let mut rows = Vec::with_capacity(2 * state.runs.len() + 1);
         for (index, run) in state.runs.iter().enumerate() {
-            rows.extend(match (run.stage, schedule) {
-                (RunStage::Idle, _) => None,
-                (RunStage::Queued, Some(schedule)) => {
-                    self.find_queue(job, schedule, index).map(DerivedRow::Queued)
-                }
-                (RunStage::Queued, None) => {
-                    let priority = self.compute_v3_priority(record, state, run);
-                    Some(DerivedRow::Version3Queued { pool: run.pool, priority })
-                }
-                (RunStage::Assigned(Assignment { worker, height, occupies_slot, .. }), _) => {
+            rows.extend(match run.stage {
+                RunStage::Idle => None,
+                RunStage::Queued => self.find_queue(job, schedule, index).map(DerivedRow::Queued),
+                RunStage::Assigned(Assignment { worker, height, occupies_slot, .. }) => {
                     Some(derive_task_row(index, worker, height, occupies_slot))
                 }
             });
@@ -150,8 +137,8 @@ impl Ledger<'_> {
                 && (assignment.occupies_slot || state.is_claimable)
             {
                 let height = assignment.deadline_height.max(min_height);
-                let queue = match (lease_queue, &state.schedule.0) {
-                    (TimerQueue::Lease, Some(_)) => TimerQueue::Lateness,
+                let queue = match lease_queue {
+                    TimerQueue::Lease => TimerQueue::Lateness,
                     _ => lease_queue,
                 };
                 visit(queue, height, TimerEvent::Lease(index));

@@ -65,22 +65,6 @@ impl Ledger<'_> {
         Ok(Plan { conflict_key: Some(hash_value("watermark slot", &signer)), ..plan })
     }
 
-    /// Returns each lane's inclusion height at the end of the block with `header` (T4).
-    pub fn advance_lanes(&mut self, header: &Header) -> Result<InclusionHeights> {
-        if self.protocol_version <= 3 {
-            self.record_drained_bits(header)?;
-        }
-        self.get_inclusion_heights(&self.validators)
-    }
-
-    /// Gives the current validators their heights, after they have succeeded `previous` (V4).
-    pub fn hand_over_lanes(&mut self, previous: &ValidatorSet) -> Result<()> {
-        match self.protocol_version {
-            ..=3 => self.hand_over_drained_heights(previous),
-            _ => self.restart_watermarks(previous),
-        }
-    }
-
     /// Starts every validator at the inclusion heights that `previous` reached under this block's
     /// rules. What had not expired under one quorum must not count toward another.
     pub fn restart_watermarks(&mut self, previous: &ValidatorSet) -> Result<()> {
@@ -91,8 +75,8 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    fn get_inclusion_heights(&self, validators: &ValidatorSet) -> Result<InclusionHeights> {
-        let expiry_count = validators.get_expiry_count(self.protocol_version);
+    pub fn get_inclusion_heights(&self, validators: &ValidatorSet) -> Result<InclusionHeights> {
+        let expiry_count = validators.get_quorum_count();
         #[cfg(test)]
         let expiry_count = match crate::tests::Fault::MinorityExpiresDeadlines.is_planted() {
             true => validators.get_max_faulty_count() + 1,

@@ -5,18 +5,13 @@ use crate::ledger::{Ledger, PlanError, Result};
 use gerdt_types::late_close::{
     ALL_PROGRAMS, LATE_CLOSE_REASON, MAX_UNCONFIRMED_CLOSE_S, format_confirmation_id,
 };
-use gerdt_types::tables::{
-    OutstandingWork, ProgramCaps, RuleChangeHeights, Transfers, Version5Heights,
-};
+use gerdt_types::tables::{OutstandingWork, ProgramCaps, RuleChangeHeights, Transfers};
 use gerdt_types::{Amount, Batch, BatchNumber, JobSpec, Refusal, RuleChange, hash_name};
 use std::collections::BTreeSet;
 
 impl Ledger<'_> {
     /// Records the programs whose windows `change` can delay. Call it before `change` is stored.
     pub fn record_window_changes(&mut self, change: &RuleChange) -> Result<()> {
-        if self.protocol_version < 5 {
-            return Ok(());
-        }
         let (old, new) = (self.genesis.load_parameters(&self.state)?.1, change.parameters);
         let height = self.height;
         if new.watch_cores < old.watch_cores
@@ -38,8 +33,8 @@ impl Ledger<'_> {
     /// Returns the bound on the blocks until the window of a new job closes. Only the placeholder of
     /// a cancellation has one: it is never refused, pays nothing and takes one step to check.
     pub fn get_max_close_blocks(&self, limit: Amount, step_limit: u64) -> u64 {
-        match (self.protocol_version, limit, step_limit) {
-            (5.., Amount::ZERO, 1) => MAX_UNCONFIRMED_CLOSE_S * 1000 / self.rules.block_interval_ms,
+        match (limit, step_limit) {
+            (Amount::ZERO, 1) => MAX_UNCONFIRMED_CLOSE_S * 1000 / self.rules.block_interval_ms,
             _ => u64::MAX,
         }
     }
@@ -53,8 +48,7 @@ impl Ledger<'_> {
         specs: &[JobSpec],
         states: &[JobState],
     ) -> Result<(), PlanError> {
-        // Both tables are empty before version 5.
-        let mut change_height = self.get_row::<Version5Heights>(&())?.map(|height| height - 1);
+        let mut change_height = None;
         let programs = specs.iter().map(|spec| spec.program).chain([ALL_PROGRAMS]);
         for program in BTreeSet::from_iter(programs) {
             change_height = change_height.max(self.get_row::<RuleChangeHeights>(&program)?);
@@ -65,7 +59,7 @@ impl Ledger<'_> {
         }
         let mut queue_ms = self.get_row::<OutstandingWork>(&owner)?.unwrap_or(0);
         for (spec, state) in specs.iter().zip(states) {
-            let check_ms = state.get_check_ms();
+            let check_ms = state.admission.check_ms;
             let close_blocks = self.rules.compute_close_blocks(&state.terms, check_ms, queue_ms);
             let close_s = close_blocks.saturating_mul(self.rules.block_interval_ms) / 1000;
             // The placeholders of a cancellation have limit 0.

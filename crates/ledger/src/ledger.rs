@@ -1,9 +1,9 @@
 //! The state during one block, with typed reads and writes. The other modules add the rules.
 
 use crate::overlay::Overlay;
-use crate::scheduler::Pool;
+
 use crate::scheduler::index::{ShareId, WorkerGroup};
-use crate::schema::{ChainState, ChainStates, Version3Heights};
+use crate::schema::{ChainState, ChainStates};
 use borsh::BorshSerialize;
 use gerdt_types::tables::{KeyPart, Table};
 use gerdt_types::{
@@ -87,10 +87,6 @@ impl<'t> Plan<'t> {
 pub struct Ledger<'a> {
     pub genesis: &'a Genesis,
     pub rules: Parameters,
-    /// The version of the rules for this block (U1).
-    pub protocol_version: u32,
-    /// The first height under the rules of version 3, once that is active.
-    pub version_3_height: Option<Height>,
     pub validators: Cow<'a, ValidatorSet>,
     /// The number of validator set changes so far.
     pub set_index: u32,
@@ -99,8 +95,6 @@ pub struct Ledger<'a> {
     /// The shares that gained a job in this block, and the groups whose workers changed.
     pub changed_shares: BTreeSet<ShareId>,
     pub changed_groups: BTreeSet<WorkerGroup>,
-    /// Both, under version 3.
-    pub changed_pools: BTreeSet<Pool>,
     /// The changed accounts that have a balance and may have a debt (S8).
     pub slashed_accounts: BTreeSet<AccountId>,
     /// The row of that name, decoded once for all acknowledgements of the block.
@@ -118,18 +112,13 @@ impl<'a> Ledger<'a> {
         Ok(Self {
             genesis,
             rules: genesis.load_parameters(state)?.1,
-            protocol_version: genesis.load_protocol_version(state)?,
-            version_3_height: match genesis.protocol_version {
-                3.. => Some(0),
-                _ => state.get_row::<Version3Heights>(&())?,
-            },
             validators,
             set_index,
             height,
             chain: state.get_row::<ChainStates>(&())?.unwrap_or_default(),
             changed_shares: BTreeSet::new(),
             changed_groups: BTreeSet::new(),
-            changed_pools: BTreeSet::new(),
+
             slashed_accounts: BTreeSet::new(),
             shard_holders: Default::default(),
             chain_id: Default::default(),
@@ -193,17 +182,6 @@ impl<'a> Ledger<'a> {
             self.put_row::<T>(key, value);
         }
         Ok(())
-    }
-
-    /// Writes the difference between the few rows derived from a record before and after a change.
-    pub fn replace_rows(&mut self, mut old_rows: Vec<Row>, new_rows: Vec<Row>) {
-        for (key, value) in new_rows {
-            let old_index = old_rows.iter().position(|row| row.0 == key);
-            if old_index.is_none_or(|index| old_rows.swap_remove(index).1 != value) {
-                self.state.write_bytes(&key, Some(&value));
-            }
-        }
-        self.delete_rows(old_rows);
     }
 
     pub fn delete_rows(&mut self, rows: Vec<Row>) {

@@ -55,9 +55,7 @@ mod supply;
 mod tests;
 mod timers;
 mod traces;
-mod upgrade;
-mod v3;
-mod v4;
+
 mod validators;
 mod workers;
 

@@ -8,7 +8,7 @@ use crate::schema::{
 use gerdt_types::limits::MAX_PAYMENT_CONTROL_COUNT;
 use gerdt_types::tables::{
     BatchEvents, DuplicatePayments, EventBatchCounts, EventFirstBatches, Jobs, PaymentControls,
-    PaymentCutoffs, PaymentRuns, PendingPaymentRuns, Version3PaymentRuns,
+    PaymentCutoffs, PaymentRuns, PendingPaymentRuns,
 };
 use gerdt_types::{
     AccountId, BatchEvent, BatchNumber, CheckedRuns, DeclaredEvent, EventSeparation, Height, JobId,
@@ -40,17 +40,15 @@ impl Ledger<'_> {
         validate_range("timestamp_s", timestamp_s, 0..=MAX_RUN_TIMESTAMP_S)?;
         let job_count = self.get_owned_batch(owner, batch)?.added_count;
         let key = (batch, hash_name(name));
-        let is_taken = self.has_row::<Version3PaymentRuns>(&key)?
-            || self.has_row::<PendingPaymentRuns>(&key)?
-            || self.has_row::<PaymentRuns>(&key)?;
+        let is_taken =
+            self.has_row::<PendingPaymentRuns>(&key)? || self.has_row::<PaymentRuns>(&key)?;
         require_condition(!is_taken, Refusal::Duplicate)?;
         // Under another event, the run could pay a job that its export has seen as a duplicate.
         if let Some(observed_height) = observed_height {
             let change_height = self.get_row::<EventChangeHeights>(&batch)?.unwrap_or_default();
             require_condition(change_height <= observed_height, Refusal::NewerDeclaration(batch))?;
-        } else if self.protocol_version >= 5
-            && self
-                .has_row::<PaymentControls>(&JobId { batch, index: VERSION_4_EXCLUSION_INDEX })?
+        } else if self
+            .has_row::<PaymentControls>(&JobId { batch, index: VERSION_4_EXCLUSION_INDEX })?
         {
             // Release 0.4.0 could not write the run's file. It can decode this refusal.
             validate_range("the client's protocol version", 4, 5..=5)?;
@@ -60,7 +58,7 @@ impl Ledger<'_> {
             height.saturating_add(1).min(self.height).max(start_height)
         });
         let run = PaymentRun { name: name.to_owned(), start_height, end_height, timestamp_s };
-        let plan = if self.protocol_version >= 4 {
+        let plan = {
             let runs = match observed_height {
                 Some(_) => CheckedRuns::Observed(run),
                 None => CheckedRuns::New(run),
@@ -68,16 +66,10 @@ impl Ledger<'_> {
             let plan = Plan::new(move |ledger| {
                 ledger.put_row::<PaymentCutoffs>(&batch, &end_height);
                 ledger.put_row::<PendingPaymentRuns>(&key, &());
-                ledger.exclude_version_3_readers(batch);
+
                 ledger.queue_run_check(owner, batch, runs)
             });
             Plan { work_bytes: compute_check_bytes(job_count), ..plan }
-        } else {
-            Plan::new(move |ledger| {
-                ledger.put_row::<PaymentCutoffs>(&batch, &end_height);
-                ledger.put_row::<Version3PaymentRuns>(&key, &run);
-                Ok(())
-            })
         };
         Ok(Plan { conflict_key: Some(hash_value("payment run slot", &key)), ..plan })
     }
@@ -108,10 +100,7 @@ impl Ledger<'_> {
             }
             let release_height = self.get_row::<RedundantReleaseHeights>(&id)?.unwrap_or_default();
             let has_newer_decision = control.is_some_and(|control| {
-                let is_protected = match self.protocol_version {
-                    ..5 => control.decision == PaymentDecision::Hold,
-                    _ => control.decision != decision,
-                };
+                let is_protected = control.decision != decision;
                 is_protected && control.height.max(release_height) > observed_height
             });
             require_condition(
@@ -120,8 +109,7 @@ impl Ledger<'_> {
             )?;
             // A job that stays payable keeps its height, so that a running export still covers it.
             let kept_height = payable_height.filter(|&height| {
-                self.protocol_version >= 5
-                    && height >= cutoff
+                height >= cutoff
                     && job.get_payable_height(Some(PaymentControl { decision, height })).is_ok()
             });
             let allowed_duplicate = control.is_some_and(|row| row.decision.allows_duplicate());

@@ -28,11 +28,7 @@ pub struct Upload {
 impl Ledger<'_> {
     /// Returns the latest machine version that the chain admits.
     pub fn get_machine_version(&self) -> MachineVersion {
-        match self.protocol_version {
-            ..4 => MachineVersion::V1,
-            4 => MachineVersion::V2,
-            5.. => MachineVersion::V3,
-        }
+        MachineVersion::LATEST
     }
 
     /// Returns the commitment with which a batch of `machine_version` runs `program`, if it can.
@@ -60,7 +56,7 @@ impl Ledger<'_> {
 
     /// Returns whether the job `id` runs on machine version 3, and `trace` is of an earlier one (C3).
     pub fn is_outdated_trace(&self, id: JobId, trace: &Trace) -> Result<bool> {
-        if self.protocol_version < 5 || trace.terminal_state.has_version_3_tag() {
+        if trace.terminal_state.has_version_3_tag() {
             return Ok(false);
         }
         let batch = self.get_row::<Batches>(&id.batch)?;

@@ -2,12 +2,10 @@
 
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result, get_key_range};
-use crate::schema::{Games, JobStates, RivalOrder, RivalTraces, TraceClaims};
+use crate::schema::{JobStates, RivalOrder, RivalTraces, TraceClaims};
 use crate::timers::Timer;
 use gerdt_types::limits::{MAX_BLOCK_BYTES, RECEIPT_RETENTION_BLOCKS, UNINDEXED_CLAIM_COUNT};
-use gerdt_types::tables::{
-    AccountClaims, Claims, DisputeEvents, Receipts, Table, Traces, Version4Heights,
-};
+use gerdt_types::tables::{AccountClaims, Claims, DisputeEvents, Receipts, Table, Traces};
 use gerdt_types::{Job, JobId, StateRead};
 
 /// More than a block can create, because a key and a signature alone take 96 bytes.
@@ -36,10 +34,7 @@ impl Ledger<'_> {
 
     /// Returns whether the job of `record` has one trace, and neither a timeline nor indexed claims.
     fn is_ordinary_job(&self, record: &Job) -> Result<bool> {
-        Ok(self.protocol_version >= 4
-            && record.first_challenge_height.is_none()
-            && record.claim_count <= UNINDEXED_CLAIM_COUNT
-            && record.first_claim_height >= self.get_row::<Version4Heights>(&())?)
+        Ok(record.first_challenge_height.is_none() && record.claim_count <= UNINDEXED_CLAIM_COUNT)
     }
 
     fn delete_job_rows(&mut self, id: &JobId, max_rows: usize) -> Result<usize> {
@@ -52,7 +47,6 @@ impl Ledger<'_> {
             TraceClaims::get_prefix_range(id),
             RivalTraces::get_prefix_range(id),
             RivalOrder::get_prefix_range(id),
-            Games::get_prefix_range(id),
         ] {
             let rows = self.state.scan_bytes(&range, max_rows - row_count)?;
             row_count += rows.len();

@@ -2,13 +2,13 @@
 
 use crate::job::{JobEntry, JobState};
 use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
-use crate::schema::{JobStates, SegmentRequests};
+use crate::schema::SegmentRequests;
 use crate::traces::{Segment, TraceHashes};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::{JobSpecs, Replays, Tasks};
 use gerdt_types::{
     ClaimIndex, DisputeEventKind, Hash, Height, JobId, Lane, PublicKey, Refusal, Replay,
-    ReplayStatement, ReplayTarget, TableRead, Task, TaskKey, hash_value,
+    ReplayStatement, ReplayTarget, Task, TaskKey, hash_value,
 };
 
 /// The steps that a core executes (2 x 10^9 per second) while a 1 Gbit/s link carries one byte.
@@ -81,8 +81,7 @@ impl Ledger<'_> {
     /// Replays a flooded job without waiting for G (D6). Its many bonds pay for every validator, so
     /// the replay does not wait for the faulty members of a committee either (D7).
     pub fn replay_if_flooded(&mut self, job: &mut JobEntry) {
-        if self.protocol_version >= 4
-            && job.state.is_flooded()
+        if job.state.is_flooded()
             && !std::mem::replace(&mut job.state.is_job_replay_requested, true)
         {
             self.create_replay(job, ReplayTarget::Job, false);
@@ -92,15 +91,12 @@ impl Ledger<'_> {
     /// Replays an unsettled job whose verifier's claim, or every claim, is eliminated (D6). An account
     /// claims only once (C4), so no worker may be left to verify or execute it.
     pub fn replay_if_unverifiable(&mut self, job: &mut JobEntry) -> Result<()> {
-        if self.protocol_version < 5 {
-            return Ok(());
-        }
-        let mut terms = self.get_admission_terms(&job.state);
+        let mut terms = job.state.admission;
         for index in job.state.get_verifier_runs().iter().filter_map(|run| run.claim) {
             terms.has_eliminated_verifier |= self.get_claim(job.id, index)?.eliminated_by.is_some();
         }
         if terms.has_eliminated_verifier {
-            (job.state.admission.0, job.record.checked_height) = (Some(terms), None);
+            (job.state.admission, job.record.checked_height) = (terms, None);
         }
         if terms.has_eliminated_verifier || job.state.leader.is_none() {
             self.request_job_replay(job);
@@ -111,25 +107,7 @@ impl Ledger<'_> {
     /// Returns whether [`Self::replay_if_unverifiable`] applies without the standing claim `index`.
     pub fn is_replayed_after_elimination(&self, job: &JobEntry, index: ClaimIndex) -> bool {
         let is_last = job.record.eliminated_claim_count + 1 == job.record.claim_count;
-        self.protocol_version >= 5
-            && job.record.settlement.is_none()
-            && (is_last || job.state.is_verifier_claim(index))
-    }
-
-    /// Applies [`Self::replay_if_unverifiable`] to the eliminations before version 5. Saving a job
-    /// moves its timers, which follow its state and not the version.
-    pub fn migrate_eliminated_claims(&mut self) -> Result<()> {
-        for (id, row) in self.state.scan_rows::<JobStates>(&(), usize::MAX)? {
-            if row.0.event_count == 0 {
-                continue;
-            }
-            let mut job = self.load_job(id)?;
-            if !job.record.has_ended() && job.record.eliminated_claim_count > 0 {
-                self.replay_if_unverifiable(&mut job)?;
-                self.save_job(job)?;
-            }
-        }
-        Ok(())
+        job.record.settlement.is_none() && (is_last || job.state.is_verifier_claim(index))
     }
 
     /// Returns the segment whose replay decides between the trace `digest` and the leading one,
@@ -282,7 +260,6 @@ impl Ledger<'_> {
         let is_repeated = replay.attestations.iter().any(|(attester, _)| *attester == signer);
         require_condition(!is_repeated, Refusal::Duplicate)?;
         if let ReplayStatement::Job { terminal_state, .. } = statement {
-            self.validate_v3_result_length(terminal_state)?;
             let outcome = terminal_state.get_outcome();
             outcome.map_err(|error| Refusal::InvalidTrace { reason: error.to_string() })?;
         }

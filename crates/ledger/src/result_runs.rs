@@ -1,7 +1,7 @@
 //! Runs after finality, by which a verifier stores a result that missed its deadline (R8).
 //!
 //! Such a run is an ordinary lease of the verifier's pool, and ends with an ordinary `Claim`
-//! transaction. So the scheduler bounds each watcher's load, and watchers of every release serve it.
+//! transaction. So the scheduler bounds each watcher's load.
 
 use crate::job::{JobEntry, JobState};
 use crate::ledger::{Ledger, Plan, PlanResult, Result, get_key_range, require_condition};
@@ -42,18 +42,16 @@ impl JobState {
 
 impl Ledger<'_> {
     pub fn compute_result_end_height(&self, record: &Job) -> Height {
-        self.rules.compute_result_end_height(record, self.protocol_version)
+        self.rules.compute_result_end_height(record)
     }
 
     /// Ends the runs of a job that has just settled. A verifier that is not in `uploaders` gets a
-    /// new one at the result's deadline, or under version 3 at once.
+    /// new one at the result's deadline.
     pub fn settle_runs(&mut self, job: &mut JobEntry, uploaders: &[Uploader]) -> Result<()> {
-        let mut pools = self.list_uncommitted_pools(job, uploaders);
-        if self.protocol_version >= 4 && !std::mem::take(&mut pools).is_empty() {
+        if !self.list_uncommitted_pools(job, uploaders).is_empty() {
             self.schedule_result_deadline(job.id, self.height)?;
         }
-        job.state.end_runs(&pools);
-        job.state.queue_idle_runs(&pools);
+        job.state.end_runs(&[]);
         Ok(())
     }
 
@@ -92,7 +90,6 @@ impl Ledger<'_> {
             run_index.zip(job.record.settlement.clone()).ok_or(Refusal::JobSettled(id))?;
         let trace_digest = match reference {
             TraceReference::Full(trace) => {
-                self.validate_v3_result_length(&trace.terminal_state)?;
                 validate_trace(trace, &job.state)
                     .map_err(|reason| Refusal::InvalidTrace { reason })?;
                 trace.compute_digest()
@@ -118,7 +115,7 @@ impl Ledger<'_> {
     /// Gives `uploader` the task of its pending encoding, beside that encoding's first uploader.
     pub fn start_late_upload(&mut self, id: JobId, uploader: Uploader) -> Result<()> {
         for (number, encoding) in self.list_encodings(id)? {
-            let is_pending = self.protocol_version >= 4 && encoding.stored_height.is_none();
+            let is_pending = encoding.stored_height.is_none();
             if is_pending && encoding.uploaders.contains(&uploader) {
                 self.start_upload(uploader.worker, id, number);
             }
@@ -138,7 +135,7 @@ impl Ledger<'_> {
             job.state.queue_idle_runs(&pools);
             self.save_job(job)?;
             // This block has already scheduled its leases.
-            self.queue_changed_pools()?;
+            self.queue_changed_groups()?;
         }
         Ok(pools)
     }
@@ -158,10 +155,6 @@ impl Ledger<'_> {
 
     /// Ends a block: deletes expired encodings (R5), and applies the deadlines that are due (R8).
     pub fn fire_result_timers(&mut self) -> Result<()> {
-        if self.protocol_version < 4 {
-            return self.fire_encoding_timers_v3();
-        }
-        self.continue_result_migration()?;
         self.expire_encodings()?;
         let range = get_key_range::<ResultDeadlines>(&(), &self.height);
         let mut remaining_count = DEADLINE_BUDGET;

@@ -73,7 +73,7 @@ impl Ledger<'_> {
         }
         let content = (outcome.result_root, outcome.result_bytes, shards);
         // The deletion of the earlier encoding must not release the fee before the new one exists.
-        let fee = self.get_row::<UnpaidFees>(&job)?.filter(|_| self.protocol_version >= 5);
+        let fee = self.get_row::<UnpaidFees>(&job)?;
         let Some(fee) = fee else { return self.replace_commitment(job, uploader, content) };
         self.delete_row::<UnpaidFees>(&job);
         self.replace_commitment(job, uploader, content)?;
@@ -138,13 +138,9 @@ impl Ledger<'_> {
         };
         let number = self.get_row::<EncodingCounts>(&())?.unwrap_or(0);
         self.put_row::<EncodingCounts>(&(), &(number + 1));
-        if self.protocol_version < 4 {
-            self.save_encoding_v3(number, &encoding, Vec::new());
-        } else {
-            self.put_row::<Encodings>(&number, &encoding);
-            self.put_row::<JobEncodings>(&(job, number), &());
-            self.start_upload(uploader.worker, job, number);
-        }
+        self.put_row::<Encodings>(&number, &encoding);
+        self.put_row::<JobEncodings>(&(job, number), &());
+        self.start_upload(uploader.worker, job, number);
         self.set_pending_bit(number, true)
     }
 
@@ -163,9 +159,6 @@ impl Ledger<'_> {
         outcome: &Outcome,
         fee: UnpaidFee,
     ) -> Result<Vec<Uploader>> {
-        if self.protocol_version < 4 {
-            return self.settle_result_v3(job, outcome, fee);
-        }
         let mut encodings = self.list_encodings(job)?;
         let is_false = |(_, encoding): &mut TableRow<Encodings>| {
             (encoding.result_root, encoding.result_bytes)
@@ -192,9 +185,6 @@ impl Ledger<'_> {
         number: EncodingNumber,
         update: impl FnOnce(&mut ResultEncoding),
     ) -> Result<()> {
-        if self.protocol_version < 4 {
-            return self.update_encoding_v3(number, update);
-        }
         let mut encoding = self.get_existing_row::<Encodings>(&number)?;
         let (old_uploaders, was_stored) = (encoding.uploaders.clone(), encoding.stored_height);
         update(&mut encoding);
@@ -216,9 +206,6 @@ impl Ledger<'_> {
         number: EncodingNumber,
         encoding: &ResultEncoding,
     ) -> Result<()> {
-        if self.protocol_version < 4 {
-            return self.delete_encoding_v3(number, encoding);
-        }
         self.delete_row::<Encodings>(&number);
         self.delete_row::<JobEncodings>(&(encoding.job, number));
         if encoding.stored_height.is_some() {
@@ -246,11 +233,7 @@ impl Ledger<'_> {
 
     pub fn review_unpaid_fee(&mut self, job: JobId) -> Result<()> {
         let Some(fee) = self.get_row::<UnpaidFees>(&job)? else { return Ok(()) };
-        let is_released = match self.protocol_version {
-            ..4 => self.try_release_fee_v3(job, &fee)?,
-            _ => self.try_release_fee(&fee, &self.list_encodings(job)?)?,
-        };
-        if is_released {
+        if self.try_release_fee(&fee, &self.list_encodings(job)?)? {
             self.delete_row::<UnpaidFees>(&job);
         }
         Ok(())
@@ -294,7 +277,7 @@ impl Ledger<'_> {
                 && fee.candidates.iter().any(|account| encoding.has_uploader(account))
         });
         let stored_counts = Vec::from_iter(substitutes.map(|encoding| encoding.shards.shard_count));
-        if self.protocol_version < 5 || stored_counts.is_empty() {
+        if stored_counts.is_empty() {
             return Ok(false);
         }
         let changes = self.state.scan_rows::<ValidatorChanges>(&(), usize::MAX)?;

@@ -76,7 +76,7 @@ impl Ledger<'_> {
 
     fn review_claim(&mut self, job: &mut JobEntry, index: ClaimIndex) -> Result<()> {
         // A verifier's claim may have no bond (S8).
-        let has_full_bond = self.protocol_version < 5 || !job.state.is_verifier_claim(index);
+        let has_full_bond = !job.state.is_verifier_claim(index);
         if let (Some(_), Some(account), true) =
             (&job.record.settlement, job.find_run_account(index), has_full_bond)
         {
@@ -97,11 +97,6 @@ impl Ledger<'_> {
             if let Some(segment_index) = job.state.find_refuted_segment(&hashes) {
                 return self.eliminate_claim(job, index, Evidence::SegmentReplay { segment_index });
             }
-        }
-        if self.protocol_version < 4
-            && let Some(evidence) = self.review_version_3_game(job, &claim)?
-        {
-            return self.eliminate_claim(job, index, evidence);
         }
         if claim.game.is_some_and(|game| job.record.defender != Some(game.defender)) {
             self.leave_game(job.id, index, &mut claim)?;

@@ -1,7 +1,7 @@
 //! Changes of parameters, caps and default owners by the validators' approval (V5).
 
 use crate::genesis::{validate_parameters, validate_rates};
-use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
+use crate::ledger::{Ledger, Plan, PlanResult, Result};
 use crate::scheduler::Pool;
 use crate::schema::RuleProposals;
 use gerdt_types::limits::MAX_RULE_ENTRY_COUNT;
@@ -53,10 +53,8 @@ impl Ledger<'_> {
             index.into()..=index.into(),
         )?;
         validate_rule_change(self.genesis, change)?;
-        let (digest, has_version_5) = (change.compute_digest(), self.protocol_version >= 5);
-        let is_new = self.get_row::<RuleApprovals>(&signer)? != Some(digest);
-        require_condition(is_new || has_version_5, Refusal::Duplicate)?;
-        let is_withdrawal = has_version_5 && *change == RuleChange::create_empty(index, parameters);
+        let digest = change.compute_digest();
+        let is_withdrawal = *change == RuleChange::create_empty(index, parameters);
         let plan = Plan::new(move |ledger| {
             let approval = (!is_withdrawal).then_some((&digest, change));
             ledger.set_approval::<RuleApprovals, RuleProposals>(&signer, approval);

@@ -9,20 +9,18 @@ use crate::schema::{DisplacedPaidJobs, DuplicateReleaseHeights, RunCheckEvents, 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::{
     BatchEvents, Batches, DuplicatePayments, EventFirstBatches, JobSpecs, Jobs, PaidJobs,
-    PaymentControls, PaymentCutoffs, PaymentRuns, PendingPaymentRuns, RunChecks, Table,
+    PaymentControls, PaymentRuns, PendingPaymentRuns, RunChecks, Table,
 };
 use gerdt_types::{
-    AccountId, BatchEvent, BatchNumber, CheckedRuns, Height, Job, JobFingerprint, JobId, KeyRange,
-    PaidMatch, PaymentControl, PaymentDecision, PaymentKeys, RunCheck, StateRead, TableRead,
-    TableRow, hash_name,
+    AccountId, BatchEvent, BatchNumber, CheckedRuns, Job, JobFingerprint, JobId, KeyRange,
+    PaidMatch, PaymentControl, PaymentDecision, PaymentKeys, RunCheck, StateRead, TableRow,
+    hash_name,
 };
 
 /// The jobs that one owner's turn visits.
 pub const TURN_JOB_COUNT: usize = 1024;
 /// The turns of one block.
 pub const BLOCK_TURN_COUNT: usize = 8;
-/// Version 4 writes one row for a paid job, instead of four or five.
-pub const VERSION_4_BLOCK_TURN_COUNT: usize = 24;
 /// A turn ends early once it has hashed this much job input.
 const TURN_INPUT_BYTES: usize = 1 << 20;
 /// The index of the row of [`PaymentControls`] that release 0.4.0 cannot decode.
@@ -67,21 +65,8 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// Queues a check of every batch that has a run, with the `end_height` of its latest one.
-    pub fn queue_earlier_runs(&mut self, create_runs: fn(Height) -> CheckedRuns) -> Result<()> {
-        for (batch, end_height) in self.state.scan_rows::<PaymentCutoffs>(&(), usize::MAX)? {
-            let owner = self.get_existing_row::<Batches>(&batch)?.owner;
-            self.queue_run_check(owner, batch, create_runs(end_height))?;
-        }
-        Ok(())
-    }
-
     pub fn continue_run_checks(&mut self) -> Result<()> {
-        let turn_count = match self.protocol_version {
-            ..5 => VERSION_4_BLOCK_TURN_COUNT,
-            _ => BLOCK_TURN_COUNT,
-        };
-        for _ in 0..turn_count {
+        for _ in 0..BLOCK_TURN_COUNT {
             let Some(first_check) = self.get_first_row::<RunChecks>(&())? else { break };
             let mut queue = self.get_existing_row::<RunCheckQueues>(&())?;
             let next_check = queue.last_owner.map(|owner| self.find_check_after(owner));
@@ -150,13 +135,11 @@ impl Ledger<'_> {
         let allows_duplicate = match runs {
             // Release 0.4.0 takes a tagged payout for an invalid one, and leaves it out of its file.
             CheckedRuns::New(run) if is_tagged && run.covers_height(height) => {
-                if self.protocol_version >= 5 {
-                    let decision = control.map_or(PaymentDecision::Release, |row| row.decision);
-                    self.put_row::<PaymentControls>(
-                        &id,
-                        &PaymentControl { decision, height: self.height },
-                    );
-                }
+                let decision = control.map_or(PaymentDecision::Release, |row| row.decision);
+                self.put_row::<PaymentControls>(
+                    &id,
+                    &PaymentControl { decision, height: self.height },
+                );
                 return Ok(0);
             }
             CheckedRuns::New(run) | CheckedRuns::Observed(run)
@@ -226,7 +209,7 @@ impl Ledger<'_> {
     }
 
     /// Makes release 0.4.0 refuse the payments of `batch`, because its file of a run would omit a
-    /// tagged payout. [`Ledger::exclude_version_3_readers`] rewrites the last index at every run.
+    /// tagged payout.
     fn exclude_version_4_readers(&mut self, batch: BatchNumber) {
         let control =
             PaymentControl { decision: PaymentDecision::ExcludeVersion4Readers, height: 0 };
@@ -244,16 +227,15 @@ impl Ledger<'_> {
         has_named_event: bool,
     ) -> Result<()> {
         let all_keys = [keys.version_4, keys.copy, keys.name, keys.event];
-        for &key in &all_keys[..if self.protocol_version >= 5 { all_keys.len() } else { 1 }] {
+        for &key in &all_keys[..all_keys.len()] {
             let paid_job = self.get_row::<PaidJobs>(&(owner, key))?;
             if paid_job.is_none_or(|paid_job| key == keys.name && paid_job.batch < id.batch) {
                 self.put_row::<PaidJobs>(&(owner, key), &id);
             }
         }
-        match (self.protocol_version, has_named_event) {
-            (..5, _) => Ok(()),
-            (_, true) => self.remove_unnamed_payment((owner, keys.unnamed), id),
-            (_, false) => self.add_unnamed_payment((owner, keys.unnamed), id),
+        match has_named_event {
+            true => self.remove_unnamed_payment((owner, keys.unnamed), id),
+            false => self.add_unnamed_payment((owner, keys.unnamed), id),
         }
     }
 

@@ -10,11 +10,11 @@ use crate::scheduler::{cursors::QueuePosition, visit::BatchStall};
 use crate::stored_state::StoredState;
 use crate::timers::TimerGroup;
 use crate::traces::RivalTrace;
-use crate::v3::games::GameState;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::{
-    AccountId, Amount, BatchNumber, ClaimIndex, Game, Hash, Height, JobId, Lane, ReplayTarget,
-    WorkerId, define_tables, storage,
+    AccountId, Amount, BatchNumber, ClaimIndex, Hash, Height, JobId, Lane, ReplayTarget, WorkerId,
+    define_tables, storage,
 };
 
 /// The values of which a chain has only one.
@@ -36,7 +36,7 @@ define_tables! {
     /// The escrow of an incomplete batch that no job's limit has taken yet.
     UnallocatedLimits = 132: BatchNumber => Amount;
     JobStates = 133: JobId => StoredState;
-    /// The standing claims of each trace, oldest first. Version 4 omits the first few of a job.
+    /// The standing claims of each trace, oldest first. It omits the first few of a job.
     TraceClaims = 138: (JobId, Hash, ClaimIndex) => ();
     /// The standing traces other than the leading one, by digest.
     RivalTraces = 139: (JobId, Hash) => RivalTrace;
@@ -44,8 +44,6 @@ define_tables! {
     RivalOrder = 140: (JobId, ClaimIndex) => Hash;
     /// The standing claims that were admitted as challenges.
     Challenges = 141: (JobId, ClaimIndex) => Challenge;
-    /// Only up to protocol version 3.
-    Games = 142: (JobId, Game) => GameState;
     SegmentRequests = 143: (JobId, ReplayTarget) => SegmentRequest;
     /// The workers that are neither suspended nor draining, in the order in which they get leases.
     RankedWorkers = 145: (WorkerGroup, WorkerRank, WorkerId) => ();
@@ -65,7 +63,7 @@ define_tables! {
     /// The height at which each incomplete program is deleted.
     UploadTimers = 160: (Height, Hash, AccountId) => ();
     RunCheckQueues = 162: () => crate::run_checks::RunCheckQueue;
-    /// Since version 5, the paid jobs that a newer batch has displaced from their `unnamed` row of
+    /// The paid jobs that a newer batch has displaced from their `unnamed` row of
     /// `PaidJobs`. The last part of the key is the complement of the batch, so the newest is first.
     DisplacedPaidJobs = 163: ((AccountId, gerdt_types::JobFingerprint), u32) => JobId;
     /// By original, the batches whose latest declaration is `RetryOf`.
@@ -74,41 +72,32 @@ define_tables! {
     RunCheckEvents = 165: (AccountId, u64) => crate::run_checks::CheckedEvent;
     /// The height at which a declaration of each batch, or of its original, last changed its event.
     EventChangeHeights = 166: BatchNumber => Height;
-    /// Since version 5, the height of the latest release that kept its job's payable height.
+    /// The height of the latest release that kept its job's payable height.
     RedundantReleaseHeights = 167: JobId => Height;
     /// By owner and hash of an event, the height and batch of the latest declaration that joined it.
     EventJoins = 169: (AccountId, Hash) => (Height, BatchNumber);
-    /// The first height under the rules of protocol version 3, if a block activated them. Only
-    /// release 0.3.0 writes it.
-    Version3Heights = 200: () => Height;
 }
 
 define_tables! {
-    /// Before version 4, the height at which each encoding becomes every claimant's task, is abandoned or expires.
-    EncodingTimers = 170: (Height, storage::EncodingNumber) => ();
     /// The execution fees that wait for a result to be stored (B4).
     UnpaidFees = 171: JobId => crate::results::UnpaidFee;
     /// The height at which each pending data file is abandoned.
     DataUploadTimers = 172: (Height, Hash) => ();
-    /// Under version 3, the height at which the verifiers' delayed uploads are reassigned.
-    ReassignmentTimers = 173: (Height, storage::EncodingNumber) => ();
-    /// The next job of the sweep that follows the activation of version 3 or 4.
-    ResultSweepCursor = 174: () => JobId;
     /// The next deadline of each final job whose result may not be stored yet (R8).
     ResultDeadlines = 175: ((Height, BatchNumber), PageIndex) => JobBitmap;
-    /// Since version 5, the first encoding whose retention has not been reviewed (R5).
+    /// The first encoding whose retention has not been reviewed (R5).
     RetentionCursor = 176: () => storage::EncodingNumber;
     /// The height of the next review of each earlier encoding.
     RetentionTimers = 177: (Height, storage::EncodingNumber) => ();
     /// Present if a handover has kept something pending in this epoch (R11).
     DeferredTallies = 178: () => ();
-    /// Since version 5, by trace of an unsettled job, the claim of the first lease holder on it, if
+    /// By trace of an unsettled job, the claim of the first lease holder on it, if
     /// another lease holder had claimed before (C5).
     RivalExecutions = 179: (JobId, Hash) => ClaimIndex;
 }
 
 define_tables! {
-    /// The sum of the deposits of each account's workers. These tables exist from version 5 on.
+    /// The sum of the deposits of each account's workers.
     AccountDeposits = 210: AccountId => Amount;
     /// The bond that a verifier's leases and confirmations leave in its balance, until when, and the
     /// jobs whose bonds its first claims leave too (S8).
@@ -133,7 +122,7 @@ define_tables! {
 }
 
 define_tables! {
-    /// By operator key, what each rule or issuance approval since version 5 approves (V6).
+    /// By operator key, what each rule or issuance approval approves (V6).
     RuleProposals = 230: gerdt_types::PublicKey => gerdt_types::RuleChange;
     IssuanceProposals = 231: gerdt_types::PublicKey => gerdt_types::Issuance;
     /// The height of the latest release that allowed a duplicate and kept the job's payable height.

@@ -5,7 +5,7 @@ use crate::ledger::{Ledger, Result, is_planted};
 use crate::results::UnpaidFee;
 use crate::review::Review;
 use crate::schema::RivalExecutions;
-use gerdt_types::tables::{Batches, ExecutionCounts, JobSpecs, Replays, Table};
+use gerdt_types::tables::{Batches, ExecutionCounts, Replays, Table};
 use gerdt_types::{
     AccountId, Amount, ClaimIndex, Hash, ReplayTarget, Settlement, StateRead, settle_outcome,
 };
@@ -52,28 +52,20 @@ impl Ledger<'_> {
         let mut candidates =
             Vec::from_iter(run_claims.iter().flatten().map(|(_, account)| *account));
         self.resolve_held_penalty(job, &candidates)?;
-        if self.protocol_version >= 5 && job.record.first_challenge_height.is_some() {
+        if job.record.first_challenge_height.is_some() {
             // Its claim precedes every one of `run_claims`.
             candidates.splice(..0, self.find_rival_executor(job.id, trace_digest)?);
             let range = RivalExecutions::get_prefix_range(&job.id);
             self.delete_rows(self.state.scan_bytes(&range, usize::MAX)?);
         }
-        let is_self_verified =
-            job.state.schedule.0.as_ref().is_some_and(|schedule| schedule.is_self_verified);
         let have_verifiers_agreed = run_claims.len() > 1 && !run_claims[1..].contains(&None);
-        let is_verified = is_replayed
-            || (have_verifiers_agreed && !is_self_verified)
-            || is_planted!(DeadlineVerifies);
-        let execution_count =
-            run_claims.iter().flatten().count().saturating_sub(is_self_verified.into());
-        if self.protocol_version >= 4 && execution_count != run_claims.len() {
+        let is_verified = is_replayed || have_verifiers_agreed || is_planted!(DeadlineVerifies);
+        let execution_count = run_claims.iter().flatten().count();
+        if execution_count != run_claims.len() {
             self.put_row::<ExecutionCounts>(&job.id, &(execution_count as u8));
         }
-        let limit = match &job.state.schedule.0 {
-            Some(schedule) => schedule.limit,
-            None => self.get_existing_row::<JobSpecs>(&job.id)?.limit,
-        };
-        let (status, payout) = settle_outcome(&outcome, limit, self.protocol_version);
+        let limit = job.state.schedule.limit;
+        let (status, payout) = settle_outcome(&outcome, limit);
         job.record.status = status;
         let owner = self.release_escrow(job, limit, payout)?;
         let fee = UnpaidFee { amount: job.state.terms.execution_fee, owner, candidates };
@@ -121,7 +113,9 @@ impl Ledger<'_> {
         batch.escrow -= limit + fee;
         batch.total_payout += payout;
         self.record_ended_job(job.id.batch, &mut batch)?;
-        self.return_limit(batch.owner, job.id, limit, payout, fee)?;
+        self.record_execution_fee(batch.owner, fee)?;
+        // The owner's bank pays the payout, so the whole limit returns.
+        self.update_account(&batch.owner, |account| account.balance += limit)?;
         Ok(batch.owner)
     }
 

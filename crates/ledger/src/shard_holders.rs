@@ -7,7 +7,7 @@ use gerdt_types::storage::{
     AcknowledgementGroup, EncodingNumber, GROUP_SIZE, MAX_ACKNOWLEDGED_GROUP_COUNT, ShardHolder,
     can_survive_faults, get_group_bit, list_group_members,
 };
-use gerdt_types::tables::{AcknowledgementGroups, Encodings, MissingShardReports, ShardHolders};
+use gerdt_types::tables::{AcknowledgementGroups, Encodings, ShardHolders};
 use gerdt_types::{
     PublicKey, Refusal, TableRead, ValidatorIndex, ValidatorInfo, ValidatorSet, hash_value,
     validate_range,
@@ -39,7 +39,7 @@ impl Ledger<'_> {
             return Ok(());
         }
         // The number of holders determines the shards for which an acknowledgement stands.
-        let is_reassigned = self.protocol_version >= 5 && holders.len() != old_holders.len();
+        let is_reassigned = holders.len() != old_holders.len();
         for (group_index, mut group) in
             self.state.scan_rows::<AcknowledgementGroups>(&(), usize::MAX)?
         {
@@ -48,7 +48,7 @@ impl Ledger<'_> {
                     *bits = 0;
                 }
             }
-            self.delete_missing_shard_reports(group_index)?;
+
             // Before version 5, a smaller set has a smaller quorum, which the remaining bits may already reach.
             self.tally_group(group_index, &group, group.pending_bits)?;
         }
@@ -152,7 +152,7 @@ impl Ledger<'_> {
         let stored_height = Some(self.height);
         for number in list_group_members(group_index, candidate_bits) {
             if group.count_acknowledgements(number) >= self.validators.get_quorum_count()
-                && (self.protocol_version < 5 || self.admit_encoding(number, group)?)
+                && (self.admit_encoding(number, group)?)
             {
                 self.set_pending_bit(number, false)?;
                 self.update_encoding(number, |encoding| encoding.stored_height = stored_height)?;
@@ -198,16 +198,7 @@ impl Ledger<'_> {
             &group_index,
             (group.pending_bits != 0).then_some(&group),
         );
-        if group.pending_bits == 0 {
-            self.delete_missing_shard_reports(group_index)?;
-        }
-        Ok(())
-    }
 
-    fn delete_missing_shard_reports(&mut self, group_index: u64) -> Result<()> {
-        if self.has_row::<MissingShardReports>(&group_index)? {
-            self.delete_row::<MissingShardReports>(&group_index);
-        }
         Ok(())
     }
 }

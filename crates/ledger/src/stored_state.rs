@@ -36,7 +36,7 @@ impl RecordProgress {
 impl StoredState {
     /// Returns the number of extensions that all accounts have bought for the job (C10).
     pub fn get_extension_count(&self) -> u8 {
-        self.0.admission.0.map_or(0, |terms| terms.extension_count)
+        self.0.admission.extension_count
     }
 
     /// Returns the terms that the job's admission fixed.
@@ -46,7 +46,7 @@ impl StoredState {
 
     /// Returns the `min_bond` that prices the job's extensions, or `None` for the current one (C10).
     pub fn get_min_bond(&self) -> Option<Amount> {
-        self.0.admission.0.map(|terms| terms.min_bond)
+        Some(self.0.admission.min_bond)
     }
 
     /// Returns whether this row yields `state` beside `record`, so that it can stay.
@@ -68,7 +68,7 @@ impl StoredState {
         get_first_digest: impl FnOnce() -> Result<Hash, E>,
     ) -> Result<JobState, E> {
         let mut state = self.0;
-        let Some(schedule) = &mut state.schedule.0 else { return Ok(state) };
+        let schedule = &mut state.schedule;
         let old = std::mem::replace(&mut schedule.progress, RecordProgress::new(record));
         if let Some(lease) = record.lease.filter(|_| !old.has_lease) {
             state.runs[0].stage = RunStage::Assigned(Assignment::from_first_lease(lease));

@@ -5,38 +5,13 @@ use crate::accounts::add_to_total;
 use crate::executor::split_error;
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
 use crate::schema::IssuanceProposals;
-use gerdt_types::tables::{
-    Batches, BeneficiaryPayouts, ExecutionFeeTotals, IssuanceApprovals, Issuances, IssuedTotals,
-    JobSpecs,
-};
+use gerdt_types::tables::{ExecutionFeeTotals, IssuanceApprovals, Issuances, IssuedTotals};
 use gerdt_types::{
-    AccountId, Amount, EntryKind, Issuance, JobId, PublicKey, Refusal, Statement, TableRead,
-    hash_name, hash_value, validate_name, validate_range,
+    AccountId, Amount, Issuance, PublicKey, Refusal, hash_name, hash_value, validate_name,
+    validate_range,
 };
-use std::collections::BTreeMap;
 
 impl Ledger<'_> {
-    /// Returns a final job's limit to `owner`, whose bank pays the payout, and records the
-    /// `execution_fee` as spent (B5). Up to version 3 the payout went to a row without a key.
-    pub fn return_limit(
-        &mut self,
-        owner: AccountId,
-        job: JobId,
-        limit: Amount,
-        payout: Amount,
-        execution_fee: Amount,
-    ) -> Result<()> {
-        if self.protocol_version >= 4 {
-            self.record_execution_fee(owner, execution_fee)?;
-            return self.update_account(&owner, |account| account.balance += limit);
-        }
-        let spec = self.get_existing_row::<JobSpecs>(&job)?;
-        let key = (owner, hash_name(&spec.beneficiary));
-        let total = self.get_row::<BeneficiaryPayouts>(&key)?.unwrap_or_default() + payout;
-        self.put_row::<BeneficiaryPayouts>(&key, &total);
-        self.update_account(&owner, |account| account.balance += limit - payout)
-    }
-
     /// Records that `fee` has left an escrow of `owner`.
     pub fn record_execution_fee(&mut self, owner: AccountId, fee: Amount) -> Result<()> {
         self.update_execution_fees(owner, |total| add_to_total(total, fee))
@@ -44,10 +19,8 @@ impl Ledger<'_> {
 
     /// Returns the execution fee of a final job that nobody has earned (B4).
     pub fn refund_execution_fee(&mut self, owner: AccountId, fee: Amount) -> Result<()> {
-        if self.protocol_version >= 4 {
-            // The total of an upgraded chain may lack an old fee: see `migrate_payouts`.
-            self.update_execution_fees(owner, |total| total.0 = total.0.saturating_sub(fee.0))?;
-        }
+        // A migrated total may lack the fee of an old job.
+        self.update_execution_fees(owner, |total| total.0 = total.0.saturating_sub(fee.0))?;
         self.update_account(&owner, |account| account.balance += fee)
     }
 
@@ -59,24 +32,6 @@ impl Ledger<'_> {
         let mut total = self.get_row::<ExecutionFeeTotals>(&owner)?.unwrap_or_default();
         update(&mut total);
         self.put_row::<ExecutionFeeTotals>(&owner, &total);
-        Ok(())
-    }
-
-    /// Returns every payout of the earlier versions to its owner, once version 4 is active. Those
-    /// versions recorded no execution fees, so all of an owner's unrecorded debits count as such.
-    pub fn migrate_payouts(&mut self) -> Result<()> {
-        let mut payouts = BTreeMap::<AccountId, Amount>::new();
-        for (_, batch) in self.state.scan_rows::<Batches>(&(), usize::MAX)? {
-            *payouts.entry(batch.owner).or_default() += batch.total_payout;
-        }
-        for (owner, payout) in payouts {
-            self.update_account(&owner, |account| account.balance += payout)?;
-            let statement = Statement::load(self.genesis, &self.state, self.height, owner)?;
-            self.put_row::<ExecutionFeeTotals>(
-                &owner,
-                &statement.get_total(EntryKind::UnrecordedOut),
-            );
-        }
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use crate::ledger::{Ledger, Result, get_key_range};
 use crate::schema::Timers;
-use crate::v3::timers::Version3Timers;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::{Handovers, Table};
 use gerdt_types::{
@@ -27,7 +27,7 @@ pub enum TimerQueue {
     Lease,
     ChallengedLease,
     Pruning,
-    /// From version 4 on, the leases of unchallenged jobs until they are late (S3).
+    /// The leases of unchallenged jobs until they are late (S3).
     Lateness,
 }
 
@@ -38,7 +38,7 @@ pub enum TimerEvent {
     Window,
     /// The verification deadline has expired (C6).
     Verification,
-    /// The lease of the run with this index is late (S3). Under version 3 it has expired.
+    /// The lease of the run with this index is late (S3).
     Lease(u8),
     /// A challenge has reached its next stage (D4, D6, D7).
     Challenge(ClaimIndex),
@@ -152,9 +152,6 @@ impl Ledger<'_> {
         end_height: Height,
         max_count: usize,
     ) -> Result<Vec<Timer>> {
-        if self.protocol_version < 4 {
-            return self.list_v3_timers(queue, end_height, max_count);
-        }
         let range = get_key_range::<Timers>(&(queue as u8), &(queue as u8, end_height));
         let mut timers = Vec::new();
         for row in self.state.scan_bytes(&range, max_count)? {
@@ -167,18 +164,11 @@ impl Ledger<'_> {
     }
 
     fn has_timer(&self, timer: &Timer) -> Result<bool> {
-        match self.protocol_version {
-            ..4 => self.has_row::<Version3Timers>(timer),
-            _ => self.is_set_member::<Timers, _>(timer.get_group(), timer.job.index),
-        }
+        self.is_set_member::<Timers, _>(timer.get_group(), timer.job.index)
     }
 
     /// Starts or cancels `timer`.
     pub fn set_timer(&mut self, timer: &Timer, is_started: bool) -> Result<()> {
-        if self.protocol_version < 4 {
-            self.set_row::<Version3Timers>(timer, is_started.then_some(&()));
-            return Ok(());
-        }
         self.set_membership::<Timers, _>(timer.get_group(), timer.job.index, is_started)
     }
 
@@ -189,9 +179,6 @@ impl Ledger<'_> {
         match timer.event {
             TimerEvent::Window => job.state.is_window_expired = true,
             TimerEvent::Verification => job.state.is_verification_expired = true,
-            TimerEvent::Lease(run_index) if self.protocol_version < 4 => {
-                work_count = self.expire_lease(&mut job, run_index.into())?
-            }
             TimerEvent::Lease(run_index) => {
                 work_count = self.mark_lease_late(&mut job, run_index.into())?
             }

@@ -199,13 +199,8 @@ impl Ledger<'_> {
             return;
         }
         job.state.is_window_expired = false;
-        if self.protocol_version < 4 {
-            job.record.window_deadline_height =
-                leader.map(|_| self.height + job.state.terms.window_blocks);
-        } else if leader.is_some() {
-            job.extend_window(
-                self.height + self.get_admission_terms(&job.state).base_window_blocks,
-            );
+        if leader.is_some() {
+            job.extend_window(self.height + job.state.admission.base_window_blocks);
         }
     }
 }

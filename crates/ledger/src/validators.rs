@@ -5,8 +5,8 @@ use gerdt_types::tables::{
     ActiveValidators, DataUploads, Replays, Table, ValidatorApprovals, ValidatorChanges,
 };
 use gerdt_types::{
-    ApprovedValidators, Hash, Height, Refusal, Replay, StateRead, TableRead, TransactionBody,
-    ValidatorSet, hash_value, storage,
+    Hash, Height, Refusal, Replay, StateRead, TableRead, TransactionBody, ValidatorSet, hash_value,
+    storage,
 };
 use std::borrow::Cow;
 
@@ -46,9 +46,7 @@ impl Ledger<'_> {
             let digest = next.compute_digest();
             let is_change = *next != *ledger.validators;
             ledger.set_row::<ValidatorApprovals>(&signer, is_change.then_some(&digest));
-            if ledger.protocol_version >= 5 {
-                ledger.review_handover(signer)?;
-            }
+            ledger.review_handover(signer)?;
             if !ledger.has_approval_quorum::<ValidatorApprovals>(digest)? {
                 return Ok(());
             }
@@ -60,11 +58,8 @@ impl Ledger<'_> {
                 approvals.iter().for_each(|(key, _)| ledger.delete_row::<ValidatorApprovals>(key));
                 let refusal = Refusal::InvalidValidators { reason: error.to_string() };
                 ledger.write_receipt(body, &id, Some(refusal));
-            } else if ledger.protocol_version >= 5 {
-                ledger.start_handover(next)?;
             } else {
-                let change = ApprovedValidators { height: ledger.height, validators: next.clone() };
-                ledger.put_row::<ValidatorChanges>(&set_index, &change);
+                ledger.start_handover(next)?;
             }
             Ok(())
         });
@@ -78,13 +73,11 @@ impl Ledger<'_> {
         self.put_row::<ActiveValidators>(&(), &(self.set_index, next.clone()));
         let range = ValidatorApprovals::get_prefix_range(&());
         self.delete_rows(self.state.scan_bytes(&range, usize::MAX)?);
-        if self.protocol_version >= 5 {
-            self.drop_moved_acknowledgements(&previous)?;
-            self.end_handover()?;
-            self.review_approvals()?;
-        }
+        self.drop_moved_acknowledgements(&previous)?;
+        self.end_handover()?;
+        self.review_approvals()?;
 
-        self.hand_over_lanes(&previous)?;
+        self.restart_watermarks(&previous)?;
         self.review_attestations()?;
         self.review_data_acknowledgements()
     }

@@ -82,21 +82,15 @@ impl Ledger<'_> {
             deposit: old_deposit,
         };
         // A drain needs no funds (B3). Each follows a registration, which has paid for it.
-        let is_drain = self.protocol_version >= 5
-            && slot_count == 0
-            && old.as_ref().is_some_and(|old| old.0.slot_count > 0);
+        let is_drain = slot_count == 0 && old.as_ref().is_some_and(|old| old.0.slot_count > 0);
         if !is_drain {
             worker.deposit = self.compute_deposit(&worker).max(old_deposit);
         }
         let debit = worker.deposit - old_deposit;
         // An earlier registration's payment for a slot lasts until a lease becomes late.
         let late_count = self.get_row::<LateLeaseCounts>(&id)?.unwrap_or(0);
-        let paid_slot_count = match &old {
-            Some((old, _)) if self.protocol_version >= 5 => {
-                old.slot_count.saturating_sub(late_count)
-            }
-            _ => 0,
-        };
+        let paid_slot_count =
+            old.as_ref().map_or(0, |old| old.0.slot_count.saturating_sub(late_count));
         let plan = Plan::new(move |ledger| {
             if late_count > 0 {
                 ledger.delete_row::<LateLeaseCounts>(&id);
@@ -147,13 +141,10 @@ impl Ledger<'_> {
     /// Records that the worker `id` is alive, which ranks it ahead of silent ones (S2).
     pub fn record_answer(&mut self, id: WorkerId, is_claim_on_time: bool) -> Result<()> {
         let height = self.height;
-        match self.protocol_version {
-            ..4 => Ok(()),
-            _ => self.update_worker_state(id, |_, state| {
-                state.answer_height = height;
-                state.has_failed &= !is_claim_on_time;
-            }),
-        }
+        self.update_worker_state(id, |_, state| {
+            state.answer_height = height;
+            state.has_failed &= !is_claim_on_time;
+        })
     }
 
     /// Makes the next registration of the watcher `id` pay for one more slot (B3).
@@ -192,10 +183,8 @@ impl Ledger<'_> {
         let deposit = self.compute_deposit(worker).min(worker.deposit);
         self.change_bond(&worker.account, worker.deposit, deposit)?;
         worker.deposit = deposit;
-        if self.protocol_version >= 5 {
-            let old_deposit = old.as_ref().map_or(Amount::ZERO, |old| old.0.deposit);
-            self.change_deposits(&worker.account, old_deposit, deposit)?;
-        }
+        let old_deposit = old.as_ref().map_or(Amount::ZERO, |old| old.0.deposit);
+        self.change_deposits(&worker.account, old_deposit, deposit)?;
         let key = (worker.account, worker.role, id);
         let new = (worker.slot_count > 0 || worker.used_slot_count > 0).then_some(new);
         if old.is_some() != new.is_some() {
@@ -206,10 +195,6 @@ impl Ledger<'_> {
         // Every write wakes the worker's long poll.
         if worker != old_worker {
             self.set_row::<Workers>(&id, worker);
-        }
-        if self.protocol_version < 4 {
-            self.index_v3_worker(id, old_worker, worker);
-            return Ok(());
         }
         if worker.is_none() {
             self.delete_row::<SuspensionCounts>(&id);

@@ -6,7 +6,7 @@ use gerdt_engine::{
     Cancellation, Engine, Execution, JobDefinition, JobOutput, LoadedProgram, SnapshotCache,
 };
 use gerdt_jobs_file::JobList;
-use gerdt_types::{JobSpec, PROTOCOL_VERSION, hash_program, settle_outcome};
+use gerdt_types::{JobSpec, hash_program, settle_outcome};
 use gerdt_vm::{MachineVersion, SharedData};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
@@ -82,7 +82,7 @@ fn execute_job(
 ) -> Result<ReportRow> {
     let trace = compute_output(job, program, data, &Cancellation::default())?.trace;
     let outcome = trace.terminal_state.get_outcome()?;
-    let (status, payout) = settle_outcome(&outcome, job.limit, PROTOCOL_VERSION);
+    let (status, payout) = settle_outcome(&outcome, job.limit);
     let uncapped_payout = outcome.get_payout();
     Ok(ReportRow {
         job_id: job.name.clone(),

@@ -29,7 +29,7 @@ wire_types! {
         /// The state after an earlier block, which keeps execution off the voting path.
         pub state: StateCommitment,
         /// By `lane as usize`, whether the proposer left no transaction behind. It steers the fees
-        /// (B3), and up to protocol version 3 it also expired deadlines.
+/// (B3).
         pub drained: [bool; 4],
         pub transactions_hash: Hash,
         /// The number of validator set changes before this epoch.

@@ -88,13 +88,11 @@ wire_types! {
     #[serde(rename_all = "snake_case")]
     pub enum DisputeEventKind {
         Challenged { claim: ClaimIndex, game: Game },
-        /// Only up to protocol version 3.
-        Selected { claim: ClaimIndex, interval: Interval },
         /// `instruction` is absent when the step fetched none.
         StepExecuted { step: u64, pc: u64, instruction: Option<u32>, is_defender_right: bool },
         ReplayRequested { target: ReplayTarget },
         Eliminated { claim: ClaimIndex, evidence: Evidence },
-        /// The proof behind the preceding `StepExecuted`. Since protocol version 4.
+        /// The proof behind the preceding `StepExecuted`.
         Refuted(Box<crate::game::Refutation>),
     }
 }
@@ -180,11 +178,6 @@ impl Interval {
     pub fn get_interior_steps(&self, arity: u32) -> Vec<u64> {
         self.split_parts(arity).iter().skip(1).map(|part| part.start).collect()
     }
-}
-
-/// Returns the hash by which a selection names the dissection that it answers (D2).
-pub fn hash_dissection(interior_hashes: &[Hash]) -> Hash {
-    hash_value("dissection", &interior_hashes)
 }
 
 #[cfg(test)]

@@ -1,9 +1,6 @@
 //! Receipts and watermarks: which deadlines have expired, and what was sent in time (T3, T4).
 
-use crate::{
-    ChainId, Hash, Height, Lane, PublicKey, SecretKey, Signature, ValidatorSet,
-    compute_signing_digest,
-};
+use crate::{ChainId, Hash, Height, Lane, PublicKey, SecretKey, Signature, compute_signing_digest};
 
 /// By lane and validator index, the highest end height of that validator's watermarks.
 pub type HeightsByLane = [Vec<Height>; Lane::ALL.len()];
@@ -48,16 +45,6 @@ impl PendingReceipt {
 
     fn compute_digest(chain_id: &ChainId, id: &Hash, height: Height) -> Hash {
         compute_signing_digest("pending receipt", chain_id, &(id, height))
-    }
-}
-
-impl ValidatorSet {
-    /// Returns how many validators must vouch for a deadline before it expires (T4).
-    pub fn get_expiry_count(&self, protocol_version: u32) -> usize {
-        match protocol_version {
-            ..=3 => self.get_max_faulty_count() + 1,
-            _ => self.get_quorum_count(),
-        }
     }
 }
 

@@ -38,7 +38,7 @@ pub const EXTENSION_WINDOW_FACTOR: u64 = 2;
 pub const MAX_PROGRAM_CHUNK_COUNT: u32 = 256;
 /// Verifier accounts of one batch.
 pub const MAX_VERIFIER_COUNT: usize = 8;
-/// The first claims of a job, which have no row in [`crate::tables::AccountClaims`] since version 4.
+/// The first claims of a job, which have no row in [`crate::tables::AccountClaims`] .
 pub const UNINDEXED_CLAIM_COUNT: u32 = 4;
 /// Jobs that one transaction holds or releases. Each costs a row but only 4 bytes, so this bounds
 /// the rows that a block can write.

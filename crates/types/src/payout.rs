@@ -1,23 +1,13 @@
 //! The status and payout with which an outcome settles (C2).
 
 use crate::{Amount, JobStatus, Settlement};
-use gerdt_vm::{Outcome, Status};
+use gerdt_vm::Outcome;
 
-/// Returns the status and the payout, at most `limit`, that `protocol_version` gives `outcome`.
-pub fn settle_outcome(
-    outcome: &Outcome,
-    limit: Amount,
-    protocol_version: u32,
-) -> (JobStatus, Amount) {
-    let payout = match protocol_version {
-        // These versions read the payout as unsigned, and accept every value.
-        ..=3 => (outcome.status == Status::Halted).then_some(outcome.payout),
-        4 if outcome.has_tagged_payout() => None,
-        4.. => outcome.get_payout().ok(),
-    };
-    match payout {
-        Some(payout) => (JobStatus::Final, Amount(payout).min(limit)),
-        None => (JobStatus::Failed, Amount::ZERO),
+/// Returns the status of `outcome` and its payout, at most `limit`.
+pub fn settle_outcome(outcome: &Outcome, limit: Amount) -> (JobStatus, Amount) {
+    match outcome.get_payout() {
+        Ok(payout) => (JobStatus::Final, Amount(payout).min(limit)),
+        Err(_) => (JobStatus::Failed, Amount::ZERO),
     }
 }
 

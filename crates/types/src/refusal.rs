@@ -68,8 +68,6 @@ wire_types! {
         UnknownTurn,
         #[error("the game has ended")]
         GameEnded,
-        #[error("the move answers dissection {actual}, but the defender posted {expected}")]
-        WrongDissection { expected: Hash, actual: Hash },
         #[error("the witness is invalid: {reason}")]
         InvalidWitness { reason: String },
         #[error("{0} is not a validator's operator key")]
@@ -100,8 +98,6 @@ wire_types! {
         SmallOrderKey(PublicKey),
         #[error("{0:?} has one of = + - @ after a semicolon, where a spreadsheet may start a formula")]
         EmbeddedFormula(String),
-        #[error("the action needs protocol version {version}, which the chain has not activated")]
-        InactiveProtocol { version: u32 },
         #[error("job {0} was aborted by its owner")]
         JobAborted(JobId),
         #[error("an executor cannot claim for an account that verifies the job (S1)")]
@@ -139,7 +135,6 @@ impl Refusal {
                 | Self::UnknownTurn
                 | Self::UnknownReplay
                 | Self::BatchHasGap(_)
-                | Self::InactiveProtocol { .. }
         )
     }
 }

@@ -52,11 +52,8 @@ pub enum EntryKind {
     SlashedBond,
     ExpiredLease,
     GenesisBalance,
-    /// Only up to protocol version 3 does a payout leave its batch's owner.
-    TotalPayouts,
     TotalExecutionFees,
-    /// The net of transfers without an id, which the ledger does not record. Up to protocol
-    /// version 3 it does not record execution fees either.
+    /// The net of transfers without an id, which the ledger does not record.
     UnrecordedIn,
     UnrecordedOut,
     Escrow,
@@ -109,14 +106,10 @@ impl Statement {
         height: Height,
         account: AccountId,
     ) -> Result<Self, StorageError> {
-        let (mut escrow, mut payouts) = (Amount::ZERO, Amount::ZERO);
-        let has_spent_payouts = genesis.load_protocol_version(state)? < 4;
+        let mut escrow = Amount::ZERO;
         for (_, number) in state.scan_rows::<BatchNames>(&account, usize::MAX)? {
             let Some(batch) = state.get_row::<Batches>(&number)? else { continue };
             escrow += batch.escrow;
-            if has_spent_payouts {
-                payouts += batch.total_payout;
-            }
         }
         let funds = state.get_row::<Accounts>(&account)?.unwrap_or_default();
         let execution_fees = state.get_row::<ExecutionFeeTotals>(&account)?.unwrap_or_default();
@@ -128,7 +121,6 @@ impl Statement {
                     EntryKind::GenesisBalance,
                     genesis.balances.get(&account).copied().unwrap_or_default(),
                 ),
-                (EntryKind::TotalPayouts, payouts),
                 (EntryKind::TotalExecutionFees, execution_fees),
                 (EntryKind::Escrow, escrow),
                 (EntryKind::Debt, state.get_row::<Debts>(&account)?.unwrap_or_default()),

@@ -35,7 +35,7 @@ pub const MAX_DOWNLOAD_COUNT: usize = 256;
 pub const MAX_DOWNLOAD_BYTES: u64 = 8 << 20;
 /// Consecutive encodings that share one [`AcknowledgementGroup`].
 pub const GROUP_SIZE: u64 = u64::BITS as u64;
-/// Groups in one [`crate::Action::AcknowledgeShards`] or [`crate::Action::ReportMissingShards`].
+/// Groups in one [`crate::Action::AcknowledgeShards`] .
 pub const MAX_ACKNOWLEDGED_GROUP_COUNT: usize = 64;
 /// The size of every chunk of a data file but the last.
 pub const DATA_CHUNK_BYTES: usize = 1 << 20;
@@ -336,9 +336,8 @@ impl Parameters {
 
     /// Returns the height from which no verifier is asked for the result of `job`. No encoding
     /// expires earlier (R5), so an expiry starts no run.
-    pub fn compute_result_end_height(&self, job: &Job, protocol_version: u32) -> Height {
-        let final_height =
-            job.settlement.as_ref().filter(|_| protocol_version >= 5).map(|last| last.height);
+    pub fn compute_result_end_height(&self, job: &Job) -> Height {
+        let final_height = job.settlement.as_ref().map(|last| last.height);
         final_height.or(job.first_claim_height).unwrap_or(0) + self.result_retention_blocks
     }
 

@@ -118,21 +118,11 @@ impl Parameters {
         self.convert_steps_to_ms(self.normalize_steps(spec.get_run_steps(), rates.declared))
     }
 
-    /// Returns the time that the windows of an owner's jobs allow a watcher for `spec` (C6). From
-    /// version 5 on that is its time at the capped rate, and before that its declared time.
-    pub fn compute_check_ms(
-        &self,
-        spec: &JobSpec,
-        rates: ProgramRates,
-        protocol_version: u32,
-    ) -> u64 {
-        let run_ms = self.compute_run_ms(spec, rates);
-        match protocol_version {
-            ..5 => run_ms,
-            _ => {
-                run_ms.max(self.compute_run_ms(spec, ProgramRates { declared: rates.cap, ..rates }))
-            }
-        }
+    /// Returns the time that the windows of an owner's jobs allow a watcher for `spec`, which is its
+    /// time at the capped rate (C6).
+    pub fn compute_check_ms(&self, spec: &JobSpec, rates: ProgramRates) -> u64 {
+        let capped_rates = ProgramRates { declared: rates.cap, ..rates };
+        self.compute_run_ms(spec, rates).max(self.compute_run_ms(spec, capped_rates))
     }
 
     /// Returns the declared time per core from which a worker gets no further lease (S2).

@@ -6,11 +6,11 @@
 
 use crate::storage::{DataManifest, ShardCommitment};
 use crate::{
-    AccountId, Amount, BatchEvent, BatchNumber, BatchSpec, ChainId, Game, Hash, Height, JobId,
-    JobSpec, PaymentDecision, PublicKey, Refusal, ReplayStatement, Role, RuleChange, SecretKey,
-    Signature, Trace, ValidatorSet, Watermark, WorkerId, compute_signing_digest, game,
+    AccountId, Amount, BatchEvent, BatchNumber, BatchSpec, ChainId, Hash, Height, JobId, JobSpec,
+    PaymentDecision, PublicKey, Refusal, ReplayStatement, Role, RuleChange, SecretKey, Signature,
+    Trace, ValidatorSet, Watermark, WorkerId, compute_signing_digest, game,
 };
-use gerdt_vm::{MachineVersion, Witness};
+
 use std::collections::{BTreeMap, BTreeSet};
 
 wire_types! {
@@ -21,15 +21,17 @@ wire_types! {
         Digest(Hash),
     }
 
-    /// What a transaction asks the ledger to do.
+    /// What a transaction asks the ledger to do. A tag is signed, so none is ever reused.
     #[serde(rename_all = "snake_case")]
+    #[borsh(use_discriminant = true)]
+    #[repr(u8)]
     pub enum Action {
-        Transfer { recipient: AccountId, amount: Amount },
+        Transfer { recipient: AccountId, amount: Amount } = 0,
         /// Grants or revokes the right of `worker` to register, claim and move for the account.
-        AuthorizeWorker { worker: WorkerId, is_authorized: bool },
+        AuthorizeWorker { worker: WorkerId, is_authorized: bool } = 1,
         /// Registers the signer or changes its slot count. With zero slots it gets no new leases.
         /// It executes `core_count` jobs at a time; the other slots hold prefetched leases.
-        RegisterWorker { role: Role, slot_count: u32, core_count: u32, machine_version: u32 },
+        RegisterWorker { role: Role, slot_count: u32, core_count: u32, machine_version: u32 } = 2,
         /// Stores one chunk of an ELF file. The last missing chunk completes the program.
         UploadProgram {
             program: Hash,
@@ -38,33 +40,29 @@ wire_types! {
             #[serde(with = "hex")]
             #[schemars(with = "gerdt_vm::HexSchema")]
             bytes: Vec<u8>,
-        },
+        } = 3,
         /// Creates a batch and escrows its total limit.
-        CreateBatch(BatchSpec),
+        CreateBatch(BatchSpec) = 4,
         /// Adds consecutive rows to the account's batch. Row ranges may arrive in any order.
-        AddJobs { batch: BatchNumber, first_index: u32, jobs: Vec<JobSpec> },
+        AddJobs { batch: BatchNumber, first_index: u32, jobs: Vec<JobSpec> } = 5,
         /// Frees the slots of jobs that a watcher has executed but may not claim yet (C5), or
         /// declines an executor's leases (S4).
-        ReleaseSlots { jobs: Vec<JobId> },
+        ReleaseSlots { jobs: Vec<JobId> } = 6,
         /// `shards` entitles a lease holder or verifier to store the result (R1). On a settled
         /// job, only the watcher that leases it may claim, and only `shards` takes effect (R8).
-        Claim { job: JobId, trace: TraceReference, shards: Option<ShardCommitment> },
-        /// This and the next two are the moves of protocol version 3.
-        Dissect { job: JobId, game: Game, interior_hashes: Vec<Hash> },
-        Select { job: JobId, game: Game, dissection_hash: Hash, part_index: u32 },
-        Prove { job: JobId, game: Game, witness: Box<Witness> },
+        Claim { job: JobId, trace: TraceReference, shards: Option<ShardCommitment> } = 7,
         /// A validator's signature on the result of a replay (D5, D6).
-        Attest(ReplayStatement),
+        Attest(ReplayStatement) = 11,
         /// A validator has synced its shards of these encodings, by group index and bitmap (R2).
-        AcknowledgeShards { groups: Vec<(u64, u64)> },
+        AcknowledgeShards { groups: Vec<(u64, u64)> } = 12,
         /// Pays for a data file, whose chunks validators then accept (R7).
-        RegisterData(DataManifest),
+        RegisterData(DataManifest) = 13,
         /// A validator has synced the whole data file and checked its commitment (R7).
-        AcknowledgeData { manifest_id: Hash },
+        AcknowledgeData { manifest_id: Hash } = 14,
         /// Grants or revokes the right of `submitter` to name the account as a verifier.
-        AuthorizeSubmitter { submitter: AccountId, is_authorized: bool },
+        AuthorizeSubmitter { submitter: AccountId, is_authorized: bool } = 15,
         /// Records a run over the payable jobs of the account's batch that no run covers.
-        RecordPaymentRun { batch: BatchNumber, name: String, timestamp_s: u64 },
+        RecordPaymentRun { batch: BatchNumber, name: String, timestamp_s: u64 } = 16,
         /// Holds or releases payments that no run covers. A release that arrives late cannot lift
         /// a hold from above `observed_height`.
         ControlPayments {
@@ -72,44 +70,41 @@ wire_types! {
             job_indexes: Vec<u32>,
             decision: PaymentDecision,
             observed_height: Height,
-        },
+        } = 17,
         /// A validator's approval of the successor of the set at `set_index`. It replaces the
         /// signer's earlier approval; naming the current set withdraws that (V1).
-        ApproveValidators { set_index: u32, validators: ValidatorSet },
+        ApproveValidators { set_index: u32, validators: ValidatorSet } = 18,
         /// A transfer that the ledger applies once per sender and `name`.
-        NamedTransfer { name: String, recipient: AccountId, amount: Amount },
+        NamedTransfer { name: String, recipient: AccountId, amount: Amount } = 19,
         /// Truncates an incomplete batch to the jobs that it has, and returns the rest of its
         /// escrow (B5).
-        CancelBatch { batch: BatchNumber },
+        CancelBatch { batch: BatchNumber } = 20,
         /// Makes the blocks after this one follow `version`. Only a block's proposer can add it,
         /// and the quorum that votes for the block authorizes it (U2).
-        ActivateProtocol { version: u32 },
-        /// A validator had capacity for these encodings for a whole upload period, but lacks its
-        /// shards (R3). Only under protocol version 3.
-        ReportMissingShards { groups: Vec<(u64, u64)> },
+        ActivateProtocol { version: u32 } = 21,
         /// Like `CreateBatch`, and declares the rates of its programs in steps per second (C9). A
         /// retry is a duplicate whatever its rates.
-        CreateRatedBatch { spec: BatchSpec, rates: BTreeMap<Hash, u64> },
+        CreateRatedBatch { spec: BatchSpec, rates: BTreeMap<Hash, u64> } = 23,
         /// Like `RegisterWorker` for an executor that serves only `owners` (S6).
         RegisterExecutor {
             slot_count: u32,
             core_count: u32,
             machine_version: u32,
             owners: BTreeSet<AccountId>,
-        },
+        } = 24,
         /// Aborts those of these jobs of the account's batch that have no claim (S7).
-        AbortJobs { batch: BatchNumber, first_index: u32, job_count: u32 },
+        AbortJobs { batch: BatchNumber, first_index: u32, job_count: u32 } = 25,
         /// A validator's approval of a change. It replaces the signer's earlier approval (V5).
-        ApproveRules(Box<RuleChange>),
+        ApproveRules(Box<RuleChange>) = 26,
         /// A validator approves new money, in place of its earlier approval (B6).
-        ApproveIssuance(crate::Issuance),
-        /// Lets deadlines expire (T4). Since protocol version 4.
-        Watermark(Watermark),
+        ApproveIssuance(crate::Issuance) = 27,
+        /// Lets deadlines expire (T4).
+        Watermark(Watermark) = 28,
         /// Ends a game: the claim that signed the assertion is eliminated (D3).
-        Refute(Box<game::Refutation>),
+        Refute(Box<game::Refutation>) = 29,
         /// Pays to move the deadline of a claimed job's window, while that is still
-        /// `deadline_height` (C10). Since protocol version 5.
-        ExtendWindow { job: JobId, deadline_height: Height },
+        /// `deadline_height` (C10).
+        ExtendWindow { job: JobId, deadline_height: Height } = 30,
         /// `RecordPaymentRun` over the jobs that were payable at `observed_height`. It also
         /// excludes a job whose id and beneficiary the account has paid for the same event.
         RecordObservedRun {
@@ -117,13 +112,13 @@ wire_types! {
             name: String,
             timestamp_s: u64,
             observed_height: Height,
-        },
+        } = 31,
         /// Sets the event of the account's batch, unless it has a declaration after `observed_height`.
-        DeclareEvent { batch: BatchNumber, event: BatchEvent, observed_height: Height },
+        DeclareEvent { batch: BatchNumber, event: BatchEvent, observed_height: Height } = 32,
         /// A validator holds its part of everything that was stored up to `height` (R11).
-        ConfirmHandover { height: Height },
+        ConfirmHandover { height: Height } = 33,
         /// A validator's standing approval of the set with `digest` needs no handover (R11).
-        WaiveHandover { digest: Hash },
+        WaiveHandover { digest: Hash } = 34,
         /// Like `DeclareEvent`, after the submission. The batch may leave its event, and a new name
         /// does not imply that older batches are other events.
         DeclareLateEvent {
@@ -131,7 +126,7 @@ wire_types! {
             event: BatchEvent,
             observed_height: Height,
             separation: crate::EventSeparation,
-        },
+        } = 35,
         /// `RegisterWorker` for a watcher that has executed `pending_jobs` and is repeating their
         /// claims. Until its leases of them end, those add nothing to their owners' loads (S8).
         RegisterWatcher {
@@ -139,7 +134,7 @@ wire_types! {
             core_count: u32,
             machine_version: u32,
             pending_jobs: Vec<JobId>,
-        },
+        } = 36,
     }
 
     /// The signed part of a transaction.
@@ -176,43 +171,6 @@ wire_types! {
 }
 
 impl Action {
-    /// Returns the first protocol version, from 3 on, in which a block can apply this action.
-    pub fn get_min_protocol_version(&self) -> u32 {
-        match self {
-            Self::ControlPayments { decision: PaymentDecision::ExcludeVersion4Readers, .. } => {
-                return 5;
-            }
-            Self::ControlPayments { decision, .. } if decision.allows_duplicate() => return 4,
-            _ => {}
-        }
-        // Borsh starts an enum with the index of its variant, and versions only append variants.
-        const VERSION_3_VARIANT_COUNT: u8 = 23;
-        const VERSION_4_VARIANT_COUNT: u8 = 30;
-        let mut variant_index = [0];
-        // The buffer is full after the first byte, which ends the serialization.
-        _ = borsh::to_writer(&mut variant_index[..], self);
-        match (variant_index[0], self.get_min_machine_version()) {
-            (..VERSION_3_VARIANT_COUNT, MachineVersion::V1) => 3,
-            (..VERSION_4_VARIANT_COUNT, MachineVersion::V1 | MachineVersion::V2) => 4,
-            _ => 5,
-        }
-    }
-
-    /// Returns the first machine version that has the encodings of the machine states in this action.
-    fn get_min_machine_version(&self) -> MachineVersion {
-        match self {
-            Self::Claim { trace: TraceReference::Full(trace), .. } => {
-                trace.terminal_state.status.get_min_version()
-            }
-            Self::Attest(ReplayStatement::Job { terminal_state, .. }) => {
-                terminal_state.status.get_min_version()
-            }
-            Self::Prove { witness, .. } => witness.get_min_version(),
-            Self::Refute(refutation) => refutation.witness.get_min_version(),
-            _ => MachineVersion::V1,
-        }
-    }
-
     /// Returns whether a second copy of this action can do no harm, so that it needs no expiry.
     pub fn is_idempotent(&self) -> bool {
         self.get_job().is_some()
@@ -226,16 +184,7 @@ impl Action {
             self,
             Self::AcknowledgeShards { .. }
                 | Self::AcknowledgeData { .. }
-                | Self::ReportMissingShards { .. }
                 | Self::ConfirmHandover { .. }
-        )
-    }
-
-    /// Returns whether this is a refutation (D3), or a move of version 3. Its lane is always `dispute`.
-    pub fn is_move(&self) -> bool {
-        matches!(
-            self,
-            Self::Dissect { .. } | Self::Select { .. } | Self::Prove { .. } | Self::Refute(_)
         )
     }
 
@@ -249,9 +198,6 @@ impl Action {
         match self {
             Self::Claim { job, .. }
             | Self::ExtendWindow { job, .. }
-            | Self::Dissect { job, .. }
-            | Self::Select { job, .. }
-            | Self::Prove { job, .. }
             | Self::Attest(
                 ReplayStatement::Segment { job, .. } | ReplayStatement::Job { job, .. },
             ) => Some(*job),
@@ -296,13 +242,7 @@ impl Transaction {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{encode, verify_signatures};
-
-    #[test]
-    fn version_3_has_every_action_of_release_0_3_0() {
-        let last_action = Action::ReportMissingShards { groups: vec![(0, 1)] };
-        assert_eq!((encode(&last_action)[0], last_action.get_min_protocol_version()), (22, 3));
-    }
+    use crate::verify_signatures;
 
     #[test]
     fn signature_binds_chain_and_body() {

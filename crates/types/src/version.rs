@@ -1,15 +1,10 @@
-//! Protocol versions (U1-U4).
-//!
-//! A version names the rules by which blocks change the state. This binary also keeps the rules of
-//! earlier releases, so that it computes the same state roots until its own version activates.
+//! The protocol version. The live rules have one; `gerdt-legacy` has those of earlier releases.
 
 use crate::tables::ActiveProtocolVersion;
 use crate::{Action, Block, Genesis, StateRead, StorageError, TableRead};
 
-/// The latest version that this binary supports. New chains start with it.
-pub const PROTOCOL_VERSION: u32 = 5;
-/// The earliest version whose rules this binary has. A genesis may name an earlier one.
-pub const MIN_EXECUTABLE_PROTOCOL_VERSION: u32 = 3;
+/// The version of the live rules. New chains start with it.
+pub const PROTOCOL_VERSION: u32 = 6;
 
 /// A genesis, block or state has a protocol version that this binary does not implement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,6 +23,19 @@ pub fn validate_protocol_version(version: u32) -> Result<(), UnsupportedVersion>
     }
 }
 
+/// A chain of an earlier release, for which this binary has no migration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the chain has protocol version {0}, and this binary cannot migrate it to version \
+     {PROTOCOL_VERSION}; nothing was changed, so keep running release 0.5.0 for this chain"
+)]
+pub struct UnmigratedVersion(pub u32);
+
+/// Refuses a `version` that precedes the live rules.
+pub fn validate_live_version(version: u32) -> Result<(), UnmigratedVersion> {
+    if version < PROTOCOL_VERSION { Err(UnmigratedVersion(version)) } else { Ok(()) }
+}
+
 impl From<UnsupportedVersion> for StorageError {
     fn from(error: UnsupportedVersion) -> Self {
         Self(format!("the chain's {error}, and keep data_dir"))
@@ -42,16 +50,10 @@ impl Genesis {
         Ok(version)
     }
 
-    /// Refuses a `state` whose next block needs rules that this binary no longer has (U4).
+    /// Refuses a `state` whose next block does not follow the live rules.
     pub fn validate_executable_state(&self, state: &dyn StateRead) -> Result<(), StorageError> {
-        match self.load_protocol_version(state)? {
-            MIN_EXECUTABLE_PROTOCOL_VERSION.. => Ok(()),
-            version => Err(StorageError(format!(
-                "the state has protocol version {version}, but this binary executes only versions \
-                 {MIN_EXECUTABLE_PROTOCOL_VERSION} to {PROTOCOL_VERSION}; keep data_dir, run \
-                 release 0.3.0 on it until version 3 is active, and then upgrade"
-            ))),
-        }
+        let version = self.load_protocol_version(state)?;
+        validate_live_version(version).map_err(|error| StorageError(error.to_string()))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Accounts, their workers, and the tasks that the ledger assigns to workers.
 
-use crate::{AccountId, Amount, ClaimIndex, Game, Hash, Height};
+use crate::{AccountId, Amount, ClaimIndex, Hash, Height};
 use std::collections::BTreeSet;
 
 wire_types! {
@@ -80,7 +80,7 @@ wire_types! {
     #[serde(rename_all = "snake_case")]
     pub enum TaskKey {
         Execute,
-        Move(Game),
+
         SupplyState { segment_index: u32 },
         Store,
         Play { claim: ClaimIndex, opponent: ClaimIndex },
@@ -99,10 +99,6 @@ wire_types! {
             /// A claim may name this trace by its digest (C4).
             leading_trace: Option<Hash>,
         },
-        /// This and the next two are the turns of protocol version 3.
-        Dissect { game: Game },
-        Select { game: Game, interior_hashes: Vec<Hash> },
-        Prove { game: Game },
         /// Send the state that starts the segment to its replay committee (D5).
         SupplyState { claim: ClaimIndex, segment_index: u32, start_hash: Hash },
         /// Upload the result as the encoding with this number (R3).

@@ -5,18 +5,13 @@
 
 use crate::Node;
 use crate::mempool::Selection;
-use crate::upgrade::{
-    ActivationSchedule, has_only_active_actions, is_activation_supported, load_active_version,
-};
+use crate::upgrade::is_activation_supported;
 use futures::future::join_all;
 use gerdt_consensus::runtime::run_blocking;
 use gerdt_consensus::{Application, Payload, Runtime};
 use gerdt_store::Snapshot;
 use gerdt_types::certificate::FinalityProof;
-use gerdt_types::{
-    Block, Height, MIN_EXECUTABLE_PROTOCOL_VERSION, StateCommitment, StorageError, ValidatorSet,
-    verify_signatures,
-};
+use gerdt_types::{Block, Height, StateCommitment, StorageError, ValidatorSet, verify_signatures};
 use std::{future::pending, num::NonZeroUsize, sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
 
@@ -37,7 +32,6 @@ pub(crate) struct LedgerApplication<E> {
     thread_count: NonZeroUsize,
     /// Bounds the tasks that apply proposals.
     speculation_permits: Arc<Semaphore>,
-    activation: ActivationSchedule,
 }
 
 impl<E: Runtime> Application for LedgerApplication<E> {
@@ -47,9 +41,6 @@ impl<E: Runtime> Application for LedgerApplication<E> {
 
     async fn propose(&self, ancestors: Vec<Arc<Block>>) -> Option<Payload> {
         let parent = ancestors.last()?.header.clone();
-        if let Some(payload) = self.activation.propose_activation(&self.node, &parent) {
-            return Some(payload);
-        }
         let applied_state = self.wait_for_recent_state(parent.height, &ancestors).await;
         let Selection { transactions, drained } =
             (self.select_transactions(ancestors, applied_state.map(|state| state.height)).await)
@@ -74,7 +65,6 @@ impl<E: Runtime> Application for LedgerApplication<E> {
         let state = block.header.state;
         let is_parent_state = ancestors.last().is_some_and(|parent| parent.header.state == state);
         if !is_activation_supported(&block)
-            || !has_only_active_actions(&self.node, &block, &ancestors)
             || !has_bounded_cost(&self.node, &block)
             || !self.verify_block_signatures(block.clone()).await
         {
@@ -102,10 +92,6 @@ impl<E: Runtime> Application for LedgerApplication<E> {
         block: Arc<Block>,
         proof: Option<FinalityProof>,
     ) -> anyhow::Result<()> {
-        if self.node.get_genesis().protocol_version < MIN_EXECUTABLE_PROTOCOL_VERSION {
-            // The first blocks need rules that this binary lacks, so only a state sync passes them.
-            self.node.wait_for_execution(1).await;
-        }
         let node = self.node.clone();
         run_blocking(&self.context, move || {
             node.get_hooks().delay_execution();
@@ -122,7 +108,6 @@ impl<E: Runtime> LedgerApplication<E> {
             context,
             thread_count,
             speculation_permits: Semaphore::new(MAX_SPECULATIVE_BLOCK_COUNT as usize).into(),
-            activation: ActivationSchedule::default(),
         }
     }
 
@@ -215,11 +200,9 @@ impl<E: Runtime> LedgerApplication<E> {
     }
 }
 
-/// A refused transaction pays nothing, so a faulty leader could delay execution for free. Leaders
-/// of the releases before version 5 have lower estimates.
+/// A refused transaction pays nothing, so a faulty leader could delay execution for free.
 fn has_bounded_cost(node: &Node, block: &Block) -> bool {
-    let is_valid = !node.get_mempool().exceeds_cost_limit(&block.transactions)
-        || load_active_version(node).is_some_and(|version| version < 5);
+    let is_valid = !node.get_mempool().exceeds_cost_limit(&block.transactions);
     if !is_valid {
         tracing::warn!(
             block.header.proposer,

@@ -101,10 +101,7 @@ impl StateWriter {
         hooks: Arc<dyn ValidatorHooks>,
     ) -> anyhow::Result<Self> {
         let state = load_state(&store, &genesis)?;
-        // An empty `data_dir` gets its first executable state from peers.
-        if state.get_height() > 0 {
-            genesis.validate_executable_state(&state)?;
-        }
+        genesis.validate_executable_state(&state)?;
         let applier = BlockApplier::new(genesis.clone());
         Ok(Self {
             mempool: Mempool::new(genesis, store.clone(), hooks)?,

@@ -1,6 +1,6 @@
 //! The computation that answers one task.
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use gerdt_client::Signer;
 use gerdt_engine::{Cancellation, EngineError, Execution, Priority};
@@ -75,8 +75,6 @@ pub async fn perform_task(context: TaskContext) -> Result<TaskOutput, WorkerErro
             store_result(&context.runtime, context.job, &context.spec, number).await
         }
         Task::Play(pairing) => play_game(&context, pairing, Duration::ZERO).await,
-        // The activation of version 4 replaces these, unless a replay decides the game first.
-        Task::Dissect { .. } | Task::Select { .. } | Task::Prove { .. } => pending().await,
         Task::SupplyState { segment_index, start_hash, .. } => {
             let step = context.get_start_step(segment_index);
             let target = ReplayTarget::Segment { segment_index, start_hash };

@@ -8,8 +8,8 @@ use anyhow::{Context as _, Result, ensure};
 use gerdt_client::files::load_genesis;
 use gerdt_client::files::read_file;
 use gerdt_types::{
-    AccountId, Amount, AmountFormat, ChainId, Genesis, Hash, MIN_EXECUTABLE_PROTOCOL_VERSION,
-    PROTOCOL_VERSION, Parameters, ValidatorInfo, ValidatorSet, hash_program,
+    AccountId, Amount, AmountFormat, ChainId, Genesis, Hash, PROTOCOL_VERSION, Parameters,
+    ValidatorInfo, ValidatorSet, hash_program,
 };
 use gerdt_vm::MAX_ELF_BYTES;
 use serde_json::{Map, Value, json};
@@ -205,7 +205,7 @@ fn print_summary(context: &Context, genesis: &Genesis) -> Result<()> {
     }
     // These are no errors, because a party that joins a running chain verifies its old genesis.
     let version = genesis.protocol_version;
-    if version < MIN_EXECUTABLE_PROTOCOL_VERSION {
+    if version < PROTOCOL_VERSION {
         print_message(format_args!(
             "warning: this release cannot start a new chain from protocol version {version}"
         ));

@@ -10,7 +10,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use gerdt_client::{Client, Signer, decode_rows, files::read_key};
 use gerdt_jobs_file::measure_programs;
 use gerdt_types::tables::{ActiveParameters, DefaultOwners, ProgramCaps, RuleApprovals, Table};
-use gerdt_types::{AccountId, Action, ChainId, Hash, Height, Parameters, Refusal, RuleChange};
+use gerdt_types::{AccountId, Action, ChainId, Hash, Height, Parameters, RuleChange};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::{collections::BTreeMap, io, path::PathBuf};
@@ -187,10 +187,7 @@ impl Rules {
         let reply = client.read_consistent_ranges(ranges, 4).await?;
         let (index, parameters) = (decode_rows::<ActiveParameters>(&reply.value[0])?.pop())
             .map_or((0, client.get_genesis().parameters), |row| row.1);
-        // Protocol version 4 stores a withdrawal like an approval.
-        let withdrawal_digest = RuleChange::create_empty(index, parameters).compute_digest();
-        let mut digests = decode_rows::<RuleApprovals>(&reply.value[3])?;
-        digests.retain(|(_, digest)| *digest != withdrawal_digest);
+        let digests = decode_rows::<RuleApprovals>(&reply.value[3])?;
         Ok(Self {
             height: reply.height,
             index,
@@ -207,8 +204,6 @@ impl Rules {
 
     /// Returns the change that the `--parameter` arguments in `assignments` make.
     fn create_change(&self, assignments: &[String]) -> Result<RuleChange> {
-        // `watch_cores` is 0 until the activation of protocol version 4, and never afterwards.
-        ensure!(self.parameters.watch_cores > 0, Refusal::InactiveProtocol { version: 4 });
         let mut change = self.create_empty_change();
         for text in assignments {
             set_parameter(&mut change.parameters, text)
@@ -320,27 +315,4 @@ fn write_entries<'a>(
     owners.iter().try_for_each(|(owner, is_served)| {
         writeln!(output, "owner       {owner}  {}", if *is_served { "added" } else { "removed" })
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_proposal_before_version_4_is_refused_with_the_version() {
-        let create_change = |watch_cores| {
-            let rules = Rules {
-                height: 1,
-                index: 0,
-                parameters: Parameters { watch_cores, ..Parameters::default() },
-                program_caps: BTreeMap::new(),
-                default_owners: BTreeMap::new(),
-                approvals: BTreeMap::new(),
-            };
-            rules.create_change(&["watch_cores=2000".into()])
-        };
-        assert_eq!(create_change(64).unwrap().parameters.watch_cores, 2000);
-        let error = format!("{:#}", create_change(0).unwrap_err());
-        assert!(error.contains("needs protocol version 4"), "{error}");
-    }
 }

@@ -91,7 +91,7 @@ impl WorkerRows {
         for task in &self.tasks {
             let index = match task {
                 TaskKey::Execute => 0,
-                TaskKey::Move(_) | TaskKey::Play { .. } => 1,
+                TaskKey::Play { .. } => 1,
                 TaskKey::SupplyState { .. } => 2,
                 TaskKey::Store => 3,
             };

@@ -1,9 +1,9 @@
 //! Withdrawal of a wrong batch's jobs that nobody has claimed (S7).
 
 use super::{BatchError, validate_complete};
-use crate::{Client, Signer, WriteError};
+use crate::{Client, Signer};
 use gerdt_types::{
-    Action, BatchNumber, Height, JobStatus, Refusal, limits::MAX_ABORTED_JOB_COUNT, tables::Jobs,
+    Action, BatchNumber, Height, JobStatus, limits::MAX_ABORTED_JOB_COUNT, tables::Jobs,
 };
 
 /// The result of [`Client::abort_batch`].
@@ -24,9 +24,6 @@ impl Client {
         signer: &Signer,
         batch: BatchNumber,
     ) -> Result<AbortedBatch, BatchError> {
-        if !self.fetch_batch_pricing(batch).await?.has_version_4 {
-            return Err(WriteError::Refused(Refusal::InactiveProtocol { version: 4 }).into());
-        }
         let is_partial = validate_complete(&self.fetch_batch(batch).await?).is_err();
         // This precedes the cancellation, which can take as long as a running submission.
         let mut is_saved = self.abort_saved_jobs(signer, batch).await?;

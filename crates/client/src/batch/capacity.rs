@@ -89,7 +89,7 @@ impl Client {
         Ok(versions.max().unwrap_or(MachineVersion::V1) as u32)
     }
 
-    /// Pairs each of `workers` with its state, which protocol version 3 does not store.
+    /// Pairs each of `workers` with its state.
     async fn fetch_worker_states(
         &self,
         workers: impl Iterator<Item = (WorkerId, Worker)>,
@@ -140,17 +140,15 @@ impl Client {
         verifiers: &[AccountId],
         machine_version: u32,
     ) -> Result<ExecutorCapacity, ClientError> {
-        let (workers, row, has_version_4) = tokio::try_join!(
+        let (workers, row) = tokio::try_join!(
             self.scan_rows::<Workers>(&()),
-            self.get_row::<DefaultOwners>(&owner),
-            self.is_version_4_active()
+            self.get_row::<DefaultOwners>(&owner)
         )?;
         let independent = workers.value.into_iter().filter(|(_, worker)| {
             worker.role == Role::Executor && !verifiers.contains(&worker.account)
         });
-        // Under protocol version 3, every executor serves every owner.
-        let is_default_owner =
-            !has_version_4 || self.get_genesis().is_default_owner(&owner, row.value);
+
+        let is_default_owner = self.get_genesis().is_default_owner(&owner, row.value);
         let mut workers = self.fetch_worker_states(independent).await?;
         workers.retain(|(_, state)| {
             state.owners.contains(&owner) || (state.owners.is_empty() && is_default_owner)

@@ -15,7 +15,6 @@ mod report;
 mod state;
 mod submit;
 mod timeline;
-mod v3;
 mod waiting;
 
 pub use abort::AbortedBatch;

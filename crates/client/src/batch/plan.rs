@@ -4,7 +4,7 @@ use super::capacity::VerifierCapacity;
 use super::{BatchError, BatchRequest, FundsEstimate, pricing::Pricing, validate_complete};
 use crate::Client;
 use gerdt_types::late_close::MAX_UNCONFIRMED_CLOSE_S;
-use gerdt_types::tables::{ActiveProtocolVersion, OutstandingWork};
+use gerdt_types::tables::OutstandingWork;
 use gerdt_types::{AccountId, Amount, BatchSpec, Hash, Height, JobSpec};
 use gerdt_vm::SharedData;
 use serde::Serialize;
@@ -12,10 +12,6 @@ use std::fmt;
 
 /// The blocks from submission to the first lease, and from a window's close to its proof.
 const LATENCY_BLOCKS: u64 = 10;
-/// Before version 5 a verifier waits for funds. It then claims after the window, so its bond returns
-/// this soon.
-const BOND_TURNOVER_BLOCKS: u64 = 4;
-
 /// The projection of the jobs that a submission would add.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct BatchPlan {
@@ -115,14 +111,6 @@ impl VerifierCapacity {
     }
 }
 
-impl FundsEstimate {
-    /// Returns the funds with which a verifier can post every bond within `block_count` blocks.
-    pub(super) fn compute_min_bond_funds(&self, block_count: u64) -> Amount {
-        let turnover_count = (block_count / BOND_TURNOVER_BLOCKS).max(1);
-        self.max_bond.max(Amount(self.total_bond.0.div_ceil(turnover_count)))
-    }
-}
-
 /// The windows of jobs that are admitted now (C6).
 struct WindowProjection {
     /// The longest window of one job.
@@ -137,19 +125,16 @@ impl WindowProjection {
     fn new<'a>(
         pricing: &Pricing,
         jobs: impl Iterator<Item = &'a JobSpec> + Clone,
-        version: u32,
+
         mut queue_ms: u64,
     ) -> Self {
         let (parameters, mut window_blocks, mut close_blocks) = (&pricing.parameters, 0, 0);
         for job in jobs.clone() {
             let terms = pricing.compute_terms(job);
-            // Earlier versions have no earliest close, and their `watch_cores` is 0.
-            if pricing.has_version_4 {
-                let check_ms =
-                    parameters.compute_check_ms(job, pricing.get_rates(&job.program), version);
-                let blocks = parameters.compute_close_blocks(&terms, check_ms, queue_ms);
-                (close_blocks, queue_ms) = (close_blocks.max(blocks), queue_ms + check_ms);
-            }
+
+            let check_ms = parameters.compute_check_ms(job, pricing.get_rates(&job.program));
+            let blocks = parameters.compute_close_blocks(&terms, check_ms, queue_ms);
+            (close_blocks, queue_ms) = (close_blocks.max(blocks), queue_ms + check_ms);
             window_blocks = window_blocks.max(terms.window_blocks);
         }
         let rates = list_planned_rates(pricing, jobs);
@@ -195,10 +180,9 @@ impl Client {
         let queue_ms = self.get_row::<OutstandingWork>(&account).await?.value.unwrap_or(0);
         let is_added = self.fetch_added_flags(number, &request.jobs).await?;
         let pricing = self.fetch_batch_pricing(number).await?;
-        let version = self.get_row::<ActiveProtocolVersion>(&()).await?.value;
-        let version = version.unwrap_or(self.get_genesis().protocol_version);
+
         let jobs = request.jobs.iter().zip(&is_added).filter(|row| !row.1).map(|row| row.0);
-        let late_close = WindowProjection::new(&pricing, jobs, version, queue_ms).late_close;
+        let late_close = WindowProjection::new(&pricing, jobs, queue_ms).late_close;
         let Some(close) = late_close else { return Ok(()) };
         Err(BatchError::ResumedLateClose {
             close: Box::new(close),
@@ -261,20 +245,19 @@ impl Client {
         let fetch_capacities = async {
             Ok(tokio::try_join!(
                 self.fetch_pricing(request.rates.clone()),
-                self.get_row::<ActiveProtocolVersion>(&()),
                 self.get_row::<OutstandingWork>(&account),
                 self.fetch_executor_capacity(account, &request.verifiers, machine_version),
                 self.fetch_verifier_capacities(&request.verifiers, machine_version),
             )?)
         };
-        let (funds, (pricing, version, outstanding, executors, verifiers)) =
+        let (funds, (pricing, outstanding, executors, verifiers)) =
             tokio::try_join!(estimate_funds, fetch_capacities)?;
         let Some(funds) = funds else { return Ok(None) };
 
         let (parameters, jobs) = (&pricing.parameters, &request.jobs);
-        let version = version.value.unwrap_or(self.get_genesis().protocol_version);
+
         let earlier_ms = outstanding.value.unwrap_or(0);
-        let windows = WindowProjection::new(&pricing, jobs.iter(), version, earlier_ms);
+        let windows = WindowProjection::new(&pricing, jobs.iter(), earlier_ms);
         let WindowProjection { window_blocks, close_blocks, late_close } = windows;
         let run_times_ms = jobs.iter().map(|job| pricing.compute_run_ms(job));
         let (work_ms, longest_ms) =
@@ -286,12 +269,8 @@ impl Client {
         let mut bounds =
             vec![(window_blocks, Bottleneck::Window), (close_blocks, Bottleneck::WatchCores)];
         let mut core_counts = vec![(executors.core_count, Bottleneck::ExecutorCores)];
-        for (&id, verifier) in request.verifiers.iter().zip(verifiers) {
+        for verifier in verifiers {
             core_counts.push((verifier.core_count, Bottleneck::VerifierCores));
-            let bond_funds = verifier.compute_bond_funds(&funds, id == account);
-            let turnover_count = funds.total_bond.0 / bond_funds.0.max(1);
-            let blocks = turnover_count.saturating_mul(BOND_TURNOVER_BLOCKS);
-            bounds.extend((version < 5).then_some((blocks, Bottleneck::VerifierFunds)));
         }
         core_counts.retain(|&(count, _)| count > 0);
         bounds.extend(core_counts.into_iter().map(|(count, name)| (compute_blocks(count), name)));

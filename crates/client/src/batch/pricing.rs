@@ -1,17 +1,13 @@
 //! The rules in force, from which a client derives the terms of jobs (C9).
 
 use crate::{Client, ClientError, decode_rows};
-use gerdt_types::tables::{
-    ActiveParameters, ActiveProtocolVersion, DeclaredRates, ProgramCaps, Table,
-};
+use gerdt_types::tables::{ActiveParameters, DeclaredRates, ProgramCaps, Table};
 use gerdt_types::{Amount, BatchNumber, Hash, JobSpec, JobTerms, Parameters, ProgramRates};
 use std::collections::BTreeMap;
 
 /// What decides the durations and prices of one batch's jobs.
 pub(crate) struct Pricing {
     pub parameters: Parameters,
-    /// Earlier versions have no rates, prepaid claims or aborts.
-    pub has_version_4: bool,
     quorum_count: usize,
     pub declared_rates: BTreeMap<Hash, u64>,
     caps: BTreeMap<Hash, u64>,
@@ -19,7 +15,7 @@ pub(crate) struct Pricing {
 
 impl Pricing {
     pub fn get_rates(&self, program: &Hash) -> ProgramRates {
-        let declared = self.declared_rates.get(program).copied().filter(|_| self.has_version_4);
+        let declared = self.declared_rates.get(program).copied();
         ProgramRates { declared, cap: self.caps.get(program).copied() }
     }
 
@@ -33,10 +29,7 @@ impl Pricing {
 
     /// Returns the execution fee and the prepaid claims of `job` (B3, B4).
     pub fn compute_job_fees(&self, job: &JobSpec, verifier_count: usize) -> Amount {
-        let claim_fee = match self.has_version_4 {
-            true => self.parameters.compute_claim_fee(job, verifier_count),
-            false => Amount::ZERO,
-        };
+        let claim_fee = self.parameters.compute_claim_fee(job, verifier_count);
         Amount(self.compute_terms(job).execution_fee.0.saturating_add(claim_fee.0))
     }
 }
@@ -53,21 +46,17 @@ impl Client {
         &self,
         declared_rates: BTreeMap<Hash, u64>,
     ) -> Result<Pricing, ClientError> {
-        let ranges = vec![
-            ActiveParameters::get_prefix_range(&()),
-            ActiveProtocolVersion::get_prefix_range(&()),
-            ProgramCaps::get_prefix_range(&()),
-        ];
+        let ranges =
+            vec![ActiveParameters::get_prefix_range(&()), ProgramCaps::get_prefix_range(&())];
         let (genesis, rows) =
-            (self.get_genesis(), self.read_consistent_ranges(ranges, 3).await?.value);
+            (self.get_genesis(), self.read_consistent_ranges(ranges, 2).await?.value);
         let parameters = decode_rows::<ActiveParameters>(&rows[0])?.pop().map(|row| row.1.1);
-        let version = decode_rows::<ActiveProtocolVersion>(&rows[1])?.pop().map(|row| row.1);
         Ok(Pricing {
             parameters: parameters.unwrap_or(genesis.parameters),
-            has_version_4: version.unwrap_or(genesis.protocol_version) >= 4,
+
             quorum_count: self.get_validators().get_quorum_count(),
             declared_rates,
-            caps: decode_rows::<ProgramCaps>(&rows[2])?.into_iter().collect(),
+            caps: decode_rows::<ProgramCaps>(&rows[1])?.into_iter().collect(),
         })
     }
 

@@ -10,7 +10,7 @@ use gerdt_types::{
     hash_value,
     limits::{MAX_BATCH_JOB_COUNT, MAX_STEP_LIMIT, MAX_VERIFIER_COUNT},
     storage::DataManifest,
-    tables::{ActiveProtocolVersion, JobNames, Programs, SubmitterAuthorizations},
+    tables::{JobNames, Programs, SubmitterAuthorizations},
     validate_csv_name, validate_name, validate_range,
 };
 use gerdt_vm::{MachineVersion, SharedData};
@@ -199,15 +199,13 @@ impl Client {
         let (genesis, accepted_estimate) = (self.get_genesis(), OnceLock::new());
         let machine_version = self.choose_machine_version(request).await?;
         let validate_state = || async {
-            self.validate_machine_versions(&request.programs).await?;
             if machine_version == VERSION_3 && request.machine_version.is_none() {
                 self.validate_upgraded_workers(account, &spec.verifiers).await?;
             }
             let consents = Vec::from_iter(spec.verifiers.iter().map(|&id| (id, account)));
-            let (capacities, consents, version, estimate) = tokio::try_join!(
+            let (capacities, consents, estimate) = tokio::try_join!(
                 self.fetch_verifier_capacities(&spec.verifiers, machine_version),
                 self.get_rows::<SubmitterAuthorizations>(&consents),
-                self.get_row::<ActiveProtocolVersion>(&()),
                 self.estimate_funds(account, request, spec, manifest)
             )?;
             let verifiers = spec.verifiers.iter().copied().zip(capacities.iter());
@@ -221,11 +219,8 @@ impl Client {
             if available < required {
                 return Err(BatchError::InsufficientFunds { required, available });
             }
-            let required = match version.value.unwrap_or(genesis.protocol_version) {
-                ..5 => estimate.compute_min_bond_funds(genesis.parameters.verification_blocks),
-                // Only a challenge or a first claim waits for funds (S8).
-                _ => estimate.max_bond,
-            };
+            // Only a challenge or a first claim waits for funds (S8).
+            let required = estimate.max_bond;
             for (verifier, capacity) in verifiers {
                 let funds = capacity.compute_bond_funds(&estimate, verifier == account);
                 if funds < required {
@@ -296,10 +291,9 @@ impl Client {
         let number = self.find_batch(owner, &request.name).await?;
         let (batch, pricing) =
             (self.fetch_batch(number).await?, self.fetch_batch_pricing(number).await?);
-        // Protocol version 3 records no rate, so the first attempt may have stated the same one.
-        // That is a conflict only for missing jobs, and only once the chain has rates.
-        let default_rate = (pricing.has_version_4 && validate_complete(&batch).is_err())
-            .then(|| pricing.parameters.compute_default_rate());
+        // A batch without a declared rate has the default one, which binds only its missing jobs.
+        let default_rate =
+            validate_complete(&batch).is_err().then(|| pricing.parameters.compute_default_rate());
         for (program, &requested) in &request.rates {
             if let Some(saved) = pricing.get_rates(program).declared.or(default_rate) {
                 validate_same_option(request, "rate", saved, Some(requested))?;
@@ -320,9 +314,7 @@ impl Client {
             return self.find_batch(signer.get_account(), &spec.name).await;
         }
         try_join_all(request.programs.iter().map(|elf| self.upload_program(signer, elf))).await?;
-        let fetch_pricing = async { Ok(self.fetch_pricing(BTreeMap::new()).await?) };
-        let (extended_programs, pricing) =
-            tokio::try_join!(self.validate_jobs(&request.jobs), fetch_pricing)?;
+        let extended_programs = self.validate_jobs(&request.jobs).await?;
         let version = match extended_programs.is_empty() {
             true => MachineVersion::V1 as u32,
             false => self.choose_machine_version(request).await?,
@@ -332,7 +324,7 @@ impl Client {
                 .await?;
         }
         let new_spec = BatchSpec { machine_version: version, ..spec.clone() };
-        let action = match pricing.has_version_4 && !request.rates.is_empty() {
+        let action = match !request.rates.is_empty() {
             true => Action::CreateRatedBatch { spec: new_spec, rates: request.rates.clone() },
             false => Action::CreateBatch(new_spec),
         };

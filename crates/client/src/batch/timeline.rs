@@ -35,7 +35,7 @@ impl JobDetails {
             description: describe_event(&event.kind),
             disputed_steps: match event.kind {
                 DisputeEventKind::Challenged { game, .. } => Some(game.interval.get_step_count()),
-                DisputeEventKind::Selected { interval, .. } => Some(interval.get_step_count()),
+
                 DisputeEventKind::Refuted(_) => Some(1),
                 _ => None,
             },
@@ -74,9 +74,6 @@ fn describe_event(event: &DisputeEventKind) -> String {
         DisputeEventKind::Challenged { claim, game } => {
             let (defender, interval) = (game.defender, describe_interval(game.interval));
             format!("claim {claim} challenges claim {defender} over {interval}")
-        }
-        DisputeEventKind::Selected { claim, interval } => {
-            format!("claim {claim} narrows the dispute to {}", describe_interval(interval))
         }
         DisputeEventKind::StepExecuted { step, pc, instruction, is_defender_right } => {
             let instruction = instruction.map_or("no instruction".to_owned(), |word| {

@@ -166,8 +166,7 @@ impl Client {
 
     /// Returns whether `verifier` can confirm an undisputed trace without the funds for a bond (S8).
     async fn can_use_lien(&self, verifier: AccountId) -> Result<bool, ClientError> {
-        Ok(self.fetch_protocol_version().await? >= 5
-            && self.get_row::<Debts>(&verifier).await?.value.unwrap_or_default() == Amount::ZERO)
+        Ok(self.get_row::<Debts>(&verifier).await?.value.unwrap_or_default() == Amount::ZERO)
     }
 
     /// Returns the balance of `verifier` plus the bonds that its challenge can reclaim (S8).

@@ -8,7 +8,7 @@ use crate::{
 use crate::{ReportRow, SubmissionState, batch::ExecutionRecords};
 use gerdt_types::{
     AccountId, Amount, Batch, BatchNumber, ChainId, Genesis, Hash, Height, Job, JobId, JobSpec,
-    PROTOCOL_VERSION, TableRow, hash_name, hash_program, settle_outcome,
+    TableRow, hash_name, hash_program, settle_outcome,
     tables::{
         BatchNames, Batches, Claims, DisputeEvents, DuplicatePayments, JobSpecs, Jobs,
         PaymentControls, PaymentRuns, PendingPaymentRuns, ProgramChunks, Programs,
@@ -313,11 +313,7 @@ fn validate_settlement(spec: &JobSpec, job: &Job) -> Result<Amount, EvidenceErro
         return Ok(Amount::ZERO);
     }
     let settlement = job.settlement.as_ref().filter(|settlement| {
-        // A bundle does not show which protocol version settled the job.
-        (1..=PROTOCOL_VERSION).any(|version| {
-            settle_outcome(&settlement.outcome, spec.limit, version)
-                == (job.status, settlement.payout)
-        })
+        settle_outcome(&settlement.outcome, spec.limit) == (job.status, settlement.payout)
     });
     settlement.map(|settlement| settlement.payout).ok_or_else(|| {
         let name = &spec.name;

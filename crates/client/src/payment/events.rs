@@ -1,7 +1,7 @@
 //! The owner's answer to whether a batch that reuses paid job ids is a retry or a new event.
 
 use super::{Payment, PaymentState};
-use crate::{BatchError, BatchRequest, Client, Signer, WriteError};
+use crate::{BatchError, BatchRequest, Client, Signer};
 use gerdt_types::{
     AccountId, Action, Amount, BatchEvent, BatchNumber, Height, JobSpec, PaidMatch,
     PaymentDecision, Refusal, hash_name,
@@ -77,9 +77,6 @@ impl Client {
         distinct_ids: &[String],
     ) -> Result<Height, BatchError> {
         declaration.validate_name().map_err(BatchError::InvalidBatch)?;
-        if !self.is_version_5_active().await? {
-            return Err(WriteError::Refused(Refusal::InactiveProtocol { version: 5 }).into());
-        }
         let (owner, observed_height) =
             (signer.get_account(), self.fetch_barrier_height(signer).await?);
         let event = self.convert_declaration(owner, declaration).await?;

@@ -20,6 +20,10 @@ struct Payer {
 }
 
 impl Client {
+    pub async fn is_version_4_active(&self) -> Result<bool, crate::ClientError> {
+        Ok(self.fetch_protocol_version().await? >= 4)
+    }
+
     /// Holds the jobs of `batch` that only a run under protocol version 3 would pay: those with a
     /// negative or invalid payout, and copies of jobs that are paid, or that an earlier export is about to pay.
     pub(super) async fn hold_version_3_exclusions(

@@ -140,12 +140,12 @@ impl Client {
         for row in self.list_encodings(prefix).await? {
             encodings_by_job.entry(row.1.job).or_default().push(row);
         }
-        let protocol_version = self.fetch_protocol_version().await?;
+
         let (parameters, height) = (&self.get_genesis().parameters, self.get_height());
         let mut records = Vec::from_iter(jobs.iter().map(|(id, job)| {
             let encodings = encodings_by_job.remove(id).unwrap_or_default();
             let result_bytes = job.settlement.as_ref().map(|last| last.outcome.result_bytes);
-            let end_height = parameters.compute_result_end_height(job, protocol_version);
+            let end_height = parameters.compute_result_end_height(job);
             let has_stored_encoding = |verifier| {
                 let mut rows = encodings.iter();
                 rows.any(|row| row.1.stored_height.is_some() && row.1.has_uploader(verifier))

@@ -116,27 +116,21 @@ async fn a_bundle_cannot_hide_a_run_by_naming_format_1() {
 #[tokio::test]
 async fn a_bundle_that_names_format_2_proves_no_job_payable() {
     const FORMAT_3_REPLY_INDEXES: std::ops::Range<usize> = 13..17;
-    for protocol_version in [4, 5] {
-        let genesis = Genesis { protocol_version, ..create_genesis() };
-        let network = Network::start_with_genesis(genesis.clone()).await;
-        let (client, release) = (network.create_client(), PaymentDecision::ReleaseUnverified);
-        settle_batch(&client).await;
-        client.control_payments(&create_signer(0), 0, &[1], release, u64::MAX).await.unwrap();
-        let mut bundle: Bundle = decode(&export_bundle(&client).await.unwrap()).unwrap();
-        let get_state = |bundle: &Bundle| {
-            verify_evidence(&encode(bundle), &genesis)
-                .map(|row| serde_json::json!(row.payments[1].state))
-        };
-        assert_eq!(get_state(&bundle).unwrap(), "payable");
-        bundle.0.1 = 2;
-        bundle.2.drain(FORMAT_3_REPLY_INDEXES);
-        if protocol_version == 4 {
-            assert_eq!(get_state(&bundle).unwrap(), "unexported");
-        } else {
-            let error = get_state(&bundle).unwrap_err().to_string();
-            assert!(error.contains("format version 2 cannot hold"), "{error}");
-        }
-    }
+    let genesis = create_genesis();
+    let network = Network::start_with_genesis(genesis.clone()).await;
+    let (client, release) = (network.create_client(), PaymentDecision::ReleaseUnverified);
+    settle_batch(&client).await;
+    client.control_payments(&create_signer(0), 0, &[1], release, u64::MAX).await.unwrap();
+    let mut bundle: Bundle = decode(&export_bundle(&client).await.unwrap()).unwrap();
+    let get_state = |bundle: &Bundle| {
+        verify_evidence(&encode(bundle), &genesis)
+            .map(|row| serde_json::json!(row.payments[1].state))
+    };
+    assert_eq!(get_state(&bundle).unwrap(), "payable");
+    bundle.0.1 = 2;
+    bundle.2.drain(FORMAT_3_REPLY_INDEXES);
+    let error = get_state(&bundle).unwrap_err().to_string();
+    assert!(error.contains("format version 2 cannot hold"), "{error}");
 }
 
 /// The ledger publishes 8 runs a block, and a run covers payments from the block that records it.

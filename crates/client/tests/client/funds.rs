@@ -19,12 +19,8 @@ async fn add_funds(client: &Client, signer: &Signer, amount: Amount) {
 }
 
 /// Returns the latest machine version of the genesis's protocol version.
-pub fn get_machine_version(client: &Client) -> u32 {
-    match client.get_genesis().protocol_version {
-        3 => 1,
-        4 => 2,
-        _ => MACHINE_VERSION,
-    }
+pub fn get_machine_version(_client: &Client) -> u32 {
+    MACHINE_VERSION
 }
 
 /// Uploads the program of `request`, and creates its batch without any job.
@@ -129,17 +125,6 @@ async fn a_batch_is_refused_until_its_verifier_can_fund_a_bond() {
     assert_eq!(network.get_balance(submitter), balance);
 
     add_funds(&client, &signer, Amount(1)).await;
-    client.submit_batch(&owner, &request, drop).await.unwrap();
-}
-
-#[tokio::test]
-async fn a_batch_is_planned_before_version_4_has_set_watch_cores() {
-    let mut genesis = Genesis { protocol_version: 3, ..create_genesis() };
-    genesis.parameters.watch_cores = 0;
-    let network = Network::start_with_genesis(genesis).await;
-    let (client, owner, request) = (network.create_client(), create_signer(0), create_request(10));
-    let plan = client.plan_batch(owner.get_account(), &request, None).await.unwrap().unwrap();
-    assert_eq!(plan.limited_by, gerdt_client::Bottleneck::Window);
     client.submit_batch(&owner, &request, drop).await.unwrap();
 }
 

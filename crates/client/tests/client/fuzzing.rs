@@ -44,13 +44,10 @@ fn fuzzed_row_keys_are_refused_or_canonical() {
     define_tables! {
         ReplayKeys = 1: (JobId, ReplayTarget) => ();
     }
-    let (job, game) = (
-        JobId { batch: 1, index: 2 },
-        Game { defender: 3, interval: Interval { start: 4, end: 5 } },
-    );
+    let job = JobId { batch: 1, index: 2 };
     let supply = TaskKey::SupplyState { segment_index: 6 };
-    let tasks = [TaskKey::Execute, TaskKey::Move(game), supply, TaskKey::Store];
-    fuzz_table_keys::<Tasks>(&tasks.map(|task| (RECIPIENT, job, task)), &Task::Dissect { game });
+    let tasks = [TaskKey::Execute, TaskKey::Play { claim: 3, opponent: 4 }, supply, TaskKey::Store];
+    fuzz_table_keys::<Tasks>(&tasks.map(|task| (RECIPIENT, job, task)), &Task::Store { number: 5 });
     fuzz_table_keys::<AccountWorkers>(&[(RECIPIENT, Role::Watcher, RECIPIENT)], &());
     let segment = ReplayTarget::Segment { segment_index: 7, start_hash: Hash([8; 32]) };
     fuzz_table_keys::<ReplayKeys>(&[(job, segment), (job, ReplayTarget::Job)], &());

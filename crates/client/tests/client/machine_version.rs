@@ -69,15 +69,6 @@ async fn a_pool_of_version_2_needs_the_owners_choice() {
 }
 
 #[tokio::test]
-async fn version_3_needs_protocol_version_5() {
-    assert_eq!(submit_beside(4, None, &[]).await, Ok((2, 0)));
-    for (protocol_version, machine_version) in [(4, 3), (5, 1), (5, 4)] {
-        let outcome = submit_beside(protocol_version, Some(machine_version), &[]).await;
-        assert!(matches!(outcome, Err(BatchError::InvalidBatch(_))), "{outcome:?}");
-    }
-}
-
-#[tokio::test]
 async fn a_repeated_submission_compares_the_requested_version() {
     let network = Network::start_with_genesis(create_genesis()).await;
     let (client, owner) = (network.create_client(), create_signer(0));

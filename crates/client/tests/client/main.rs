@@ -1,6 +1,5 @@
 //! The client against validators that lie. They serve a real ledger and store over loopback HTTP.
 
-mod activation;
 mod batches;
 mod declarations;
 mod downloads;
@@ -11,6 +10,7 @@ mod funds;
 mod fuzzing;
 mod height_file;
 mod heights;
+mod late_close;
 mod machine_version;
 mod mock;
 mod payments;

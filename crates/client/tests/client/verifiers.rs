@@ -2,7 +2,7 @@
 
 use crate::batches::{compute_trace, create_request, register_worker};
 use crate::mock::*;
-use gerdt_client::{BatchError, BatchRequest, Signer, WaitReason};
+use gerdt_client::{BatchError, BatchRequest, WaitReason};
 use gerdt_types::{tables::Workers, *};
 use gerdt_vm::assembler::{build_extended_elf, exit_program};
 use std::time::Duration;
@@ -125,94 +125,40 @@ async fn a_verifier_that_has_claimed_every_job_needs_no_watcher() {
 }
 
 #[tokio::test]
-async fn a_version_3_claim_of_its_executor_does_not_decide_a_watchers_challenge() {
-    let network =
-        Network::start_with_genesis(Genesis { protocol_version: 3, ..create_genesis() }).await;
-    let (client, watcher) = (network.create_client(), create_signer(0));
-    let verifier = watcher.get_account();
-    let executor = Signer { principal: Some(verifier), ..create_signer(1) };
-    let authorization =
-        Action::AuthorizeWorker { worker: executor.key.get_public_key(), is_authorized: true };
-    client.submit_action(&watcher, authorization).await.unwrap();
-    register_worker(&client, &watcher, Role::Watcher).await;
-    register_worker(&client, &executor, Role::Executor).await;
-    let request = BatchRequest { verifiers: vec![verifier], ..create_request(1) };
-    client.submit_batch(&watcher, &request, drop).await.unwrap();
-    let sign_action = |signer: &Signer, action| {
-        Transaction::sign(&client.get_chain_id(), &signer.key, signer.principal, None, action)
-    };
-    let [lie, challenge] = [(&executor, 43), (&watcher, 42)].map(|(signer, payout)| {
-        let mut trace = compute_trace(&request);
-        trace.terminal_state.payout = payout;
-        let (job, trace) = (JobId { batch: 0, index: 0 }, TraceReference::Full(trace.into()));
-        sign_action(signer, Action::Claim { job, trace, shards: None })
-    });
-    client.submit_transactions(&[lie]).await.remove(0).unwrap();
-    {
-        let mut chain = network.chain.lock();
-        chain.produce_block();
-        let proposer =
-            create_signer(100 + ((chain.get_height() + 1) % VALIDATOR_COUNT as u64) as u8);
-        chain.mempool.push(sign_action(&proposer, Action::ActivateProtocol { version: 5 }));
-        chain.produce_block();
-        chain.is_stopped = true;
+async fn a_job_waits_for_no_funds_of_a_confirmation() {
+    let network = Network::start_with_genesis(create_genesis()).await;
+    let (client, owner) = (network.create_client(), create_signer(0));
+    register_worker(&client, &owner, Role::Watcher).await;
+    let request = BatchRequest { verifiers: vec![owner.get_account()], ..create_request(1) };
+    let batch = client.submit_batch(&owner, &request, drop).await.unwrap().number;
+    let amount = network.get_balance(owner.get_account()) - Amount(100);
+    client.submit_action(&owner, Action::Transfer { recipient: RECIPIENT, amount }).await.unwrap();
+    let mut details = client.fetch_job_details(JobId { batch, index: 0 }).await.unwrap();
+    for (status, expected) in [(JobStatus::Claimed, false), (JobStatus::Disputed, true)] {
+        (details.job.status, details.job.first_claim_height) = (status, Some(details.height));
+        let reasons = client.fetch_wait_reasons(&details).await.unwrap();
+        let actual =
+            reasons.iter().any(|reason| matches!(reason, WaitReason::VerifierFunds { .. }));
+        assert_eq!(actual, expected, "{reasons:?}");
+        assert_eq!(
+            reasons.iter().any(|reason| reason.to_string().contains("a challenge")),
+            !expected
+        );
     }
-    // The client first reads a state that has only the executor's claim.
-    let resume_chain = async {
-        tokio::time::sleep(Duration::from_millis(500)).await;
-        let mut chain = network.chain.lock();
-        chain.mempool.clear();
-        chain.is_stopped = false;
-    };
-    let transactions = [challenge];
-    let (outcomes, ()) = tokio::join!(client.submit_transactions(&transactions), resume_chain);
-    assert!(outcomes[0].is_ok(), "{outcomes:?}");
-}
-
-#[tokio::test]
-async fn a_job_waits_for_the_funds_of_a_confirmation_only_before_version_5() {
-    for protocol_version in [4, 5] {
-        let network =
-            Network::start_with_genesis(Genesis { protocol_version, ..create_genesis() }).await;
-        let (client, owner) = (network.create_client(), create_signer(0));
-        register_worker(&client, &owner, Role::Watcher).await;
-        let request = BatchRequest { verifiers: vec![owner.get_account()], ..create_request(1) };
-        let batch = client.submit_batch(&owner, &request, drop).await.unwrap().number;
-        let amount = network.get_balance(owner.get_account()) - Amount(100);
-        client
-            .submit_action(&owner, Action::Transfer { recipient: RECIPIENT, amount })
-            .await
-            .unwrap();
-        let mut details = client.fetch_job_details(JobId { batch, index: 0 }).await.unwrap();
-        for (status, expected) in
-            [(JobStatus::Claimed, protocol_version < 5), (JobStatus::Disputed, true)]
-        {
-            (details.job.status, details.job.first_claim_height) = (status, Some(details.height));
-            let reasons = client.fetch_wait_reasons(&details).await.unwrap();
-            let actual =
-                reasons.iter().any(|reason| matches!(reason, WaitReason::VerifierFunds { .. }));
-            assert_eq!(actual, expected, "{reasons:?}");
-            assert_eq!(
-                reasons.iter().any(|reason| reason.to_string().contains("a challenge")),
-                !expected
-            );
-        }
-        let record = client.fetch_batch(batch).await.unwrap();
-        for (status, deadline_height, expected) in [
-            (JobStatus::Claimed, u64::MAX, protocol_version < 5),
-            (JobStatus::Claimed, 0, true),
-            (JobStatus::Queued, 0, protocol_version < 5),
-            (JobStatus::Leased, 0, protocol_version < 5),
-            (JobStatus::Disputed, u64::MAX, true),
-        ] {
-            (details.job.status, details.job.window_deadline_height) =
-                (status, Some(deadline_height));
-            let jobs = [(details.id, &details.spec, &details.job)];
-            let reasons = client.fetch_shortages(batch, &record, &jobs).await.unwrap();
-            let actual =
-                reasons.iter().any(|reason| matches!(reason, WaitReason::VerifierFunds { .. }));
-            assert_eq!(actual, expected, "{reasons:?}");
-        }
+    let record = client.fetch_batch(batch).await.unwrap();
+    for (status, deadline_height, expected) in [
+        (JobStatus::Claimed, u64::MAX, false),
+        (JobStatus::Claimed, 0, true),
+        (JobStatus::Queued, 0, false),
+        (JobStatus::Leased, 0, false),
+        (JobStatus::Disputed, u64::MAX, true),
+    ] {
+        (details.job.status, details.job.window_deadline_height) = (status, Some(deadline_height));
+        let jobs = [(details.id, &details.spec, &details.job)];
+        let reasons = client.fetch_shortages(batch, &record, &jobs).await.unwrap();
+        let actual =
+            reasons.iter().any(|reason| matches!(reason, WaitReason::VerifierFunds { .. }));
+        assert_eq!(actual, expected, "{reasons:?}");
     }
 }
 

@@ -113,9 +113,9 @@ async fn placeholders_need_no_data_file_in_an_audit() {
 }
 
 /// Returns whether a wait for a settled or aborted batch receives a reply with a job's input.
-async fn detect_input_download(protocol_version: u32, is_aborted: bool) -> bool {
+async fn detect_input_download(is_aborted: bool) -> bool {
     const INPUT_BYTES: usize = 20_000;
-    let exchange = Exchange::start(Genesis { protocol_version, ..create_genesis() }).await;
+    let exchange = Exchange::start(create_genesis()).await;
     let mut request = create_request(2);
     request.jobs.iter_mut().for_each(|job| job.input = vec![1; INPUT_BYTES]);
     if is_aborted {
@@ -139,25 +139,19 @@ async fn detect_input_download(protocol_version: u32, is_aborted: bool) -> bool 
 
 #[tokio::test]
 async fn a_wait_downloads_no_large_input() {
-    for (protocol_version, is_aborted) in [(4, false), (5, false), (5, true)] {
-        let has_download = detect_input_download(protocol_version, is_aborted).await;
-        assert!(!has_download, "protocol_version {protocol_version}, is_aborted {is_aborted}");
+    for is_aborted in [false, true] {
+        let has_download = detect_input_download(is_aborted).await;
+        assert!(!has_download, " is_aborted {is_aborted}");
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue wait-downloads-aborted-inputs")]
-async fn a_wait_downloads_no_large_input_of_an_aborted_job_of_version_4() {
-    assert!(!detect_input_download(4, true).await, "known issue wait-downloads-aborted-inputs");
-}
 
-#[tokio::test]
-#[should_panic(expected = "known issue wait-hides-cancellation")]
-async fn a_wait_reports_a_cancellation_of_version_4_without_placeholders() {
-    let genesis = Genesis { protocol_version: 4, ..create_genesis() };
+async fn a_wait_reports_a_cancellation_without_placeholders() {
+    let genesis = create_genesis();
     let client = Network::start_with_genesis(genesis).await.create_client();
     create_partial_batch(&client, &create_request(2), &[0]).await;
     client.cancel_batch(&create_signer(0), 0).await.unwrap();
     let counts = client.wait_for_outcome_counts(create_signer(0).get_account(), "night").await;
-    assert!(counts.unwrap().is_cancelled, "known issue wait-hides-cancellation");
+    assert!(counts.unwrap().is_cancelled);
 }

@@ -174,14 +174,3 @@ async fn a_validator_without_memory_for_large_bodies_receives_small_ones() {
     let deliveries = client.send_transactions(&vec![transaction; 1000], 0).await;
     assert!(deliveries.iter().all(|delivery| delivery.pending_count == 1));
 }
-
-#[tokio::test]
-async fn an_action_that_no_validator_answers_names_its_inactive_protocol_version() {
-    let genesis = gerdt_types::Genesis { protocol_version: 3, ..create_genesis() };
-    let network = Network::start_with_genesis(genesis).await;
-    network.set_all_faults(Fault::Censor(Admission::Pending));
-    let (client, signer) = (network.create_client(), create_signer(0));
-    let action = Action::AbortJobs { batch: 0, first_index: 0, job_count: 1 };
-    let error = run_with_timeout(client.submit_action(&signer, action)).await.unwrap_err();
-    assert_eq!(error.get_refusal(), Some(&Refusal::InactiveProtocol { version: 4 }));
-}

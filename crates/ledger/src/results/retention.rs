@@ -25,8 +25,6 @@ impl Ledger<'_> {
             let (number, encoding) = Encodings::decode_row(&row)?;
             if !self.has_outlived_retention(&encoding) {
                 break;
-            } else if self.protocol_version < 5 {
-                self.delete_encoding(number, &encoding)?;
             } else {
                 self.put_row::<RetentionCursor>(&(), &(number + 1));
                 self.review_retention(number, &encoding)?;

@@ -85,8 +85,7 @@ impl Ledger<'_> {
         (id, account): (WorkerId, AccountId),
     ) -> Result<bool> {
         // A released run outlasts its watcher's registration, whose key can then join another pool.
-        let has_run = self.protocol_version >= 5
-            && job.state.runs.iter().any(|run| run.stage.get_worker() == Some(id));
+        let has_run = job.state.runs.iter().any(|run| run.stage.get_worker() == Some(id));
         Ok(has_run
             || job.state.list_late_leases().iter().any(|late| late.lease.worker == id)
             || (run_index == 0 && self.has_claimed(job, account)?))

@@ -241,7 +241,7 @@ impl Ledger<'_> {
     /// Applies a change of a job's leases and queue entries to its workers and shares.
     pub fn move_loads(&mut self, old: Option<&JobState>, new: &JobState) -> Result<()> {
         let schedule = new.get_schedule();
-        let old = old.and_then(|old| Some((old, old.schedule.0.as_ref()?)));
+        let old = old.map(|old| (old, &old.schedule));
         let old_slots = old.map_or(Vec::new(), |(old, schedule)| old.list_slots(schedule));
         let new_slots = new.list_slots(schedule);
         for &slot in new_slots.iter().filter(|slot| !old_slots.contains(slot)) {
@@ -347,11 +347,5 @@ impl Ledger<'_> {
             self.put_row::<PendingGroups>(&(self.height, group), &());
         }
         Ok(())
-    }
-
-    /// Like [`Self::queue_changed_groups`], under either version.
-    pub fn queue_changed_pools(&mut self) -> Result<()> {
-        self.queue_changed_groups()?;
-        self.queue_changed_v3_pools()
     }
 }

@@ -3,9 +3,7 @@
 use super::index::WorkerGroup;
 use super::{Assignment, LateLease, Pool, RunStage};
 use crate::job::{JobEntry, JobState};
-use crate::ledger::{
-    Ledger, Plan, PlanResult, Result, get_key_range, is_planted, require_condition,
-};
+use crate::ledger::{Ledger, Plan, PlanResult, Result, get_key_range, is_planted};
 use crate::schema::RankedWorkers;
 use gerdt_types::limits::MAX_SLOT_COUNT;
 use gerdt_types::tables::{Table, Tasks, WorkerStates, Workers};
@@ -20,8 +18,6 @@ use std::collections::BTreeSet;
 const EXPIRY_FACTOR: u64 = 4;
 /// That time doubles with each expiry of a live worker, so that slow workers still finish the job.
 const MAX_DOUBLING_COUNT: u8 = 6;
-/// The same for a settled job (R8) under version 4.
-const MAX_SETTLED_DOUBLING_COUNT: u8 = 1;
 /// An expired lease costs at least this multiple of its execution fee.
 const PENALTY_FEE_FACTOR: u64 = 2;
 /// The failed leases after which any account may make the first claim (C5).
@@ -58,11 +54,10 @@ impl JobState {
 impl JobEntry {
     /// Returns the executor's lease under which `account` may claim, with the bond that it holds.
     pub fn find_lease(&self, account: AccountId) -> Option<(Lease, Amount)> {
-        let schedule = self.state.schedule.0.as_ref();
-        let mut late_leases = schedule.into_iter().flat_map(|schedule| &schedule.late_leases);
+        let mut late_leases = self.state.schedule.late_leases.iter();
         let late_lease =
             late_leases.find(|late| late.run_index == 0 && late.lease.account == account);
-        let reserved_bond = schedule.map_or(Amount::ZERO, |schedule| schedule.reserved_bond);
+        let reserved_bond = self.state.schedule.reserved_bond;
         let latest_lease = self.record.lease.filter(|lease| lease.account == account);
         (late_lease.map(|late| (late.lease, late.reserved_bond)))
             .or(latest_lease.map(|lease| (lease, reserved_bond)))
@@ -70,7 +65,7 @@ impl JobEntry {
 
     /// Makes the late lease of the watcher `worker`, which has executed the job, its run's only one.
     pub fn restore_late_lease(&mut self, worker: WorkerId) {
-        let Some(schedule) = &mut self.state.schedule.0 else { return };
+        let schedule = &mut self.state.schedule;
         let is_restored = |late: &&LateLease| late.run_index > 0 && late.lease.worker == worker;
         let Some(&LateLease { run_index, lease, .. }) =
             schedule.late_leases.iter().find(is_restored)
@@ -90,12 +85,8 @@ impl JobEntry {
 impl Ledger<'_> {
     /// Returns the time after which a lease expires, over the time after which it is late.
     fn compute_expiry_factor(&self, job: &JobEntry, run_index: usize) -> u64 {
-        let max_doubling_count = match job.record.settlement {
-            Some(_) if self.protocol_version < 5 => MAX_SETTLED_DOUBLING_COUNT,
-            _ => MAX_DOUBLING_COUNT,
-        };
         let factor = if is_planted!(LateLeaseExpires) { 1 } else { EXPIRY_FACTOR };
-        factor << job.state.runs[run_index].expiry_count.min(max_doubling_count)
+        factor << job.state.runs[run_index].expiry_count.min(MAX_DOUBLING_COUNT)
     }
 
     /// Returns the part of the time after which a lease is late that does not grow with its job.
@@ -165,10 +156,8 @@ impl Ledger<'_> {
                 (job.record.lease.expect("an executor's assignment has a lease"), reserved_bond)
             }
             Pool::Watchers(account) => {
-                if self.protocol_version >= 5 {
-                    self.reserve_missing_bond(&account, job, deadline_height)?;
-                    self.record_late_watcher(worker)?;
-                }
+                self.reserve_missing_bond(&account, job, deadline_height)?;
+                self.record_late_watcher(worker)?;
                 (Lease { account, worker, start_height: height, deadline_height }, Amount::ZERO)
             }
         };
@@ -217,21 +206,17 @@ impl Ledger<'_> {
     pub fn expire_late_lease(&mut self, job: &mut JobEntry, index: usize) -> Result<()> {
         let late = job.state.get_schedule_mut().late_leases.remove(index);
         let Lease { account, worker: id, start_height, deadline_height } = late.lease;
-        let may_overrun = self.protocol_version >= 5
-            && late.run_index == 0
-            && job.state.leader.is_none()
-            && !job.record.has_ended();
+        let may_overrun =
+            late.run_index == 0 && job.state.leader.is_none() && !job.record.has_ended();
         // A lower bound, because another expiry may have doubled the factor since.
         let factor = self.compute_expiry_factor(job, late.run_index.into());
         let late_height = start_height + (deadline_height - start_height) / factor;
-        let (mut is_live, protocol_version) = (false, self.protocol_version);
+        let mut is_live = false;
         self.update_worker_state(id, |worker, state| {
             // A live worker has registered again since the lease became late.
             is_live = !worker.is_suspended;
-            if protocol_version >= 5 {
-                // Another lease may have suspended it since, and a draining one does not register.
-                is_live |= worker.last_lease_height > late_height || worker.slot_count == 0;
-            }
+            // Another lease may have suspended it since, and a draining one does not register.
+            is_live |= worker.last_lease_height > late_height || worker.slot_count == 0;
             if may_overrun {
                 // It stays available, so it continues its execution if this block leases it the job again.
                 state.has_failed = true;
@@ -260,12 +245,12 @@ impl Ledger<'_> {
     /// Returns the penalty for an expired lease of `job`, which comes from its `reserved_bond` (B3).
     pub(super) fn compute_penalty(&self, job: &JobEntry, reserved_bond: Amount) -> Amount {
         let fees = Amount(job.state.terms.execution_fee.0.saturating_mul(PENALTY_FEE_FACTOR));
-        fees.max(self.get_admission_terms(&job.state).lease_penalty).min(reserved_bond)
+        fees.max(job.state.admission.lease_penalty).min(reserved_bond)
     }
 
     /// Ends the executor's leases that `account` holds on `job`, without a penalty.
     pub fn end_account_leases(&mut self, job: &mut JobEntry, account: AccountId) -> Result<()> {
-        let Some(schedule) = &mut job.state.schedule.0 else { return Ok(()) };
+        let schedule = &mut job.state.schedule;
         let is_ended = |late: &mut LateLease| late.run_index == 0 && late.lease.account == account;
         let mut refund: Amount =
             schedule.late_leases.extract_if(.., is_ended).map(|late| late.reserved_bond).sum();
@@ -285,9 +270,6 @@ impl Ledger<'_> {
 
     /// Leaves the late executors of `job` half of `base_lease_blocks` to claim or decline (S4).
     pub fn extend_late_leases(&self, job: &mut JobEntry) {
-        if self.protocol_version < 5 {
-            return;
-        }
         let min_height = self.height + self.get_base_late_blocks();
         let late_leases = job.state.get_schedule_mut().late_leases.iter_mut();
         for late in late_leases.filter(|late| late.run_index == 0) {
@@ -306,9 +288,7 @@ impl Ledger<'_> {
     /// Refunds the bond of an executor whose lease was superseded while on time, and drops the late
     /// leases of watchers that are no longer needed. A late executor has to answer (S4).
     pub fn end_obsolete_leases(&mut self, job: &mut JobEntry) -> Result<()> {
-        let (runs, Some(schedule)) = (&job.state.runs, &mut job.state.schedule.0) else {
-            return Ok(());
-        };
+        let (runs, schedule) = (&job.state.runs, &mut job.state.schedule);
         schedule.late_leases.retain(|late| {
             late.run_index == 0 || runs[usize::from(late.run_index)].stage != RunStage::Idle
         });
@@ -324,11 +304,7 @@ impl Ledger<'_> {
 
     /// Lets any account claim (C5). Watchers that were waiting for this get time to do so.
     pub fn open_claims(&self, job: &mut JobEntry) {
-        let delay_blocks = match job.state.schedule.0 {
-            Some(_) => self.get_base_late_blocks(),
-            None => self.rules.base_lease_blocks,
-        };
-        job.state.open_claims(self.height + delay_blocks);
+        job.state.open_claims(self.height + self.get_base_late_blocks());
     }
 
     /// Frees the slots that `worker` occupies for `job_ids`. It uses the claim lane, so that a full
@@ -337,7 +313,7 @@ impl Ledger<'_> {
         validate_range("the number of jobs", job_ids.len() as u64, 1..=MAX_SLOT_COUNT.into())?;
         let record = self.get_row::<Workers>(&worker)?.ok_or(Refusal::WorkerConflict)?;
         let is_watcher = record.role == Role::Watcher;
-        require_condition(is_watcher || self.protocol_version >= 4, Refusal::WorkerConflict)?;
+
         let mut occupying_ids = BTreeSet::new();
         for &id in BTreeSet::from_iter(job_ids) {
             let task = self.get_row::<Tasks>(&(worker, id, TaskKey::Execute))?;
@@ -378,7 +354,7 @@ impl Ledger<'_> {
             return job.record.claim_count > 0 && job.state.runs[0].stage == RunStage::Idle;
         }
         let lease = job.record.lease.expect("an executor's task has a lease");
-        self.height <= lease.start_height + self.get_admission_terms(&job.state).base_window_blocks
+        self.height <= lease.start_height + job.state.admission.base_window_blocks
             && job.state.get_schedule().failed_lease_count == 0
     }
 

@@ -71,11 +71,7 @@ impl Ledger<'_> {
     }
 
     pub fn schedule_pools(&mut self) -> Result<()> {
-        match self.protocol_version {
-            ..4 => self.schedule_v3_pools(),
-            4 => self.visit_shares::<crate::v4::matching::ShareCursor>(),
-            _ => self.visit_shares::<super::visit::Visit>(),
-        }
+        self.visit_shares::<super::visit::Visit>()
     }
 
     fn visit_shares<V: ShareVisit>(&mut self) -> Result<()> {
@@ -106,7 +102,6 @@ impl Ledger<'_> {
         Ok(share.load_ms - self.get_row::<UnfundedLoads>(&id)?.unwrap_or_default())
     }
 
-    /// Version 4 stores no start, so it breaks every tie by `id`.
     pub fn get_wait_start(&self, id: ShareId) -> Result<WaitStart> {
         let start =
             self.get_row::<ShareWaitStarts>(&id)?.filter(|_| !is_planted!(SharesIgnoreWaitTime));

@@ -51,7 +51,7 @@ pub enum RunStage {
 pub struct Assignment {
     pub worker: WorkerId,
     pub height: Height,
-    /// The height at which it becomes late (S3). Under version 3 it expires then.
+    /// The height at which it becomes late (S3).
     pub deadline_height: Height,
     pub occupies_slot: bool,
 }
@@ -82,26 +82,7 @@ pub struct Schedule {
     pub failed_lease_count: u8,
     /// Whether the job waits at the back of its queue, because no executor can take it (S5).
     pub is_unserved: bool,
-    /// Whether version 3 counted one executor's claim as a verifier's too.
-    pub is_self_verified: bool,
     pub progress: RecordProgress,
-}
-
-/// A last field that version 3 did not store. Without a value it encodes as no bytes.
-#[derive(Clone, PartialEq)]
-pub struct Appended<T>(pub Option<T>);
-
-impl<T: BorshSerialize> BorshSerialize for Appended<T> {
-    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        self.0.as_ref().map_or(Ok(()), |_| self.0.serialize(writer))
-    }
-}
-
-impl<T: BorshDeserialize> BorshDeserialize for Appended<T> {
-    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-        let has_value = reader.read(&mut [0])? == 1;
-        has_value.then(|| T::deserialize_reader(reader)).transpose().map(Self)
-    }
 }
 
 impl Run {
@@ -138,7 +119,7 @@ impl Schedule {
             late_leases: Vec::new(),
             failed_lease_count: 0,
             is_unserved: false,
-            is_self_verified: false,
+
             progress: RecordProgress::default(),
         }
     }
@@ -153,14 +134,13 @@ impl JobEntry {
         }
         let is_open = !self.state.is_window_closed();
         let has_leader = self.state.leader.is_some();
-        let keeps_superseded_lease = self.state.schedule.0.is_none();
+
         for run in &mut self.state.runs {
             let is_needed = match run.pool {
                 Pool::Executors => !has_leader,
                 Pool::Watchers(_) => run.claim.is_none(),
             };
-            let keeps_lease =
-                is_open && run.claim.is_none() && (is_needed || keeps_superseded_lease);
+            let keeps_lease = is_open && run.claim.is_none() && is_needed;
             run.stage = match run.stage {
                 RunStage::Assigned(_) if keeps_lease => run.stage,
                 _ if is_open && is_needed => RunStage::Queued,

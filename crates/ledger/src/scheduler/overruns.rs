@@ -42,7 +42,7 @@ impl JobEntry {
     /// Returns the account that leases the run at `run_index`, unless its worker may have executed
     /// the job under an earlier lease.
     fn find_witness_account(&self, run_index: usize) -> Option<AccountId> {
-        let (run, state) = (&self.state.runs[run_index], self.state.overrun.0);
+        let (run, state) = (&self.state.runs[run_index], self.state.overrun);
         match run.pool {
             // An ordinary job has no `state`, and its claim must not store one.
             Pool::Executors => (!state?.is_resumed).then_some(self.record.lease?.account),
@@ -57,8 +57,8 @@ impl JobEntry {
 impl Ledger<'_> {
     fn get_overrun_state<'j>(&self, job: &'j mut JobEntry) -> &'j mut OverrunState {
         // A row can omit only its last fields.
-        job.state.admission.0 = Some(self.get_admission_terms(&job.state));
-        job.state.overrun.0.get_or_insert_default()
+
+        job.state.overrun.get_or_insert_default()
     }
 
     /// Returns whether a job is so long that a second exclusive lease would be a long delay.
@@ -69,7 +69,7 @@ impl Ledger<'_> {
 
     /// Records that `worker` has executed `job`, by a claim or by the release of its slot.
     pub fn record_execution(&self, job: &mut JobEntry, worker: WorkerId) {
-        if self.protocol_version < 5 || job.state.leader.is_some() || job.record.has_ended() {
+        if job.state.leader.is_some() || job.record.has_ended() {
             return;
         }
         let assignment =
@@ -93,7 +93,7 @@ impl Ledger<'_> {
 
     /// Records whether the executor that leases `job` has failed a lease.
     pub(super) fn record_executor(job: &mut JobEntry, has_failed: bool) {
-        if let Some(state) = &mut job.state.overrun.0 {
+        if let Some(state) = &mut job.state.overrun {
             state.is_resumed = has_failed;
         }
     }
@@ -102,12 +102,11 @@ impl Ledger<'_> {
     /// time, or if all would start too late to overtake an honest executor (C5).
     pub(super) fn open_hoarded_job(&self, job: &mut JobEntry) {
         let (state, runs) = (&job.state, job.state.get_verifier_runs());
-        let is_confirmed = state.overrun.0.is_some_and(|state| state.on_time_account.is_some());
+        let is_confirmed = state.overrun.is_some_and(|state| state.on_time_account.is_some());
         let are_verifiers_queued = !runs.is_empty()
             && runs.iter().all(|run| run.stage == RunStage::Queued)
             && state.list_late_leases().iter().all(|late| late.run_index == 0);
-        if self.protocol_version >= 5
-            && (is_confirmed || are_verifiers_queued)
+        if (is_confirmed || are_verifiers_queued)
             && state.has_late_executor()
             && self.is_long_job(state)
         {
@@ -118,7 +117,7 @@ impl Ledger<'_> {
     /// Returns the height at which a long job's late executor is also late by the time that a late
     /// watcher has needed, so that the watcher may claim (C5).
     pub fn find_opening_height(&self, state: &JobState) -> Option<Height> {
-        let run_blocks = state.overrun.0?.watcher_run_blocks?;
+        let run_blocks = state.overrun?.watcher_run_blocks?;
         let late = state.list_late_leases().iter().find(|late| late.run_index == 0)?;
         let late_blocks = self.get_base_late_blocks() + run_blocks + run_blocks / 4;
         (!state.is_claimable && self.is_long_job(state))
@@ -128,9 +127,7 @@ impl Ledger<'_> {
     /// Starts the grace period of a short job whose late executor `id` has prefetched other jobs.
     /// Those may be overrunning, so a worker with an idle core is no evidence against it.
     pub(super) fn record_late_executor(&self, job: &mut JobEntry, id: WorkerId) -> Result<()> {
-        if self.protocol_version >= 5
-            && job.state.get_schedule().run_ms <= self.rules.compute_prefetch_ms()
-        {
+        if job.state.get_schedule().run_ms <= self.rules.compute_prefetch_ms() {
             let worker = self.get_existing_row::<Workers>(&id)?;
             if worker.used_slot_count > worker.core_count {
                 let end_height = self.height + self.rules.verification_blocks;
@@ -177,7 +174,7 @@ impl Ledger<'_> {
         job: &mut JobEntry,
         accounts: &[AccountId],
     ) -> Result<()> {
-        let Some(state) = &mut job.state.overrun.0 else { return Ok(()) };
+        let Some(state) = &mut job.state.overrun else { return Ok(()) };
         let Some(HeldPenalty { account, amount, is_bonded }) = state.held_penalty.take() else {
             return Ok(());
         };

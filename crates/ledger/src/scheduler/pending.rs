@@ -69,8 +69,8 @@ impl Ledger<'_> {
         old: Option<&JobState>,
         new: &JobState,
     ) -> Result<()> {
-        let old = old.and_then(|old| Some((old, old.schedule.0.as_ref()?)));
-        let Some((old, old_schedule)) = old.filter(|_| self.protocol_version >= 5) else {
+        let old = old.map(|old| (old, &old.schedule));
+        let Some((old, old_schedule)) = old else {
             return Ok(());
         };
         let schedule = new.get_schedule();

@@ -13,8 +13,8 @@ struct Scenario {
 }
 
 impl Scenario {
-    fn new(protocol_version: u32, elf: &[u8], verifiers: &[AccountId]) -> Self {
-        let mut genesis = Genesis { protocol_version, ..create_genesis(2) };
+    fn new(elf: &[u8], verifiers: &[AccountId]) -> Self {
+        let mut genesis = create_genesis(2);
         genesis.parameters.result_retention_blocks = RESULT_RETENTION_BLOCKS;
         let (mut chain, truth) = TestChain::with_job(genesis, elf, verifiers);
         chain.apply_action(LIAR, create_registration(Role::Executor, 1, 1));
@@ -59,15 +59,15 @@ impl Scenario {
 
 #[test]
 fn a_late_executor_that_refutes_a_lease_holder_stores_its_result_and_earns_the_fee() {
-    for (protocol_version, verifiers) in [(4, &[][..]), (5, &[]), (5, &[WATCHER])] {
-        let mut scenario = Scenario::new(protocol_version, &create_result_program(300), verifiers);
+    for verifiers in [&[][..], &[WATCHER]] {
+        let mut scenario = Scenario::new(&create_result_program(300), verifiers);
         let fee = scenario.chain.get_terms().execution_fee;
         scenario.submit_claim(LIAR, false);
         scenario.submit_claim(EXECUTOR, true);
         let has_upload = scenario.chain.list_tasks(EXECUTOR).contains(&Task::Store { number: 1 });
-        assert_eq!(has_upload, protocol_version >= 5);
+        assert!(has_upload);
         verifiers.iter().for_each(|&verifier| scenario.submit_claim(verifier, true));
-        let expected = [if has_upload { fee } else { Amount::ZERO }, Amount::ZERO];
+        let expected = [fee, Amount::ZERO];
         assert_eq!(scenario.settle_and_store([EXECUTOR, WATCHER]), expected);
     }
 }
@@ -76,7 +76,7 @@ fn a_late_executor_that_refutes_a_lease_holder_stores_its_result_and_earns_the_f
 fn a_late_executor_takes_no_fee_from_an_earlier_claim_on_the_final_trace() {
     // It repeats the other lease holder's claim, challenges it with a lie, or repeats the verifier's.
     for (is_first_right, is_late_right) in [(true, true), (true, false), (false, true)] {
-        let mut scenario = Scenario::new(5, &create_result_program(300), &[WATCHER]);
+        let mut scenario = Scenario::new(&create_result_program(300), &[WATCHER]);
         let fee = scenario.chain.get_terms().execution_fee;
         scenario.submit_claim(LIAR, is_first_right);
         scenario.submit_claim(WATCHER, true);
@@ -94,21 +94,19 @@ fn a_late_executor_takes_no_fee_from_an_earlier_claim_on_the_final_trace() {
 
 #[test]
 fn a_late_executor_that_refutes_a_lease_holder_earns_the_fee_of_an_empty_result() {
-    let earnings = [4, 5].map(|protocol_version| {
-        let mut scenario = Scenario::new(protocol_version, &create_program(300), &[]);
-        scenario.submit_claim(LIAR, false);
-        scenario.submit_claim(EXECUTOR, true);
-        scenario.settle_by_replay();
-        (scenario.chain.get_account(EXECUTOR).earnings, scenario.chain.get_terms().execution_fee)
-    });
-    // Version 4 pays only the reward.
-    let [(reward, _), (total, fee)] = earnings;
-    assert_eq!(total, reward + fee);
+    let mut scenario = Scenario::new(&create_program(300), &[]);
+    scenario.submit_claim(LIAR, false);
+    scenario.submit_claim(EXECUTOR, true);
+    scenario.settle_by_replay();
+    let JobTerms { bond, replay_share, execution_fee, .. } = scenario.chain.get_terms();
+
+    let reward = Amount(bond.0 / 2 - replay_share.0);
+    assert_eq!(scenario.chain.get_account(EXECUTOR).earnings, reward + execution_fee);
 }
 
 #[test]
 fn a_late_executor_uploads_the_encoding_that_a_liar_has_committed_to_and_withholds() {
-    let mut scenario = Scenario::new(5, &create_result_program(300), &[]);
+    let mut scenario = Scenario::new(&create_result_program(300), &[]);
     let fee = scenario.chain.get_terms().execution_fee;
     let mut lie = scenario.chain.create_trace(&scenario.truth);
     lie.checkpoints[0] = Hash([9; 32]);
@@ -120,28 +118,24 @@ fn a_late_executor_uploads_the_encoding_that_a_liar_has_committed_to_and_withhol
 
 #[test]
 fn an_executor_uploads_the_encoding_that_a_lying_verifier_has_committed_to_and_withholds() {
-    for protocol_version in [4, 5] {
-        let mut scenario = Scenario::new(protocol_version, &create_result_program(300), &[WATCHER]);
-        let fee = scenario.chain.get_terms().execution_fee;
-        while !scenario.chain.get_job_state(JOB).is_claimable {
-            scenario.chain.advance_blocks(1);
-        }
-        let mut lie = scenario.chain.create_trace(&scenario.truth);
-        lie.checkpoints[0] = Hash([9; 32]);
-        scenario.chain.apply_action(WATCHER, create_shard_claim(JOB, &lie, 4, GOOD_ROOT));
-        scenario.submit_claim(EXECUTOR, true);
-        let has_upload = scenario.chain.list_tasks(EXECUTOR).contains(&Task::Store { number: 0 });
-        assert_eq!(has_upload, protocol_version >= 5);
-        if has_upload {
-            assert_eq!(scenario.settle_and_store([EXECUTOR]), [fee]);
-        }
+    let mut scenario = Scenario::new(&create_result_program(300), &[WATCHER]);
+    let fee = scenario.chain.get_terms().execution_fee;
+    while !scenario.chain.get_job_state(JOB).is_claimable {
+        scenario.chain.advance_blocks(1);
     }
+    let mut lie = scenario.chain.create_trace(&scenario.truth);
+    lie.checkpoints[0] = Hash([9; 32]);
+    scenario.chain.apply_action(WATCHER, create_shard_claim(JOB, &lie, 4, GOOD_ROOT));
+    scenario.submit_claim(EXECUTOR, true);
+    let has_upload = scenario.chain.list_tasks(EXECUTOR).contains(&Task::Store { number: 0 });
+    assert!(has_upload);
+    assert_eq!(scenario.settle_and_store([EXECUTOR]), [fee]);
 }
 
 #[test]
 #[should_panic(expected = "known issue superseded-executor-gets-no-fee")]
 fn an_on_time_executor_that_refutes_a_late_liar_stores_its_result_and_earns_the_fee() {
-    let mut scenario = Scenario::new(5, &create_result_program(300), &[]);
+    let mut scenario = Scenario::new(&create_result_program(300), &[]);
     let fee = scenario.chain.get_terms().execution_fee;
     // The holder of the late lease lies, and the holder of the second one is honest.
     let (late_account, on_time_account) = (EXECUTOR, LIAR);

@@ -60,7 +60,7 @@ fn payout_is_capped_and_a_failed_job_pays_nothing() {
 }
 
 #[test]
-fn negative_and_invalid_payouts_pay_nothing_from_version_4() {
+fn negative_and_invalid_payouts_pay_nothing() {
     use JobStatus::{Failed, Final};
     let (limit, max_payout) = (Amount(1000), gerdt_vm::MAX_PAYOUT.cast_signed());
     let cases = [
@@ -81,17 +81,16 @@ fn negative_and_invalid_payouts_pay_nothing_from_version_4() {
     for (minor_units, status, payout) in cases {
         let code = [load_immediate(A1, minor_units as u64), store_payout(A1), exit_program(0)];
         let elf = build_elf(&code.concat(), &[]);
-        for (protocol_version, expected) in [(3, (Final, limit)), (4, (status, payout))] {
-            let spec = JobSpec { limit, ..create_job_spec(0, hash_program(&elf), 100) };
-            let genesis = Genesis { protocol_version, ..create_genesis(0) };
-            let (mut chain, truth) = TestChain::with_spec(genesis, &elf, spec, &[]);
-            chain.claim_history(EXECUTOR, &truth);
-            let settlement = chain.assert_settles_to(&truth);
-            assert_eq!((chain.get_job().status, settlement.payout), expected, "{minor_units}");
-            assert_eq!(chain.get_row::<Batches>(&0).total_payout, expected.1);
-            assert_eq!(settlement.is_overpaid(), expected.1 != payout);
-            assert_eq!(settlement.is_capped(), payout == limit);
-        }
+
+        let spec = JobSpec { limit, ..create_job_spec(0, hash_program(&elf), 100) };
+        let genesis = create_genesis(0);
+        let (mut chain, truth) = TestChain::with_spec(genesis, &elf, spec, &[]);
+        chain.claim_history(EXECUTOR, &truth);
+        let settlement = chain.assert_settles_to(&truth);
+        assert_eq!((chain.get_job().status, settlement.payout), (status, payout), "{minor_units}");
+        assert_eq!(chain.get_row::<Batches>(&0).total_payout, payout);
+
+        assert_eq!(settlement.is_capped(), payout == limit);
     }
 }
 

@@ -7,7 +7,7 @@ use super::support::{
 use gerdt_types::limits::{MAX_ELF_BYTES, MAX_INPUT_BYTES, MAX_VERIFIER_COUNT};
 use gerdt_types::tables::{Encodings, Programs, Tasks};
 use gerdt_types::{
-    Action, Genesis, Hash, JobSpec, Lane, Refusal, ReplayStatement, ReplayTarget, Role, Trace,
+    Action, Hash, JobSpec, Lane, Refusal, ReplayStatement, ReplayTarget, Role, Trace,
     TraceReference, hash_program, hash_value,
 };
 use gerdt_vm::assembler::{build_elf, ebreak};
@@ -228,36 +228,20 @@ fn an_abort_is_charged_for_the_longest_inputs() {
 }
 
 /// Adds a job under `protocol_version`, and aborts it under version 5.
-fn assert_estimate_covers_abort(protocol_version: u32) {
-    let mut chain = TestChain::new(Genesis { protocol_version, ..create_genesis(0) });
+#[test]
+fn an_abort_is_charged_for_a_queued_job() {
+    let mut chain = TestChain::new(create_genesis(0));
     let (elf, input) = (create_program(300), vec![1; MAX_INPUT_BYTES as usize]);
     chain.apply_action(SUBMITTER, create_upload(&elf));
     let job = JobSpec { input, ..create_job_spec(0, hash_program(&elf), STEP_COUNT) };
     chain.submit_batch(&[job], &[]);
     chain.advance_blocks(1);
-    if protocol_version < 5 {
-        chain.activate_protocol(5);
-    }
+
     let action = Action::AbortJobs { batch: 0, first_index: 0, job_count: 1 };
     let transaction = chain.create_transaction(SUBMITTER, SUBMITTER, action);
     let (result, _, actual_us) = chain.meter_transaction(&transaction);
     let expected_us = chain.estimate_cost_us(&transaction, result.unwrap().lane);
     assert!(actual_us <= expected_us, "{actual_us} µs exceed {expected_us} µs");
-}
-
-#[test]
-fn an_abort_is_charged_for_a_queued_job_of_version_5() {
-    assert_estimate_covers_abort(5);
-}
-
-#[test]
-fn an_abort_is_charged_for_a_queued_job_of_version_4() {
-    assert_estimate_covers_abort(4);
-}
-
-#[test]
-fn an_abort_is_charged_for_a_queued_job_of_version_3() {
-    assert_estimate_covers_abort(3);
 }
 
 #[test]

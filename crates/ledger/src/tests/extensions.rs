@@ -16,8 +16,8 @@ fn create_extension(chain: &TestChain) -> Action {
 }
 
 /// Starts a job whose executor lies.
-fn start_lie(protocol_version: u32, verifiers: &[AccountId]) -> (TestChain, History) {
-    let genesis = Genesis { protocol_version, ..create_genesis(4) };
+fn start_lie(verifiers: &[AccountId]) -> (TestChain, History) {
+    let genesis = create_genesis(4);
     let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), verifiers);
     chain.claim_history(EXECUTOR, &truth.forge_run(100, 300, 0));
     (chain, truth)
@@ -35,16 +35,14 @@ fn extend_for_blocks(chain: &mut TestChain, block_count: u64) {
 
 #[test]
 fn a_rate_above_the_cap_does_not_shorten_the_queue() {
-    for (protocol_version, expected_blocks) in [(4, 1), (5, 40)] {
-        let mut genesis = Genesis { protocol_version, ..create_genesis(0) };
-        genesis.parameters.watch_cores = 1;
-        let (mut chain, elf) = (TestChain::new(genesis), create_program(10));
-        chain.apply_action(SUBMITTER, create_upload(&elf));
-        let jobs = (0..40).map(|index| create_job_spec(index, hash_program(&elf), 1000));
-        chain.submit_rated_batch(SUBMITTER, &Vec::from_iter(jobs), &[], Some(1 << 46));
-        let deadline_height = chain.get_row::<Jobs>(&get_job_id(39)).window_deadline_height;
-        assert_eq!(deadline_height, Some(1 + BASE_WINDOW_BLOCKS + expected_blocks));
-    }
+    let mut genesis = create_genesis(0);
+    genesis.parameters.watch_cores = 1;
+    let (mut chain, elf) = (TestChain::new(genesis), create_program(10));
+    chain.apply_action(SUBMITTER, create_upload(&elf));
+    let jobs = (0..40).map(|index| create_job_spec(index, hash_program(&elf), 1000));
+    chain.submit_rated_batch(SUBMITTER, &Vec::from_iter(jobs), &[], Some(1 << 46));
+    let deadline_height = chain.get_row::<Jobs>(&get_job_id(39)).window_deadline_height;
+    assert_eq!(deadline_height, Some(1 + BASE_WINDOW_BLOCKS + 40));
 }
 
 /// Returns whether a watcher that reaches the cap is late for a job of an owner that submits
@@ -79,9 +77,8 @@ fn no_declared_rate_makes_a_watcher_at_the_cap_late() {
 
 #[test]
 fn a_watcher_that_needs_many_windows_still_eliminates_a_lie() {
-    for (admission_version, verifiers) in [(5, &[][..]), (5, &[get_sybil(0)]), (4, &[])] {
-        let (mut chain, truth) = start_lie(admission_version, verifiers);
-        chain.activate_protocol(5);
+    for verifiers in [&[][..], &[get_sybil(0)]] {
+        let (mut chain, truth) = start_lie(verifiers);
         for &verifier in verifiers {
             chain.claim_history(verifier, &truth.forge_run(100, 300, 0));
         }
@@ -95,7 +92,7 @@ fn a_watcher_that_needs_many_windows_still_eliminates_a_lie() {
 
 #[test]
 fn the_last_extension_leaves_the_job_to_a_replay_for_one_bond_in_total() {
-    let (mut chain, truth) = start_lie(5, &[]);
+    let (mut chain, truth) = start_lie(&[]);
     // The bond at a limit of 0.
     let bond = chain.genesis.parameters.min_bond + Amount(2 * chain.get_terms().replay_share.0);
     let deadline_height = get_deadline(&chain);
@@ -114,14 +111,7 @@ fn the_last_extension_leaves_the_job_to_a_replay_for_one_bond_in_total() {
 }
 
 #[test]
-fn an_extension_needs_version_5_a_claim_the_current_deadline_funds_and_an_open_window() {
-    let (mut chain, _) = start_lie(4, &[]);
-    chain.assert_refused(
-        WATCHER,
-        create_extension(&chain),
-        Refusal::InactiveProtocol { version: 5 },
-    );
-
+fn an_extension_needs_a_claim_the_current_deadline_funds_and_an_open_window() {
     let (mut chain, truth) = TestChain::with_default_job(&[]);
     let refusal = create_range_refusal("the number of standing traces", 0, 1, u32::MAX.into());
     chain.assert_refused(WATCHER, create_extension(&chain), refusal);
@@ -150,7 +140,7 @@ fn an_extension_needs_version_5_a_claim_the_current_deadline_funds_and_an_open_w
 
 #[test]
 fn a_verifier_cannot_close_a_window_ahead_of_a_challenge_or_extension_in_time() {
-    let (mut chain, truth) = start_lie(5, &[get_sybil(0)]);
+    let (mut chain, truth) = start_lie(&[get_sybil(0)]);
     let (lie, mut extended) = (truth.forge_run(100, 300, 0), chain.clone());
     // Receipts up to the deadline hold the `challenge` lane's inclusion height.
     chain.advance_congested_blocks(5 * BASE_WINDOW_BLOCKS, &[Lane::Challenge]);
@@ -185,11 +175,9 @@ fn the_owners_limit_does_not_raise_the_price_of_extensions() {
 }
 
 #[test]
-fn only_a_large_input_under_version_5_adds_a_job_header() {
-    for (protocol_version, input_bytes, has_header) in
-        [(4, 513, false), (5, 512, false), (5, 513, true)]
-    {
-        let mut chain = TestChain::new(Genesis { protocol_version, ..create_genesis(0) });
+fn only_a_large_input_adds_a_job_header() {
+    for (input_bytes, has_header) in [(512, false), (513, true)] {
+        let mut chain = TestChain::new(create_genesis(0));
         let elf = create_program(10);
         chain.apply_action(SUBMITTER, create_upload(&elf));
         let header = JobSpec { input: Vec::new(), ..create_job_spec(0, hash_program(&elf), 1000) };
@@ -201,7 +189,7 @@ fn only_a_large_input_under_version_5_adds_a_job_header() {
 #[test]
 fn a_rule_change_keeps_the_extension_price_of_an_admitted_job() {
     let compute_fees = |min_bond_percent: u64| {
-        let (mut chain, _) = start_lie(5, &[]);
+        let (mut chain, _) = start_lie(&[]);
         let mut parameters = chain.genesis.parameters;
         parameters.min_bond = Amount(parameters.min_bond.0 * min_bond_percent / 100);
         parameters.slot_deposit += Amount(1);

@@ -91,17 +91,6 @@ fn extreme_value_in_any_field_breaks_no_invariant() {
 }
 
 #[test]
-fn proposer_outside_the_validator_set_expires_no_deadline_in_version_3() {
-    let genesis = Genesis { protocol_version: 3, ..create_genesis(4) };
-    let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[]);
-    chain.claim_history(EXECUTOR, &truth);
-    (4..40)
-        .chain([ValidatorIndex::MAX])
-        .for_each(|proposer| chain.end_block(proposer, ALL_DRAINED, Vec::new()));
-    assert_eq!(chain.get_job().status, JobStatus::Claimed);
-}
-
-#[test]
 fn largest_jobs_settle_under_the_largest_supply_and_prices() {
     let mut genesis = create_genesis(0);
     genesis.balances.values_mut().for_each(|balance| *balance = Amount(u64::MAX / 3));

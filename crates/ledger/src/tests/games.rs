@@ -308,14 +308,6 @@ fn only_a_false_assertion_that_a_player_signed_eliminates_its_claim() {
             create_refutation(MoveKey { opponent: 2, ..key }, EXECUTOR, false_assertion, witness),
             "ended",
         ),
-        (
-            Action::Dissect {
-                job: JOB,
-                game: chain.get_row::<Claims>(&(JOB, 1)).game.unwrap(),
-                interior_hashes: Vec::new(),
-            },
-            "ended",
-        ),
     ] {
         let refusal = chain.submit_action(sybil, action).unwrap_err().to_string();
         assert!(refusal.contains(expected), "{refusal}");
@@ -353,74 +345,4 @@ fn real_signature_counts_only_for_its_assertion_and_while_its_key_is_authorized(
     chain.apply_action(account, Action::AuthorizeWorker { worker, is_authorized: false });
     let expected = Refusal::UnauthorizedWorker { account, signer: worker };
     chain.assert_refused(EXECUTOR, create_action(assertion), expected);
-}
-
-#[test]
-fn a_refutation_with_a_witness_of_machine_version_3_needs_protocol_version_5() {
-    let genesis = Genesis { protocol_version: 4, ..create_genesis(0) };
-    let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[]);
-    let lie = truth.forge_run(70, 300, 0);
-    chain.claim_history(EXECUTOR, &lie);
-    chain.claim_history(WATCHER, &truth);
-    // The liar may assert any start_hash, so its witness need not have the job's version.
-    let mut witness = truth.get_witness(69).unwrap().clone();
-    let gerdt_vm::Witness::Running { cpu, .. } = &mut witness else { panic!("step 69 runs") };
-    let file_ends = Some(gerdt_vm::FileEnds { input_end: 0, data_end: 0 });
-    cpu.extension = Some(gerdt_vm::Extension { file_ends, ..Default::default() });
-    let key = MoveKey { job: JOB, claim: 0, opponent: 1 };
-    let action = create_refutation(key, EXECUTOR, lie.create_assertion(69), &witness);
-    chain.assert_refused(WATCHER, action, Refusal::InactiveProtocol { version: 5 });
-}
-
-/// A faulty leader can include such a refutation, whose receipt then has the reason.
-#[test]
-fn a_witness_with_a_wrong_status_is_refused_with_the_text_of_the_releases() {
-    let genesis = Genesis { protocol_version: 4, ..create_genesis(0) };
-    let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[]);
-    chain.claim_history(EXECUTOR, &truth.forge_run(70, 300, 0));
-    chain.claim_history(WATCHER, &truth);
-    for (trap, expected) in [
-        (Trap::Breakpoint, "ebreak instruction"),
-        (Trap::StoreFault, "store to an unwritable address"),
-        (Trap::Runtime(6 << 32 | 6), "aborted (signal 6)"),
-        (Trap::Runtime(9 << 32), "runtime failure 0x900000000"),
-        (Trap::Runtime(10 << 32 | 1), "runtime failure 0xa00000001"),
-        (Trap::Runtime(11 << 32), "runtime failure 0xb00000000"),
-    ] {
-        let mut witness = truth.get_witness(69).unwrap().clone();
-        let gerdt_vm::Witness::Running { cpu, memory_root, .. } = &mut witness else {
-            panic!("step 69 runs")
-        };
-        cpu.status = Status::Trapped(trap);
-        let start_hash = cpu.compute_hash(memory_root);
-        let assertion = StepAssertion { start_hash, ..truth.create_assertion(69) };
-        let key = MoveKey { job: JOB, claim: 0, opponent: 1 };
-        let reason = format!("witness variant does not match its status (trapped: {expected})");
-        let action = create_refutation(key, EXECUTOR, assertion, &witness);
-        chain.assert_refused(WATCHER, action, Refusal::InvalidWitness { reason });
-    }
-}
-
-#[test]
-fn version_3_game_ends_by_one_refutation_after_an_activation_at_any_move() {
-    let genesis = Genesis { protocol_version: 3, ..create_genesis(0) };
-    let (initial_chain, truth) = TestChain::with_job(genesis, &create_program(300), &[]);
-    let lie = truth.forge_run(100, 300, 0);
-    for (histories, liar_index) in [([&lie, &truth], 0), ([&truth, &lie], 1)] {
-        for move_count in 0..=7 {
-            let mut chain = initial_chain.clone();
-            let players = [
-                chain.claim_history(EXECUTOR, histories[0]),
-                chain.claim_history(WATCHER, histories[1]),
-            ];
-            (0..move_count).for_each(|_| assert!(chain.play_round(&players) > 0));
-            chain.activate_protocol(4);
-            assert!(chain.list_rows::<crate::schema::Games>(&()).is_empty());
-            assert!(players.iter().all(|player| chain.plan_moves(player).is_empty()));
-            assert_eq!(chain.play_round(&players), usize::from(move_count < 7));
-            assert_eq!(chain.list_eliminations()[liar_index], Some(Evidence::Step { step: 99 }));
-            chain.assert_settles_to(&truth);
-            assert_eq!(chain.get_account(players[1 - liar_index].account).slashed, Amount::ZERO);
-        }
-    }
 }

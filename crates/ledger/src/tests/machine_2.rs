@@ -9,7 +9,7 @@ use gerdt_fuzz::riscv::{
 use gerdt_types::*;
 use gerdt_vm::assembler::*;
 use gerdt_vm::layout::{DATA_BASE, INPUT_BASE, PROGRAM_BASE, v2::PAYOUT_ADDRESS};
-use gerdt_vm::{MachineVersion, Status, TerminalState, Trap};
+use gerdt_vm::{MachineVersion, Status, TerminalState};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -104,54 +104,11 @@ fn compressed_instructions_system_calls_and_new_traps_are_disputed() {
 }
 
 #[test]
-fn protocol_version_3_admits_nothing_of_machine_version_2() {
-    let genesis = Genesis { protocol_version: 3, ..create_genesis(0) };
-    let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[]);
-    let (_, extended_truth) = start_job(&[ebreak()], MachineVersion::V2);
-    let witness = Box::new(extended_truth.get_witness(0).unwrap().clone());
-    let trace = chain.create_trace(&truth);
-    let create_altered_claim =
-        |terminal_state| create_claim(JOB, &Trace { terminal_state, ..trace.clone() });
-    let failure = TerminalState { payout: 0, ..trace.terminal_state.clone() };
-    let game = Game { defender: 0, interval: Interval { start: 0, end: 1 } };
-    for action in [
-        Action::Prove { job: JOB, game, witness },
-        create_altered_claim(TerminalState {
-            status: Status::Trapped(Trap::StackOverflow),
-            ..failure
-        }),
-    ] {
-        chain.assert_refused(EXECUTOR, action, Refusal::InactiveProtocol { version: 4 });
-    }
-    // Release 0.3.0 can decode this claim, so the refusal must be that release's.
-    let claim = create_altered_claim(TerminalState { result_bytes: (4 << 20) + 1, ..failure });
-    let reason = "result_bytes is 4194305, above the limit of 4194304".into();
-    chain.assert_refused(EXECUTOR, claim, Refusal::InvalidTrace { reason });
-    let spec = BatchSpec { machine_version: 2, ..create_batch_spec("other", &[], &[]) };
-    let refusal = Refusal::WrongMachineVersion { expected: 1, actual: 2 };
-    chain.assert_refused(SUBMITTER, Action::CreateBatch(spec), refusal);
-}
-
-#[test]
-fn a_program_of_protocol_version_4_runs_on_machine_version_3_once_it_is_prepared() {
+fn a_program_runs_on_machine_version_3_once_it_is_prepared() {
     let (elf, spec) = create_job(&[ebreak()]);
-    let mut chain = TestChain::new(Genesis { protocol_version: 4, ..create_genesis(0) });
+    let mut chain = TestChain::new(create_genesis(0));
     chain.apply_action(SUBMITTER, create_upload(&elf));
     let record = chain.get_row::<tables::Programs>(&spec.program);
-    chain.assert_refused(SUBMITTER, create_upload(&elf), Refusal::Duplicate);
-    for action in [create_batch(&spec, 3), create_executor(3)] {
-        chain.assert_refused(
-            SUBMITTER,
-            action,
-            Refusal::WrongMachineVersion { expected: 2, actual: 3 },
-        );
-    }
-    let history = History::execute_on_version(&elf, &spec, MachineVersion::V3);
-    let witness = Box::new(history.get_witness(0).unwrap().clone());
-    let game = Game { defender: 0, interval: Interval { start: 0, end: 1 } };
-    assert_eq!(Action::Prove { job: JOB, game, witness }.get_min_protocol_version(), 5);
-
-    chain.activate_protocol(5);
     chain.apply_action(SUBMITTER, create_batch(&spec, 3));
     let add_jobs = Action::AddJobs { batch: 0, first_index: 0, jobs: vec![spec.clone()] };
     chain.assert_refused(SUBMITTER, add_jobs.clone(), Refusal::UnknownProgram(spec.program));
@@ -173,7 +130,7 @@ fn a_program_of_protocol_version_4_runs_on_machine_version_3_once_it_is_prepared
 }
 
 #[test]
-fn the_largest_32_bit_payout_settles_from_protocol_version_5() {
+fn the_largest_32_bit_payout_settles() {
     let code = [
         load_immediate(A1, i32::MAX as u64),
         load_immediate(A0, PAYOUT_ADDRESS),
@@ -182,10 +139,10 @@ fn the_largest_32_bit_payout_settles_from_protocol_version_5() {
     ];
     let (chain, truth) = start_job(&code.concat(), MachineVersion::V3);
     let outcome = chain.create_trace(&truth).terminal_state.get_outcome().unwrap();
-    let settle_under = |version| settle_outcome(&outcome, Amount(u64::MAX), version);
-    assert_eq!(settle_under(5), (JobStatus::Final, Amount(i32::MAX as u64)));
-    // A program of version 2 can store the same bits, which release 0.4.0 fails.
-    assert_eq!(settle_under(4), (JobStatus::Failed, Amount::ZERO));
+    assert_eq!(
+        settle_outcome(&outcome, Amount(u64::MAX)),
+        (JobStatus::Final, Amount(i32::MAX as u64))
+    );
 }
 
 #[test]

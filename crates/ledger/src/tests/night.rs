@@ -17,7 +17,6 @@ const DECLARED_RATE: u64 = STEPS_PER_BLOCK * 1000 / 400 * 125 / 150;
 
 #[derive(Clone, Copy)]
 struct Night {
-    protocol_version: u32,
     /// Whether [`DECLARED_RATE`] is approved as the cap.
     has_cap: bool,
     executor_count: usize,
@@ -81,13 +80,8 @@ impl Night {
         let elf = create_program(10);
         let program_caps =
             self.has_cap.then(|| (hash_program(&elf), DECLARED_RATE)).into_iter().collect();
-        let protocol_version = self.protocol_version;
-        let genesis = Genesis {
-            protocol_version,
-            parameters,
-            program_caps,
-            ..create_genesis(executor_count)
-        };
+
+        let genesis = Genesis { parameters, program_caps, ..create_genesis(executor_count) };
         let mut chain = TestChain::new(genesis);
         chain.is_audited = false;
         let jobs = Vec::from_iter((0..executor_count * self.jobs_per_executor).map(|index| {
@@ -151,24 +145,16 @@ impl Night {
         [chain.height - 1, floor_blocks, window_blocks, tail_blocks, close_height - 1]
     }
 
-    /// From version 5 on, a night without a cap waits for its checking time at the default rate (C6).
-    fn list_versions(self) -> [Self; 2] {
-        [Self { protocol_version: 4, has_cap: false, ..self }, self]
-    }
-
     fn assert_targets(self) {
-        for night in self.list_versions() {
-            let [elapsed_blocks, floor_blocks, _, tail_blocks, _] = night.simulate_night();
-            assert!(elapsed_blocks <= floor_blocks * 110 / 100 + tail_blocks);
-            let [elapsed_blocks, floor_blocks, _, tail_blocks, _] =
-                Self { hoarder_percent: 10, ..night }.simulate_night();
-            assert!(elapsed_blocks <= floor_blocks * 125 / 100 + 2 * tail_blocks);
-        }
+        let [elapsed_blocks, floor_blocks, _, tail_blocks, _] = self.simulate_night();
+        assert!(elapsed_blocks <= floor_blocks * 110 / 100 + tail_blocks);
+        let [elapsed_blocks, floor_blocks, _, tail_blocks, _] =
+            Self { hoarder_percent: 10, ..self }.simulate_night();
+        assert!(elapsed_blocks <= floor_blocks * 125 / 100 + 2 * tail_blocks);
     }
 }
 
 const SYNTHETIC_NIGHT: Night = Night {
-    protocol_version: PROTOCOL_VERSION,
     has_cap: true,
     executor_count: 100,
     jobs_per_executor: 20,
@@ -186,22 +172,16 @@ fn night_of_synthetic_jobs_meets_its_targets() {
 #[test]
 fn night_with_few_jobs_per_worker_ends_with_its_longest_job() {
     let night = Night { jobs_per_executor: 6, has_cap: false, ..SYNTHETIC_NIGHT };
-    let [elapsed_blocks, _, window_blocks, ..] =
-        Night { protocol_version: 4, ..night }.simulate_night();
     // One block for the lease, and two for the deadline to expire (T4).
-    assert_eq!(elapsed_blocks, window_blocks + 3);
-    // Version 5 also allows a watcher the earlier jobs at the default rate.
     let [elapsed_blocks, .., close_blocks] = night.simulate_night();
     assert_eq!(elapsed_blocks, close_blocks + 3);
 }
 
 #[test]
 fn night_with_few_jobs_per_worker_meets_its_target_beside_hoarders() {
-    for night in SYNTHETIC_NIGHT.list_versions() {
-        let [elapsed_blocks, floor_blocks, window_blocks, tail_blocks, _] =
-            Night { jobs_per_executor: 6, hoarder_percent: 10, ..night }.simulate_night();
-        assert!(elapsed_blocks <= floor_blocks * 125 / 100 + window_blocks + tail_blocks);
-    }
+    let [elapsed_blocks, floor_blocks, window_blocks, tail_blocks, _] =
+        Night { jobs_per_executor: 6, hoarder_percent: 10, ..SYNTHETIC_NIGHT }.simulate_night();
+    assert!(elapsed_blocks <= floor_blocks * 125 / 100 + window_blocks + tail_blocks);
 }
 
 #[test]

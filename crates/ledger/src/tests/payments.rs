@@ -1,17 +1,15 @@
 //! The check of payment runs for jobs that another batch has paid.
 
 use super::support::*;
-use crate::run_checks::{
-    BLOCK_TURN_COUNT, TURN_JOB_COUNT, VERSION_4_BLOCK_TURN_COUNT, VERSION_4_EXCLUSION_INDEX,
-};
+use crate::run_checks::{BLOCK_TURN_COUNT, TURN_JOB_COUNT, VERSION_4_EXCLUSION_INDEX};
 use gerdt_store::{MemoryDisk, Store, StoreConfig};
 use gerdt_vm::{Outcome, Status};
 use std::ops::Range;
 
 const BLOCK_JOB_COUNT: usize = BLOCK_TURN_COUNT * TURN_JOB_COUNT;
 
-fn create_chain(protocol_version: u32) -> TestChain {
-    let mut chain = TestChain::new(Genesis { protocol_version, ..create_genesis(0) });
+fn create_chain() -> TestChain {
+    let mut chain = TestChain::new(create_genesis(0));
     // The batches are written as rows, without their escrow.
     chain.is_audited = false;
     chain
@@ -103,7 +101,7 @@ impl TestChain {
 
 #[test]
 fn only_name_beneficiary_input_data_and_owner_distinguish_jobs() {
-    let (mut chain, mut specs) = (create_chain(PROTOCOL_VERSION), create_specs(0..10));
+    let (mut chain, mut specs) = (create_chain(), create_specs(0..10));
     let first = chain.insert_batch(SUBMITTER, &specs, 5);
     let other_owner = chain.insert_batch(WATCHER, &specs, 5);
     specs[1].step_limit += 1;
@@ -126,7 +124,7 @@ fn only_name_beneficiary_input_data_and_owner_distinguish_jobs() {
 
 #[test]
 fn overlapping_runs_of_one_block_are_checked_in_order_and_owners_take_turns() {
-    let mut chain = create_chain(PROTOCOL_VERSION);
+    let mut chain = create_chain();
     let mut specs = create_specs(0..BLOCK_JOB_COUNT + 1);
     let later = chain.insert_batch(SUBMITTER, &specs[BLOCK_JOB_COUNT - 1..], 5);
     specs.remove(BLOCK_JOB_COUNT - 1);
@@ -207,7 +205,7 @@ fn the_tree_nodes_of_one_export_block_need_no_checkpoint() {
 
 /// Calls `check_block` after each block of two runs, with the sampled store and the block's number of new `PaidJobs` rows.
 fn check_export_blocks(check_block: impl Fn(&Store, usize)) {
-    let (mut chain, specs) = (create_chain(PROTOCOL_VERSION), create_specs(0..4096));
+    let (mut chain, specs) = (create_chain(), create_specs(0..4096));
     for owner in [SUBMITTER, WATCHER] {
         let batch = chain.insert_batch(owner, &specs, 5);
         chain.record_run(batch, "run").unwrap();
@@ -231,7 +229,7 @@ fn check_export_blocks(check_block: impl Fn(&Store, usize)) {
 
 #[test]
 fn only_a_duplicate_release_pays_a_job_again() {
-    let (mut chain, specs) = (create_chain(PROTOCOL_VERSION), create_specs(0..1));
+    let (mut chain, specs) = (create_chain(), create_specs(0..1));
     let [first, batch] = [5, 5].map(|payout| chain.insert_batch(SUBMITTER, &specs, payout));
     let id = JobId { batch, index: 0 };
     chain.complete_run(first, "run");
@@ -251,31 +249,8 @@ fn only_a_duplicate_release_pays_a_job_again() {
 }
 
 #[test]
-fn activation_indexes_exactly_what_version_3_has_paid() {
-    const BLOCK_JOB_COUNT: usize = VERSION_4_BLOCK_TURN_COUNT * TURN_JOB_COUNT;
-    let (mut chain, specs) = (create_chain(3), create_specs(0..BLOCK_JOB_COUNT + 2));
-    let (paid_specs, negative_specs) = specs.split_at(BLOCK_JOB_COUNT + 1);
-    let exported = [5, 5].map(|payout| chain.insert_batch(SUBMITTER, paid_specs, payout));
-    let negative = chain.insert_batch(SUBMITTER, negative_specs, u64::MAX);
-    let id = JobId { batch: negative, index: 0 };
-    assert!(chain.decide_payment(id, PaymentDecision::ReleaseDuplicate).is_err());
-    for batch in exported {
-        chain.decide_payment(JobId { batch, index: 0 }, PaymentDecision::Hold).unwrap();
-        chain.record_run(batch, "run").unwrap();
-    }
-    chain.activate_protocol(4);
-    assert_eq!(chain.record_run(exported[0], "run"), Err(Refusal::Duplicate));
-
-    let batch = chain.insert_batch(SUBMITTER, &specs, 5);
-    chain.record_run(negative, "run").unwrap();
-    chain.complete_run(batch, "run");
-    assert_eq!(chain.list_duplicate_indexes(batch), Vec::from_iter(1..=BLOCK_JOB_COUNT as u32));
-    assert_eq!(chain.list_rows::<DuplicatePayments>(&()).len(), BLOCK_JOB_COUNT);
-}
-
-#[test]
 fn a_run_of_release_0_4_0_leaves_a_tagged_payout_to_the_next_run() {
-    let mut chain = create_chain(5);
+    let mut chain = create_chain();
     let batch = chain.insert_batch(SUBMITTER, &create_specs(0..1), 0x4744_5433_7fff_ffff);
     let id = JobId { batch, index: 0 };
     chain.advance_blocks(1);
@@ -300,7 +275,7 @@ fn release_0_4_0_cannot_decode_the_payments_of_a_batch_that_has_paid_a_tagged_pa
     for (payout, expected) in
         [(0x7fff_fffe, true), (0x4744_5433_7fff_ffff, false), (0x4744_5433_ffff_ffff, false)]
     {
-        let mut chain = create_chain(5);
+        let mut chain = create_chain();
         let [batch, copy] =
             [0, 1].map(|_| chain.insert_batch(SUBMITTER, &create_specs(0..1), payout));
         chain.advance_blocks(1);
@@ -325,7 +300,7 @@ fn release_0_4_0_cannot_record_a_run_of_a_batch_that_excludes_it() {
     let field = "the client's protocol version".into();
     let refusal = Refusal::OutOfRange { field, value: 4, min: 5, max: 5 };
     for (payout, expected) in [(0x7fff_fffe, None), (0x4744_5433_7fff_ffff, Some(refusal))] {
-        let mut chain = create_chain(5);
+        let mut chain = create_chain();
         let batch = chain.insert_batch(SUBMITTER, &create_specs(0..1), payout);
         chain.advance_blocks(1);
         chain.complete_observed_run(batch);
@@ -336,7 +311,7 @@ fn release_0_4_0_cannot_record_a_run_of_a_batch_that_excludes_it() {
 #[test]
 #[should_panic(expected = "known issue old-client-run-precedes-exclusion")]
 fn release_0_4_0_cannot_record_a_run_while_the_check_that_excludes_it_is_pending() {
-    let mut chain = create_chain(5);
+    let mut chain = create_chain();
     let batch = chain.insert_batch(SUBMITTER, &create_specs(0..1), 0x4744_5433_7fff_ffff);
     chain.advance_blocks(1);
     let (name, observed_height) = ("new".into(), chain.height);
@@ -349,46 +324,6 @@ fn release_0_4_0_cannot_record_a_run_while_the_check_that_excludes_it_is_pending
         chain.get_row::<PaymentControls>(&JobId { batch, index: VERSION_4_EXCLUSION_INDEX });
     assert_eq!(control.decision, PaymentDecision::ExcludeVersion4Readers);
     assert!(!chain.is_run_published(batch, "old"), "known issue old-client-run-precedes-exclusion");
-}
-
-#[test]
-fn an_owner_cannot_send_the_decision_that_excludes_release_0_4_0() {
-    for protocol_version in [3, 4, 5] {
-        let mut chain = create_chain(protocol_version);
-        let id = JobId { batch: chain.insert_batch(SUBMITTER, &create_specs(0..1), 5), index: 0 };
-        let expected = match protocol_version {
-            5 => Refusal::OutOfRange { field: "decision".into(), value: 5, min: 0, max: 4 },
-            _ => Refusal::InactiveProtocol { version: 5 },
-        };
-        assert_eq!(
-            chain.decide_payment(id, PaymentDecision::ExcludeVersion4Readers),
-            Err(expected)
-        );
-    }
-}
-
-/// Only version 3 gives these bits a payout. Release 0.4.0 counts such a job as failed.
-#[test]
-fn a_run_of_version_4_neither_indexes_nor_moves_a_tagged_payout() {
-    let mut chain = create_chain(4);
-    let batch = chain.insert_batch(SUBMITTER, &create_specs(0..1), 0x4744_5433_7fff_ffff);
-    chain.advance_blocks(1);
-    chain.complete_run(batch, "run");
-    assert_eq!(chain.list_rows::<PaidJobs>(&SUBMITTER), []);
-    assert_eq!(chain.find_row::<PaymentControls>(&JobId { batch, index: 0 }), None);
-}
-
-#[test]
-fn release_0_3_0_cannot_decode_the_payments_of_a_batch_with_a_version_4_run() {
-    const VERSION_3_DECISION_COUNT: u8 = 3;
-    for (protocol_version, expected) in [(3, true), (4, false)] {
-        let mut chain = create_chain(protocol_version);
-        let batch = chain.insert_batch(SUBMITTER, &create_specs(0..1), 5);
-        chain.record_run(batch, "run").unwrap();
-        let controls = chain.list_rows::<PaymentControls>(&batch);
-        let is_decodable = controls.iter().all(|row| encode(&row.1)[0] < VERSION_3_DECISION_COUNT);
-        assert_eq!(is_decodable, expected, "version {protocol_version}");
-    }
 }
 
 /// Returns an exact copy of job 0, jobs 1 to 3 with another input, data file and program, and a
@@ -404,7 +339,7 @@ fn create_changed_specs(variant: u8) -> Vec<JobSpec> {
 
 #[test]
 fn a_changed_job_is_paid_again_only_under_a_new_event() {
-    let mut chain = create_chain(PROTOCOL_VERSION);
+    let mut chain = create_chain();
     let first = chain.insert_batch(SUBMITTER, &create_specs(0..5), 5);
     assert_eq!(chain.complete_observed_run(first), [0; 0]);
     let create_event = |name: &str| Some(BatchEvent::Named(name.into()));
@@ -425,7 +360,7 @@ fn a_changed_job_is_paid_again_only_under_a_new_event() {
 
 #[test]
 fn a_late_declaration_covers_earlier_runs_and_replaces_no_newer_one() {
-    let (mut chain, event) = (create_chain(PROTOCOL_VERSION), BatchEvent::Named("march".into()));
+    let (mut chain, event) = (create_chain(), BatchEvent::Named("march".into()));
     let [first, retry] =
         [1, 2].map(|variant| chain.insert_batch(SUBMITTER, &create_changed_specs(variant), 5));
     chain.complete_observed_run(first);
@@ -436,31 +371,12 @@ fn a_late_declaration_covers_earlier_runs_and_replaces_no_newer_one() {
 }
 
 #[test]
-fn activation_of_version_5_indexes_exactly_what_earlier_versions_have_paid() {
-    for protocol_version in [3, 4] {
-        let mut chain = create_chain(protocol_version);
-        let first = chain.insert_batch(SUBMITTER, &create_specs(0..3), 5);
-        let negative = chain.insert_batch(SUBMITTER, &create_specs(3..4), u64::MAX);
-        chain.decide_payment(JobId { batch: first, index: 2 }, PaymentDecision::Hold).unwrap();
-        [first, negative].into_iter().for_each(|batch| chain.record_run(batch, "run").unwrap());
-        assert!(chain.declare_event(first, BatchEvent::Named("march".into())).is_err());
-        chain.activate_protocol(5);
-        let retry = chain.insert_batch(SUBMITTER, &create_changed_specs(1), 5);
-        let expected = if protocol_version == 3 { &[0, 1, 3][..] } else { &[0, 1] };
-        assert_eq!(chain.complete_observed_run(retry), expected, "version {protocol_version}");
-    }
-}
-
-#[test]
 fn a_late_release_overrides_no_later_decision() {
     use PaymentDecision::*;
-    for (protocol_version, late_decision, expected) in [
-        (4, ReleaseDuplicate, ReleaseDuplicate),
-        (5, ReleaseDuplicate, Release),
-        (5, ReleaseUnverified, Release),
-        (5, Hold, Hold),
-    ] {
-        let mut chain = create_chain(protocol_version);
+    for (late_decision, expected) in
+        [(ReleaseDuplicate, Release), (ReleaseUnverified, Release), (Hold, Hold)]
+    {
+        let mut chain = create_chain();
         let batch = chain.insert_batch(SUBMITTER, &create_specs(0..1), 5);
         let (id, observed_height) = (JobId { batch, index: 0 }, chain.height);
         for decision in [Hold, Release] {
@@ -476,7 +392,7 @@ fn a_late_release_overrides_no_later_decision() {
 
 #[test]
 fn a_second_release_in_the_block_of_a_run_leaves_the_job_in_that_run() {
-    let mut chain = create_chain(PROTOCOL_VERSION);
+    let mut chain = create_chain();
     let id = JobId { batch: chain.insert_batch(SUBMITTER, &create_specs(0..1), 5), index: 0 };
     for decision in [PaymentDecision::Hold, PaymentDecision::Hold, PaymentDecision::Release] {
         chain.decide_payment(id, decision).unwrap();
@@ -496,7 +412,7 @@ fn a_second_release_in_the_block_of_a_run_leaves_the_job_in_that_run() {
 
 #[test]
 fn a_run_omits_what_became_payable_after_its_observed_height() {
-    let mut chain = create_chain(PROTOCOL_VERSION);
+    let mut chain = create_chain();
     let batch = chain.insert_batch(SUBMITTER, &create_specs(0..2), 5);
     let id = JobId { batch, index: 1 };
     chain.decide_payment(id, PaymentDecision::Hold).unwrap();
@@ -521,7 +437,7 @@ fn a_run_omits_what_became_payable_after_its_observed_height() {
 
 #[test]
 fn a_declaration_changes_no_run_that_is_already_queued() {
-    let mut chain = create_chain(PROTOCOL_VERSION);
+    let mut chain = create_chain();
     let [night, retry] =
         [1, 2].map(|variant| chain.insert_batch(SUBMITTER, &create_changed_specs(variant), 5));
     chain.declare_event(retry, BatchEvent::RetryOf(night)).unwrap();
@@ -542,7 +458,7 @@ fn an_event_does_not_answer_for_a_newer_batch_without_one() {
         (Some(BatchEvent::RetryOf(0)), &[0, 1, 2, 3]),
         (Some(create_event("april")), &[0]),
     ] {
-        let mut chain = create_chain(PROTOCOL_VERSION);
+        let mut chain = create_chain();
         let [night, undeclared, retry, next_night] = [1, 2, 3, 4]
             .map(|variant| chain.insert_batch(SUBMITTER, &create_changed_specs(variant), 5));
         chain.declare_event(night, create_event("march")).unwrap();
@@ -568,7 +484,7 @@ fn a_job_is_ambiguous_until_every_newer_payer_has_an_event() {
         (&[1, 3], &[0, 1, 2, 3]),
         (&[2, 3, 1], &[0]),
     ] {
-        let mut chain = create_chain(PROTOCOL_VERSION);
+        let mut chain = create_chain();
         let [night, ..] = [1, 2, 3, 4]
             .map(|variant| chain.insert_batch(SUBMITTER, &create_changed_specs(variant), 5));
         for batch in [2, 1, 3] {
@@ -591,7 +507,7 @@ fn a_job_is_ambiguous_until_every_newer_payer_has_an_event() {
 fn a_run_is_refused_if_its_event_has_changed_since_its_observed_height() {
     let create_event = |name: &str| BatchEvent::Named(name.into());
     for (batch, name, is_refused) in [(1, "april", true), (0, "april", true), (0, "march", false)] {
-        let mut chain = create_chain(PROTOCOL_VERSION);
+        let mut chain = create_chain();
         let [night, retry] =
             [1, 2].map(|variant| chain.insert_batch(SUBMITTER, &create_changed_specs(variant), 5));
         chain.declare_event(night, create_event("march")).unwrap();
@@ -610,7 +526,7 @@ fn a_run_is_refused_if_its_event_has_changed_since_its_observed_height() {
 
 #[test]
 fn a_batch_cannot_lose_its_named_event() {
-    let mut chain = create_chain(PROTOCOL_VERSION);
+    let mut chain = create_chain();
     let [night, undeclared, retry] =
         [1, 2, 3].map(|variant| chain.insert_batch(SUBMITTER, &create_changed_specs(variant), 5));
     for batch in [night, retry] {
@@ -629,7 +545,7 @@ fn a_batch_cannot_lose_its_named_event() {
 fn no_sequence_of_true_declarations_and_runs_pays_a_job_twice() {
     const BATCH_COUNT: usize = 4;
     for seed in 0..1500u32 {
-        let mut chain = create_chain(PROTOCOL_VERSION);
+        let mut chain = create_chain();
         for variant in 0..BATCH_COUNT as u8 {
             chain.insert_batch(SUBMITTER, &create_changed_specs(variant)[1..2], 5);
         }
@@ -691,7 +607,7 @@ fn no_sequence_of_true_declarations_and_runs_pays_a_job_twice() {
 
 #[test]
 fn a_duplicate_release_during_an_export_defers_only_duplicates() {
-    let (mut chain, specs) = (create_chain(PROTOCOL_VERSION), create_specs(0..3));
+    let (mut chain, specs) = (create_chain(), create_specs(0..3));
     let original = chain.insert_batch(SUBMITTER, &specs[..2], 5);
     let batch = chain.insert_batch(SUBMITTER, &specs, 5);
     chain.complete_observed_run(original);
@@ -716,17 +632,6 @@ fn a_duplicate_release_during_an_export_defers_only_duplicates() {
     assert_eq!(list_heights(&chain), [0, release_height, 0]);
 }
 
-#[test]
-fn under_version_4_every_release_moves_the_payable_height() {
-    let mut chain = create_chain(4);
-    let id = JobId { batch: chain.insert_batch(SUBMITTER, &create_specs(0..1), 5), index: 0 };
-    for allows_duplicate in [false, false, true, true] {
-        chain.advance_blocks(1);
-        chain.decide_payment(id, PaymentDecision::create_release(false, allows_duplicate)).unwrap();
-        assert_eq!(chain.get_row::<PaymentControls>(&id).height, chain.height);
-    }
-}
-
 fn create_rename(chain: &TestChain, batch: BatchNumber, name: &str, remaining: &[u32]) -> Action {
     let (event, observed_height) = (BatchEvent::Named(name.into()), chain.height);
     let separation = EventSeparation { remaining_batches: remaining.into(), unnamed_end_batch: 0 };
@@ -735,7 +640,7 @@ fn create_rename(chain: &TestChain, batch: BatchNumber, name: &str, remaining: &
 
 #[test]
 fn no_batch_joins_a_name_that_its_last_batch_has_left() {
-    let (mut chain, flood) = (create_chain(PROTOCOL_VERSION), BatchEvent::Named("flood".into()));
+    let (mut chain, flood) = (create_chain(), BatchEvent::Named("flood".into()));
     let [night, retry, second, third, late] =
         [(); 5].map(|()| chain.insert_batch(SUBMITTER, &create_specs(0..1), 5));
     chain.declare_event(retry, BatchEvent::RetryOf(night)).unwrap();
@@ -757,7 +662,7 @@ fn no_batch_joins_a_name_that_its_last_batch_has_left() {
 
 #[test]
 fn a_run_is_refused_if_a_payer_has_left_its_event_since_its_observed_height() {
-    let (mut chain, event) = (create_chain(PROTOCOL_VERSION), BatchEvent::Named("flood".into()));
+    let (mut chain, event) = (create_chain(), BatchEvent::Named("flood".into()));
     let [payer, batch] =
         [1, 2].map(|variant| chain.insert_batch(SUBMITTER, &create_changed_specs(variant), 5));
     [payer, batch].into_iter().for_each(|batch| chain.declare_event(batch, event.clone()).unwrap());
@@ -777,7 +682,7 @@ fn a_run_is_refused_if_a_payer_has_left_its_event_since_its_observed_height() {
 /// The estimates precede the retries and their runs, because one block can hold them all.
 #[test]
 fn the_estimate_of_a_declaration_covers_the_most_batches_that_it_can_update() {
-    let (mut chain, specs) = (create_chain(PROTOCOL_VERSION), create_specs(0..1));
+    let (mut chain, specs) = (create_chain(), create_specs(0..1));
     let batches = Vec::from_iter((0..513).map(|_| chain.insert_batch(SUBMITTER, &specs, 5)));
     let (moved, remaining) = batches.split_at(257);
     let [first_name, second_name] = ["a", "b"].map(|text| text.repeat(limits::MAX_NAME_BYTES));
@@ -807,8 +712,7 @@ fn the_estimate_of_a_declaration_covers_the_most_batches_that_it_can_update() {
 
 #[test]
 fn the_estimate_of_a_release_covers_the_rows_of_a_redundant_duplicate_release() {
-    let (mut chain, job_count) =
-        (create_chain(PROTOCOL_VERSION), limits::MAX_PAYMENT_CONTROL_COUNT);
+    let (mut chain, job_count) = (create_chain(), limits::MAX_PAYMENT_CONTROL_COUNT);
     let batch = chain.insert_batch(SUBMITTER, &create_specs(0..job_count), 5);
     let (job_indexes, decision) =
         (Vec::from_iter(0..job_count as u32), PaymentDecision::ReleaseDuplicate);

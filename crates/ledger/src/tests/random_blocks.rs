@@ -44,10 +44,6 @@ fn get_key(index: usize) -> PublicKey {
 }
 
 impl RandomChain {
-    pub fn new(protocol_version: u32, seed: u64) -> Self {
-        Self::from_genesis(Genesis { protocol_version, ..create_genesis(0) }, seed)
-    }
-
     /// Replaces the balances and some parameters of `genesis` with random ones.
     pub fn from_genesis(mut genesis: Genesis, seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
@@ -56,7 +52,7 @@ impl RandomChain {
         // This account can fund only a few bonds and deposits.
         genesis.balances.insert(get_key(0), Amount::from_units(random.random_range(1..3000)));
         let parameters = &mut genesis.parameters;
-        parameters.watch_cores *= u64::from(genesis.protocol_version >= 4);
+
         parameters.min_stride_steps = *[7, 16].choose(&mut random).unwrap();
         parameters.base_lease_blocks = random.random_range(4..20);
         parameters.verification_blocks = random.random_range(20..60);
@@ -69,7 +65,7 @@ impl RandomChain {
         });
         let histories = [truth.clone()].into_iter().chain(lies).collect();
         let mut chain = TestChain::new(genesis);
-        // A released version keeps its faults, such as two runs that share a task's row.
+
         chain.is_audited = false;
         Self {
             chain,
@@ -112,12 +108,7 @@ impl RandomChain {
                 let owners = [self.choose_account()].into();
                 Action::RegisterExecutor { slot_count, core_count, machine_version, owners }
             }
-            false
-                if role == Role::Watcher
-                    && machine_version == 3
-                    && self.chain.get_protocol_version() >= 5
-                    && self.random.random() =>
-            {
+            false if role == Role::Watcher && machine_version == 3 && self.random.random() => {
                 let tasks = self.chain.list_rows::<Tasks>(&()).into_iter();
                 let pending_jobs = tasks.map(|((_, job, _), _)| job).collect();
                 Action::RegisterWatcher { slot_count, core_count, machine_version, pending_jobs }
@@ -226,7 +217,7 @@ impl RandomChain {
                     SignedMove::sign(&self.chain.chain_id, key, refutation.key, content).signature;
                 action
             }
-            _ => history.plan_move(job, task, arity)?,
+            _ => return None,
         };
         Some((account, worker, action))
     }
@@ -247,8 +238,7 @@ impl RandomChain {
                 }
                 Action::Attest(statement)
             }
-            3 => Action::AcknowledgeShards { groups },
-            4 => Action::ReportMissingShards { groups },
+            3 | 4 => Action::AcknowledgeShards { groups },
             5 => Action::AcknowledgeData { manifest_id: create_manifest().compute_id() },
             6 => {
                 let (set_index, _) = self.chain.genesis.load_validators(&self.chain.state).unwrap();
@@ -299,8 +289,8 @@ impl RandomChain {
         actions
     }
 
-    /// Returns actions of version 5, and false attestations of a single validator.
-    pub fn create_additional_transactions(&mut self, has_version_5: bool) -> Vec<Transaction> {
+    /// Returns extensions, handovers, payments, and false attestations of a single validator.
+    pub fn create_additional_transactions(&mut self) -> Vec<Transaction> {
         let mut actions = Vec::new();
         let stride = self.chain.genesis.parameters.min_stride_steps;
         for ((job, target), _) in self.chain.list_rows::<Replays>(&()) {
@@ -314,40 +304,38 @@ impl RandomChain {
                 actions.push((FAULTY_VALIDATOR, Action::Attest(statement)));
             }
         }
-        if has_version_5 {
-            for (job, record) in self.chain.list_rows::<Jobs>(&()) {
-                if let Some(deadline_height) = record.window_deadline_height
-                    && !record.has_ended()
-                    && (job.batch % 5 == 0 || self.random.random_ratio(1, 20))
-                {
-                    actions.push((get_key(2), Action::ExtendWindow { job, deadline_height }));
-                }
+        for (job, record) in self.chain.list_rows::<Jobs>(&()) {
+            if let Some(deadline_height) = record.window_deadline_height
+                && !record.has_ended()
+                && (job.batch % 5 == 0 || self.random.random_ratio(1, 20))
+            {
+                actions.push((get_key(2), Action::ExtendWindow { job, deadline_height }));
             }
-            if let Some(handover) = self.chain.find_row::<Handovers>(&()) {
-                let signer = get_validator(self.random.random_range(0..5));
-                actions.push((signer, Action::ConfirmHandover { height: handover.height }));
-                actions.push((signer, Action::WaiveHandover { digest: handover.digest }));
-            }
-            if let Some((batch, record)) = self.choose_item(&self.chain.list_rows::<Batches>(&())) {
-                let (name, observed_height) =
-                    (format!("n{}", self.random.random_range(0..4)), self.chain.height - 1);
-                let original = self.random.random_range(0..=batch);
-                let choices = [
-                    Action::RecordObservedRun {
-                        batch,
-                        name: name.clone(),
-                        timestamp_s: 1,
-                        observed_height,
-                    },
-                    Action::DeclareEvent { batch, event: BatchEvent::Named(name), observed_height },
-                    Action::DeclareEvent {
-                        batch,
-                        event: BatchEvent::RetryOf(original),
-                        observed_height,
-                    },
-                ];
-                actions.push((record.owner, self.choose_item(&choices).unwrap()));
-            }
+        }
+        if let Some(handover) = self.chain.find_row::<Handovers>(&()) {
+            let signer = get_validator(self.random.random_range(0..5));
+            actions.push((signer, Action::ConfirmHandover { height: handover.height }));
+            actions.push((signer, Action::WaiveHandover { digest: handover.digest }));
+        }
+        if let Some((batch, record)) = self.choose_item(&self.chain.list_rows::<Batches>(&())) {
+            let (name, observed_height) =
+                (format!("n{}", self.random.random_range(0..4)), self.chain.height - 1);
+            let original = self.random.random_range(0..=batch);
+            let choices = [
+                Action::RecordObservedRun {
+                    batch,
+                    name: name.clone(),
+                    timestamp_s: 1,
+                    observed_height,
+                },
+                Action::DeclareEvent { batch, event: BatchEvent::Named(name), observed_height },
+                Action::DeclareEvent {
+                    batch,
+                    event: BatchEvent::RetryOf(original),
+                    observed_height,
+                },
+            ];
+            actions.push((record.owner, self.choose_item(&choices).unwrap()));
         }
         actions
             .into_iter()

@@ -270,11 +270,8 @@ fn devnet_requests_the_job_replay_within_80_seconds_of_a_challenge() {
 }
 
 /// Starts a job whose executor and verifier claim different wrong traces.
-fn start_two_lies(
-    protocol_version: u32,
-    wrong_steps: [u64; 2],
-) -> (TestChain, History, [Player; 2]) {
-    let mut genesis = Genesis { protocol_version, ..create_genesis(1) };
+fn start_two_lies(wrong_steps: [u64; 2]) -> (TestChain, History, [Player; 2]) {
+    let mut genesis = create_genesis(1);
     genesis.parameters.verification_blocks = 300;
     genesis.parameters.result_retention_blocks = 200;
     let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[WATCHER]);
@@ -285,33 +282,28 @@ fn start_two_lies(
 
 #[test]
 fn job_whose_claims_are_all_eliminated_is_replayed() {
-    for elimination_version in [3, 4, 5] {
-        let (mut chain, truth, _) = start_two_lies(elimination_version, [100, 100]);
-        chain.advance_blocks(chain.get_terms().game_blocks + 1);
-        chain.serve_replays(&truth);
-        chain.advance_blocks(400);
-        assert_eq!(chain.get_job().eliminated_claim_count, 2);
-        assert_eq!(chain.list_replay_targets().is_empty(), elimination_version < 5);
-        chain.activate_protocol(5);
-        assert_eq!(chain.list_replay_targets(), [ReplayTarget::Job]);
-        chain.serve_replays(&truth);
-        assert!(chain.assert_settles_to(&truth).is_verified);
-    }
+    let (mut chain, truth, _) = start_two_lies([100, 100]);
+    chain.advance_blocks(chain.get_terms().game_blocks + 1);
+    chain.serve_replays(&truth);
+    chain.advance_blocks(400);
+    assert_eq!(chain.get_job().eliminated_claim_count, 2);
+
+    assert_eq!(chain.list_replay_targets(), [ReplayTarget::Job]);
+    chain.serve_replays(&truth);
+    assert!(chain.assert_settles_to(&truth).is_verified);
 }
 
 #[test]
 fn eliminated_verifier_claim_does_not_close_the_window() {
-    for (elimination_version, is_replayed) in [(4, false), (4, true), (5, false), (5, true)] {
-        let (mut chain, truth, players) = start_two_lies(elimination_version, [200, 100]);
+    for is_replayed in [false, true] {
+        let (mut chain, truth, players) = start_two_lies([200, 100]);
         let (account, refutation) = chain.plan_refutations(&players).remove(0);
         chain.apply_action(account, refutation);
         assert!(matches!(chain.list_eliminations()[..], [None, Some(Evidence::Step { .. })]));
-        chain.activate_protocol(5);
+
         chain.advance_blocks(250);
         assert_eq!((chain.get_job().settlement, chain.get_job().checked_height), (None, None));
-        if elimination_version == 5 {
-            assert_eq!(chain.get_account(WATCHER).slashed, chain.get_terms().bond);
-        }
+        assert_eq!(chain.get_account(WATCHER).slashed, chain.get_terms().bond);
         if is_replayed {
             chain.serve_replays(&truth);
             chain.assert_settles_to(&truth);

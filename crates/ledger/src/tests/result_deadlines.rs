@@ -2,21 +2,19 @@
 
 use super::result_runs::{BAD_ROOT, GOOD_ROOT, RESULT_RETENTION_BLOCKS, Scenario};
 use super::support::{
-    EXECUTOR, JOB, SUBMITTER, TestChain, WATCHER, create_claim, create_range_refusal,
-    create_registration, create_shard_claim, get_validator, get_worker,
+    EXECUTOR, JOB, SUBMITTER, TestChain, WATCHER, create_claim, create_registration,
+    create_shard_claim, get_worker,
 };
-use crate::schema::{EncodingTimers, ReassignmentTimers, ResultDeadlines, ResultSweepCursor};
-use gerdt_types::tables::{Batches, Encodings, MissingShardReports, ResultRuns, Table, Workers};
-use gerdt_types::{
-    Action, Amount, Hash, Height, Lane, PROTOCOL_VERSION, Refusal, ReplayTarget, Role, Task,
-};
+use crate::schema::ResultDeadlines;
+use gerdt_types::tables::{Batches, Encodings, ResultRuns, Table, Workers};
+use gerdt_types::{Amount, Hash, Height, Lane, ReplayTarget, Role, Task};
 
 /// Three times `base_lease_blocks`.
 const PERIOD_BLOCKS: u64 = 60;
 
 /// Returns a job that the executor, with `executor_root`, and watcher 0 have claimed.
-fn start_claimed_job(protocol_version: u32, executor_root: u8) -> Scenario {
-    let mut scenario = Scenario::new(protocol_version);
+fn start_claimed_job(executor_root: u8) -> Scenario {
+    let mut scenario = Scenario::new();
     scenario.start_watcher(0);
     scenario.claim_as_executor(executor_root);
     scenario.claim_as_watcher(0).unwrap();
@@ -35,7 +33,7 @@ pub fn wait_for_lease(chain: &mut TestChain, final_height: Height) -> u64 {
 
 #[test]
 fn a_result_that_is_stored_before_finality_needs_no_deadline_and_expires() {
-    let mut scenario = start_claimed_job(PROTOCOL_VERSION, GOOD_ROOT);
+    let mut scenario = start_claimed_job(GOOD_ROOT);
     let chain = &mut scenario.chain;
     let fee = chain.get_terms().execution_fee;
     assert_eq!(chain.list_tasks(EXECUTOR), [Task::Store { number: 0 }]);
@@ -58,31 +56,20 @@ impl TestChain {
 }
 
 #[test]
-fn the_retention_counts_from_the_claim_in_version_4() {
-    let mut chain = start_claimed_job(4, GOOD_ROOT).chain;
-    chain.acknowledge_shards(&[0, 1, 2], 1);
-    chain.assert_expires_after(chain.get_row::<Encodings>(&0).created_height);
-}
-
-#[test]
 fn a_result_outlasts_a_wait_for_finality_that_exceeds_the_retention() {
-    for genesis_version in [4, 5] {
-        let mut chain = start_claimed_job(genesis_version, GOOD_ROOT).chain;
-        chain.acknowledge_shards(&[0, 1, 2], 1);
-        if genesis_version == 4 {
-            chain.activate_protocol(5);
-        }
-        chain.advance_congested_blocks(2 * RESULT_RETENTION_BLOCKS + 10, &Lane::ALL);
-        assert_eq!(chain.get_job().settlement, None);
-        let final_height = chain.wait_for_settlement().height;
-        assert_eq!(chain.list_earnings(), [chain.get_terms().execution_fee, Amount::ZERO]);
-        chain.assert_expires_after(final_height);
-    }
+    let mut chain = start_claimed_job(GOOD_ROOT).chain;
+    chain.acknowledge_shards(&[0, 1, 2], 1);
+
+    chain.advance_congested_blocks(2 * RESULT_RETENTION_BLOCKS + 10, &Lane::ALL);
+    assert_eq!(chain.get_job().settlement, None);
+    let final_height = chain.wait_for_settlement().height;
+    assert_eq!(chain.list_earnings(), [chain.get_terms().execution_fee, Amount::ZERO]);
+    chain.assert_expires_after(final_height);
 }
 
 #[test]
 fn an_unstored_result_is_leased_at_its_deadline_and_its_fee_does_not_move() {
-    let mut scenario = start_claimed_job(PROTOCOL_VERSION, GOOD_ROOT);
+    let mut scenario = start_claimed_job(GOOD_ROOT);
     let fee = scenario.chain.get_terms().execution_fee;
     let final_height = scenario.chain.wait_for_settlement().height;
     assert_eq!(wait_for_lease(&mut scenario.chain, final_height), PERIOD_BLOCKS + 3);
@@ -96,7 +83,7 @@ fn an_unstored_result_is_leased_at_its_deadline_and_its_fee_does_not_move() {
 #[test]
 fn the_upload_period_of_a_large_batch_starts_after_its_hold_period() {
     for (job_count, hold_blocks) in [(3200, 100), (40_000, 200)] {
-        let mut scenario = Scenario::new(PROTOCOL_VERSION);
+        let mut scenario = Scenario::new();
         let mut batch = scenario.chain.get_row::<Batches>(&JOB.batch);
         batch.spec.job_count = job_count;
         scenario.chain.state.insert(Batches::encode_key(&JOB.batch), gerdt_types::encode(&batch));
@@ -112,7 +99,7 @@ fn the_upload_period_of_a_large_batch_starts_after_its_hold_period() {
 
 #[test]
 fn a_result_that_a_replay_made_final_without_the_verifier_is_leased_at_its_deadline() {
-    let mut scenario = Scenario::new(PROTOCOL_VERSION);
+    let mut scenario = Scenario::new();
     let fee = scenario.chain.get_terms().execution_fee;
     scenario.claim_as_executor(GOOD_ROOT);
     scenario.settle_by_replay();
@@ -127,7 +114,7 @@ fn a_result_that_a_replay_made_final_without_the_verifier_is_leased_at_its_deadl
 #[test]
 fn the_verifier_stores_a_result_that_a_liar_has_committed_to_and_withholds() {
     for (executor_root, number) in [(GOOD_ROOT, 0), (BAD_ROOT, 1)] {
-        let mut scenario = Scenario::new(PROTOCOL_VERSION);
+        let mut scenario = Scenario::new();
         scenario.start_watcher(0);
         let mut lie = scenario.chain.create_trace(&scenario.truth);
         lie.checkpoints[0] = Hash([9; 32]);
@@ -149,7 +136,7 @@ fn the_verifier_stores_a_result_that_a_liar_has_committed_to_and_withholds() {
 
 #[test]
 fn a_late_upload_ends_the_lease_that_its_deadline_started() {
-    let mut scenario = start_claimed_job(PROTOCOL_VERSION, GOOD_ROOT);
+    let mut scenario = start_claimed_job(GOOD_ROOT);
     let chain = &mut scenario.chain;
     let final_height = chain.wait_for_settlement().height;
     wait_for_lease(chain, final_height);
@@ -162,7 +149,7 @@ fn a_late_upload_ends_the_lease_that_its_deadline_started() {
 
 #[test]
 fn the_deadline_doubles_while_a_watcher_claims_but_never_uploads() {
-    let mut scenario = start_claimed_job(PROTOCOL_VERSION, GOOD_ROOT);
+    let mut scenario = start_claimed_job(GOOD_ROOT);
     let final_height = scenario.chain.wait_for_settlement().height;
     let balance = scenario.chain.get_account(SUBMITTER).balance;
     // The later leases follow the pruning of the job.
@@ -179,7 +166,7 @@ fn the_deadline_doubles_while_a_watcher_claims_but_never_uploads() {
 #[test]
 fn the_lease_of_a_running_watcher_doubles_until_it_can_compute_the_result() {
     const RUN_BLOCKS: u64 = 300;
-    let mut scenario = start_claimed_job(PROTOCOL_VERSION, GOOD_ROOT);
+    let mut scenario = start_claimed_job(GOOD_ROOT);
     let (chain, watcher) = (&mut scenario.chain, get_worker(0));
     let final_height = chain.wait_for_settlement().height;
     wait_for_lease(chain, final_height);
@@ -197,7 +184,7 @@ fn the_lease_of_a_running_watcher_doubles_until_it_can_compute_the_result() {
 
 #[test]
 fn the_lease_of_a_dead_watcher_passes_to_another() {
-    let mut scenario = start_claimed_job(PROTOCOL_VERSION, GOOD_ROOT);
+    let mut scenario = start_claimed_job(GOOD_ROOT);
     let final_height = scenario.chain.wait_for_settlement().height;
     wait_for_lease(&mut scenario.chain, final_height);
     scenario.chain.advance_blocks(25);
@@ -207,7 +194,7 @@ fn the_lease_of_a_dead_watcher_passes_to_another() {
 
 #[test]
 fn a_verifier_without_a_commitment_replaces_a_stored_bad_encoding() {
-    let mut scenario = Scenario::new(PROTOCOL_VERSION);
+    let mut scenario = Scenario::new();
     scenario.start_watcher(0);
     scenario.claim_as_executor(BAD_ROOT);
     let chain = &mut scenario.chain;
@@ -221,7 +208,7 @@ fn a_verifier_without_a_commitment_replaces_a_stored_bad_encoding() {
 
 #[test]
 fn a_withheld_encoding_that_differs_from_the_stored_one_earns_no_fee_and_starts_no_lease() {
-    let mut scenario = start_claimed_job(PROTOCOL_VERSION, BAD_ROOT);
+    let mut scenario = start_claimed_job(BAD_ROOT);
     let chain = &mut scenario.chain;
     assert_eq!(chain.list_tasks(get_worker(0)), [Task::Store { number: 1 }]);
     chain.acknowledge_shards(&[0, 1, 2], 0b10);
@@ -235,7 +222,7 @@ fn a_withheld_encoding_that_differs_from_the_stored_one_earns_no_fee_and_starts_
 
 #[test]
 fn repeated_commitments_leave_a_verifier_one_encoding_and_one_task() {
-    let mut scenario = start_claimed_job(PROTOCOL_VERSION, GOOD_ROOT);
+    let mut scenario = start_claimed_job(GOOD_ROOT);
     let final_height = scenario.chain.wait_for_settlement().height;
     for root_byte in 2..5 {
         let chain = &mut scenario.chain;
@@ -246,41 +233,4 @@ fn repeated_commitments_leave_a_verifier_one_encoding_and_one_task() {
     assert_eq!(scenario.chain.list_rows::<Encodings>(&()).len(), 2);
     assert_eq!(scenario.chain.list_tasks(get_worker(0)), [Task::Store { number: 3 }]);
     scenario.assert_rows_expire();
-}
-
-#[test]
-fn a_report_of_missing_shards_is_refused() {
-    let mut chain = start_claimed_job(PROTOCOL_VERSION, GOOD_ROOT).chain;
-    let refusal: Refusal =
-        create_range_refusal("the protocol version", PROTOCOL_VERSION.into(), 3, 3);
-    let report = Action::ReportMissingShards { groups: vec![(0, 1)] };
-    chain.assert_refused(get_validator(0), report, refusal);
-}
-
-#[test]
-fn an_upload_that_is_pending_at_activation_is_leased_and_leaves_no_old_row() {
-    // Before finality, after it, after the pruning of the job, and after the fallback deadline.
-    for (block_count, is_reported) in [0, 50, 400, 700]
-        .into_iter()
-        .flat_map(|count| [false, true].map(|is_reported| (count, is_reported)))
-    {
-        let mut scenario = start_claimed_job(3, GOOD_ROOT);
-        let chain = &mut scenario.chain;
-        let fee = chain.get_terms().execution_fee;
-        chain.report_missing_shards(if is_reported { &[2, 3] } else { &[3] }, 1);
-        chain.advance_blocks(block_count);
-        chain.activate_protocol(4);
-        chain.advance_blocks(2);
-        let old_ids = [
-            EncodingTimers::ID,
-            ReassignmentTimers::ID,
-            MissingShardReports::ID,
-            ResultSweepCursor::ID,
-        ];
-        assert_eq!(chain.state.keys().find(|key| old_ids.contains(&key[0])), None);
-        let final_height = chain.wait_for_settlement().height;
-        wait_for_lease(chain, final_height);
-        scenario.assert_watcher_stores(0, 0);
-        assert_eq!(scenario.chain.list_earnings(), [fee, Amount::ZERO]);
-    }
 }

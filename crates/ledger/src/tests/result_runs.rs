@@ -1,8 +1,7 @@
 //! Each way in which a job becomes final while its verifier owes no upload.
 
 use super::support::*;
-use crate::ledger::Ledger;
-use crate::schema::{JobStates, ResultSweepCursor};
+use crate::schema::JobStates;
 
 pub const RESULT_RETENTION_BLOCKS: u64 = 4000;
 /// Twice the fallback deadline of the default job.
@@ -18,8 +17,8 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn new(protocol_version: u32) -> Self {
-        let mut genesis = Genesis { protocol_version, ..create_genesis(2) };
+    pub fn new() -> Self {
+        let mut genesis = create_genesis(2);
         genesis.parameters.result_retention_blocks = RESULT_RETENTION_BLOCKS;
         let (chain, truth) = TestChain::with_job(genesis, &create_result_program(300), &[WATCHER]);
         Self { chain, truth }
@@ -53,9 +52,7 @@ impl Scenario {
 
     /// Version 3 queues the verifier's run at finality, and version 4 one upload period later.
     fn wait_for_result_deadline(&mut self) {
-        if self.chain.genesis.protocol_version >= 4 {
-            self.chain.advance_blocks(self.chain.genesis.parameters.compute_upload_blocks() + 2);
-        }
+        self.chain.advance_blocks(self.chain.genesis.parameters.compute_upload_blocks() + 2);
     }
 
     /// Asserts that watcher `index` is told to run the job, and then to upload encoding `number`.
@@ -86,125 +83,91 @@ impl Scenario {
 }
 
 #[test]
-fn a_replay_before_the_claim_of_the_verifier_leaves_it_the_withheld_upload_and_its_fee() {
-    let mut scenario = Scenario::new(3);
+fn a_replay_before_the_claim_of_the_verifier_leaves_it_the_withheld_upload() {
+    let mut scenario = Scenario::new();
     let fee = scenario.chain.get_terms().execution_fee;
     scenario.claim_as_executor(GOOD_ROOT);
     scenario.settle_by_replay();
     let [executor_reward, _] = scenario.chain.list_earnings();
-    scenario.chain.report_missing_shards(&[2, 3], 1);
+    scenario.wait_for_result_deadline();
     scenario.start_watcher(0);
     scenario.assert_watcher_stores(0, 0);
-    assert_eq!(scenario.chain.list_earnings(), [executor_reward, fee]);
+    assert_eq!(scenario.chain.list_earnings(), [executor_reward + fee, Amount::ZERO]);
 }
 
 #[test]
 fn a_late_verifier_takes_no_fee_from_an_executor_that_uploads() {
-    for protocol_version in [3, PROTOCOL_VERSION] {
-        let mut scenario = Scenario::new(protocol_version);
-        scenario.claim_as_executor(GOOD_ROOT);
-        scenario.chain.wait_for_settlement();
-        scenario.wait_for_result_deadline();
-        scenario.start_watcher(0);
-        scenario.claim_as_watcher(0).unwrap();
-        let chain = &mut scenario.chain;
-        // Under version 4 the deadline has passed, so both upload.
-        let task = (protocol_version >= 4).then_some(Task::Store { number: 0 });
-        assert_eq!(chain.list_tasks(get_worker(0)), task.as_slice());
-        chain.acknowledge_shards(&[0, 1, 2], 1);
-        assert_eq!(chain.list_earnings(), [chain.get_terms().execution_fee, Amount::ZERO]);
-        assert!(!chain.wait_for_settlement().is_verified);
-    }
+    let mut scenario = Scenario::new();
+    scenario.claim_as_executor(GOOD_ROOT);
+    scenario.chain.wait_for_settlement();
+    scenario.wait_for_result_deadline();
+    scenario.start_watcher(0);
+    scenario.claim_as_watcher(0).unwrap();
+    let chain = &mut scenario.chain;
+    // The deadline has passed, so both upload.
+    let task = [Task::Store { number: 0 }];
+    assert_eq!(chain.list_tasks(get_worker(0)), task);
+    chain.acknowledge_shards(&[0, 1, 2], 1);
+    assert_eq!(chain.list_earnings(), [chain.get_terms().execution_fee, Amount::ZERO]);
+    assert!(!chain.wait_for_settlement().is_verified);
 }
 
 #[test]
 fn a_verifier_without_funds_for_a_bond_replaces_a_bad_encoding_after_its_deadline() {
-    for protocol_version in [3, 4, PROTOCOL_VERSION] {
-        let mut scenario = Scenario::new(protocol_version);
-        let amount = scenario.chain.get_account(WATCHER).balance - Amount(100);
-        scenario.chain.apply_action(WATCHER, Action::Transfer { recipient: SUBMITTER, amount });
-        scenario.claim_as_executor(BAD_ROOT);
-        scenario.chain.acknowledge_shards(&[0, 1, 2], 1);
-        scenario.start_watcher(0);
-        if protocol_version >= 5 {
-            // The confirmation needs no funds (S8), so it replaces the bad encoding at once.
-            let mut scenario = scenario.clone();
-            scenario.claim_as_watcher(0).unwrap();
-            assert!(scenario.chain.wait_for_settlement().is_verified);
-            assert_eq!(scenario.chain.list_tasks(get_worker(0)), [Task::Store { number: 1 }]);
-            scenario.chain.acknowledge_shards(&[0, 1, 2], 1 << 1);
-            assert!(scenario.chain.is_stored(1));
-        } else {
-            assert!(matches!(scenario.claim_as_watcher(0), Err(Refusal::InsufficientFunds { .. })));
-        }
-        scenario.chain.wait_for_settlement();
-        scenario.wait_for_result_deadline();
-        scenario.start_watcher(0);
-        scenario.assert_watcher_stores(0, 1);
-    }
+    let mut scenario = Scenario::new();
+    let amount = scenario.chain.get_account(WATCHER).balance - Amount(100);
+    scenario.chain.apply_action(WATCHER, Action::Transfer { recipient: SUBMITTER, amount });
+    scenario.claim_as_executor(BAD_ROOT);
+    scenario.chain.acknowledge_shards(&[0, 1, 2], 1);
+    scenario.start_watcher(0);
+    // The confirmation needs no funds (S8), so it replaces the bad encoding at once.
+    let mut confirmed = scenario.clone();
+    confirmed.claim_as_watcher(0).unwrap();
+    assert!(confirmed.chain.wait_for_settlement().is_verified);
+    assert_eq!(confirmed.chain.list_tasks(get_worker(0)), [Task::Store { number: 1 }]);
+    confirmed.chain.acknowledge_shards(&[0, 1, 2], 1 << 1);
+    assert!(confirmed.chain.is_stored(1));
+
+    scenario.chain.wait_for_settlement();
+    scenario.wait_for_result_deadline();
+    scenario.start_watcher(0);
+    scenario.assert_watcher_stores(0, 1);
 }
 
 #[test]
 fn another_watcher_stores_the_result_when_a_replay_eliminates_every_claim() {
-    for protocol_version in [3, PROTOCOL_VERSION] {
-        let mut scenario = Scenario::new(protocol_version);
-        let lie = scenario.chain.create_trace(&scenario.truth.forge_run(100, 300, 1));
-        let false_claim = create_shard_claim(JOB, &lie, 4, GOOD_ROOT);
-        scenario.start_watcher(0);
-        scenario.chain.apply_action(EXECUTOR, false_claim.clone());
-        scenario.chain.submit_worker_action(WATCHER, get_worker(0), false_claim).unwrap();
-        scenario.settle_by_replay();
-        scenario.wait_for_result_deadline();
-        assert_eq!(scenario.chain.list_eliminations(), [Some(Evidence::JobReplay); 3]);
-        scenario.start_watcher(1);
-        // The lie has the right result, whose encoding only version 4 keeps.
-        scenario.assert_watcher_stores(1, (protocol_version < 4).into());
-    }
+    let mut scenario = Scenario::new();
+    let lie = scenario.chain.create_trace(&scenario.truth.forge_run(100, 300, 1));
+    let false_claim = create_shard_claim(JOB, &lie, 4, GOOD_ROOT);
+    scenario.start_watcher(0);
+    scenario.chain.apply_action(EXECUTOR, false_claim.clone());
+    scenario.chain.submit_worker_action(WATCHER, get_worker(0), false_claim).unwrap();
+    scenario.settle_by_replay();
+    scenario.wait_for_result_deadline();
+    assert_eq!(scenario.chain.list_eliminations(), [Some(Evidence::JobReplay); 3]);
+    scenario.start_watcher(1);
+    // The lie has the right result, so its encoding stays.
+    scenario.assert_watcher_stores(1, 0);
 }
 
 #[test]
 fn a_verifier_whose_claim_had_no_usable_commitment_runs_the_job_again() {
     for shard_count in [None, Some(100)] {
-        let mut scenario = Scenario::new(3);
+        let mut scenario = Scenario::new();
         let trace = scenario.chain.create_trace(&scenario.truth);
         let claim = shard_count.map(|count| create_shard_claim(JOB, &trace, count, GOOD_ROOT));
         scenario.claim_as_executor(BAD_ROOT);
         scenario.chain.apply_action(WATCHER, claim.unwrap_or(create_claim(JOB, &trace)));
         assert!(scenario.chain.wait_for_settlement().is_verified);
+        scenario.wait_for_result_deadline();
         scenario.start_watcher(0);
         scenario.assert_watcher_stores(0, 1);
     }
 }
 
 #[test]
-fn the_upload_of_a_dead_watcher_passes_to_another_after_the_job_is_pruned() {
-    // The last encoding is the watcher's own, and is abandoned before the first reassignment.
-    for (executor_root, reported_bits, delay_blocks, number) in [
-        (GOOD_ROOT, 0, REASSIGNMENT_BLOCKS, 0),
-        (GOOD_ROOT, 0b01, REASSIGNMENT_BLOCKS, 0),
-        (BAD_ROOT, 0b10, 220, 2),
-    ] {
-        let mut scenario = Scenario::new(3);
-        scenario.start_watcher(0);
-        let due_height = scenario.chain.height + delay_blocks;
-        scenario.claim_as_executor(executor_root);
-        scenario.claim_as_watcher(0).unwrap();
-        if reported_bits != 0 {
-            scenario.chain.report_missing_shards(&[2, 3], reported_bits);
-        }
-        scenario.start_watcher(1);
-        scenario.chain.advance_to_height(due_height);
-        assert_eq!(scenario.chain.list_tasks(get_worker(1)), []);
-        scenario.chain.advance_blocks(3);
-        // Anyone can send the dead watcher's claim again.
-        assert_eq!(scenario.claim_as_watcher(0), Err(Refusal::JobSettled(JOB)));
-        scenario.assert_watcher_stores(1, number);
-    }
-}
-
-#[test]
 fn repeated_commitments_leave_a_verifier_one_encoding() {
-    let mut scenario = Scenario::new(3);
+    let mut scenario = Scenario::new();
     scenario.claim_as_executor(GOOD_ROOT);
     for root_byte in 1..=3 {
         scenario.start_watcher(0);
@@ -220,134 +183,67 @@ fn repeated_commitments_leave_a_verifier_one_encoding() {
 
 #[test]
 fn only_the_leasing_watcher_commits_and_only_to_the_final_trace() {
-    for protocol_version in [3, PROTOCOL_VERSION] {
-        let mut scenario = Scenario::new(protocol_version);
-        scenario.claim_as_executor(BAD_ROOT);
-        scenario.settle_by_replay();
-        scenario.wait_for_result_deadline();
-        scenario.start_watcher(0);
-        scenario.start_watcher(1);
-        let (claim, worker, sybil) =
-            (scenario.create_claim(GOOD_ROOT), get_worker(0), get_sybil(1));
-        let Scenario { chain, truth } = &mut scenario;
-        chain.apply_action(sybil, Action::AuthorizeWorker { worker, is_authorized: true });
-        for (account, signer) in
-            [(sybil, sybil), (sybil, worker), (EXECUTOR, EXECUTOR), (WATCHER, get_worker(1))]
-        {
-            let outcome = chain.submit_worker_action(account, signer, claim.clone());
-            assert_eq!(outcome, Err(Refusal::JobSettled(JOB)));
-        }
-        let outcome = chain.submit_worker_action(
-            WATCHER,
-            worker,
-            create_claim(JOB, &chain.create_trace(truth)),
-        );
-        assert_eq!(outcome, Err(create_range_refusal("shard_count", 0, 2, 8)));
-
-        let lie = chain.create_trace(&truth.forge_run(100, 300, 1));
-        chain.submit_worker_action(WATCHER, worker, create_shard_claim(JOB, &lie, 4, 3)).unwrap();
-        assert_eq!(chain.list_tasks(worker), []);
-        assert_eq!(chain.list_rows::<Encodings>(&()).len(), 1);
-        assert_eq!(chain.get_account(WATCHER).bonded, Amount::ZERO);
+    let mut scenario = Scenario::new();
+    scenario.claim_as_executor(BAD_ROOT);
+    scenario.settle_by_replay();
+    scenario.wait_for_result_deadline();
+    scenario.start_watcher(0);
+    scenario.start_watcher(1);
+    let (claim, worker, sybil) = (scenario.create_claim(GOOD_ROOT), get_worker(0), get_sybil(1));
+    let Scenario { chain, truth } = &mut scenario;
+    chain.apply_action(sybil, Action::AuthorizeWorker { worker, is_authorized: true });
+    for (account, signer) in
+        [(sybil, sybil), (sybil, worker), (EXECUTOR, EXECUTOR), (WATCHER, get_worker(1))]
+    {
+        let outcome = chain.submit_worker_action(account, signer, claim.clone());
+        assert_eq!(outcome, Err(Refusal::JobSettled(JOB)));
     }
+    let outcome =
+        chain.submit_worker_action(WATCHER, worker, create_claim(JOB, &chain.create_trace(truth)));
+    assert_eq!(outcome, Err(create_range_refusal("shard_count", 0, 2, 8)));
+
+    let lie = chain.create_trace(&truth.forge_run(100, 300, 1));
+    chain.submit_worker_action(WATCHER, worker, create_shard_claim(JOB, &lie, 4, 3)).unwrap();
+    assert_eq!(chain.list_tasks(worker), []);
+    assert_eq!(chain.list_rows::<Encodings>(&()).len(), 1);
+    assert_eq!(chain.get_account(WATCHER).bonded, Amount::ZERO);
 }
 
 #[test]
 fn a_settled_job_is_leased_after_unsettled_ones_and_again_when_its_lease_expires() {
-    for protocol_version in [3, PROTOCOL_VERSION] {
-        let mut scenario = Scenario::new(protocol_version);
-        scenario.claim_as_executor(BAD_ROOT);
-        scenario.settle_by_replay();
-        scenario.wait_for_result_deadline();
-        let program = scenario.chain.get_row::<JobSpecs>(&JOB).program;
-        let mut busy_chain = scenario.chain.clone();
-        busy_chain.submit_batch(&[create_job_spec(0, program, 1)], &[WATCHER]);
-        busy_chain.apply_action(WATCHER, create_registration(Role::Watcher, 1, 1));
-        busy_chain.advance_blocks(1);
-        assert_eq!(busy_chain.list_rows::<Tasks>(&WATCHER)[0].0.1.batch, 1);
+    let mut scenario = Scenario::new();
+    scenario.claim_as_executor(BAD_ROOT);
+    scenario.settle_by_replay();
+    scenario.wait_for_result_deadline();
+    let program = scenario.chain.get_row::<JobSpecs>(&JOB).program;
+    let mut busy_chain = scenario.chain.clone();
+    busy_chain.submit_batch(&[create_job_spec(0, program, 1)], &[WATCHER]);
+    busy_chain.apply_action(WATCHER, create_registration(Role::Watcher, 1, 1));
+    busy_chain.advance_blocks(1);
+    assert_eq!(busy_chain.list_rows::<Tasks>(&WATCHER)[0].0.1.batch, 1);
 
-        scenario.start_watcher(0);
-        scenario.start_watcher(1);
-        scenario.chain.advance_blocks(25);
-        if protocol_version >= 4 {
-            // The late lease has suspended the idle watcher too, which registers again (S4).
-            scenario.start_watcher(1);
-        }
-        scenario.assert_watcher_stores(1, 1);
-    }
+    scenario.start_watcher(0);
+    scenario.start_watcher(1);
+    scenario.chain.advance_blocks(25);
+    // The late lease has suspended the idle watcher too, which registers again (S4).
+    scenario.start_watcher(1);
+    scenario.assert_watcher_stores(1, 1);
 }
 
 #[test]
 fn the_run_of_a_verifier_without_watchers_ends_with_the_retention() {
-    for protocol_version in 3..=PROTOCOL_VERSION {
-        let mut scenario = Scenario::new(protocol_version);
-        scenario.claim_as_executor(GOOD_ROOT);
-        if protocol_version >= 5 {
-            let final_height = scenario.chain.wait_for_settlement().height;
-            scenario.chain.advance_to_height(final_height + RESULT_RETENTION_BLOCKS);
-        } else {
-            scenario.chain.advance_blocks(RESULT_RETENTION_BLOCKS);
-        }
-        assert_eq!(scenario.chain.find_row::<ResultRuns>(&JOB), Some(()));
-        scenario.chain.advance_blocks(2);
-        if protocol_version >= 4 {
-            assert_eq!(scenario.chain.find_row::<ResultRuns>(&JOB), None);
-            // The last deadline counts from finality, and starts no run.
-            let final_height = scenario.chain.wait_for_settlement().height;
-            scenario.chain.advance_to_height(final_height + RESULT_RETENTION_BLOCKS + 2);
-        }
-        scenario.chain.assert_no_storage_rows();
-        assert!(scenario.chain.find_row::<JobStates>(&JOB).is_none());
-    }
-}
-
-impl TestChain {
-    /// Leaves the settled jobs without runs, as version 2 did, and starts the sweep, as release
-    /// 0.3.0 does when it activates version 3.
-    fn restore_version_2_settlements(&mut self) {
-        let mut ledger = Ledger::new(&self.genesis, &self.state, self.height).unwrap();
-        for (id, _) in self.list_rows::<Jobs>(&()) {
-            let mut job = ledger.load_job(id).unwrap();
-            job.state.end_runs(&[]);
-            ledger.save_job(job).unwrap();
-        }
-        ledger.put_row::<ResultSweepCursor>(&(), &JobId { batch: 0, index: 0 });
-        let changes = ledger.into_changes();
-        commit_changes(&mut self.state, changes);
-        assert_eq!(self.list_rows::<ResultRuns>(&()), []);
-    }
-}
-
-#[test]
-fn the_sweep_starts_the_run_of_a_job_that_version_2_settled() {
-    let mut scenario = Scenario::new(3);
-    scenario.claim_as_executor(BAD_ROOT);
-    scenario.settle_by_replay();
-    scenario.chain.restore_version_2_settlements();
-    scenario.start_watcher(0);
+    let mut scenario = Scenario::new();
+    scenario.claim_as_executor(GOOD_ROOT);
+    let final_height = scenario.chain.wait_for_settlement().height;
+    scenario.chain.advance_to_height(final_height + RESULT_RETENTION_BLOCKS);
+    assert_eq!(scenario.chain.find_row::<ResultRuns>(&JOB), Some(()));
     scenario.chain.advance_blocks(2);
-    scenario.assert_watcher_stores(0, 1);
+    assert_eq!(scenario.chain.find_row::<ResultRuns>(&JOB), None);
+    // The last deadline counts from finality, and starts no run.
+    let final_height = scenario.chain.wait_for_settlement().height;
+    scenario.chain.advance_to_height(final_height + RESULT_RETENTION_BLOCKS + 2);
+    scenario.chain.assert_no_storage_rows();
+    assert!(scenario.chain.find_row::<JobStates>(&JOB).is_none());
 }
 
-#[test]
-fn the_sweep_that_release_0_3_0_started_spreads_over_blocks_and_misses_no_job() {
-    const JOB_COUNT: usize = 600;
-    let Scenario { mut chain, truth } = Scenario::new(3);
-    let program = chain.get_row::<JobSpecs>(&JOB).program;
-    let specs = Vec::from_iter((0..JOB_COUNT).map(|index| create_job_spec(index, program, 1000)));
-    chain.is_audited = false;
-    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1000, 1000));
-    chain.submit_batch(&specs, &[WATCHER]);
-    chain.advance_blocks(1);
-    for (id, _) in chain.list_rows::<Jobs>(&()) {
-        chain.apply_action(EXECUTOR, create_claim(id, &chain.create_trace(&truth)));
-    }
-    chain.wait_for_settlement();
-    chain.restore_version_2_settlements();
-    for expected_count in [256, 512, JOB_COUNT + 1] {
-        chain.advance_blocks(1);
-        assert_eq!(chain.list_rows::<ResultRuns>(&()).len(), expected_count);
-    }
-    assert_eq!(chain.find_row::<ResultSweepCursor>(&()), None);
-    chain.assert_invariants();
-}
+impl TestChain {}

@@ -24,26 +24,24 @@ struct Simulation {
     random: ChaCha8Rng,
     /// The history of every job.
     truth: History,
-    activation_height: Height,
+
     /// The planted fault: the watcher ignores the runs that start after finality (R8).
     skips_settled_jobs: bool,
     /// The only live watcher. Those with a lower index are dead.
     watcher_index: usize,
     is_watcher_paused: bool,
-    are_reports_suppressed: bool,
+
     transactions: Vec<Transaction>,
 }
 
 impl Simulation {
     fn new(seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let protocol_version = random.random_range(1..=4);
-        let mut genesis = Genesis { protocol_version, ..create_genesis(8) };
+
+        let mut genesis = create_genesis(8);
         genesis.parameters.base_lease_blocks = 5;
         genesis.parameters.verification_blocks = *[30, 200].choose(&mut random).unwrap();
         genesis.parameters.retention_blocks = *[5, 300].choose(&mut random).unwrap();
-        // Activation does not reach the jobs that are already pruned.
-        let activation_height = random.random_range(1..=genesis.parameters.retention_blocks);
         let (mut chain, elf) = (TestChain::new(genesis), create_result_program(100));
         let create_spec = |index| create_job_spec(index, hash_program(&elf), 1000);
         let specs = Vec::from_iter((0..JOB_COUNT).map(create_spec));
@@ -52,11 +50,10 @@ impl Simulation {
         Self {
             chain,
             truth: History::execute_job(&elf, &specs[0]),
-            activation_height,
             skips_settled_jobs: false,
             watcher_index: 0,
             is_watcher_paused: random.random(),
-            are_reports_suppressed: random.random(),
+
             random,
             transactions: Vec::new(),
         }
@@ -159,9 +156,6 @@ impl Simulation {
         for (number, encoding) in self.chain.list_rows::<Encodings>(&()) {
             if encoding.stored_height.is_none() && encoding.shards.root.0[0] == BAD_ROOT {
                 self.upload_result(number);
-            } else if encoding.awaits_first_uploader() && !self.are_reports_suppressed {
-                let groups = vec![(0, 1 << number)];
-                self.send_validator_actions(Action::ReportMissingShards { groups });
             }
         }
     }
@@ -170,10 +164,6 @@ impl Simulation {
         match self.chain.height < HEALING_HEIGHT {
             true => self.inject_fault(),
             false => self.is_watcher_paused = false,
-        }
-        if self.chain.height == self.activation_height {
-            let action = Action::ActivateProtocol { version: PROTOCOL_VERSION };
-            self.send_action(get_validator(0), get_validator(0), action);
         }
         self.run_adversary();
         self.run_validators();

@@ -1,7 +1,6 @@
-//! Changes of parameters, caps and default owners (V5), and the fields that version 4 adds to a genesis.
+//! Changes of parameters, caps and default owners (V5).
 
 use super::support::*;
-use crate::validate_genesis;
 
 fn create_change(chain: &TestChain) -> RuleChange {
     let (index, parameters) = chain.genesis.load_parameters(&chain.state).unwrap();
@@ -47,21 +46,17 @@ fn a_quorum_changes_the_terms_of_later_jobs_once() {
 }
 
 #[test]
-fn a_withdrawal_is_no_approval_from_version_5_on() {
-    for (protocol_version, expected_index, expected_repeat) in
-        [(4, 1, Err(Refusal::Duplicate)), (5, 0, Ok(()))]
-    {
-        let mut chain = TestChain::new(Genesis { protocol_version, ..create_genesis(0) });
-        let (withdrawal, mut change) = (create_change(&chain), create_change(&chain));
-        change.parameters.watch_cores += 1;
-        for index in 0..3 {
-            approve_change(&mut chain, index, &change).unwrap();
-            assert_eq!(approve_change(&mut chain, index, &change), expected_repeat);
-            approve_change(&mut chain, index, &withdrawal).unwrap();
-        }
-        assert_eq!(chain.list_rows::<RuleApprovals>(&()), []);
-        assert_eq!(create_change(&chain), RuleChange { index: expected_index, ..withdrawal });
+fn a_withdrawal_is_no_approval() {
+    let mut chain = TestChain::new(create_genesis(0));
+    let (withdrawal, mut change) = (create_change(&chain), create_change(&chain));
+    change.parameters.watch_cores += 1;
+    for index in 0..3 {
+        approve_change(&mut chain, index, &change).unwrap();
+        assert_eq!(approve_change(&mut chain, index, &change), Ok(()));
+        approve_change(&mut chain, index, &withdrawal).unwrap();
     }
+    assert_eq!(chain.list_rows::<RuleApprovals>(&()), []);
+    assert_eq!(create_change(&chain), withdrawal);
 }
 
 #[test]
@@ -135,14 +130,6 @@ fn the_chain_id_covers_every_field_that_a_genesis_may_have() {
     variants[1].program_caps.insert(Hash([1; 32]), 1);
     for variant in &variants {
         assert_ne!(variant.compute_chain_id(), genesis.compute_chain_id());
-    }
-    variants[1].parameters.watch_cores = 0;
-    for variant in variants {
-        let result = validate_genesis(&Genesis { protocol_version: 3, ..variant });
-        assert!(matches!(
-            result,
-            Err(crate::GenesisError::InvalidField(Refusal::OutOfRange { max: 0, .. }))
-        ));
     }
 }
 

@@ -737,11 +737,11 @@ fn a_whole_replay_returns_a_held_penalty() {
     chain.certify_statement(&statement);
     chain.apply_action(executor, create_registration(Role::Executor, 1, 1));
     run_executors(&mut chain, 1, 2000);
-    assert!(chain.get_job_state(JOB).overrun.0.unwrap().held_penalty.is_some());
+    assert!(chain.get_job_state(JOB).overrun.unwrap().held_penalty.is_some());
 
     let (trace_digest, terminal_state) = (truth.compute_digest(), truth.terminal_state.into());
     chain.certify_statement(&ReplayStatement::Job { job: JOB, trace_digest, terminal_state });
-    assert!(chain.get_job_state(JOB).overrun.0.unwrap().held_penalty.is_none());
+    assert!(chain.get_job_state(JOB).overrun.unwrap().held_penalty.is_none());
     chain.assert_invariants();
 }
 

@@ -199,7 +199,7 @@ impl Simulation {
             let penalties = self.chain.list_rows::<Penalties>(&EXECUTOR);
             let is_penalty_held = |index| {
                 let state = self.chain.find_job_state(get_job_id(index));
-                let penalty = state.and_then(|state| state.overrun.0?.held_penalty);
+                let penalty = state.and_then(|state| state.overrun?.held_penalty);
                 penalty.is_some_and(|penalty| penalty.account == EXECUTOR)
             };
             if penalties.iter().any(|((_, _, job), _)| job.batch == HONEST_BATCH)

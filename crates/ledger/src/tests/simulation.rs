@@ -304,7 +304,7 @@ impl Simulation {
         let claim = claims.find(|claim| {
             claim.account == WATCHER || (claim.account == EXECUTOR && !self.is_verifier)
         });
-        let admission = self.chain.get_job_state(id).admission.0.unwrap();
+        let admission = self.chain.get_job_state(id).admission;
         let extension_blocks =
             u64::from(admission.extension_count) * 2 * admission.base_window_blocks;
         let bound =

@@ -6,8 +6,7 @@ use super::support::{
 };
 use gerdt_types::tables::Batches;
 use gerdt_types::{
-    AccountId, Action, Amount, EntryKind, Genesis, Issuance, JobId, Refusal, Statement,
-    hash_program,
+    AccountId, Action, Amount, EntryKind, Issuance, JobId, Refusal, Statement, hash_program,
 };
 
 impl TestChain {
@@ -48,24 +47,6 @@ fn funds_for_one_night_settle_payouts_of_many_times_that() {
     let execution_fees = chain.load_statement(SUBMITTER).get_total(EntryKind::TotalExecutionFees);
     assert_eq!(execution_fees, chain.get_account(EXECUTOR).earnings);
     [SUBMITTER, EXECUTOR].into_iter().for_each(|account| chain.assert_reconciles(account));
-}
-
-#[test]
-fn activation_returns_earlier_payouts_and_records_earlier_execution_fees() {
-    let genesis = Genesis { protocol_version: 3, ..create_genesis(0) };
-    let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[]);
-    let fee = chain.get_terms().execution_fee;
-    chain.claim_history(EXECUTOR, &truth);
-    chain.wait_for_settlement();
-    let statement = chain.load_statement(SUBMITTER);
-    let totals = [EntryKind::TotalPayouts, EntryKind::UnrecordedOut];
-    assert_eq!(totals.map(|kind| statement.get_total(kind)), [PAYOUT, fee]);
-
-    chain.activate_protocol(4);
-    let account = chain.get_account(SUBMITTER);
-    assert_eq!(account.balance + account.fees_paid, INITIAL_BALANCE - fee);
-    assert_eq!(chain.load_statement(SUBMITTER).get_total(EntryKind::TotalExecutionFees), fee);
-    chain.assert_reconciles(SUBMITTER);
 }
 
 #[test]

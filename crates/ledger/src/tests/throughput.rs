@@ -162,8 +162,7 @@ fn create_chain(account_count: usize) -> (TestChain, Vec<AccountId>) {
         validator.rpc_url = format!("http://{}:7601", validator.name);
     }
     genesis.balances.extend(accounts.iter().map(|&account| (account, INITIAL_BALANCE)));
-    genesis.protocol_version =
-        read_setting("GERDT_PROTOCOL_VERSION", PROTOCOL_VERSION.into()) as u32;
+
     genesis.parameters.base_lease_blocks = 1000;
     // One account in six is a watcher with 16 cores. Fewer cores would lengthen the windows (C6).
     genesis.parameters.watch_cores = account_count as u64 / 6 * 16;
@@ -297,9 +296,7 @@ fn store_and_memory_agree_after_a_night() {
     let encodings = chain.list_rows::<Encodings>(&());
     assert_eq!(encodings.iter().filter(|row| row.1.stored_height.is_some()).count(), job_count);
     // A mispredicted state or a row per timer would break no other test.
-    if chain.genesis.protocol_version >= 4
-        && chain.height < chain.genesis.parameters.retention_blocks
-    {
+    if chain.height < chain.genesis.parameters.retention_blocks {
         for (table_id, max_count) in [(JobStates::ID, 3), (Timers::ID, 2), (AccountClaims::ID, 0)] {
             let write_count = store.counts.0[usize::from(table_id)][Counter::Writes as usize].get();
             assert!(write_count <= max_count * job_count, "table {table_id}: {write_count} writes");

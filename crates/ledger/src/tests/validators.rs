@@ -116,16 +116,6 @@ fn set_that_could_halt_the_chain_is_never_approved() {
     }
 }
 
-#[test]
-fn drained_heights_follow_their_validators_in_version_3() {
-    let genesis =
-        Genesis { protocol_version: 3, validators: create_set(&[0, 1, 2, 3]), ..create_genesis(0) };
-    let mut chain = TestChain::new(genesis);
-    chain.advance_to_height(8);
-    chain.end_epoch(&[3, 4, 1, 2]);
-    assert_eq!(chain.get_row::<LaneHeights>(&())[0], [7, 0, 5, 6]);
-}
-
 /// Validators 0 and 3 to 6 could hold a challenge. The other two and the Byzantine 0 are a quorum
 /// of the successor, so their watermarks from before the switch must not count after it.
 #[test]
@@ -248,21 +238,14 @@ impl TestChain {
 }
 
 #[test]
-fn a_lower_quorum_adopts_standing_approvals_once_from_version_5_on() {
-    for (protocol_version, expected) in [(4, (0, None)), (5, (1, Some(Amount(5))))] {
-        let genesis = Genesis::clone(&create_chain(&[0, 1, 2, 3, 4]).0.genesis);
-        let mut chain = TestChain::new(Genesis { protocol_version, ..genesis });
-        let approvals = create_other_approvals(&chain);
-        chain.apply_approvals(&[0, 1, 2], &approvals);
-        for seeds in [[0, 1, 2, 3], [0, 1, 2, 5]] {
-            chain.end_epoch(&seeds);
-            assert_eq!(chain.get_adoptions(), expected);
-        }
-        if protocol_version == 4 {
-            chain.activate_protocol(5);
-            chain.apply_approvals(&[0], &approvals);
-            assert_eq!(chain.get_adoptions(), (1, Some(Amount(5))));
-        }
+fn a_lower_quorum_adopts_standing_approvals_once() {
+    let genesis = Genesis::clone(&create_chain(&[0, 1, 2, 3, 4]).0.genesis);
+    let mut chain = TestChain::new(genesis);
+    let approvals = create_other_approvals(&chain);
+    chain.apply_approvals(&[0, 1, 2], &approvals);
+    for seeds in [[0, 1, 2, 3], [0, 1, 2, 5]] {
+        chain.end_epoch(&seeds);
+        assert_eq!(chain.get_adoptions(), (1, Some(Amount(5))));
     }
 }
 

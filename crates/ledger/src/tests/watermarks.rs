@@ -1,17 +1,17 @@
 //! Which watermarks count, and when (T4).
 
 use super::support::{
-    ALL_DRAINED, EXECUTOR, TestChain, create_genesis, create_program, create_range_refusal,
-    create_validators, get_validator,
+    EXECUTOR, TestChain, create_genesis, create_program, create_range_refusal, create_validators,
+    get_validator,
 };
 use crate::has_deadline_between;
 use gerdt_types::tables::LaneHeights;
 use gerdt_types::{Action, Genesis, Height, JobStatus, Refusal, Watermark, get_encoded_length};
 
 /// Returns a chain with a claim, and its window's deadline.
-fn start_window(protocol_version: u32, validator_count: usize) -> (TestChain, Height) {
+fn start_window(validator_count: usize) -> (TestChain, Height) {
     let validators = create_validators(validator_count);
-    let genesis = Genesis { protocol_version, validators, ..create_genesis(0) };
+    let genesis = Genesis { validators, ..create_genesis(0) };
     let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[]);
     chain.claim_history(EXECUTOR, &truth);
     let deadline = chain.get_job().window_deadline_height.unwrap();
@@ -21,7 +21,7 @@ fn start_window(protocol_version: u32, validator_count: usize) -> (TestChain, He
 #[test]
 fn a_deadline_expires_in_the_next_block_at_a_quorum_of_watermarks() {
     for (validator_count, quorum_count) in [(1, 1), (4, 3), (6, 5), (100, 67)] {
-        let (mut chain, deadline) = start_window(4, validator_count);
+        let (mut chain, deadline) = start_window(validator_count);
         while chain.height <= deadline {
             chain.end_vouched_block(0..validator_count);
         }
@@ -35,7 +35,7 @@ fn a_deadline_expires_in_the_next_block_at_a_quorum_of_watermarks() {
 
 #[test]
 fn a_watermark_is_free_and_must_be_new_current_and_from_a_validator() {
-    let (mut chain, _) = start_window(4, 4);
+    let (mut chain, _) = start_window(4);
     chain.advance_to_height(10);
     assert_eq!(get_encoded_length(&chain.create_watermark(0, [0; 4])), 143);
     let create_action = |set_index, final_height, end_height| {
@@ -58,7 +58,7 @@ fn a_watermark_is_free_and_must_be_new_current_and_from_a_validator() {
 
 #[test]
 fn a_watermark_is_due_only_if_it_passes_a_deadline() {
-    let (mut chain, deadline) = start_window(4, 4);
+    let (mut chain, deadline) = start_window(4);
     chain.advance_blocks(1);
     for (old, new, expected) in [
         ([0; 4], [deadline; 4], false),
@@ -68,25 +68,4 @@ fn a_watermark_is_due_only_if_it_passes_a_deadline() {
     ] {
         assert_eq!(has_deadline_between(&chain.state, &old, &new), Ok(expected));
     }
-}
-
-#[test]
-fn activation_keeps_the_inclusion_heights_and_ends_the_effect_of_drained_bits() {
-    let (mut chain, deadline) = start_window(3, 4);
-    let watermark = chain.create_watermark(0, [1; 4]);
-    assert_eq!(chain.check_transaction(&watermark), Err(Refusal::InactiveProtocol { version: 4 }));
-    chain.advance_to_height(deadline + 1);
-    let signer = get_validator(0);
-    let activation =
-        chain.create_transaction(signer, signer, Action::ActivateProtocol { version: 4 });
-    chain.end_block(chain.get_proposer(), ALL_DRAINED, vec![activation]);
-    assert_eq!(chain.get_row::<LaneHeights>(&()), [(); 4].map(|()| vec![deadline; 4]));
-    for _ in 0..8 {
-        let mut block = chain.create_block(chain.get_proposer(), ALL_DRAINED, Vec::new());
-        block.transactions.truncate(2);
-        chain.commit_block(crate::apply_block(&chain.genesis, &chain.state, &block).unwrap());
-    }
-    assert_eq!(chain.get_job().status, JobStatus::Claimed);
-    chain.end_vouched_block([3]);
-    assert_eq!(chain.get_job().status, JobStatus::Final);
 }

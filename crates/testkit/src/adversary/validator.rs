@@ -132,7 +132,9 @@ impl ValidatorHooks for ByzantineValidator {
     }
 
     fn is_censored(&self, transaction: &Transaction, lane: Lane) -> bool {
-        if transaction.body.action.is_move() && self.behavior.move_delay_blocks.is_some() {
+        if matches!(transaction.body.action, gerdt_types::Action::Refute(_))
+            && self.behavior.move_delay_blocks.is_some()
+        {
             let mut held_moves = self.held_moves.lock();
             held_moves.push_back((None, transaction.clone()));
             held_moves.truncate(MAX_HELD_MOVE_COUNT);

@@ -1,6 +1,6 @@
 //! Key encoding. It preserves order, so a table scan returns rows sorted by their typed key.
 
-use crate::{Game, Hash, Interval, JobId, PublicKey, ReplayTarget, Role, TaskKey};
+use crate::{Hash, JobId, PublicKey, ReplayTarget, Role, TaskKey};
 
 /// A component of a state key. No encoding is a prefix of another encoding of the same type.
 pub trait KeyPart: Sized {
@@ -68,7 +68,7 @@ macro_rules! tuple_key_parts {
 
 integer_key_parts!(u8, u16, u32, u64);
 struct_key_parts!(Hash { 0 }, PublicKey { 0 }, JobId { batch, index });
-struct_key_parts!(Interval { start, end }, Game { defender, interval });
+
 tuple_key_parts!((), (A 0, B 1), (A 0, B 1, C 2), (A 0, B 1, C 2, D 3));
 
 impl KeyPart for Role {
@@ -85,7 +85,7 @@ impl KeyPart for TaskKey {
     fn write_key(&self, output: &mut Vec<u8>) {
         match *self {
             Self::Execute => 0u8.write_key(output),
-            Self::Move(game) => (1u8, game).write_key(output),
+
             Self::SupplyState { segment_index } => (2u8, segment_index).write_key(output),
             Self::Store => 3u8.write_key(output),
             Self::Play { claim, opponent } => (4u8, claim, opponent).write_key(output),
@@ -95,7 +95,7 @@ impl KeyPart for TaskKey {
     fn read_key(input: &mut &[u8]) -> Option<Self> {
         match u8::read_key(input)? {
             0 => Some(Self::Execute),
-            1 => read_part(input).map(Self::Move),
+
             2 => Some(Self::SupplyState { segment_index: read_part(input)? }),
             3 => Some(Self::Store),
             4 => Some(Self::Play { claim: read_part(input)?, opponent: read_part(input)? }),

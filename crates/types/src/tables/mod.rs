@@ -101,8 +101,6 @@ define_tables! {
     Replays = 18: (JobId, ReplayTarget) => Replay;
     /// The submitters (second) that may name an account (first) as a verifier.
     SubmitterAuthorizations = 19: (AccountId, AccountId) => ();
-    /// Total final payouts by batch owner and [`hash_name`] of the beneficiary, up to version 3.
-    BeneficiaryPayouts = 20: (AccountId, Hash) => Amount;
     /// The payment runs from before protocol version 4, which pay every job that they cover.
     Version3PaymentRuns = 40: (BatchNumber, Hash) => PaymentRun;
     /// The `end_height` of each batch's latest payment run.
@@ -147,8 +145,6 @@ define_tables! {
     DataUploads = 55: Hash => storage::DataUpload;
     /// Stored data files by [`storage::hash_data_commitment`].
     DataFiles = 56: Hash => storage::DataManifest;
-    /// Before version 4, the reports of missing shards by group index: a bitmap per holder index.
-    MissingShardReports = 57: u64 => Vec<u64>;
     /// The settled jobs that a verifier still has to run, in order to store their result (R8).
     ResultRuns = 58: JobId => ();
     /// The handover to the set in [`HandoverValidators`] (R11).
@@ -229,21 +225,18 @@ define_tables! {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Game, Interval, encode};
+    use crate::encode;
 
     #[test]
     fn task_keys_round_trip_in_order() {
-        let game = Game { defender: 1, interval: Interval { start: 255, end: 256 } };
         let mut keys = Vec::new();
         for index in [0, 255, 256, u32::MAX] {
-            for task in
-                [TaskKey::Execute, TaskKey::Move(game), TaskKey::SupplyState { segment_index: 0 }]
-            {
+            for task in [TaskKey::Execute, TaskKey::SupplyState { segment_index: 0 }] {
                 keys.push((PublicKey([7; 32]), JobId { batch: 1, index }, task));
             }
         }
         assert!(keys.iter().map(Tasks::encode_key).is_sorted());
-        let task = Task::Dissect { game };
+        let task = Task::Store { number: 1 };
         for key in keys {
             let row = (Tasks::encode_key(&key), encode(&task));
             assert!(Tasks::get_prefix_range(&key.0).contains(&row.0));

@@ -6,11 +6,8 @@ use gerdt_store::{MemoryDisk, Store, StoreConfig};
 use gerdt_types::{certificate::ConsensusKey, *};
 
 /// Creates the application of a validator whose consensus does not run.
-fn create_application<E: Runtime>(context: &E, protocol_version: u32) -> LedgerApplication<E> {
-    let mut genesis = Genesis { protocol_version, ..create_genesis(&[[1, 2]]) };
-    if protocol_version < 4 {
-        genesis.parameters.watch_cores = 0;
-    }
+fn create_application<E: Runtime>(context: &E) -> LedgerApplication<E> {
+    let genesis = create_genesis(&[[1, 2]]);
     let consensus = ConsensusConfig {
         genesis: genesis.into(),
         operator_key: SecretKey::from_seed(get_validator_seed(0)),
@@ -70,54 +67,20 @@ fn a_child_is_judged_on_the_state_of_a_parent_that_is_not_final() {
         assert_eq!(node.get_executed_state().get_root(), state.root);
     };
     run_on_tokio(directory.path(), async |context| {
-        let scenario = run_scenario(create_application(&context, PROTOCOL_VERSION));
+        let scenario = run_scenario(create_application(&context));
         tokio::time::timeout(Duration::from_secs(120), scenario).await.unwrap();
     })
     .unwrap();
 }
 
-/// The release of the active version cannot decode such a block, so it could never pass it.
 #[test]
-fn a_block_with_an_action_of_a_later_version_gets_no_vote_until_an_ancestor_activates_it() {
-    let watermark = Watermark { set_index: 0, final_height: 0, end_heights: [1; 4] };
-    for (version, action) in
-        [(4, Action::Watermark(watermark)), (5, Action::ConfirmHandover { height: 0 })]
+fn a_block_beyond_the_cost_limit_gets_no_vote() {
+    for (upload_count, chunk_count, expected) in
+        [(8, 33, true), (1000, 33, false), (1000, u32::MAX, false)]
     {
         let directory = tempfile::tempdir().unwrap();
         run_on_tokio(directory.path(), async |context| {
-            let application = create_application(&context, version - 1);
-            let sign = |action| sign_action(application.node.get_genesis(), 0, 0, action);
-            let (transaction, activation) =
-                (sign(action), sign(Action::ActivateProtocol { version }));
-            let genesis_block = Arc::new(Block::create_genesis(application.node.get_chain_id()));
-            let state = genesis_block.header.state;
-            let verify_child = async |parent: &Arc<Block>, transactions: &[&Transaction]| {
-                let transactions = transactions.iter().copied().cloned().collect();
-                application
-                    .verify(create_child(parent, state, transactions), vec![parent.clone()])
-                    .await
-            };
-            assert!(!verify_child(&genesis_block, &[&transaction]).await);
-            assert!(!verify_child(&genesis_block, &[&activation, &transaction]).await);
-            assert!(verify_child(&genesis_block, &[&activation]).await);
-
-            let parent = create_child(&genesis_block, state, vec![activation]);
-            assert!(verify_child(&parent, &[&transaction]).await);
-            application.finalize(parent.clone(), None).await.unwrap();
-            assert!(verify_child(&create_child(&parent, state, Vec::new()), &[&transaction]).await);
-        })
-        .unwrap();
-    }
-}
-
-#[test]
-fn since_version_5_a_block_beyond_the_cost_limit_gets_no_vote() {
-    for (version, upload_count, chunk_count, expected) in
-        [(5, 8, 33, true), (5, 1000, 33, false), (5, 1000, u32::MAX, false), (4, 1000, 33, true)]
-    {
-        let directory = tempfile::tempdir().unwrap();
-        run_on_tokio(directory.path(), async |context| {
-            let application = create_application(&context, version);
+            let application = create_application(&context);
             let uploads = (0..upload_count).map(|salt| {
                 let (program, bytes) = (hash_value("program", &salt), vec![0]);
                 let action = Action::UploadProgram { program, chunk_index: 32, chunk_count, bytes };

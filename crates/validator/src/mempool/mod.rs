@@ -18,7 +18,7 @@ mod saved;
 mod selection;
 #[cfg(test)]
 mod tests;
-mod v3;
+
 mod watermarks;
 
 pub(crate) use selection::Selection;
@@ -99,8 +99,8 @@ impl Mempool {
         store: Arc<Store>,
         hooks: Arc<dyn ValidatorHooks>,
     ) -> Result<Self, StorageError> {
-        let (state, mut pool) = (store.get_snapshot(), TransactionPool::new(LANE_CAPACITY_BYTES));
-        pool.has_watermarks = genesis.load_protocol_version(&state)? >= 4;
+        let (state, pool) = (store.get_snapshot(), TransactionPool::new(LANE_CAPACITY_BYTES));
+
         let interval_ms = genesis.parameters.block_interval_ms.max(MIN_TICK_INTERVAL_MS);
         let half_window_ms = genesis
             .parameters

@@ -61,8 +61,6 @@ pub struct TransactionPool {
     pub lane_syncs: [LaneSync; 4],
     /// The transactions that peers have fetched. It halves at each tick.
     pub fetched_count: usize,
-    /// Whether the executed state is of protocol version 4 or later.
-    pub has_watermarks: bool,
     lane_capacity_bytes: [usize; 4],
     lanes: [LaneQueue; 4],
     entries: HashMap<Hash, Box<Entry>>,
@@ -80,7 +78,7 @@ impl TransactionPool {
             tick: 0,
             lane_syncs: Lane::ALL.map(|_| LaneSync::Lost { tick: 0 }),
             fetched_count: 0,
-            has_watermarks: false,
+
             lane_capacity_bytes,
             lanes: Default::default(),
             entries: HashMap::new(),
@@ -189,7 +187,7 @@ impl TransactionPool {
 
     /// Returns whether a client's challenge that does not fit in `lane` waits on disk instead.
     pub fn has_disk_backlog(&self, lane: Lane) -> bool {
-        self.has_watermarks && matches!(lane, Lane::Challenge | Lane::Dispute)
+        matches!(lane, Lane::Challenge | Lane::Dispute)
     }
 
     /// Notes that `lane` had no memory for a valid transaction. A saved challenge holds the

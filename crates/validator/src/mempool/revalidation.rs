@@ -96,7 +96,7 @@ impl Mempool {
         new_state: Snapshot,
     ) -> Result<(), StorageError> {
         *state = new_state;
-        pool.has_watermarks = self.genesis.load_protocol_version(state)? >= 4;
+
         let checked_state = RecordingState::new(state.clone());
         let checker = Checker::new(&self.genesis, &checked_state)?;
         let entries = Lane::ALL.into_iter().flat_map(|lane| pool.list_lane_by_age(lane));

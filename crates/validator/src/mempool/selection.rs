@@ -2,12 +2,12 @@
 //!
 //! A leader normally judges its transactions on the state after the block's ancestors. If it has
 //! not computed that state in time, it uses the verdicts of the executed state. The ledger skips a
-//! transaction that has become invalid, so only the bits of version 3 need care: see [`Candidate::lane`].
+//! transaction that has become invalid.
 
 use super::budget::RefusalBudget;
 use super::pool::{Entry, TransactionPool};
 use super::read_set::RecordingState;
-use super::{Checker, Contents, LANE_PRIORITY, Mempool, collect_jobs, v3};
+use super::{Checker, Contents, LANE_PRIORITY, Mempool, collect_jobs};
 use gerdt_ledger::estimate_base_cost_us;
 use gerdt_store::Snapshot;
 use gerdt_types::limits::{LANE_RESERVED_BYTES, MAX_BLOCK_BYTES};
@@ -86,10 +86,9 @@ impl Mempool {
     ) -> Result<Selection, StorageError> {
         let ids = ancestors.iter().flat_map(|block| self.compute_ids(&block.transactions));
         let included_ids = HashSet::from_iter(ids);
-        let Contents { state, pool, watermarks, .. } = &mut *self.contents.lock();
+        let Contents { pool, watermarks, .. } = &mut *self.contents.lock();
         let (mut lanes, is_truncated) = list_candidates(pool, checker, &included_ids, ancestors)?;
 
-        let parameters = &self.genesis.parameters;
         let mut watermarks = watermarks.select_transactions(checker, &included_ids)?;
         let mut free_bytes =
             MAX_BLOCK_BYTES - watermarks.iter().map(get_encoded_length).sum::<usize>();
@@ -112,20 +111,13 @@ impl Mempool {
             }
         }
 
-        let mut permitted_bits = [true; 4];
-        if self.genesis.load_protocol_version(state)? <= 3 {
-            let mut remaining = lanes.iter().flat_map(|lane| &lane.remaining);
-            let has_unknown_lane = remaining.any(|candidate| candidate.lane.is_none());
-            permitted_bits =
-                v3::list_permitted_bits(pool, parameters, ancestors.len(), has_unknown_lane);
-        }
         let mut remaining = lanes.each_ref().map(|lane| lane.remaining.len());
         remaining[Lane::Dispute as usize] += usize::from(is_truncated);
-        let drained = std::array::from_fn(|index| permitted_bits[index] && remaining[index] == 0);
+        let drained = std::array::from_fn(|index| remaining[index] == 0);
         tracing::debug!(
             selected = ?lanes.each_ref().map(|lane| lane.selected.len()),
             ?remaining,
-            ?permitted_bits,
+
             watermark_count = watermarks.len(),
             lag_blocks = ancestors.len(),
             is_checked = checker.is_some(),
@@ -146,18 +138,10 @@ impl Mempool {
     }
 }
 
-struct Candidate<'a> {
-    entry: &'a Entry,
-    /// The lane after the ancestors. It is unknown for a claim on a job on which an unapplied
-    /// ancestor has a transaction: that may have made it a challenge. Leaving such a claim out
-    /// clears every bit.
-    lane: Option<Lane>,
-}
-
 #[derive(Default)]
 struct LaneCandidates<'a> {
     selected: Vec<&'a Entry>,
-    remaining: Vec<Candidate<'a>>,
+    remaining: Vec<&'a Entry>,
     /// The estimated execution time of `selected`.
     cost_us: u64,
     budget: RefusalBudget,
@@ -180,7 +164,7 @@ impl LaneCandidates<'_> {
     ) -> Result<usize, StorageError> {
         let mut used_bytes = 0;
         for candidate in std::mem::take(&mut self.remaining) {
-            let entry @ Entry { item, .. } = candidate.entry;
+            let entry @ Entry { item, .. } = candidate;
             let allows_check = self.budget.allows_check(entry);
             if self.budget.is_group_exhausted(entry) || !(allows_check || self.is_space_reserved) {
                 self.remaining.push(candidate);
@@ -201,7 +185,7 @@ impl LaneCandidates<'_> {
             if has_capacity {
                 used_bytes += item.size_bytes;
                 self.cost_us += cost_us;
-                self.selected.push(candidate.entry);
+                self.selected.push(candidate);
             } else {
                 self.remaining.push(candidate);
             }
@@ -226,15 +210,11 @@ fn list_candidates<'a>(
         .filter(|entry| matches!(entry.transaction.body.action, Action::Claim { .. }));
     let mut new_lanes = HashMap::new();
     for Entry { transaction, item, verdict, .. } in claims {
-        let lane = match checker {
-            // A job that is challenged stays so (C4).
-            _ if verdict.lane == Lane::Dispute => continue,
-            Some(checker) => Some(
-                checker.check_transaction(transaction, &item.id)?.as_ref().unwrap_or(verdict).lane,
-            ),
-            None => None,
-        };
-        new_lanes.insert(item.id, lane);
+        // A job that is challenged stays so.
+        if let Some(checker) = checker.filter(|_| verdict.lane != Lane::Dispute) {
+            let new_verdict = checker.check_transaction(transaction, &item.id)?;
+            new_lanes.insert(item.id, new_verdict.as_ref().unwrap_or(verdict).lane);
+        }
     }
     let mut lanes: [LaneCandidates; 4] = Default::default();
     // In this order, a job's further challenges queue behind the other jobs' transactions.
@@ -242,10 +222,8 @@ fn list_candidates<'a>(
     let others = [Lane::General, Lane::Challenge, Lane::Claim].map(|lane| pool.list_lane(lane));
     let others = others.into_iter().flatten().filter(is_pending);
     for entry in disputes.by_ref().take(MAX_DISPUTE_CANDIDATE_COUNT).chain(others) {
-        let lane = new_lanes.get(&entry.item.id).copied().unwrap_or(Some(entry.verdict.lane));
-        lanes[lane.unwrap_or(entry.verdict.lane) as usize]
-            .remaining
-            .push(Candidate { entry, lane });
+        let lane = new_lanes.get(&entry.item.id).copied().unwrap_or(entry.verdict.lane);
+        lanes[lane as usize].remaining.push(entry);
     }
     Ok((lanes, disputes.next().is_some()))
 }

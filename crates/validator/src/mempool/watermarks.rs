@@ -100,9 +100,9 @@ impl Mempool {
     ) -> Result<Option<PendingReceipt>, StorageError> {
         let height = {
             let contents = self.contents.lock();
-            let is_active = self.genesis.load_protocol_version(&contents.state)? >= 4;
+
             // A challenge from before a restart has no known height, but holds every watermark.
-            let height = self.saved.find_admission_height(id).filter(|_| is_active);
+            let height = self.saved.find_admission_height(id);
             height.map(|height| height.unwrap_or(contents.state.get_height() + 1))
         };
         let Some(height) = height else { return Ok(None) };
@@ -117,11 +117,8 @@ impl Mempool {
         let is_valid = matches!(body.action, Action::Watermark(_))
             && body.signer.verify_digest(&id, &transaction.signature);
         if is_valid && !self.hooks.is_censored(&transaction, Lane::General) {
-            let Contents { state, pool, watermarks, .. } = &mut *self.contents.lock();
-            // A lagging leader includes it unchecked, and under version 3 that block gets no vote.
-            if pool.has_watermarks {
-                watermarks.pending.insert(body.signer, (state.get_height(), id, transaction));
-            }
+            let Contents { state, watermarks, .. } = &mut *self.contents.lock();
+            watermarks.pending.insert(body.signer, (state.get_height(), id, transaction));
         }
         is_valid
     }
@@ -136,8 +133,8 @@ impl Mempool {
         let contents = &mut *self.contents.lock();
         let (state, final_height) = (&contents.state, contents.state.get_height());
         let (set_index, validators) = self.genesis.load_validators(state)?;
-        let is_active = self.genesis.load_protocol_version(state)? >= 4;
-        let Some(index) = validators.find_index(&key.get_public_key()).filter(|_| is_active) else {
+
+        let Some(index) = validators.find_index(&key.get_public_key()) else {
             return Ok(None);
         };
         let mut watermark =

@@ -22,7 +22,6 @@ mod scrub;
 mod shard_log;
 mod shard_store;
 mod uploads;
-mod v3;
 
 pub(crate) use data_files::DataFileStore;
 pub use repair_planner::{RepairPlan, RepairPlanner};
@@ -42,7 +41,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use std::{convert::Infallible, io, num::NonZeroU32, time::Duration};
 use tokio::runtime::{Builder, Runtime};
@@ -96,8 +95,6 @@ struct Service {
     shard_window: Arc<Semaphore>,
     shard_reservations: Reservations,
     result_reservations: Reservations,
-    /// Set when an upload is delayed or refused, which restarts version 3's upload periods.
-    was_congested: AtomicBool,
     /// The results that this process has sent to their holders.
     dispersal_count: AtomicU64,
     shards: ShardStore,
@@ -127,7 +124,7 @@ pub(crate) fn start_storage(
         shard_window: Semaphore::new(uploads::SHARD_WINDOW_BYTES).into(),
         shard_reservations: Reservations::default(),
         result_reservations: Reservations::default(),
-        was_congested: AtomicBool::default(),
+
         dispersal_count: AtomicU64::default(),
         shards: ShardStore::open(open_disk("shards")?).context("cannot open the shard log")?,
         data_files: DataFileStore::open(open_disk("data_files")?)?.into(),
@@ -140,7 +137,7 @@ pub(crate) fn start_storage(
     runtime.spawn(async move {
         let error = tokio::select! {
             error = run_until_fault(|| run_acknowledgement(&service)) => error,
-            error = run_until_fault(|| v3::run_deadlines(&service)) => error,
+
             error = run_until_fault(|| repair::run_repair(&service)) => error,
             error = run_until_fault(|| data_replication::run_replication(&service)) => error,
             error = run_until_fault(|| scrub::run_scrub(&service)) => error,
@@ -211,10 +208,6 @@ impl Service {
             .entry(account)
             .or_insert_with(|| Semaphore::new(ACCOUNT_DOWNLOAD_COUNT).into())
             .clone()
-    }
-
-    fn record_congestion(&self) {
-        self.was_congested.store(true, Ordering::Relaxed);
     }
 
     /// Returns the time that `repair_mib_per_s` allots to a download of `size_bytes`.

@@ -13,10 +13,7 @@ use crate::rpc::{
     wait_for_min_height,
 };
 use axum::routing::{MethodRouter, post};
-use axum::{
-    Extension, Router, extract::Request, http::StatusCode, middleware::map_response,
-    response::Response,
-};
+use axum::{Extension, Router, extract::Request, http::StatusCode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::storage::{
     CHUNK_DOWNLOAD_PATH, CHUNK_UPLOAD_PATH, ChunkId, ChunkUpload, DATA_CHUNK_BYTES, EncodingNumber,
@@ -108,13 +105,6 @@ impl StorageRequest for ShardUpload {
 
 pub(super) fn create_routes(service: Arc<Service>, runtime: Handle) -> Router {
     let context = (service.clone(), runtime);
-    // This also sees the bodies that are refused before they reach a handler.
-    let record_refusal = move |response: Response| {
-        if response.status().is_server_error() || response.status() == StatusCode::REQUEST_TIMEOUT {
-            service.record_congestion();
-        }
-        std::future::ready(response)
-    };
     Router::new()
         .route(
             RESULT_OFFER_PATH,
@@ -129,7 +119,6 @@ pub(super) fn create_routes(service: Arc<Service>, runtime: Handle) -> Router {
             SHARD_UPLOAD_PATH,
             create_route(context.clone(), MAX_BODY_BYTES, handle_shard_upload),
         )
-        .route_layer(map_response(record_refusal))
         .route(
             SHARD_DOWNLOAD_PATH,
             create_route(context.clone(), UNMETERED_BYTES, handle_shard_download),

@@ -12,7 +12,7 @@ use gerdt_types::storage::{
 };
 use gerdt_types::tables::{DataUploads, Encodings};
 use gerdt_types::{Height, TableRead};
-use std::{pin::pin, sync::Arc};
+use std::sync::Arc;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Duration, Instant, timeout_at};
 
@@ -53,15 +53,8 @@ pub(super) async fn admit_transfer(
     deadline: Instant,
 ) -> Result<OwnedSemaphorePermit, HandlerError> {
     let create_error = |reason| create_refusal(StatusCode::SERVICE_UNAVAILABLE, reason);
-    let mut capacity = pin!(capacity);
-    let permit = match capacity.as_mut().now_or_never() {
-        Some(permit) => permit,
-        None => {
-            service.record_congestion();
-            (timeout_at(deadline, capacity).await)
-                .map_err(|_| create_error("the validator has too many uploads in progress"))?
-        }
-    };
+    let permit = (timeout_at(deadline, capacity).await)
+        .map_err(|_| create_error("the validator has too many uploads in progress"))?;
     timeout_at(deadline, service.yield_to_execution())
         .await
         .map_err(|_| create_error("the validator has final blocks to execute first"))?;

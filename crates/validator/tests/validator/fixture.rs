@@ -79,11 +79,7 @@ pub fn sign_transfer(
 pub fn sign_lease_setup(genesis: &Genesis) -> [Transaction; 4] {
     let bytes = assembler::build_elf(&[assembler::ecall()], &[]);
     let program = hash_program(&bytes);
-    let machine_version = match genesis.protocol_version {
-        ..4 => 1,
-        4 => 2,
-        5.. => MACHINE_VERSION,
-    };
+    let machine_version = MACHINE_VERSION;
     let jobs = (0..JOB_COUNT).map(|index| JobSpec {
         name: index.to_string(),
         beneficiary: "payee".to_owned(),

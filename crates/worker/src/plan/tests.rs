@@ -11,7 +11,12 @@ const CAPACITY: Capacity = Capacity {
     core_count: 1,
     owners: std::collections::BTreeSet::new(),
 };
-const GAME: Game = Game { defender: 0, interval: Interval { start: 0, end: 100 } };
+const PAIRING: game::Pairing = game::Pairing {
+    claim: 1,
+    opponent: 0,
+    opponent_worker: PublicKey([1; 32]),
+    interval: Interval { start: 0, end: 100 },
+};
 
 fn create_task_id(index: u32) -> TaskId {
     (JobId { batch: 0, index }, TaskKey::Execute)
@@ -136,7 +141,7 @@ fn suspended_worker_registers_once() {
 #[test]
 fn moves_start_first_then_leases_by_height_and_length() {
     let [early, late] = [1, 2].map(|height| create_lease(height, true, None));
-    let view = create_view([early.clone(), early, late, Task::Dissect { game: GAME }]);
+    let view = create_view([early.clone(), early, late, Task::Play(PAIRING)]);
     let expected = [3, 1, 0, 2].map(|index| Effect::StartTask(create_task_id(index)));
     assert_eq!(plan_actions(&view), WorkerPlan::Act(expected.into()));
 }

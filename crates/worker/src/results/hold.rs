@@ -55,10 +55,6 @@ impl ResultHold {
 }
 
 async fn poll_batch(client: &Client, number: BatchNumber) -> Result<(), ClientError> {
-    // Version 3 moves the fee of a result that validators report as missing.
-    if !client.is_version_4_active().await? {
-        return Ok(());
-    }
     let parameters = &client.get_genesis().parameters;
     let sleep_blocks = |count| sleep(Duration::from_millis(count * parameters.block_interval_ms));
     loop {

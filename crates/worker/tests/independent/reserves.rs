@@ -140,27 +140,6 @@ async fn assert_lie_leaves_balance(fixture: &Fixture, min_balance: Amount) {
 }
 
 #[tokio::test]
-async fn a_bond_needs_no_reserve_before_protocol_version_5() {
-    let mut genesis = Genesis { protocol_version: 4, ..create_genesis() };
-    let Parameters { min_bond, limit_to_bond_ratio, .. } = genesis.parameters;
-    genesis.balances.insert(create_signer(WATCHER).get_account(), Amount(min_bond.0 * 21 / 2));
-    let fixture = Fixture::start_with_genesis(genesis).await;
-    let role = Role::Executor;
-    let action = Action::RegisterWorker { role, slot_count: 1, core_count: 1, machine_version: 2 };
-    fixture.apply_actions(EXECUTOR, [action]);
-    let limit = Amount(9 * min_bond.0 * limit_to_bond_ratio);
-    let spec = JobSpec { limit, ..fixture.create_spec(0, SELECTED_BENEFICIARY) };
-    let mut actions = create_batch_actions(0, &[spec]);
-    let Action::CreateBatch(batch) = &mut actions[0] else { unreachable!() };
-    batch.machine_version = 2;
-    fixture.apply_actions(OWNER, actions);
-    fixture.claim_payout(JOB, 7);
-    let _watcher = fixture.start_watcher(&[]).await;
-    fixture.include_next(|action| matches!(action, Action::Claim { .. })).await;
-    assert_eq!(fixture.get_job(JOB).claim_count, 2);
-}
-
-#[tokio::test]
 async fn earlier_extensions_of_a_large_backlog_do_not_cost_the_reserve() {
     assert_backlog_leaves_reserve(true).await;
 }

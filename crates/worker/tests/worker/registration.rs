@@ -52,16 +52,6 @@ async fn run_executor(
 }
 
 #[tokio::test]
-async fn an_executor_with_owners_registers_under_protocol_version_3() {
-    let (client, mut transactions) = start_validator(3, Admission::Pending).await;
-    let action = tokio::select! {
-        result = run_executor(client, &[PublicKey([9; 32])], pending()) => panic!("{result:?}"),
-        list = transactions.wait_for(|list| !list.is_empty()) => list.unwrap()[0].body.action.clone(),
-    };
-    assert!(matches!(action, Action::RegisterWorker { machine_version: 1, .. }), "{action:?}");
-}
-
-#[tokio::test]
 async fn a_drain_waits_for_the_outcome_of_a_registration() {
     let (client, mut transactions) = start_validator(PROTOCOL_VERSION, Admission::Pending).await;
     let transactions = tokio::select! {

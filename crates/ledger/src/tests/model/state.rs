@@ -60,7 +60,7 @@ impl ModelState {
         bytes.extend(encode(&(
             state.segment_cost_steps,
             state.is_job_replay_requested,
-            state.admission.0.map(|terms| terms.extension_count),
+            state.admission.extension_count,
             &state.certificates,
         )));
         bytes.extend(state.runs.iter().map(|run| u8::from(run.stage == RunStage::Queued)));

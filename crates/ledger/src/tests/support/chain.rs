@@ -3,7 +3,7 @@
 use super::*;
 use crate::job::JobState;
 use crate::ledger::Ledger;
-use crate::schema::{ChainStates, JobQueues, JobStates, Version3Heights};
+use crate::schema::{ChainStates, JobQueues, JobStates};
 use crate::timers::{Timer, TimerQueue};
 use crate::{BlockExecutor, Classification, apply_block, create_genesis_changes};
 use borsh::BorshDeserialize;
@@ -46,11 +46,6 @@ impl TestChain {
     pub fn new(genesis: Genesis) -> Self {
         let mut state = State::new();
         commit_changes(&mut state, create_genesis_changes(&genesis));
-        if genesis.protocol_version < 3 {
-            // Release 0.3.0 has activated version 3.
-            state.insert(ActiveProtocolVersion::encode_key(&()), encode(&3u32));
-            state.insert(Version3Heights::encode_key(&()), encode(&1u64));
-        }
         let chain_id = genesis.compute_chain_id();
         Self { genesis: genesis.into(), chain_id, state, height: 1, is_audited: true, next_salt: 0 }
     }
@@ -156,7 +151,7 @@ impl TestChain {
         let mut executor = BlockExecutor::new(&self.genesis, &state, self.height).unwrap();
         state.reset_time();
         let result = executor.apply_transaction(transaction, &id).unwrap();
-        executor.ledger.queue_changed_pools().unwrap();
+        executor.ledger.queue_changed_groups().unwrap();
         let changes = executor.ledger.into_changes();
         let time_us = state.compute_time_us(&changes);
         (result, changes, time_us)

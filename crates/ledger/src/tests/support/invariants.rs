@@ -6,7 +6,7 @@ use crate::scheduler::{
     index::{Slot, WorkerGroup},
 };
 use crate::schema::*;
-use crate::v3::scheduler::QueuedJobs;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 impl TestChain {
@@ -18,11 +18,7 @@ impl TestChain {
         self.assert_escrow(&unsettled);
         self.assert_slots();
         self.assert_scheduler_loads(&unsettled);
-        if self.genesis.load_protocol_version(&self.state).unwrap() >= 3
-            && self.find_row::<ResultSweepCursor>(&()).is_none()
-        {
-            jobs.iter().for_each(|(id, job)| self.assert_verifiers_cover_result(*id, job));
-        }
+        jobs.iter().for_each(|(id, job)| self.assert_verifiers_cover_result(*id, job));
         let states = self.list_job_states();
         if states.iter().all(|(id, state)| unsettled.contains(id) || state.review.is_none()) {
             self.assert_bonds(&unsettled);
@@ -48,33 +44,26 @@ impl TestChain {
     fn assert_verifiers_cover_result(&self, id: JobId, job: &Job) {
         let Some(settlement) = &job.settlement else { return };
         let retention_blocks = self.genesis.parameters.result_retention_blocks;
-        let mut end_height = job.first_claim_height.unwrap() + retention_blocks;
-        // R5, unless the result had expired when version 5 was activated.
-        let activation_height = self.find_row::<Version5Heights>(&());
-        if self.genesis.protocol_version >= 5
-            || activation_height.is_some_and(|height| height <= end_height.max(settlement.height))
-        {
-            end_height = settlement.height + retention_blocks;
-        }
+        let end_height = settlement.height + retention_blocks;
         if settlement.outcome.result_bytes == 0 {
             return assert_eq!(self.find_row::<ResultRuns>(&id), None);
         }
         let runs = self.find_job_state(id).map_or(Vec::new(), |state| state.runs);
         let open_runs = runs.iter().filter(|run| run.stage != RunStage::Idle);
-        let mut pools = Vec::from_iter(open_runs.map(|run| run.pool));
+        let pools = Vec::from_iter(open_runs.map(|run| run.pool));
         assert!(!pools.contains(&Pool::Executors));
         assert_eq!(self.find_row::<ResultRuns>(&id).is_none(), pools.is_empty());
-        let has_deadlines = self.genesis.load_protocol_version(&self.state).unwrap() >= 4;
+
         let mut deadlines = self.list_rows::<ResultDeadlines>(&()).into_iter();
         if deadlines.any(|(((_, batch), page_index), bitmap)| {
             batch == id.batch && bitmap.list_indexes(page_index).any(|index| index == id.index)
         }) {
             return;
         }
-        pools.retain(|_| !has_deadlines);
+        let mut pools = Vec::new();
         for ((_, number), ()) in self.list_rows::<JobEncodings>(&id) {
             let encoding = self.get_row::<Encodings>(&number);
-            if encoding.stored_height.is_some() || !has_deadlines {
+            if encoding.stored_height.is_some() {
                 let accounts = encoding.uploaders.iter().map(|uploader| uploader.account);
                 pools.extend(accounts.map(Pool::Watchers));
             }
@@ -98,9 +87,7 @@ impl TestChain {
         for ((_, index), claim) in self.list_rows::<Claims>(&id) {
             if let Some(account) = job.find_run_account(index) {
                 // `assert_liens` checks the bond of a confirmation that has posted none.
-                let has_lien = job.state.is_verifier(account)
-                    && ledger.protocol_version >= 5
-                    && claim.bond == Amount::ZERO;
+                let has_lien = job.state.is_verifier(account) && claim.bond == Amount::ZERO;
                 assert!(claim.bond == job.state.terms.bond || has_lien);
                 assert_eq!(claim.account, account);
                 assert_eq!(Some(claim.trace_digest), job.state.get_leading_digest());
@@ -130,14 +117,14 @@ impl TestChain {
         }
     }
 
-    /// Checks the sums and indexes of version 4 against the jobs and workers.
+    /// Checks the sums and indexes  against the jobs and workers.
     fn assert_scheduler_loads(&self, unsettled: &BTreeSet<JobId>) {
         let (mut outstanding_ms, mut backlogs_ms) = (BTreeMap::new(), BTreeMap::<_, u64>::new());
         let mut leasing_shares = BTreeSet::new();
         for (id, state) in self.list_job_states() {
-            let Some(schedule) = &state.schedule.0 else { continue };
+            let schedule = &state.schedule;
             if unsettled.contains(&id) {
-                *outstanding_ms.entry(schedule.owner).or_default() += state.get_check_ms();
+                *outstanding_ms.entry(schedule.owner).or_default() += state.admission.check_ms;
             }
             for Slot { run_index: index, worker, .. } in state.list_slots(schedule) {
                 *backlogs_ms.entry(worker).or_default() += schedule.run_ms;
@@ -206,19 +193,16 @@ impl TestChain {
         for (_, worker) in self.list_rows::<Workers>(&()) {
             *expected.entry(worker.account).or_default() += worker.deposit;
         }
-        if self.genesis.load_protocol_version(&self.state).unwrap() >= 5 {
-            let deposits = expected.clone().into_iter().filter(|(_, sum)| *sum > Amount::ZERO);
-            assert_eq!(self.list_rows::<AccountDeposits>(&()), Vec::from_iter(deposits));
-        }
+        let deposits = expected.clone().into_iter().filter(|(_, sum)| *sum > Amount::ZERO);
+        assert_eq!(self.list_rows::<AccountDeposits>(&()), Vec::from_iter(deposits));
         for (id, state) in self.list_job_states() {
-            if let Some(penalty) = state.overrun.0.and_then(|state| state.held_penalty) {
+            if let Some(penalty) = state.overrun.and_then(|state| state.held_penalty) {
                 assert!(unsettled.contains(&id));
                 if penalty.is_bonded {
                     *expected.entry(penalty.account).or_default() += penalty.amount;
                 }
             }
-            let (Some(schedule), Some(lease)) = (state.schedule.0, self.get_row::<Jobs>(&id).lease)
-            else {
+            let (schedule, Some(lease)) = (state.schedule, self.get_row::<Jobs>(&id).lease) else {
                 continue;
             };
             *expected.entry(lease.account).or_default() += schedule.reserved_bond;
@@ -268,7 +252,7 @@ impl TestChain {
             }
         }
         for (_, state) in self.list_job_states() {
-            let penalty = state.overrun.0.and_then(|state| state.held_penalty);
+            let penalty = state.overrun.and_then(|state| state.held_penalty);
             if let Some(penalty) = penalty.filter(|penalty| !penalty.is_bonded) {
                 *expected.entry(penalty.account).or_default() += u128::from(penalty.amount.0);
             }
@@ -280,16 +264,11 @@ impl TestChain {
         }
     }
 
-    /// S8: only the bonds of verifiers' confirmations of undisputed jobs, since version 5, are reclaimable.
+    /// S8: only the bonds of verifiers' confirmations of undisputed jobs are reclaimable.
     fn assert_confirmation_bonds(&self, unsettled: &BTreeSet<JobId>) {
-        let start_height = match self.genesis.protocol_version {
-            5.. => 0,
-            _ => self.find_row::<Version5Heights>(&()).unwrap_or(Height::MAX),
-        };
         let mut expected = BTreeMap::<AccountId, Amount>::new();
         for ((id, index), claim) in self.list_rows::<Claims>(&()) {
             if index > 0
-                && claim.height >= start_height
                 && claim.bond > Amount::ZERO
                 && unsettled.contains(&id)
                 && self.has_reclaimable_bonds(id)
@@ -313,9 +292,8 @@ impl TestChain {
         if self.get_row::<Jobs>(&id).first_challenge_height.is_none() {
             return true;
         }
-        let is_resolved = state.admission.0.is_some_and(|terms| terms.is_dispute_resolved);
-        let may_be_resolved = self.get_protocol_version() >= 5
-            && state.rival_count == 0
+        let is_resolved = state.admission.is_dispute_resolved;
+        let may_be_resolved = state.rival_count == 0
             && state.review.is_none()
             && self.list_rows::<Replays>(&id).is_empty()
             && !state.is_job_replay_requested
@@ -330,12 +308,12 @@ impl TestChain {
         if self.get_row::<Jobs>(&id).has_ended() || !self.has_reclaimable_bonds(id) {
             return Vec::new();
         }
-        let start_height = self.find_row::<Version5Heights>(&()).unwrap_or(0);
+
         let indexes = state.get_verifier_runs().iter().filter_map(|run| run.claim);
         Vec::from_iter(indexes.map(|index| {
-            let Claim { account, bond, height, .. } = self.get_row::<Claims>(&(id, index));
+            let Claim { account, bond, .. } = self.get_row::<Claims>(&(id, index));
             match self.find_row::<ConfirmationBonds>(&account) {
-                Some(sums) if index > 0 && height >= start_height => (index, bond.min(sums.posted)),
+                Some(sums) if index > 0 => (index, bond.min(sums.posted)),
                 _ => (index, bond),
             }
         }))
@@ -374,8 +352,7 @@ impl TestChain {
             TraceReference::Digest(digest) => *digest,
         };
         let sums = self.find_row::<ConfirmationBonds>(&account).unwrap_or_default();
-        if ledger.protocol_version < 5
-            || !job.state.is_verifier(account)
+        if !job.state.is_verifier(account)
             || job.state.leader.is_none()
             || self.find_row::<Debts>(&account).is_some()
         {
@@ -447,8 +424,6 @@ impl TestChain {
         ids.extend(self.list_rows::<Replays>(&()).iter().map(|(key, _)| key.0));
         ids.extend(self.list_rows::<Challenges>(&()).iter().map(|(key, _)| key.0));
         ids.extend(self.list_rows::<SegmentRequests>(&()).iter().map(|(key, _)| key.0));
-        let queued_ids = self.list_rows::<QueuedJobs>(&()).into_iter().map(|(key, _)| key.2);
-        ids.extend(queued_ids.filter(lacks_result_run));
         ids.extend(self.list_queued_jobs(&()).into_iter().filter(lacks_result_run));
         assert!(ids.is_subset(unsettled), "settled jobs have pending rows: {:?}", &ids - unsettled);
     }

@@ -61,34 +61,6 @@ impl History {
         ))
     }
 
-    /// Returns the transaction of protocol version 3 that answers `task`, if this history has one.
-    pub fn plan_move(&self, job: JobId, task: &Task, arity: u32) -> Option<Action> {
-        match *task {
-            Task::Dissect { game } => {
-                let steps = game.interval.get_interior_steps(arity).into_iter();
-                let interior_hashes = steps.map(|step| self.get_hash(step)).collect();
-                Some(Action::Dissect { job, game, interior_hashes })
-            }
-            Task::Select { game, ref interior_hashes } => {
-                let pairs =
-                    game.interval.get_interior_steps(arity).into_iter().zip(interior_hashes);
-                let part_index =
-                    pairs.take_while(|(step, hash)| self.get_hash(*step) == **hash).count() as u32;
-                Some(Action::Select {
-                    job,
-                    game,
-                    dissection_hash: hash_dissection(interior_hashes),
-                    part_index,
-                })
-            }
-            Task::Prove { game } => {
-                let witness = Box::new(self.get_witness(game.interval.start)?.clone());
-                Some(Action::Prove { job, game, witness })
-            }
-            _ => None,
-        }
-    }
-
     /// Returns what a replay of this history yields, unless the start state is not in it.
     pub fn replay_target(
         &self,
@@ -128,14 +100,6 @@ impl TestChain {
         Player { account, history: history.clone() }
     }
 
-    pub fn plan_moves(&self, player: &Player) -> Vec<Action> {
-        let arity = self.genesis.parameters.dissection_arity;
-        let tasks = self.list_rows::<Tasks>(&player.account).into_iter();
-        tasks
-            .filter_map(|((_, job, _), task)| player.history.plan_move(job, &task, arity))
-            .collect()
-    }
-
     /// Plays every game between two of `players`, and returns the valid refutations with their senders.
     pub fn plan_refutations(&mut self, players: &[Player]) -> Vec<(AccountId, Action)> {
         let (arity, mut refutations) = (self.genesis.parameters.dissection_arity, Vec::new());
@@ -158,11 +122,8 @@ impl TestChain {
 
     /// Ends a block with every transaction that the games of `players` yield. Returns their number.
     pub fn play_round(&mut self, players: &[Player]) -> usize {
-        let mut actions = self.plan_refutations(players);
-        for player in players {
-            actions
-                .extend(self.plan_moves(player).into_iter().map(|action| (player.account, action)));
-        }
+        let actions = self.plan_refutations(players);
+
         let mut transactions = Vec::new();
         for (account, action) in actions {
             let transaction = self.create_transaction(account, account, action);

@@ -31,9 +31,7 @@ impl TestChain {
     /// take a block to arrive, so a deadline d expires in block d + 2.
     pub fn create_due_watermarks(&self, drained: [bool; 4]) -> Vec<Transaction> {
         let end_heights = drained.map(|is_drained| (self.height - 1) * Height::from(is_drained));
-        if self.genesis.load_protocol_version(&self.state).unwrap() < 4
-            || !has_deadline_between(&self.state, &[0; 4], &end_heights).unwrap()
-        {
+        if !has_deadline_between(&self.state, &[0; 4], &end_heights).unwrap() {
             return Vec::new();
         }
         let quorum_count = self.genesis.load_validators(&self.state).unwrap().1.get_quorum_count();

@@ -9,9 +9,8 @@ const FOUR: &[u8] = &[0, 1, 2, 3];
 const FIVE: &[u8] = &[0, 1, 2, 3, 4];
 
 /// Returns a chain of [`FOUR`] with one leased job, which [`WATCHER`] verifies, and the job's trace.
-fn create_chain(protocol_version: u32) -> (TestChain, Trace) {
-    let mut genesis =
-        Genesis { protocol_version, validators: create_set(FOUR), ..create_genesis(0) };
+fn create_chain() -> (TestChain, Trace) {
+    let mut genesis = Genesis { validators: create_set(FOUR), ..create_genesis(0) };
     genesis.parameters.epoch_length_blocks = 2;
     genesis.parameters.result_retention_blocks = RESULT_RETENTION_BLOCKS;
     genesis.balances.extend(FIVE.iter().map(|&seed| (get_operator(seed), INITIAL_BALANCE)));
@@ -34,8 +33,8 @@ fn add_validator(chain: &mut TestChain) {
 
 /// Settles a job whose claims have 4 shards, and has the verifier store it in 5 after a change.
 /// Returns the fee, and the earnings of the executor and the verifier.
-fn store_after_change(protocol_version: u32, has_executor_encoding: bool) -> (Amount, [Amount; 2]) {
-    let (mut chain, trace) = create_chain(protocol_version);
+fn store_after_change(has_executor_encoding: bool) -> (Amount, [Amount; 2]) {
+    let (mut chain, trace) = create_chain();
     let claim = match has_executor_encoding {
         true => create_shard_claim(JOB, &trace, 4, GOOD_ROOT),
         false => create_claim(JOB, &trace),
@@ -57,15 +56,13 @@ fn store_after_change(protocol_version: u32, has_executor_encoding: bool) -> (Am
 
 #[test]
 fn an_executor_keeps_its_fee_if_the_verifier_uploads_for_another_set() {
-    assert_eq!(store_after_change(4, true).1, [Amount::ZERO; 2]);
-    let (fee, earnings) = store_after_change(5, true);
+    let (fee, earnings) = store_after_change(true);
     assert_eq!(earnings, [fee, Amount::ZERO]);
 }
 
 #[test]
 fn a_verifier_keeps_its_fee_if_it_replaces_its_encoding() {
-    assert_eq!(store_after_change(4, false).1, [Amount::ZERO; 2]);
-    let (fee, earnings) = store_after_change(5, false);
+    let (fee, earnings) = store_after_change(false);
     assert_eq!(earnings, [Amount::ZERO, fee]);
 }
 
@@ -73,7 +70,7 @@ fn a_verifier_keeps_its_fee_if_it_replaces_its_encoding() {
 fn a_pending_encoding_earns_no_fee_if_no_change_explains_its_shard_count() {
     // The executor's count is that of no set, of the current one, and of one that ended long ago.
     for (executor_shard_count, idle_blocks) in [(6, 0), (5, 0), (4, 8)] {
-        let (mut chain, trace) = create_chain(5);
+        let (mut chain, trace) = create_chain();
         add_validator(&mut chain);
         chain.advance_blocks(idle_blocks);
         chain.apply_action(EXECUTOR, create_shard_claim(JOB, &trace, executor_shard_count, 9));

@@ -13,9 +13,8 @@ const FOUR: &[u8] = &[0, 1, 2, 3];
 const WITHOUT_2_AND_3: &[u8] = &[0, 1, 4, 5, 6];
 
 /// Returns a chain at the start of an epoch, on which encoding 0 is pending.
-fn create_chain(protocol_version: u32, seeds: &[u8], shard_count: u16) -> TestChain {
-    let mut genesis =
-        Genesis { protocol_version, validators: create_set(seeds), ..create_genesis(0) };
+fn create_chain(seeds: &[u8], shard_count: u16) -> TestChain {
+    let mut genesis = Genesis { validators: create_set(seeds), ..create_genesis(0) };
     genesis.parameters.epoch_length_blocks = EPOCH_BLOCKS;
     genesis.balances.extend((0..10).map(|seed| (get_operator(seed), INITIAL_BALANCE)));
     let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[]);
@@ -59,7 +58,7 @@ impl TestChain {
 
 #[test]
 fn a_change_waits_until_the_remaining_validators_hold_an_earlier_result() {
-    let mut chain = create_chain(5, SEVEN, 7);
+    let mut chain = create_chain(SEVEN, 7);
     chain.acknowledge_as_operators(WITHOUT_2_AND_3, 0);
     chain.apply_as_operators(WITHOUT_2_AND_3, create_approval(0, FOUR));
     assert!(!chain.advance_to_next_epoch());
@@ -85,7 +84,7 @@ fn a_change_waits_until_the_remaining_validators_hold_an_earlier_result() {
 #[test]
 fn a_result_that_too_few_remaining_validators_hold_voids_their_confirmations() {
     for (acknowledgers, expected) in [(WITHOUT_2_AND_3, false), (&SEVEN[..5], true)] {
-        let mut chain = create_chain(5, SEVEN, 7);
+        let mut chain = create_chain(SEVEN, 7);
         chain.apply_as_operators(WITHOUT_2_AND_3, create_approval(0, FOUR));
         chain.confirm_handover(FOUR);
         chain.acknowledge_as_operators(acknowledgers, 0);
@@ -96,7 +95,7 @@ fn a_result_that_too_few_remaining_validators_hold_voids_their_confirmations() {
 
 #[test]
 fn such_a_result_stays_pending_once_the_handover_is_complete() {
-    let mut chain = create_chain(5, SEVEN, 7);
+    let mut chain = create_chain(SEVEN, 7);
     chain.apply_as_operators(WITHOUT_2_AND_3, create_approval(0, FOUR));
     chain.confirm_handover(FOUR);
     assert!(chain.advance_to_next_epoch());
@@ -112,7 +111,7 @@ fn such_a_result_stays_pending_once_the_handover_is_complete() {
 /// The last header commits to an earlier state, so it cannot name the successor. Then validator 0 is down.
 #[test]
 fn a_confirmation_in_the_last_block_of_an_epoch_defers_no_result_in_the_next() {
-    let mut chain = create_chain(5, FOUR, 4);
+    let mut chain = create_chain(FOUR, 4);
     chain.apply_as_operators(&[0, 1, 2], create_approval(0, &[0, 1, 2, 4]));
     chain.advance_to_height(2 * EPOCH_BLOCKS - 2);
     chain.confirm_handover(&[0, 1, 2]);
@@ -128,7 +127,7 @@ fn a_confirmation_in_the_last_block_of_an_epoch_defers_no_result_in_the_next() {
 #[test]
 #[should_panic(expected = "known issue lagging-header-defers-results")]
 fn a_last_header_that_misses_a_complete_handover_defers_no_result() {
-    let mut chain = create_chain(5, FOUR, 4);
+    let mut chain = create_chain(FOUR, 4);
     chain.apply_as_operators(&[0, 1, 2], create_approval(0, &[0, 1, 2, 4]));
     chain.confirm_handover(&[0, 1, 2]);
     assert!(chain.advance_to_next_epoch());
@@ -153,7 +152,7 @@ fn no_handover_completes_in_the_last_32_blocks_of_a_long_epoch() {
 #[test]
 fn a_closing_period_keeps_results_and_data_files_pending_only_while_it_lasts() {
     let (mut chain, manifest) =
-        (create_chain(5, &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9], 10), create_manifest());
+        (create_chain(&[0, 1, 2, 3, 4, 5, 6, 7, 8, 9], 10), create_manifest());
     let quorum = &[0, 4, 5, 6, 7, 8, 9];
     chain.apply_as_operators(quorum, create_approval(0, FOUR));
     chain.apply_action(SUBMITTER, Action::RegisterData(manifest.clone()));
@@ -170,7 +169,7 @@ fn a_closing_period_keeps_results_and_data_files_pending_only_while_it_lasts() {
 
 #[test]
 fn a_validator_with_other_addresses_does_not_count_as_remaining() {
-    let (mut chain, mut validators) = (create_chain(5, SEVEN, 7), create_set(FOUR));
+    let (mut chain, mut validators) = (create_chain(SEVEN, 7), create_set(FOUR));
     validators.0[3].peer_address = "127.0.0.1:2".into();
     chain.apply_as_operators(
         WITHOUT_2_AND_3,
@@ -184,24 +183,19 @@ fn a_validator_with_other_addresses_does_not_count_as_remaining() {
 
 #[test]
 fn a_validator_with_another_peer_address_loses_its_pending_acknowledgement() {
-    for (protocol_version, expected) in [(4, true), (5, false)] {
-        let (mut chain, mut validators) =
-            (create_chain(protocol_version, FOUR, 4), create_set(FOUR));
-        chain.acknowledge_as_operators(&[0, 3], 0);
-        validators.0[3].peer_address = "127.0.0.1:2".into();
-        chain.switch_validators(validators);
-        chain.acknowledge_as_operators(&[1], 0);
-        assert_eq!(chain.is_stored(0), expected);
-        if !expected {
-            chain.acknowledge_as_operators(&[3], 0);
-            assert!(chain.is_stored(0));
-        }
-    }
+    let (mut chain, mut validators) = (create_chain(FOUR, 4), create_set(FOUR));
+    chain.acknowledge_as_operators(&[0, 3], 0);
+    validators.0[3].peer_address = "127.0.0.1:2".into();
+    chain.switch_validators(validators);
+    chain.acknowledge_as_operators(&[1], 0);
+    assert!(!chain.is_stored(0));
+    chain.acknowledge_as_operators(&[3], 0);
+    assert!(chain.is_stored(0));
 }
 
 #[test]
 fn a_change_that_awaits_its_handover_can_be_replaced_or_waived() {
-    let mut chain = create_chain(5, FOUR, 4);
+    let mut chain = create_chain(FOUR, 4);
     chain.apply_as_operators(&[0, 1, 2], create_approval(0, &[0, 1, 3]));
     chain.apply_as_operators(&[0], create_approval(0, FOUR));
     assert_eq!(chain.find_row::<Handovers>(&()), None);
@@ -228,7 +222,7 @@ fn a_change_that_awaits_its_handover_can_be_replaced_or_waived() {
 /// After the set has grown from four to five, holders 0 and 4 have the same shard.
 #[test]
 fn a_handover_counts_the_shards_of_an_earlier_set() {
-    let (mut chain, five) = (create_chain(5, FOUR, 4), &[0, 1, 2, 3, 4]);
+    let (mut chain, five) = (create_chain(FOUR, 4), &[0, 1, 2, 3, 4]);
     chain.acknowledge_as_operators(&[0, 1, 2], 0);
     chain.apply_as_operators(&[0, 1, 2], create_approval(0, five));
     assert_eq!(chain.find_approved(Height::MAX), Some(create_set(five)));
@@ -243,26 +237,10 @@ fn a_handover_counts_the_shards_of_an_earlier_set() {
 
 #[test]
 fn a_quorum_stores_an_encoding_only_if_f_of_its_members_may_fail() {
-    let mut chain = create_chain(5, SEVEN, 10);
+    let mut chain = create_chain(SEVEN, 10);
     // Without holders 0 and 1, which have two shards each, three of the required four remain.
     chain.acknowledge_as_operators(WITHOUT_2_AND_3, 0);
     assert!(!chain.is_stored(0));
     chain.acknowledge_as_operators(&[2], 0);
-    assert!(chain.is_stored(0));
-}
-
-#[test]
-fn a_change_that_was_approved_under_version_4_needs_no_handover() {
-    let mut chain = create_chain(4, SEVEN, 7);
-    chain.apply_as_operators(WITHOUT_2_AND_3, create_approval(0, FOUR));
-    let (action, refusal) = (
-        Action::ConfirmHandover { height: chain.height },
-        Refusal::InactiveProtocol { version: 5 },
-    );
-    chain.assert_refused(get_operator(0), action, refusal);
-    chain.activate_protocol(5);
-    assert_eq!(chain.find_approved(Height::MAX), Some(create_set(FOUR)));
-    chain.end_epoch(FOUR);
-    chain.acknowledge_as_operators(&[0, 1, 2], 0);
     assert!(chain.is_stored(0));
 }

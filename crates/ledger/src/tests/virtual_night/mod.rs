@@ -24,7 +24,6 @@ const REPLAY_OVERHEAD_MS: u64 = 2000;
 /// The counts are those of a twentieth of the night.
 #[derive(Clone, Copy)]
 struct Night {
-    protocol_version: u32,
     parameters: Parameters,
     job_count: usize,
     executor_count: usize,
@@ -117,7 +116,6 @@ impl Simulation {
         let machines = Vec::from_iter(machines);
         let cap = night.has_cap.then(|| (hash_program(&elf), night.rate / 100 * (100 - spread)));
         let mut chain = TestChain::new(Genesis {
-            protocol_version: night.protocol_version,
             parameters: night.parameters,
             program_caps: cap.into_iter().collect(),
             validators: create_validators(100),
@@ -344,7 +342,6 @@ impl Night {
 /// 40,000 jobs of 18 to 22 minutes on 2,000 + 2,000 cores, under the production rules.
 fn create_real_length_night(rate: u64) -> Night {
     Night {
-        protocol_version: PROTOCOL_VERSION,
         parameters: Parameters::default(),
         job_count: 2000,
         executor_count: 100,
@@ -381,7 +378,7 @@ fn real_length_night_meets_its_targets() {
 fn real_length_night_without_a_cap_meets_its_target() {
     let night = Night { has_cap: false, ..create_real_length_night(3_000_000_000) };
     let night = night.add_attackers();
-    Night { protocol_version: 4, ..night }.assert_settles_within("no cap, version 4", 1.3);
+
     // The default cap is a sixth of the rate, and `watch_cores` counts the executors' cores too.
     // So C6 demands three floors and one job's checking time, which is a third of a floor.
     let figures = night.assert_settles_within("attacked, no cap", 3.0 + 1.0 / 3.0);

@@ -5,8 +5,8 @@ use super::*;
 const OWNERS: [AccountId; 3] = [get_sybil(0), get_sybil(1), get_sybil(2)];
 
 /// Returns a fleet with `worker_count` workers of `role`, each with one slot.
-fn create_fleet(protocol_version: u32, role: Role, worker_count: usize) -> Fleet {
-    let mut fleet = Fleet::new(protocol_version, &[100_000; 3]);
+fn create_fleet(role: Role, worker_count: usize) -> Fleet {
+    let mut fleet = Fleet::new(&[100_000; 3]);
     let account = if role == Role::Watcher { WATCHER } else { EXECUTOR };
     (0..worker_count).for_each(|_| _ = fleet.start_worker(account, role, 1, 1));
     fleet
@@ -45,21 +45,10 @@ fn count_leases(fleet: &mut Fleet) -> [usize; 3] {
 fn owners_with_backlogs_get_equal_lease_counts_in_both_pools() {
     for role in [Role::Executor, Role::Watcher] {
         for worker_count in [1, 2, 4] {
-            let mut fleet = create_fleet(5, role, worker_count);
+            let mut fleet = create_fleet(role, worker_count);
             submit_backlogs(&mut fleet);
             assert_eq!(count_leases(&mut fleet), [2 * worker_count; 3], "role is {role:?}");
         }
-    }
-}
-
-#[test]
-fn the_lowest_key_wins_every_tie_until_version_5_activates() {
-    for role in [Role::Executor, Role::Watcher] {
-        let mut fleet = create_fleet(4, role, 1);
-        submit_backlogs(&mut fleet);
-        assert_eq!(count_leases(&mut fleet), [6, 0, 0], "role is {role:?}");
-        fleet.chain.activate_protocol(5);
-        assert_eq!(count_leases(&mut fleet), [2; 3], "role is {role:?}");
     }
 }
 
@@ -67,7 +56,7 @@ fn the_lowest_key_wins_every_tie_until_version_5_activates() {
 #[test]
 fn an_owner_gains_no_priority_by_emptying_its_queue() {
     for role in [Role::Executor, Role::Watcher] {
-        let mut fleet = create_fleet(5, role, 1);
+        let mut fleet = create_fleet(role, 1);
         for (owner, job_count) in OWNERS.into_iter().zip([1, 1, 10]) {
             fleet.submit_batch(owner, &vec![SMALL_BOND; job_count], &[WATCHER], 1);
         }
@@ -86,7 +75,7 @@ fn an_owner_gains_no_priority_by_emptying_its_queue() {
 #[test]
 fn a_funded_verifier_challenges_during_the_backlog_of_an_owner_with_a_lower_or_higher_key() {
     for [owner, other_owner] in [[OWNERS[0], OWNERS[1]], [OWNERS[1], OWNERS[0]]] {
-        let mut fleet = create_fleet(5, Role::Watcher, 0);
+        let mut fleet = create_fleet(Role::Watcher, 0);
         fleet.chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1, 1));
         fleet.submit_batch(owner, &[SMALL_BOND], &[WATCHER], 1);
         fleet.run_blocks(1);

@@ -26,8 +26,8 @@ pub fn create_job_claim(job: JobId, payout: u64) -> Action {
 
 impl Fleet {
     /// `get_sybil(index)` has `balances[index]` units, and 20 more for fees.
-    pub fn new(protocol_version: u32, balances: &[u64]) -> Self {
-        let mut genesis = Genesis { protocol_version, ..create_genesis(0) };
+    pub fn new(balances: &[u64]) -> Self {
+        let mut genesis = create_genesis(0);
         genesis.parameters.verification_blocks = 100_000;
         let balances = balances.iter().map(|units| Amount::from_units(units + 20));
         genesis.balances.extend((0..).map(get_sybil).zip(balances));

@@ -146,7 +146,7 @@ fn a_challenge_that_waits_for_another_verifier_prevents_no_other() {
 
 #[test]
 fn one_bond_stops_every_lie_of_a_batch_whose_second_verifier_is_offline() {
-    let mut fleet = Fleet::new(5, &[LARGE_BOND]);
+    let mut fleet = Fleet::new(&[LARGE_BOND]);
     fleet.chain.apply_action(EXECUTOR, create_registration(Role::Executor, 3, 3));
     let jobs = submit_coverified_jobs(&mut fleet, &[LARGE_BOND; 3]);
     for &job in &jobs {
@@ -198,7 +198,7 @@ fn run_random_disputes(verifiers: &[AccountId], outstanding_steps: Option<u64>) 
             0..3 => random.random_range(0..2 * LARGE_BOND),
             _ => 20 * LARGE_BOND,
         }));
-        let mut fleet = Fleet::new(5, &balances);
+        let mut fleet = Fleet::new(&balances);
         let bonds = [(); 8].map(|()| [SMALL_BOND, 400, LARGE_BOND][random.random_range(0..3)]);
         if let Some(steps) = outstanding_steps {
             let job = fleet.create_job(0, SMALL_BOND);
@@ -314,7 +314,7 @@ fn a_won_challenge_returns_its_reclaimed_bond_to_the_confirmations() {
 #[test]
 fn a_defender_earns_its_whole_share_of_a_reclaimed_bond() {
     for own_units in [0, 800, LARGE_BOND] {
-        let mut fleet = Fleet::new(5, &[LARGE_BOND + own_units]);
+        let mut fleet = Fleet::new(&[LARGE_BOND + own_units]);
         confirm_coverified_jobs(&mut fleet, &[LARGE_BOND], RIGHT_PAYOUT);
         let job = submit_coverified_jobs(&mut fleet, &[LARGE_BOND])[0];
         fleet.chain.apply_action(SUBMITTER, create_job_claim(job, RIGHT_PAYOUT));

@@ -15,20 +15,12 @@ use fleet::*;
 const ACCOUNTS: [AccountId; 2] = [get_sybil(0), get_sybil(1)];
 const TIMEOUT_BLOCKS: u64 = 300;
 
-/// Asserts that the `scenario` stalls under version 4, and that `expected_count` jobs settle under
-/// version 5, also if that activates during the stall.
+/// Asserts that `expected_count` jobs of `scenario` settle.
 #[track_caller]
-fn assert_stall_ends(expected_count: usize, scenario: impl Fn(u32) -> Fleet) {
-    let mut fleet = scenario(5);
+fn assert_stall_ends(expected_count: usize, scenario: impl Fn() -> Fleet) {
+    let mut fleet = scenario();
     fleet.run_blocks(TIMEOUT_BLOCKS);
-    assert_eq!(fleet.count_settled_jobs(), expected_count, "under version 5");
-
-    let mut fleet = scenario(4);
-    fleet.run_blocks(TIMEOUT_BLOCKS);
-    assert!(fleet.count_settled_jobs() < expected_count, "version 4 does not stall");
-    fleet.chain.activate_protocol(5);
-    fleet.run_blocks(2 * TIMEOUT_BLOCKS);
-    assert_eq!(fleet.count_settled_jobs(), expected_count, "after the activation");
+    assert_eq!(fleet.count_settled_jobs(), expected_count);
 }
 
 fn is_claimable(fleet: &Fleet, job: JobId) -> bool {
@@ -48,23 +40,23 @@ fn start_busy_executor(fleet: &mut Fleet, account: AccountId) {
 
 #[test]
 fn the_deposits_of_an_accounts_other_executors_do_not_count_as_funds() {
-    let create_fleet = |version| {
-        let mut fleet = Fleet::new(version, &[1000 + 2 * 160]);
+    let create_fleet = || {
+        let mut fleet = Fleet::new(&[1000 + 2 * 160]);
         (0..2).for_each(|_| _ = fleet.start_worker(ACCOUNTS[0], Role::Executor, 16, 1));
         fleet.start_worker(WATCHER, Role::Watcher, 8, 1);
         fleet.submit_batch(SUBMITTER, &[LARGE_BOND, SMALL_BOND, SMALL_BOND], &[WATCHER], 1);
         fleet
     };
     assert_stall_ends(3, create_fleet);
-    let mut fleet = create_fleet(5);
+    let mut fleet = create_fleet();
     fleet.run_blocks(1);
     assert!(is_claimable(&fleet, JOB));
 }
 
 #[test]
 fn an_unfundable_job_blocks_no_job_that_once_had_no_executor() {
-    assert_stall_ends(2, |version| {
-        let mut fleet = Fleet::new(version, &[500]);
+    assert_stall_ends(2, || {
+        let mut fleet = Fleet::new(&[500]);
         fleet.submit_batch(SUBMITTER, &[LARGE_BOND, SMALL_BOND, SMALL_BOND], &[], 1);
         fleet.run_blocks(15);
         fleet.start_worker(ACCOUNTS[0], Role::Executor, 1, 1);
@@ -75,7 +67,7 @@ fn an_unfundable_job_blocks_no_job_that_once_had_no_executor() {
 #[test]
 fn the_rows_of_a_waiting_batch_end_with_its_last_job_or_the_next_free_slot() {
     for is_aborted in [false, true] {
-        let mut fleet = Fleet::new(5, &[500]);
+        let mut fleet = Fleet::new(&[500]);
         fleet.start_worker(WATCHER, Role::Watcher, 8, 1);
         fleet.submit_batch(SUBMITTER, &[SMALL_BOND; 2], &[WATCHER], 1);
         fleet.run_blocks(1);
@@ -96,8 +88,8 @@ fn the_rows_of_a_waiting_batch_end_with_its_last_job_or_the_next_free_slot() {
 
 #[test]
 fn a_credit_to_an_executors_account_restarts_the_queue() {
-    assert_stall_ends(2, |version| {
-        let mut fleet = Fleet::new(version, &[500]);
+    assert_stall_ends(2, || {
+        let mut fleet = Fleet::new(&[500]);
         fleet.start_worker(ACCOUNTS[0], Role::Executor, 1, 1);
         fleet.submit_batch(SUBMITTER, &[LARGE_BOND; 2], &[], 1);
         fleet.run_blocks(15);
@@ -110,8 +102,8 @@ fn a_credit_to_an_executors_account_restarts_the_queue() {
 #[test]
 fn a_busy_executor_keeps_no_job_from_an_idle_one_or_from_the_verifier() {
     for balance in [LARGE_BOND, 100 * LARGE_BOND] {
-        assert_stall_ends(3, |version| {
-            let mut fleet = Fleet::new(version, &[balance + 6500, 500]);
+        assert_stall_ends(3, || {
+            let mut fleet = Fleet::new(&[balance + 6500, 500]);
             start_busy_executor(&mut fleet, ACCOUNTS[0]);
             fleet.start_worker(ACCOUNTS[1], Role::Executor, 1, 1);
             fleet.start_worker(WATCHER, Role::Watcher, 8, 1);
@@ -129,8 +121,8 @@ fn a_busy_executor_keeps_no_job_from_an_idle_one_or_from_the_verifier() {
 #[test]
 fn a_batch_of_a_later_machine_version_blocks_neither_pool() {
     for (executor_version, watcher_version) in [(2, 1), (1, 1)] {
-        assert_stall_ends(2, |version| {
-            let mut fleet = Fleet::new(version, &[]);
+        assert_stall_ends(2, || {
+            let mut fleet = Fleet::new(&[]);
             fleet.start_worker(EXECUTOR, Role::Executor, 1, executor_version);
             fleet.start_worker(WATCHER, Role::Watcher, 8, watcher_version);
             fleet.submit_batch(SUBMITTER, &[SMALL_BOND], &[WATCHER], 2);
@@ -144,7 +136,7 @@ fn a_batch_of_a_later_machine_version_blocks_neither_pool() {
 #[test]
 fn more_waiting_jobs_than_one_block_passes_over_hide_no_later_job() {
     for has_busy_executor in [false, true] {
-        let mut fleet = Fleet::new(5, &[500]);
+        let mut fleet = Fleet::new(&[500]);
         fleet.chain.is_audited = false;
         if has_busy_executor {
             start_busy_executor(&mut fleet, WATCHER);
@@ -161,7 +153,7 @@ fn more_waiting_jobs_than_one_block_passes_over_hide_no_later_job() {
 
 #[test]
 fn jobs_that_wait_for_an_executors_returning_bonds_stay_exclusive() {
-    let mut fleet = Fleet::new(5, &[LARGE_BOND + 10]);
+    let mut fleet = Fleet::new(&[LARGE_BOND + 10]);
     fleet.start_worker(ACCOUNTS[0], Role::Executor, 1, 1);
     fleet.start_worker(WATCHER, Role::Watcher, 8, 1);
     fleet.submit_batch(SUBMITTER, &[LARGE_BOND; 10], &[WATCHER], 1);
@@ -172,8 +164,8 @@ fn jobs_that_wait_for_an_executors_returning_bonds_stay_exclusive() {
 
 #[test]
 fn a_verifier_without_one_batchs_bond_verifies_both_batches() {
-    assert_stall_ends(4, |version| {
-        let mut fleet = Fleet::new(version, &[700]);
+    assert_stall_ends(4, || {
+        let mut fleet = Fleet::new(&[700]);
         fleet.start_worker(EXECUTOR, Role::Executor, 1, 1);
         fleet.start_worker(ACCOUNTS[0], Role::Watcher, 1, 1);
         for bond in [LARGE_BOND, SMALL_BOND] {
@@ -185,8 +177,8 @@ fn a_verifier_without_one_batchs_bond_verifies_both_batches() {
 
 #[test]
 fn two_verifiers_whose_bonds_are_on_different_jobs_verify_both() {
-    assert_stall_ends(2, |version| {
-        let mut fleet = Fleet::new(version, &[LARGE_BOND; 2]);
+    assert_stall_ends(2, || {
+        let mut fleet = Fleet::new(&[LARGE_BOND; 2]);
         fleet.start_worker(EXECUTOR, Role::Executor, 1, 1);
         fleet.submit_batch(SUBMITTER, &[LARGE_BOND; 2], &ACCOUNTS, 1);
         fleet.run_blocks(8);
@@ -200,8 +192,8 @@ fn two_verifiers_whose_bonds_are_on_different_jobs_verify_both() {
 
 #[test]
 fn accounts_that_execute_each_others_batches_verify_their_own() {
-    assert_stall_ends(8, |version| {
-        let mut fleet = Fleet::new(version, &[LARGE_BOND + 10; 2]);
+    assert_stall_ends(8, || {
+        let mut fleet = Fleet::new(&[LARGE_BOND + 10; 2]);
         for (owner, account) in [SUBMITTER, EXECUTOR].into_iter().zip(ACCOUNTS) {
             fleet.start_worker(account, Role::Executor, 1, 1);
             fleet.start_worker(account, Role::Watcher, 8, 1);
@@ -213,8 +205,8 @@ fn accounts_that_execute_each_others_batches_verify_their_own() {
 
 #[test]
 fn owners_whose_funds_are_all_in_escrow_verify_each_others_batches() {
-    assert_stall_ends(2, |version| {
-        let mut fleet = Fleet::new(version, &[1000; 2]);
+    assert_stall_ends(2, || {
+        let mut fleet = Fleet::new(&[1000; 2]);
         fleet.start_worker(EXECUTOR, Role::Executor, 1, 1);
         for (owner, verifier) in ACCOUNTS.into_iter().zip(ACCOUNTS.into_iter().rev()) {
             fleet.start_worker(verifier, Role::Watcher, 1, 1);
@@ -226,7 +218,7 @@ fn owners_whose_funds_are_all_in_escrow_verify_each_others_batches() {
 
 /// Returns a fleet in which [`EXECUTOR`] has lied about [`JOB`], which `verifiers` check.
 fn create_false_claim(balances: &[u64], verifiers: &[AccountId]) -> Fleet {
-    let mut fleet = Fleet::new(5, balances);
+    let mut fleet = Fleet::new(balances);
     fleet.chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1, 1));
     fleet.submit_batch(SUBMITTER, &[LARGE_BOND], verifiers, 1);
     fleet.run_blocks(1);
@@ -368,7 +360,7 @@ fn a_challenge_that_the_verifier_cannot_fund_holds_its_watcher_for_one_lease() {
 #[test]
 fn a_key_that_changes_its_role_or_account_gets_no_second_run_of_a_job() {
     for (account, role) in [(EXECUTOR, Role::Executor), (ACCOUNTS[0], Role::Watcher)] {
-        let mut fleet = Fleet::new(5, &[10_000]);
+        let mut fleet = Fleet::new(&[10_000]);
         let id = fleet.start_worker(WATCHER, Role::Watcher, 1, 1);
         fleet.submit_batch(SUBMITTER, &[SMALL_BOND], &[ACCOUNTS[0], WATCHER], 1);
         fleet.run_blocks(3);
@@ -392,7 +384,7 @@ fn a_key_that_changes_its_role_or_account_gets_no_second_run_of_a_job() {
 #[test]
 fn leases_and_confirmations_leave_a_watcher_the_fee_of_its_registration() {
     for is_executor in [false, true] {
-        let mut fleet = Fleet::new(5, &[2 * LARGE_BOND; 2]);
+        let mut fleet = Fleet::new(&[2 * LARGE_BOND; 2]);
         for (account, owner) in ACCOUNTS.into_iter().zip([SUBMITTER, WATCHER]) {
             fleet.start_worker(account, Role::Watcher, 8, 1);
             fleet.start_worker(if is_executor { account } else { EXECUTOR }, Role::Executor, 1, 1);
@@ -424,7 +416,7 @@ fn leases_and_confirmations_leave_a_watcher_the_fee_of_its_registration() {
 #[test]
 fn the_time_of_a_block_does_not_grow_with_the_jobs_that_wait_for_funds() {
     let [few_us, many_us] = [2, 16].map(|batch_count| {
-        let mut fleet = Fleet::new(5, &[0; 2000]);
+        let mut fleet = Fleet::new(&[0; 2000]);
         fleet.chain.is_audited = false;
         start_busy_executor(&mut fleet, WATCHER);
         (0..2000).for_each(|index| _ = fleet.start_worker(get_sybil(index), Role::Executor, 1, 1));

@@ -40,7 +40,7 @@ struct Simulation {
 }
 
 impl Simulation {
-    fn new(seed: u64, protocol_version: u32) -> Self {
+    fn new(seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let balances = Vec::from_iter((0..ACCOUNT_COUNT).map(|index| {
             // It covers the deposits, and the penalties of executors that stop.
@@ -48,7 +48,7 @@ impl Simulation {
             minimum + random.random_range(0..LARGE_BOND)
         }));
         Self {
-            fleet: Fleet::new(protocol_version, &balances),
+            fleet: Fleet::new(&balances),
             random,
             watcher_version: 2,
             wait_blocks: BTreeMap::new(),
@@ -174,16 +174,8 @@ impl Simulation {
 fn no_job_waits_beside_a_fit_funded_idle_worker_and_every_job_is_verified() {
     let first_seed = read_setting("GERDT_SEED", 0);
     for seed in first_seed..first_seed + read_setting("GERDT_SEED_COUNT", 100) {
-        assert_eq!(Simulation::new(seed, 5).find_violation(), None, "GERDT_SEED={seed}");
-        let simulation = Simulation { watcher_version: 3, ..Simulation::new(seed, 5) };
+        assert_eq!(Simulation::new(seed).find_violation(), None, "GERDT_SEED={seed}");
+        let simulation = Simulation { watcher_version: 3, ..Simulation::new(seed) };
         assert_eq!(simulation.find_violation(), None, "GERDT_SEED={seed}, watcher_version is 3");
-    }
-}
-
-#[test]
-fn the_simulation_finds_both_kinds_of_stall_under_version_4() {
-    for expected in [Violation::IdleWorker, Violation::Unverified] {
-        let find_violation = |seed| Simulation::new(seed, 4).find_violation();
-        assert!((0..100).filter_map(find_violation).any(|found| found == expected), "{expected:?}");
     }
 }

@@ -9,7 +9,7 @@ const JOB_COUNT: usize = 400;
 /// The jobs of `ACCOUNTS[index]` take `run_blocks[index]` and declare `declared_steps[index]`, at
 /// 1,000 per block. Returns the second owner's percentage of the time of one worker of `role`.
 fn measure_share_percent(role: Role, run_blocks: [u64; 2], declared_steps: [u64; 2]) -> u64 {
-    let mut fleet = Fleet::new(5, &[1_000_000; 2]);
+    let mut fleet = Fleet::new(&[1_000_000; 2]);
     fleet.chain.is_audited = false;
     // The production window of 10 s.
     std::sync::Arc::make_mut(&mut fleet.chain.genesis).parameters.prefetch_steps = 100_000;

@@ -34,7 +34,7 @@ fn an_old_watchers_unfunded_challenge_blocks_no_job_of_another_owner() {
 #[test]
 #[should_panic(expected = "known issue unfunded-first-claim-blocks-other-owner")]
 fn an_unfunded_first_claim_blocks_no_job_of_another_owner() {
-    let mut fleet = Fleet::new(5, &[700]);
+    let mut fleet = Fleet::new(&[700]);
     // No executor has machine version 2.
     fleet.submit_batch(SUBMITTER, &[LARGE_BOND], &ACCOUNTS[..1], 2);
     fleet.run_blocks(20);
@@ -76,7 +76,7 @@ fn funds_that_arrive_before_a_lease_is_late_go_to_its_challenge() {
 
 /// Returns how many of the other owner's 3 jobs are confirmed within 30 blocks beside `lie_count` unfunded lies.
 fn count_jobs_beside_lies(lie_count: u32) -> usize {
-    let mut fleet = Fleet::new(5, &[400, 500 * u64::from(lie_count)]);
+    let mut fleet = Fleet::new(&[400, 500 * u64::from(lie_count)]);
     fleet.chain.is_audited = false;
     // Their declared time of 60 blocks keeps the leases on time.
     let jobs = Vec::from_iter((0..lie_count as usize).map(|index| JobSpec {
@@ -171,7 +171,7 @@ fn a_second_watcher_challenges_after_the_first_releases_the_slot_and_stops() {
 }
 
 fn is_confirmed_after_expiry(backlog_owner: AccountId, version: u32) -> bool {
-    let mut fleet = Fleet::new(5, &[700]);
+    let mut fleet = Fleet::new(&[700]);
     fleet.start_worker(WATCHER, Role::Executor, 1, 1);
     let watcher = fleet.start_worker(ACCOUNTS[0], Role::Watcher, 1, version);
     let (account, registration) = fleet.workers.remove(&watcher).unwrap();
@@ -271,7 +271,7 @@ fn a_deferred_challenge_precedes_its_owners_first_claims_which_then_continue() {
 /// watcher answers every `period_blocks`. Returns the number of challenges after `period_count`
 /// periods of another owner's backlog.
 fn count_funded_challenges(large_count: usize, period_blocks: u64, period_count: usize) -> usize {
-    let mut fleet = Fleet::new(5, &[700]);
+    let mut fleet = Fleet::new(&[700]);
     let bonds = [vec![LARGE_BOND; large_count], vec![SMALL_BOND; 4]].concat();
     fleet.chain.apply_action(
         EXECUTOR,
@@ -382,7 +382,7 @@ fn repeated_leases_of_unfunded_challenges_alternate_with_their_owners_other_jobs
 /// The watcher registers for each pending challenge, and again after each late lease.
 #[test]
 fn registrations_during_pending_challenges_cost_less_than_the_first_one() {
-    let mut fleet = Fleet::new(5, &[50]);
+    let mut fleet = Fleet::new(&[50]);
     fleet.chain.apply_action(EXECUTOR, create_registration(Role::Executor, 8, 8));
     fleet.submit_batch(SUBMITTER, &[SMALL_BOND; 8], &ACCOUNTS[..1], 1);
     fleet.run_blocks(1);
@@ -400,22 +400,17 @@ fn registrations_during_pending_challenges_cost_less_than_the_first_one() {
 
 #[test]
 fn a_watchers_registration_pays_for_added_slots_and_late_leases() {
-    for (version, expected_slot_counts) in [(4, [64, 128, 128, 128]), (5, [0, 64, 32, 0])] {
-        let mut fleet = Fleet::new(version, &[]);
-        let register_watcher = |chain: &mut TestChain, slot_count| {
-            let balance = chain.get_account(WATCHER).balance;
-            chain.apply_action(WATCHER, create_registration(Role::Watcher, slot_count, slot_count));
-            balance - chain.get_account(WATCHER).balance
-        };
-        let rules = fleet.chain.genesis.parameters;
-        let base_fee = register_watcher(&mut fleet.chain, 64) - rules.compute_work_fee(128 * 64);
-        let mut fees = [64, 128].map(|count| register_watcher(&mut fleet.chain, count)).to_vec();
-        fleet.submit_batch(SUBMITTER, &[SMALL_BOND; 32], &[WATCHER], 1);
-        fleet.chain.advance_blocks(30);
-        fees.extend([128; 2].map(|count| register_watcher(&mut fleet.chain, count)));
-        assert_eq!(
-            fees,
-            expected_slot_counts.map(|count| base_fee + rules.compute_work_fee(128 * count))
-        );
-    }
+    let mut fleet = Fleet::new(&[]);
+    let register_watcher = |chain: &mut TestChain, slot_count| {
+        let balance = chain.get_account(WATCHER).balance;
+        chain.apply_action(WATCHER, create_registration(Role::Watcher, slot_count, slot_count));
+        balance - chain.get_account(WATCHER).balance
+    };
+    let rules = fleet.chain.genesis.parameters;
+    let base_fee = register_watcher(&mut fleet.chain, 64) - rules.compute_work_fee(128 * 64);
+    let mut fees = [64, 128].map(|count| register_watcher(&mut fleet.chain, count)).to_vec();
+    fleet.submit_batch(SUBMITTER, &[SMALL_BOND; 32], &[WATCHER], 1);
+    fleet.chain.advance_blocks(30);
+    fees.extend([128; 2].map(|count| register_watcher(&mut fleet.chain, count)));
+    assert_eq!(fees, [0, 64, 32, 0].map(|count| base_fee + rules.compute_work_fee(128 * count)));
 }

@@ -7,10 +7,7 @@ use gerdt_client::{Verified, decode_rows, verify_evidence};
 use gerdt_types::storage::ResultEncoding;
 use gerdt_types::{
     Account, AccountId, Amount, KeyRange,
-    tables::{
-        Accounts, ActiveProtocolVersion, Batches, BeneficiaryPayouts, Claims, Encodings, JobSpecs,
-        Jobs, Penalties, Table, Workers,
-    },
+    tables::{Accounts, Batches, Claims, Encodings, JobSpecs, Jobs, Penalties, Table, Workers},
 };
 use std::{collections::BTreeMap, time::Duration};
 
@@ -78,15 +75,8 @@ impl RecordingClient {
 
     async fn read_funds(&self) -> Result<Observation> {
         let Self { load, client, .. } = self;
-        let ranges = [
-            Accounts::ID,
-            Batches::ID,
-            BeneficiaryPayouts::ID,
-            JobSpecs::ID,
-            Jobs::ID,
-            ActiveProtocolVersion::ID,
-        ]
-        .map(|table_id| KeyRange::from_prefix(vec![table_id]));
+        let ranges = [Accounts::ID, Batches::ID, JobSpecs::ID, Jobs::ID]
+            .map(|table_id| KeyRange::from_prefix(vec![table_id]));
         let Verified { height, value: tables } = client.read_ranges(ranges.into()).await?;
         ensure!(height == client.get_height(), "the pages are from several states");
         let mut funds = ObservedFunds { height, ..Default::default() };
@@ -108,15 +98,11 @@ impl RecordingClient {
         }
         let batches = decode_rows::<Batches>(&tables[1])?;
         let escrows = batches.iter().map(|row| row.1.escrow);
-        let payouts = decode_rows::<BeneficiaryPayouts>(&tables[2])?.into_iter().map(|row| row.1);
-        let version = decode_rows::<ActiveProtocolVersion>(&tables[5])?.pop().map(|row| row.1);
-        // Version 4 has returned the payouts to their owners (B5).
-        let payouts = payouts.filter(|_| version.unwrap_or(load.genesis.protocol_version) < 4);
-        funds.spent_fees -= escrows.chain(payouts).map(to_signed).sum::<i128>();
+        funds.spent_fees -= escrows.map(to_signed).sum::<i128>();
         // By batch, the limits of its unsettled jobs and the fees of all its jobs.
         let mut liabilities = BTreeMap::<_, (Amount, Amount)>::new();
-        let jobs = decode_rows::<Jobs>(&tables[4])?;
-        for ((id, spec), (_, job)) in decode_rows::<JobSpecs>(&tables[3])?.iter().zip(jobs) {
+        let jobs = decode_rows::<Jobs>(&tables[3])?;
+        for ((id, spec), (_, job)) in decode_rows::<JobSpecs>(&tables[2])?.iter().zip(jobs) {
             let (limits, fees) = liabilities.entry(id.batch).or_default();
             *limits += if job.has_ended() { Amount::ZERO } else { spec.limit };
             *fees += load.genesis.compute_job_terms(spec).execution_fee;

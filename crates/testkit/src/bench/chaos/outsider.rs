@@ -32,9 +32,8 @@ impl RecordingClient {
         };
         self.apply_action(&self.signer, registration).await;
         while self.load.is_active() {
-            let has_version_4 = self.has_version_4().await;
             let mut actions = self.list_unauthorized_actions();
-            actions.retain(|action| has_version_4 || action.get_min_protocol_version() < 4);
+
             let action = actions.swap_remove(self.choose_index(actions.len()).unwrap_or(0));
             let request = format!("submit {action:?}");
             let transactions = [self.sign_expiring(action, LIFETIME_BLOCKS)];

@@ -46,8 +46,8 @@ fn a_forged_copy_neither_blocks_a_transaction_nor_inherits_its_verification() {
 }
 
 #[test]
-fn a_flood_on_one_job_makes_room_for_another_and_clears_only_the_bits_of_challenges() {
-    let chain = TestChain::with_version(3).set_capacity(200_000);
+fn a_flood_on_one_job_makes_room_for_another() {
+    let chain = TestChain::new().set_capacity(200_000);
     chain
         .execute_block((0..2).map(|job_index| chain.sign_claim(LEASE_HOLDER, job_index)).collect());
     let admissions: Vec<_> =
@@ -63,16 +63,6 @@ fn a_flood_on_one_job_makes_room_for_another_and_clears_only_the_bits_of_challen
     );
     let selection = chain.select_transactions(&[]);
     assert_eq!((selection.transactions.len(), &selection.transactions[1]), (5, &challenge));
-    // The block holds the whole pool, but not the transactions that the pool lost. After
-    // this block those are in the `dispute` lane, which may be full when their senders repeat them.
-    assert_eq!(selection.drained, [true, false, false, true]);
-}
-
-#[test]
-fn a_new_pool_sets_no_bit() {
-    let chain = TestChain::with_version(3);
-    chain.get_mempool().contents.lock().pool = TransactionPool::new(LANE_CAPACITY_BYTES);
-    assert_eq!(chain.select_transactions(&[]).drained, [false; 4]);
 }
 
 #[test]

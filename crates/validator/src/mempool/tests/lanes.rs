@@ -93,7 +93,7 @@ fn a_block_is_applied_once_and_its_sibling_separately() {
 
 #[test]
 fn a_lagging_leader_sheds_lanes_in_order_and_sets_the_bits_of_the_others() {
-    let chain = TestChain::with_version(3);
+    let chain = TestChain::new();
     let claims = [(LEASE_HOLDER, 0), (2, 0), (LEASE_HOLDER, 1)];
     chain.execute_block(
         claims.map(|(account_index, job_index)| chain.sign_claim(account_index, job_index)).into(),
@@ -102,10 +102,6 @@ fn a_lagging_leader_sheds_lanes_in_order_and_sets_the_bits_of_the_others() {
         let ancestors = vec![chain.create_block(Vec::new()); lag_blocks];
         chain.get_mempool().select_unchecked_transactions(&ancestors, 0).unwrap()
     };
-    let max_lag_blocks = chain.genesis.parameters.base_window_blocks as usize / 2;
-    assert_eq!(select_unchecked(max_lag_blocks).drained, [true; 4]);
-    assert_eq!(select_unchecked(max_lag_blocks + 1).drained, [false; 4]);
-
     let one_per_lane = [
         chain.sign_claim(LEASE_HOLDER, 2),
         chain.sign_claim(2, 1),
@@ -118,30 +114,6 @@ fn a_lagging_leader_sheds_lanes_in_order_and_sets_the_bits_of_the_others() {
         assert_eq!(transactions, one_per_lane[..lane_count]);
         assert_eq!(drained, std::array::from_fn(|index| index < lane_count));
     }
-}
-
-#[test]
-fn a_pending_claim_that_an_unapplied_ancestor_makes_a_challenge_clears_that_bit() {
-    let chain = TestChain::with_version(3);
-    // The lease expires, so any account may make the first claim (C5).
-    let honest_claim = chain.sign_claim(2, 0);
-    while chain.admit_transaction(&honest_claim) != Admission::Pending {
-        let mut block = Arc::unwrap_or_clone(chain.create_block(Vec::new()));
-        block.header.drained = [true; 4];
-        assert!(block.header.height < 10_000, "the lease did not expire");
-        chain.writer.execute_block(&block, None).unwrap();
-    }
-    assert_eq!(chain.get_transaction_counts()[Lane::Challenge as usize], 0);
-
-    let select_behind_claim = |job_index, lag_blocks| {
-        let mut ancestors = vec![chain.create_block(vec![chain.sign_claim(3, job_index)])];
-        ancestors.resize(lag_blocks, chain.create_block(Vec::new()));
-        let selection = chain.get_mempool().select_unchecked_transactions(&ancestors, 0).unwrap();
-        (selection.transactions.len(), selection.drained[Lane::Challenge as usize])
-    };
-    assert_eq!(select_behind_claim(0, 1), (1, true));
-    assert_eq!(select_behind_claim(0, 9), (0, false));
-    assert_eq!(select_behind_claim(1, 9), (0, true));
 }
 
 #[test]

@@ -29,15 +29,7 @@ struct TestChain {
 impl TestChain {
     /// Creates a chain whose jobs are leased to [`LEASE_HOLDER`], and a mempool that is synced.
     fn new() -> Self {
-        Self::with_version(PROTOCOL_VERSION)
-    }
-
-    fn with_version(protocol_version: u32) -> Self {
-        let genesis = Genesis {
-            protocol_version,
-            parameters: Parameters::default(),
-            ..create_genesis(&[[1, 2]])
-        };
+        let genesis = Genesis { parameters: Parameters::default(), ..create_genesis(&[[1, 2]]) };
         let chain = Self::open(genesis.into(), MemoryDisk::default());
         chain.get_mempool().contents.lock().pool.lane_syncs.fill(LaneSync::Synced);
         chain.lease_jobs();
@@ -48,7 +40,7 @@ impl TestChain {
     fn set_capacity(self, lane_capacity_bytes: usize) -> Self {
         let mut pool = TransactionPool::new([lane_capacity_bytes; 4]);
         pool.lane_syncs.fill(LaneSync::Synced);
-        pool.has_watermarks = self.genesis.protocol_version >= 4;
+
         self.get_mempool().contents.lock().pool = pool;
         self
     }
@@ -88,9 +80,8 @@ impl TestChain {
 
     /// Signs a move on a job that does not exist.
     fn sign_invalid_move(&self, index: u32) -> Transaction {
-        let game = Game { defender: 0, interval: Interval { start: 0, end: 2 } };
         let job = JobId { batch: 9, index };
-        sign_action(&self.genesis, 1, 0, Action::Dissect { job, game, interior_hashes: Vec::new() })
+        sign_action(&self.genesis, 1, 0, Action::ExtendWindow { job, deadline_height: 1 })
     }
 
     /// Fills the pool as if the moves had been valid on an earlier state.

@@ -11,14 +11,7 @@ struct TestPeer {
 
 impl TestPeer {
     fn new() -> Self {
-        Self::with_version(PROTOCOL_VERSION)
-    }
-
-    fn with_version(protocol_version: u32) -> Self {
-        Self {
-            chain: TestChain::with_version(protocol_version),
-            handler: MessageHandler::default(),
-        }
+        Self { chain: TestChain::new(), handler: MessageHandler::default() }
     }
 
     /// Delivers `message` from the validator `sender_index`, and returns the reply.
@@ -38,33 +31,27 @@ impl TestPeer {
     fn advance_resync(&self) -> bool {
         self.chain.get_mempool().contents.lock().pool.lane_syncs[0].advance_tick(1, 0, 2);
         let mempool = self.chain.get_mempool();
-        match self.chain.genesis.protocol_version {
-            3 => self.chain.select_transactions(&[]).drained[0],
-            _ => mempool.compute_end_heights(&mempool.contents.lock())[0] > 0,
-        }
+        mempool.compute_end_heights(&mempool.contents.lock())[0] > 0
     }
 }
 
 #[test]
 fn a_lane_is_synced_only_after_the_missing_transactions_arrive() {
-    for protocol_version in [3, PROTOCOL_VERSION] {
-        let [mut restarted, mut holder] = [protocol_version; 2].map(TestPeer::with_version);
-        let claim = holder.chain.sign_claim(LEASE_HOLDER, 0);
-        holder.chain.admit_transaction(&claim);
-        restarted.chain.get_mempool().contents.lock().pool =
-            TransactionPool::new(LANE_CAPACITY_BYTES);
-        assert!(!restarted.advance_resync());
+    let [mut restarted, mut holder] = [TestPeer::new(), TestPeer::new()];
+    let claim = holder.chain.sign_claim(LEASE_HOLDER, 0);
+    holder.chain.admit_transaction(&claim);
+    restarted.chain.get_mempool().contents.lock().pool = TransactionPool::new(LANE_CAPACITY_BYTES);
+    assert!(!restarted.advance_resync());
 
-        let request = Message::InventoryRequest { lane: Lane::Claim, round: 1, min_age_ticks: 0 };
-        let inventory = holder.deliver_message(0, &request).unwrap();
-        let fetch = restarted.deliver_message(1, &inventory).unwrap();
-        assert!(!restarted.advance_resync());
+    let request = Message::InventoryRequest { lane: Lane::Claim, round: 1, min_age_ticks: 0 };
+    let inventory = holder.deliver_message(0, &request).unwrap();
+    let fetch = restarted.deliver_message(1, &inventory).unwrap();
+    assert!(!restarted.advance_resync());
 
-        restarted.deliver_message(1, &holder.deliver_message(0, &fetch).unwrap());
-        assert_eq!(restarted.deliver_message(1, &inventory), None);
-        assert!(restarted.advance_resync());
-        assert_eq!(restarted.chain.select_transactions(&[]).transactions, [claim]);
-    }
+    restarted.deliver_message(1, &holder.deliver_message(0, &fetch).unwrap());
+    assert_eq!(restarted.deliver_message(1, &inventory), None);
+    assert!(restarted.advance_resync());
+    assert_eq!(restarted.chain.select_transactions(&[]).transactions, [claim]);
 }
 
 #[test]

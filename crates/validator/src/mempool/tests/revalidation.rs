@@ -97,7 +97,7 @@ fn the_oldest_entries_leave_although_no_row_that_they_read_has_changed() {
 
 #[test]
 fn a_lane_that_overflowed_with_expiring_challenges_resyncs() {
-    let [chain, peer] = [(); 2].map(|()| TestChain::with_version(3).set_capacity(200_000));
+    let [chain, peer] = [(); 2].map(|()| TestChain::new().set_capacity(200_000));
     // Each validator holds challenges that the other would refuse as expired.
     for (chain, indexes) in [(&chain, 10..20), (&peer, 20..30)] {
         chain.execute_block(vec![chain.sign_claim(LEASE_HOLDER, 0)]);

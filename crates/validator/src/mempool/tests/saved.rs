@@ -5,7 +5,7 @@ use super::*;
 impl TestChain {
     /// Creates a chain on which the lease holder has claimed the first two jobs.
     fn with_claims(lane_capacity_bytes: usize) -> Self {
-        let chain = Self::with_version(3).set_capacity(lane_capacity_bytes);
+        let chain = Self::new().set_capacity(lane_capacity_bytes);
         chain.execute_block((0..2).map(|index| chain.sign_claim(LEASE_HOLDER, index)).collect());
         chain
     }

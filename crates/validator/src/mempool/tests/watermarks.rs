@@ -162,16 +162,6 @@ fn a_validator_signs_every_32_blocks_and_at_a_deadline() {
 }
 
 #[test]
-fn a_chain_of_version_3_gets_no_watermark_and_no_receipt() {
-    let chain = TestChain::with_version(3);
-    chain.execute_block(vec![chain.sign_claim(LEASE_HOLDER, 0)]);
-    assert_eq!(chain.admit_transaction(&chain.sign_claim(2, 0)), Admission::Pending);
-    chain.advance_blocks(40);
-    assert_eq!(chain.fetch_receipt(&chain.sign_claim(2, 0)), None);
-    assert_eq!(chain.get_mempool().sign_watermark(&get_operator_key()), Ok(None));
-}
-
-#[test]
 fn a_leader_takes_only_a_peers_own_signed_and_valid_watermark() {
     let (key, chain_id) = (get_operator_key(), TestChain::new().genesis.compute_chain_id());
     let sign_watermark = |final_height| {
@@ -217,14 +207,12 @@ fn claims_that_expire_at_once_cannot_overflow_the_claim_lane() {
 }
 
 #[test]
-fn a_lagging_leader_proposes_no_watermark_under_version_3() {
-    for (protocol_version, expected_count) in [(3, 0), (4, 1)] {
-        let chain = TestChain::with_version(protocol_version);
-        let watermark = Watermark { set_index: 0, final_height: 0, end_heights: [1; 4] };
-        let transaction = sign_action(&chain.genesis, 0, 0, Action::Watermark(watermark));
-        assert!(chain.get_mempool().admit_watermark(transaction));
-        let ancestors = [chain.create_block(Vec::new())];
-        let selection = chain.get_mempool().select_unchecked_transactions(&ancestors, 0).unwrap();
-        assert_eq!(selection.transactions.len(), expected_count);
-    }
+fn a_lagging_leader_proposes_a_watermark_unchecked() {
+    let chain = TestChain::new();
+    let watermark = Watermark { set_index: 0, final_height: 0, end_heights: [1; 4] };
+    let transaction = sign_action(&chain.genesis, 0, 0, Action::Watermark(watermark));
+    assert!(chain.get_mempool().admit_watermark(transaction));
+    let ancestors = [chain.create_block(Vec::new())];
+    let selection = chain.get_mempool().select_unchecked_transactions(&ancestors, 0).unwrap();
+    assert_eq!(selection.transactions.len(), 1);
 }

@@ -1,4 +1,4 @@
-//! Activations at a random block of a random history, which then runs past every retention.
+//! Random histories, which then run past every retention.
 //!
 //! `GERDT_SEED` selects the first seed and `GERDT_SEED_COUNT` their number.
 
@@ -27,11 +27,8 @@ impl TestChain {
         copy
     }
 
-    fn assert_derived_rows(&self, has_shared_tasks: bool) {
+    fn assert_derived_rows(&self) {
         for (key, expected) in self.set_derived_rows(true).state {
-            if has_shared_tasks && key[0] == Tasks::ID {
-                continue;
-            }
             assert_eq!(self.state.get(&key), Some(&expected), "{key:?} at height {}", self.height);
         }
         let remainder = self.set_derived_rows(false);
@@ -45,7 +42,7 @@ impl TestChain {
     }
 
     /// Doubles each parameter that a rule change can alter, and checks the derived rows under it.
-    fn assert_rule_changes_keep_derived_rows(&self, has_shared_tasks: bool) {
+    fn assert_rule_changes_keep_derived_rows(&self) {
         let (index, parameters) = self.genesis.load_parameters(&self.state).unwrap();
         let (fields, mut change_count) = (serde_json::to_value(parameters).unwrap(), 0);
         for (name, value) in fields.as_object().unwrap() {
@@ -63,7 +60,7 @@ impl TestChain {
                 let row = encode(&(index + 1, change.parameters));
                 copy.state.insert(ActiveParameters::encode_key(&()), row);
                 assert!(copy.list_job_states() == self.list_job_states(), "{name} changes a job");
-                copy.assert_derived_rows(has_shared_tasks);
+                copy.assert_derived_rows();
                 copy.assert_worker_ranks();
                 change_count += 1;
             }
@@ -73,35 +70,23 @@ impl TestChain {
 }
 
 /// `is_extended` adds [`RandomChain::create_additional_transactions`], and delays the aborts.
-fn run_upgrade(protocol_version: u32, seed: u64, is_extended: bool) {
+fn run_history(seed: u64, is_extended: bool) {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
-    let mut genesis = Genesis { protocol_version, ..create_genesis(0) };
+    let mut genesis = create_genesis(0);
     genesis.parameters.result_retention_blocks = random.random_range(60..300);
     let mut random_chain = RandomChain::from_genesis(genesis, seed);
     random_chain.has_false_attestations = false;
-    // Under a released version, a key that changes its role can hold two runs with one task row.
-    let has_shared_tasks = seed % 2 == 1;
-    let activation_height = random.random_range(2..250);
-    let version_4_height = random.random_range(1..2 * activation_height);
-    for height in 1..=activation_height + random.random_range(0..100) {
-        random_chain.has_role_changes = has_shared_tasks || height > activation_height;
-        let additional_transactions = is_extended
-            .then(|| random_chain.create_additional_transactions(height > activation_height));
+    for _ in 0..random.random_range(2..350) {
+        let additional_transactions =
+            is_extended.then(|| random_chain.create_additional_transactions());
         let (mut block, chain) = (random_chain.create_block(), &mut random_chain.chain);
         block.transactions.splice(0..0, additional_transactions.unwrap_or_default());
-        if [activation_height, version_4_height].contains(&height) {
-            let version = if height == activation_height { PROTOCOL_VERSION } else { 4 };
-            let (proposer, action) = (get_validator(0), Action::ActivateProtocol { version });
-            block.transactions.push(chain.create_transaction(proposer, proposer, action));
-        }
         chain.commit_block(crate::apply_block(&chain.genesis, &chain.state, &block).unwrap());
-        if height >= activation_height {
-            chain.assert_derived_rows(has_shared_tasks);
-            chain.assert_worker_ranks();
-            crate::audit_supply(&chain.genesis, &chain.state).unwrap();
-        }
+        chain.assert_derived_rows();
+        chain.assert_worker_ranks();
+        crate::audit_supply(&chain.genesis, &chain.state).unwrap();
     }
-    random_chain.chain.assert_rule_changes_keep_derived_rows(has_shared_tasks);
+    random_chain.chain.assert_rule_changes_keep_derived_rows();
     for index in 0..MAX_DRAIN_BLOCKS {
         if random_chain.chain.list_rows::<JobStates>(&()).is_empty() {
             break;
@@ -116,36 +101,30 @@ fn run_upgrade(protocol_version: u32, seed: u64, is_extended: bool) {
     }
     let chain = &mut random_chain.chain;
     chain.advance_blocks(2 * chain.genesis.parameters.result_retention_blocks);
-    assert_eq!(chain.get_row::<ActiveProtocolVersion>(&()), PROTOCOL_VERSION);
+
     assert_eq!(chain.list_rows::<Replays>(&()), []);
     let states = chain.list_rows::<JobStates>(&());
     assert_eq!(Vec::from_iter(states.iter().map(|row| chain.get_row::<Jobs>(&row.0))), []);
-    chain.assert_derived_rows(has_shared_tasks);
+    chain.assert_derived_rows();
     chain.assert_no_storage_rows();
     chain.assert_invariants();
 }
 
-fn run_upgrades(protocol_version: u32, is_extended: bool) {
-    let seed_count = if is_extended { 6 } else { 30 };
+fn run_histories(is_extended: bool) {
+    let seed_count = if is_extended { 12 } else { 60 };
     let first_seed = read_setting("GERDT_SEED", 0);
     for seed in first_seed..first_seed + read_setting("GERDT_SEED_COUNT", seed_count) {
         println!("GERDT_SEED={seed}");
-        run_upgrade(protocol_version, seed, is_extended);
+        run_history(seed, is_extended);
     }
 }
 
 #[test]
-fn an_upgrade_from_version_3_keeps_derived_rows_and_drains() {
-    run_upgrades(3, false);
+fn random_histories_keep_derived_rows_and_drain() {
+    run_histories(false);
 }
 
 #[test]
-fn an_upgrade_from_version_4_keeps_derived_rows_and_drains() {
-    run_upgrades(4, false);
-}
-
-#[test]
-fn upgrades_drain_after_actions_of_version_5_and_false_attestations() {
-    run_upgrades(3, true);
-    run_upgrades(4, true);
+fn histories_with_extensions_and_false_attestations_drain() {
+    run_histories(true);
 }
