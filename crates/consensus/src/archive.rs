@@ -1,5 +1,6 @@
 //! The archive of final blocks and certificates, which also fetches the missing ones from peers.
 
+pub(crate) mod delivery_queue;
 mod request_timeouts;
 mod stores;
 
@@ -7,8 +8,8 @@ use crate::block_relay::create_block_relay;
 use crate::network::{Channel, MAILBOX_SIZE, Oracle};
 use crate::peer_set::PeerSet;
 use crate::wire::{Digest, WireBlock};
-use crate::{ConsensusError, Runtime, delivery::DeliveryQueue};
-use crate::{guard::scheme::Scheme, handle::SchemeProvider, handle::SharedState};
+use crate::{ConsensusError, Runtime};
+use crate::{handle::SchemeProvider, handle::SharedState, scheme::Scheme};
 use commonware_broadcast::buffered;
 use commonware_codec::CodecShared;
 use commonware_consensus::marshal::{self, standard::Standard};
@@ -20,6 +21,7 @@ use commonware_runtime::buffer::paged::{CacheRef, page_size};
 use commonware_storage::archive::prunable;
 use commonware_storage::translator::EightCap;
 use commonware_utils::{NZDuration, NZU64, NZUsize};
+use delivery_queue::DeliveryQueue;
 use gerdt_types::Block;
 use request_timeouts::{MAX_FETCH_DURATION, add_request_timeouts};
 use std::num::{NonZeroU16, NonZeroUsize};

@@ -2,12 +2,12 @@
 
 use crate::archive::Marshal;
 use crate::committee::{Committee, PeerKey, to_public_key};
-use crate::guard::{VotePermission, scheme::Scheme};
 use crate::handle::SharedState;
 use crate::network_time::{choose_timestamp, is_timestamp_acceptable};
 use crate::timeouts::ViewTimeouts;
 use crate::wire::{Digest, WireBlock};
 use crate::{Application, ConsensusHooks, Payload, Runtime, pacer::Pacer};
+use crate::{scheme::Scheme, vote_permission::VotePermission};
 use commonware_consensus::{marshal::ancestry::Ancestry, simplex};
 use commonware_cryptography::Digested;
 use commonware_macros::select;

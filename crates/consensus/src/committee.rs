@@ -3,21 +3,23 @@
 //! The library numbers participants by sorted operator key, while headers and certificates use
 //! the order of the [`ValidatorSet`].
 
-use crate::guard::scheme::{Multisig, Scheme};
-use crate::{guard::VotePermission, wire::Digest};
+use crate::scheme::{Multisig, Scheme};
+use crate::{vote_permission::VotePermission, wire::Digest};
 use bytes::Bytes;
 use commonware_codec::{Decode, DecodeExt, EncodeFixed, Read};
 use commonware_consensus::simplex;
 use commonware_consensus::simplex::elector::{Config, Elector, RoundRobin};
 use commonware_consensus::types::{Epoch, Participant, Round, View};
-use commonware_cryptography::{certificate::Scheme as _, ed25519};
+use commonware_cryptography::certificate::Scheme as _;
 use commonware_utils::ordered::BiMap;
 use gerdt_types::certificate::{self, ConsensusKey, FinalityProof};
 use gerdt_types::certificate::{create_signer_bitmap, create_vote_namespace};
 use gerdt_types::{ChainId, Header, PublicKey, ValidatorIndex, ValidatorSet, hash_value};
 use std::sync::Arc;
 
-pub(crate) type PeerKey = ed25519::PublicKey;
+pub(crate) use crate::scheme::PeerKey;
+
+pub(crate) type Activity = simplex::types::Activity<Scheme, Digest>;
 pub(crate) type Vote = simplex::types::Vote<Scheme, Digest>;
 pub(crate) type Certificate = simplex::types::Certificate<Scheme, Digest>;
 pub(crate) type Finalization = simplex::types::Finalization<Scheme, Digest>;

@@ -5,9 +5,8 @@
 
 use crate::archive::{MAX_UNACKNOWLEDGED_BLOCK_COUNT, Marshal, request_finalization};
 use crate::{Application, ConsensusError, Runtime};
-use crate::{handle::SharedState, membership::Membership, wire::WireBlock};
-use commonware_actor::Feedback;
-use commonware_consensus::{Reporter, marshal::Update, types::Height};
+use crate::{handle::SharedState, membership::Membership};
+use commonware_consensus::types::Height;
 use commonware_macros::select;
 use commonware_utils::{Acknowledgement, acknowledgement::Exact};
 use gerdt_types::{Block, Header, certificate::FinalityProof};
@@ -23,30 +22,6 @@ const MAX_FLOOR_DEPTH_BLOCKS: u64 = 256;
 
 /// The number of polls for which the archive may fetch an executed block before it skips it.
 const MISSING_BLOCK_POLL_COUNT: u64 = 20;
-
-/// Receives the archive's updates. The archive's limit on unacknowledged blocks bounds the queue.
-#[derive(Clone)]
-pub(crate) struct DeliveryQueue {
-    pub shared: Arc<SharedState>,
-    pub sender: mpsc::UnboundedSender<(Arc<Block>, Exact)>,
-}
-
-impl Reporter for DeliveryQueue {
-    type Activity = Update<WireBlock>;
-
-    fn report(&mut self, update: Self::Activity) -> Feedback {
-        match update {
-            Update::Tip(_, height, _) => {
-                self.shared.update_status(|status| status.finalized_height = height.get());
-            }
-            Update::Block(block, acknowledgement) => {
-                // If delivery has stopped, dropping the acknowledgement stops the archive too.
-                let _ = self.sender.send((block.inner().get_block(), acknowledgement));
-            }
-        }
-        Feedback::Ok
-    }
-}
 
 pub(crate) struct Delivery<E: Runtime, A> {
     pub context: E,

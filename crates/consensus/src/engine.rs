@@ -11,8 +11,9 @@ use crate::network::{ConnectionCheck, MAILBOX_SIZE, Oracle, Sender};
 use crate::observer::{ObservedReporter, Observer};
 use crate::parent_chain::ParentChain;
 use crate::timeouts::{TimeoutScale, ViewTimeouts};
+use crate::vote_journal::get_vote_partition;
 use crate::{Application, Runtime, handle::SharedState, pacer::Pacer, wire::Digest};
-use crate::{guard::scheme::Scheme, wrapped_context::WrappedContext};
+use crate::{scheme::Scheme, wrapped_context::WrappedContext};
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
 use commonware_consensus::{marshal::standard::Inline, types::Epoch};
 use commonware_cryptography::certificate::Scheme as _;
@@ -27,10 +28,6 @@ use std::{sync::Arc, time::Duration};
 const INACTIVITY_TIMEOUT: Duration = Duration::from_hours(1);
 
 pub(crate) type EpochChannel<E> = (SubSender<Sender<E>>, SubReceiver<PeerKey>);
-
-pub(crate) fn get_vote_partition(epoch: u64) -> String {
-    format!("votes-{epoch}")
-}
 
 /// What the engines of all epochs have in common.
 pub(crate) struct EngineFactory<A> {

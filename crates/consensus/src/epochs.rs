@@ -5,13 +5,14 @@
 
 use crate::archive::{prepare_proposal_cache, request_finalization};
 use crate::committee::to_public_key;
-use crate::engine::{EngineConfig, EngineFactory, get_vote_partition};
+use crate::engine::{EngineConfig, EngineFactory};
 use crate::epoch_router::{EpochRouter, UnroutedVotes};
-use crate::guard::{VotePermission, scheme::Scheme, survey::Surveyor, tip::Tip};
 use crate::parent_chain::ParentChain;
 use crate::stall_monitor::StallMonitor;
 use crate::{Application, ConsensusError, Runtime, VotingState};
-use crate::{membership::Membership, observer::Activity, wire::Digest};
+use crate::{committee::Activity, membership::Membership, wire::Digest};
+use crate::{guard::survey::Surveyor, scheme::Scheme, tip::Tip};
+use crate::{vote_journal::get_vote_partition, vote_permission::VotePermission};
 use commonware_consensus::{Heightable, Reporter, Viewable};
 use commonware_consensus::{marshal::core::DigestFallback, simplex::Floor, types::Height};
 use commonware_macros::select;

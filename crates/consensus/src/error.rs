@@ -1,6 +1,5 @@
 //! Why consensus cannot start or continue.
 
-use crate::membership::STORAGE_VERSION;
 use gerdt_types::{ChainId, Height, UnsupportedVersion, ValidatorSetError};
 use std::{fmt::Display, net::SocketAddr};
 
@@ -24,8 +23,8 @@ pub(crate) fn select_recovery_advice(text: &str) -> &'static str {
 pub enum ConsensusError {
     #[error(transparent)]
     IncompatibleProtocolVersion(#[from] UnsupportedVersion),
-    #[error("the data directory has storage version {0}; this binary supports {STORAGE_VERSION}")]
-    IncompatibleStorageVersion(u32),
+    #[error("the data directory has storage version {stored}; this binary supports {supported}")]
+    IncompatibleStorageVersion { stored: u32, supported: u32 },
     #[error(
         "the data directory holds chain {stored}, but the genesis is that of chain {configured}"
     )]

@@ -1,9 +1,9 @@
 //! The state that consensus tasks share, and the application's access to it.
 
 use crate::committee::{Committee, PeerKey};
-use crate::guard::{scheme::Scheme, tip::Tip};
 use crate::network_time::PeerClocks;
 use crate::{ConsensusError, ConsensusStatus, VotingState};
+use crate::{scheme::Scheme, tip::Tip};
 use commonware_consensus::types::{Epoch, FixedEpocher};
 use commonware_cryptography::certificate::{Provider, Scoped};
 use gerdt_types::certificate::{ConsensusKey, FinalityProof, FinalityVerifier};

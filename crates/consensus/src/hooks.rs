@@ -1,7 +1,7 @@
 //! The points at which a test network's validator may deviate from consensus or be observed.
 
 use crate::committee::{PeerKey, Vote};
-use crate::guard::scheme::Scheme;
+use crate::{scheme::Scheme, vote_permission::VoteKind};
 use commonware_codec::Encode;
 use commonware_consensus::simplex::types::{Finalize, Notarize, Proposal};
 use commonware_consensus::{Epochable, Viewable};
@@ -40,17 +40,6 @@ pub trait ConsensusHooks: Send + Sync {
 pub(crate) struct HonestHooks;
 
 impl ConsensusHooks for HonestHooks {}
-
-/// The three votes of Simplex.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum VoteKind {
-    /// For the leader's block. The leader's own is its proposal.
-    Notarize,
-    /// For skipping the view.
-    Nullify,
-    /// For making a notarized block final.
-    Finalize,
-}
 
 /// A vote that the local validator sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

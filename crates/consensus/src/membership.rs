@@ -140,7 +140,9 @@ fn check_identity(identity: &[u8], chain_id: &ChainId) -> Result<(), ConsensusEr
         (STORAGE_VERSION, stored) => {
             Err(ConsensusError::OtherChain { stored, configured: *chain_id })
         }
-        (version, _) => Err(ConsensusError::IncompatibleStorageVersion(version)),
+        (stored, _) => {
+            Err(ConsensusError::IncompatibleStorageVersion { stored, supported: STORAGE_VERSION })
+        }
     }
 }
 

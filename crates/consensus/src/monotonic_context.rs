@@ -3,9 +3,9 @@
 //! The library computes every deadline and rate limit from `Clock::current`, which its Tokio
 //! context reads from the wall clock.
 
-use crate::runtime::WallClock;
 use crate::segmented_socket::Segmented;
 use crate::wrapped_context::{Interceptor, WrappedContext};
+use commonware_runtime::Clock;
 use commonware_runtime::{BlobVersion, Error, Network, Resolver, SinkOf, Storage, StreamOf, tokio};
 use commonware_utils::SystemTimeExt;
 use gerdt_dns::NameResolver;
@@ -13,6 +13,19 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 use std::time::{Instant, SystemTime};
+
+/// A [`Clock`] is monotonic and has an arbitrary origin. This adds the time of day, which can step
+/// in either direction, so no timer may use it.
+pub trait WallClock: Clock {
+    fn get_unix_time_ms(&self) -> u64;
+}
+
+#[cfg(test)]
+impl WallClock for commonware_runtime::deterministic::Context {
+    fn get_unix_time_ms(&self) -> u64 {
+        commonware_utils::SystemTimeExt::epoch_millis(&self.current())
+    }
+}
 
 /// The [`crate::Runtime`] of a real process.
 pub type TokioContext = WrappedContext<tokio::Context, MonotonicClock>;

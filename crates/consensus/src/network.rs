@@ -6,16 +6,15 @@ mod handshakes;
 use crate::committee::{PeerKey, decode_key};
 use crate::runtime::{Runtime, SOCKET_TIMEOUT};
 use crate::wrapped_context::WrappedContext;
-use crate::{ConsensusConfig, MAX_PEER_MESSAGE_BYTES};
 use commonware_cryptography::{ChaCha20Poly1305, ed25519};
 use commonware_p2p::{CheckedSender, LimitedSender, Recipients, authenticated::lookup};
 use commonware_runtime::Quota;
 use commonware_stream::{SakeCups, cups, sake};
 use commonware_utils::{NZU32, NZUsize};
 use dialing::{DIAL_TIMEOUT, DialAttempt, DialPauses};
-use gerdt_types::{ChainId, MAX_VALIDATOR_COUNT};
+use gerdt_types::{ChainId, MAX_VALIDATOR_COUNT, SecretKey};
 use handshakes::{HandshakeLimiter, MAX_PENDING_HANDSHAKE_COUNT};
-use std::{num::NonZeroUsize, sync::Arc, time::Duration};
+use std::{net::SocketAddr, num::NonZeroUsize, sync::Arc, time::Duration};
 
 type NetworkContext<E> = WrappedContext<WrappedContext<E, DialAttempt>, HandshakeLimiter>;
 pub(crate) type Network<E> =
@@ -27,6 +26,9 @@ pub(crate) type Channel<E> = (Sender<E>, Receiver);
 /// Returns whether a connection to the peer is open.
 pub(crate) type ConnectionCheck = Arc<dyn Fn(&PeerKey) -> bool + Send + Sync>;
 
+/// The size limit of a message. A vote waits behind the messages that are already being written,
+/// so bulk data should use about a tenth of this.
+pub const MAX_PEER_MESSAGE_BYTES: usize = 5 << 20;
 /// The capacity of the library's internal queues, including each peer's send queue.
 pub(crate) const MAILBOX_SIZE: NonZeroUsize = NZUsize!(512);
 /// A full validator set, and space for validators that have just left it.
@@ -77,11 +79,12 @@ pub(crate) fn create_connection_check<E: Runtime>((sender, _): Channel<E>) -> Co
 pub(crate) fn create_network<E: Runtime>(
     context: E,
     chain_id: &ChainId,
-    config: &ConsensusConfig,
+    operator_key: &SecretKey,
+    listen_address: SocketAddr,
     dial_pauses: Arc<DialPauses>,
 ) -> (Network<E>, Oracle) {
     let handshake = sake::Sake {
-        signer: decode_key(&config.operator_key.to_seed()),
+        signer: decode_key(&operator_key.to_seed()),
         // Any time is accepted, so that a wrong clock disconnects no validator. A replayed first
         // message cannot complete a handshake, which needs its ephemeral secret key.
         synchrony_bound: Duration::from_millis(u64::MAX),
@@ -92,7 +95,7 @@ pub(crate) fn create_network<E: Runtime>(
     let network_config = lookup::Config {
         handshake: cups::Cups::new(handshake, cups::Version::V1),
         namespace: [b"gerdt-peer-", &chain_id.0[..]].concat(),
-        listen: config.listen_address,
+        listen: listen_address,
         // Peers are authenticated by key. Many may share one private or translated address.
         allow_private_ips: true,
         allow_dns: true,

@@ -1,8 +1,7 @@
 //! Assembles the tasks of one validator's consensus layer.
 
-use crate::archive::{ArchiveConfig, start_archive};
-use crate::delivery::{Delivery, DeliveryQueue};
-use crate::guard::{survey::Surveyor, tip::Tip};
+use crate::archive::{ArchiveConfig, delivery_queue::DeliveryQueue, start_archive};
+use crate::delivery::Delivery;
 use crate::hooks::{ConsensusHooks, HonestHooks};
 use crate::network::dialing::DialPauses;
 use crate::network::{
@@ -11,9 +10,11 @@ use crate::network::{
 use crate::peer_channel::{PeerReceiver, PeerSender, start_peer_channel};
 use crate::peer_set::PeerSet;
 use crate::timeouts::{TimeoutScale, ViewTimeouts};
+use crate::vote_journal::read_certificates;
 use crate::{Application, ConsensusError, ConsensusHandle, Runtime};
 use crate::{committee::decode_key, engine::EngineFactory, handle::SharedState};
 use crate::{epoch_router::EpochRouter, epochs::EpochRunner, membership::Membership};
+use crate::{guard::survey::Surveyor, tip::Tip};
 use commonware_macros::select;
 use gerdt_types::{Genesis, SecretKey, certificate::ConsensusKey, certificate::FinalityProof};
 use std::{convert::Infallible, net::SocketAddr, sync::Arc};
@@ -58,7 +59,8 @@ impl<E: Runtime> Consensus<E> {
         let (network, oracle) = create_network(
             context.child("network"),
             &shared.chain_id,
-            &config,
+            &config.operator_key,
+            config.listen_address,
             dial_pauses.clone(),
         );
         let (hooks, retained_block_count) = (Arc::new(HonestHooks), DEFAULT_RETAINED_BLOCK_COUNT);
@@ -195,7 +197,7 @@ impl<E: Runtime> Consensus<E> {
         // The application may have lost the last block of an epoch after voting in the next.
         let mut tip = Tip::default();
         for epoch in [epoch, epoch + 1] {
-            let result = tip.read_journal(context.child("vote_journal"), epoch).await;
+            let result = read_certificates(&mut tip, context.child("vote_journal"), epoch).await;
             result.map_err(ConsensusError::from_storage)?;
         }
         *shared.tip.lock() = tip;

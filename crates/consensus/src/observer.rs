@@ -1,18 +1,16 @@
 //! Follows an engine's certificates and its evidence of equivocation.
 
-use crate::committee::{Certificate, Committee};
+use crate::committee::{Activity, Certificate, Committee};
+use crate::leader_monitor::LeaderMonitor;
 use crate::parent_chain::ParentChain;
 use crate::{Equivocation, Runtime, handle::SharedState, pacer::Pacer, timeouts::TimeoutScale};
-use crate::{guard::scheme::Scheme, leader_monitor::LeaderMonitor, wire::Digest};
 use commonware_actor::Feedback;
 use commonware_codec::Encode;
-use commonware_consensus::simplex::{self, types::Attributable};
+use commonware_consensus::simplex::types::Attributable;
 use commonware_consensus::{Epochable, Reporter, Viewable, types::Participant};
 use commonware_parallel::Sequential;
 use std::sync::Arc;
 use tracing::{debug, error};
-
-pub(crate) type Activity = simplex::types::Activity<Scheme, Digest>;
 
 pub(crate) struct Observer<E> {
     pub context: E,

@@ -3,7 +3,7 @@
 //! A notarized block may be final already, so no view can skip it. A validator that has lost its
 //! disk was perhaps one of its few holders, and has not recovered until it holds the block again.
 
-use crate::{Runtime, archive::Marshal, handle::SharedState, observer::Activity, wire::Digest};
+use crate::{Runtime, archive::Marshal, committee::Activity, handle::SharedState, wire::Digest};
 use commonware_consensus::marshal::core::{CommitmentFallback, DigestFallback};
 use commonware_consensus::{Block as _, Heightable, Viewable};
 use commonware_macros::select;

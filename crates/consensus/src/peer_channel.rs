@@ -15,9 +15,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use tokio::sync::Notify;
 
-/// The size limit of a message. A vote waits behind the messages that are already being written,
-/// so bulk data should use about a tenth of this.
-pub const MAX_PEER_MESSAGE_BYTES: usize = 5 << 20;
 /// The unread bytes of one peer on one channel at which its further messages are dropped.
 const MAX_QUEUED_BYTES_PER_PEER: usize = 4 << 20;
 /// Charged to each queued message, so that empty messages are bounded too.

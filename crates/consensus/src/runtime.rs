@@ -12,7 +12,7 @@
 //! }
 //! ```
 
-pub use crate::monotonic_context::TokioContext;
+pub use crate::monotonic_context::{TokioContext, WallClock};
 pub use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 
 use crate::monotonic_context::create_monotonic_context;
@@ -29,19 +29,6 @@ pub(crate) const MAX_BLOCKING_THREAD_COUNT: usize = 16;
 /// A connection that makes no progress for this long is closed, which frees the messages queued
 /// for a frozen peer.
 pub(crate) const SOCKET_TIMEOUT: Duration = Duration::from_secs(15);
-
-/// A [`Clock`] is monotonic and has an arbitrary origin. This adds the time of day, which can step
-/// in either direction, so no timer may use it.
-pub trait WallClock: Clock {
-    fn get_unix_time_ms(&self) -> u64;
-}
-
-#[cfg(test)]
-impl WallClock for commonware_runtime::deterministic::Context {
-    fn get_unix_time_ms(&self) -> u64 {
-        commonware_utils::SystemTimeExt::epoch_millis(&self.current())
-    }
-}
 
 /// Everything that a validator needs from its host.
 pub trait Runtime:

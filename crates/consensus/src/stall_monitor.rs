@@ -5,7 +5,7 @@
 
 use crate::committee::decode_key;
 use crate::{Runtime, VotingState, guard::survey::Surveyor, handle::SharedState};
-use crate::{disk_probe::DiskProbe, guard::tip::Tip};
+use crate::{disk_probe::DiskProbe, tip::Tip};
 use crate::{network::ConnectionCheck, timeouts::TimeoutScale};
 use commonware_consensus::Viewable;
 use commonware_macros::select;

@@ -1,9 +1,9 @@
 //! Real votes and certificates of a simulated validator set, for unit tests.
 
 use crate::committee::{Certificate, Committee, Finalization, decode_key};
-use crate::guard::{VotePermission, scheme::Scheme};
 use crate::simulation::{SimulatedIdentity, create_genesis};
 use crate::{handle::SharedState, wire::Digest};
+use crate::{scheme::Scheme, vote_permission::VotePermission};
 use commonware_consensus::simplex::types::{Finalize, Proposal};
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_parallel::Sequential;

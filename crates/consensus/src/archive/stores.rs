@@ -2,7 +2,7 @@
 
 use super::Archive;
 use crate::wire::{Digest, WireBlock};
-use crate::{Runtime, committee::Finalization, guard::scheme::Scheme};
+use crate::{Runtime, committee::Finalization, scheme::Scheme};
 use commonware_consensus::marshal::store::{Blocks, Certificates};
 use commonware_consensus::types::Height;
 use commonware_cryptography::Digestible;

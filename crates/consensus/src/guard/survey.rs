@@ -1,9 +1,9 @@
 //! Asks peers how far consensus has advanced, answers their requests, and exchanges clock readings.
 
-use super::tip::Tip;
 use crate::committee::{Committee, PeerKey};
 use crate::network::{Receiver, Sender};
 use crate::network_time::{MAX_CLOCK_OFFSET_MS, describe_clock_offset, subtract_times};
+use crate::tip::Tip;
 use crate::{ConsensusError, Runtime, VotingState, handle::SharedState, membership::Membership};
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::Encode;

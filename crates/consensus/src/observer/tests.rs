@@ -1,6 +1,7 @@
 use super::*;
 use crate::test_votes::{create_proposal, create_shared_state, create_signer};
 use crate::timeouts::ViewTimeouts;
+use crate::{scheme::Scheme, wire::Digest};
 use commonware_consensus::simplex::types::{
     ConflictingFinalize, ConflictingNotarize, Finalize, Notarize, Nullify, NullifyFinalize,
 };

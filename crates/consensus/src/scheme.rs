@@ -3,8 +3,7 @@
 //! Filtering outgoing messages would not suffice: the engine also aggregates its own votes into
 //! the certificates that it sends.
 
-use super::VotePermission;
-use crate::{VoteKind, committee::PeerKey};
+use crate::vote_permission::{VoteKind, VotePermission};
 use commonware_consensus::Viewable;
 use commonware_consensus::simplex::{scheme::Namespace, types::Subject};
 use commonware_cryptography::certificate::bls12381_multisig::{Certificate, Generic};
@@ -15,6 +14,7 @@ use commonware_parallel::Strategy;
 use commonware_utils::{N3f1, iter::NonEmpty, ordered::Set};
 use rand::CryptoRng;
 
+pub(crate) type PeerKey = commonware_cryptography::ed25519::PublicKey;
 pub(crate) type Multisig = Generic<PeerKey, variant::MinSig, Namespace>;
 
 #[derive(Clone, Debug)]
