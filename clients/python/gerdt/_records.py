@@ -130,7 +130,7 @@ class BatchRow:
     """One batch. `settled_count` includes failed and aborted jobs."""
 
     batch_id: str
-    state: Literal["incomplete", "running", "settled"]
+    state: Literal["incomplete", "running", "settled", "cancelled", "aborted"]
     created_height: int
     job_count: int
     added_count: int

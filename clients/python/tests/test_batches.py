@@ -95,7 +95,7 @@ def test_aborted_batch_is_listed_and_pays_nothing(client):
     with pytest.raises(errors.RefusedError, match="aborted"):
         client.fetch_result("wrong", "job")
     row = client.list_batches()[-1]
-    assert (row.batch_id, row.state, row.escrow) == ("wrong", "settled", 0)
+    assert (row.batch_id, row.state, row.escrow) == ("wrong", "aborted", 0)
 
 
 def test_amounts_are_exact_in_any_decimal_context(client):

@@ -6,7 +6,9 @@ use crate::scheduler::RunStage;
 use crate::schema::JobStates;
 use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_BATCH_JOB_COUNT};
 use gerdt_types::tables::{Batches, Jobs};
-use gerdt_types::{AccountId, Amount, BatchNumber, JobId, JobStatus, validate_range};
+use gerdt_types::{
+    AccountId, Amount, Batch, BatchNumber, JobId, JobStatus, Termination, validate_range,
+};
 
 /// What each job in the range of an abort counts as (B3).
 const JOB_WORK_BYTES: u64 = 128;
@@ -20,10 +22,14 @@ impl Ledger<'_> {
         first_index: u32,
         job_count: u32,
     ) -> PlanResult<'static> {
-        self.get_owned_batch(owner, batch)?;
+        let record = self.get_owned_batch(owner, batch)?;
         validate_range("first_index", first_index.into(), 0..=MAX_BATCH_JOB_COUNT.into())?;
         validate_range("job_count", job_count.into(), 1..=MAX_ABORTED_JOB_COUNT.into())?;
         let plan = Plan::new(move |ledger| {
+            ledger.ensure_row::<Batches>(
+                &batch,
+                &Batch { termination: Some(Termination::Aborted), ..record },
+            )?;
             for id in (first_index..first_index + job_count).map(|index| JobId { batch, index }) {
                 let record = ledger.get_row::<Jobs>(&id)?;
                 if record.is_some_and(|record| record.claim_count == 0 && !record.has_ended()) {

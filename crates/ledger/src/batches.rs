@@ -9,12 +9,12 @@ use gerdt_types::limits::{
     MAX_BATCH_JOB_COUNT, MAX_RULE_ENTRY_COUNT, MAX_SMALL_INPUT_BYTES, MAX_VERIFIER_COUNT,
 };
 use gerdt_types::tables::{
-    BatchNames, Batches, CancelledBatches, DataFiles, DeclaredRates, JobHeaders, JobNames,
-    JobSpecs, Jobs, SubmitterAuthorizations, Table,
+    BatchNames, Batches, DataFiles, DeclaredRates, JobHeaders, JobNames, JobSpecs, Jobs,
+    SubmitterAuthorizations, Table,
 };
 use gerdt_types::{
     AccountId, Amount, Batch, BatchNumber, BatchSpec, Hash, JobId, JobSpec, Refusal, StateRead,
-    StorageError, hash_name, hash_value, storage, validate_name, validate_range,
+    StorageError, Termination, hash_name, hash_value, storage, validate_name, validate_range,
 };
 use gerdt_vm::ProgramCommitment;
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
@@ -70,6 +70,8 @@ impl Ledger<'_> {
                 settled_count: 0,
                 escrow: spec.total_limit,
                 total_payout: Amount::ZERO,
+                end_index: spec.job_count,
+                termination: None,
             };
             ledger.chain.batch_count += 1;
             ledger.put_row::<Batches>(&number, &batch);
@@ -188,9 +190,10 @@ impl Ledger<'_> {
             batch.spec.job_count = batch.added_count;
             batch.spec.jobs_digest = hash_value("cancelled jobs", &batch.spec.jobs_digest);
             batch.escrow -= refund;
+            batch.termination.get_or_insert(Termination::Cancelled);
             ledger.put_row::<Batches>(&number, &batch);
             ledger.delete_row::<UnallocatedLimits>(&number);
-            ledger.put_row::<CancelledBatches>(&number, &());
+
             ledger.update_account(&owner, |account| account.balance += refund)
         });
         Ok(Plan { conflict_key: Some(hash_value("cancellation slot", &number)), ..plan })

@@ -40,7 +40,20 @@ wire_types! {
         /// Funds held for the limits and fees of unsettled jobs.
         pub escrow: Amount,
         pub total_payout: Amount,
-    }
+/// Every job's index is below it. A cancellation lowers `spec.job_count` to `added_count`, but not this.
+pub end_index: u32,
+pub termination: Option<Termination>,
+}
+
+/// How an owner has withdrawn a batch, or a part of it.
+#[derive(Copy)]
+#[serde(rename_all = "snake_case")]
+pub enum Termination {
+/// The jobs that had not been added will never be (B5).
+Cancelled,
+/// The owner has sent an abort, even if every job had a claim by then (S7). It overrides a cancellation.
+Aborted,
+}
 
     /// What a submitter fixes for one job (C1).
     pub struct JobSpec {
@@ -115,6 +128,16 @@ pub fn hash_program(elf: &[u8]) -> Hash {
 /// Returns the fixed-size key under which a batch name, job name or beneficiary is indexed.
 pub fn hash_name(name: &str) -> Hash {
     crate::hash_value("name", &name)
+}
+
+impl Batch {
+    pub fn is_cancelled(&self) -> bool {
+        self.termination == Some(Termination::Cancelled)
+    }
+
+    pub fn is_aborted(&self) -> bool {
+        self.termination == Some(Termination::Aborted)
+    }
 }
 
 impl JobSpec {

@@ -52,7 +52,7 @@ async fn an_abort_frees_the_workers_and_stays_provable() {
     let list_cells = |row: &Value| ["batch_id", "state", "escrow"].map(|name| row[name].clone());
     assert_eq!(
         Vec::from_iter(batches.iter().map(list_cells)),
-        [["wrong", "settled", "0.00"], ["right", "settled", "0.00"]]
+        [["wrong", "aborted", "0.00"], ["right", "aborted", "0.00"]]
     );
 }
 

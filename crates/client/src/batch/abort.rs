@@ -64,14 +64,19 @@ impl Client {
         let indexes = Vec::from_iter(rows.map(|(id, _)| id.index));
         let chunks = indexes
             .chunk_by(|left, right| left / MAX_ABORTED_JOB_COUNT == right / MAX_ABORTED_JOB_COUNT);
-        let actions = chunks.map(|chunk| Action::AbortJobs {
+        let mut actions = Vec::from_iter(chunks.map(|chunk| Action::AbortJobs {
             batch,
             first_index: chunk[0],
             job_count: chunk[chunk.len() - 1] + 1 - chunk[0],
-        });
-        for outcome in self.submit_actions(signer, actions.collect()).await {
+        }));
+        // The batch is marked even if every job has a claim, so that no export pays those.
+        if actions.is_empty() && !self.fetch_batch(batch).await?.is_aborted() {
+            actions.push(Action::AbortJobs { batch, first_index: 0, job_count: 1 });
+        }
+        let has_actions = !actions.is_empty();
+        for outcome in self.submit_actions(signer, actions).await {
             outcome?;
         }
-        Ok(!indexes.is_empty())
+        Ok(has_actions)
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{Client, ClientError, Verified};
 use gerdt_types::tables::{BatchNames, Batches};
-use gerdt_types::{AccountId, Amount, Batch, BatchNumber, Height};
+use gerdt_types::{AccountId, Amount, Batch, BatchNumber, Height, Termination};
 use serde::Serialize;
 
 /// How far a batch has come.
@@ -12,8 +12,12 @@ pub enum BatchState {
     /// Its submission was interrupted, or is still under way.
     Incomplete,
     Running,
-    /// Every job is final, failed or aborted.
+    /// Every job that was submitted is final or failed.
     Settled,
+    /// Some of its jobs will never be added. The others settle.
+    Cancelled,
+    /// Its owner has withdrawn it. The jobs that had a claim settle.
+    Aborted,
 }
 
 /// One row of [`Client::list_batches`].
@@ -46,10 +50,19 @@ impl BatchRow {
 
     fn new(batch: Batch) -> Self {
         let Batch {
-            spec, created_height, added_count, settled_count, escrow, total_payout, ..
+            spec,
+            created_height,
+            added_count,
+            settled_count,
+            escrow,
+            total_payout,
+            termination,
+            ..
         } = batch;
         let (job_count, total_limit) = (spec.job_count, spec.total_limit);
-        let state = match job_count {
+        let state = match termination {
+            Some(Termination::Cancelled) => BatchState::Cancelled,
+            Some(Termination::Aborted) => BatchState::Aborted,
             _ if added_count < job_count => BatchState::Incomplete,
             _ if settled_count < job_count => BatchState::Running,
             _ => BatchState::Settled,

@@ -2,10 +2,7 @@
 
 use super::{BatchError, RETRY_DELAY};
 use crate::{Client, ClientError};
-use gerdt_types::{
-    AccountId, JobStatus,
-    tables::{CancelledBatches, Jobs},
-};
+use gerdt_types::{AccountId, JobStatus, tables::Jobs};
 use serde::Serialize;
 
 /// A job that failed unverified is in both counts.
@@ -50,9 +47,9 @@ impl Client {
     ) -> Result<OutcomeCounts, BatchError> {
         let scan_jobs = || async {
             let number = self.find_batch(owner, name).await?;
-            let job_count = self.fetch_batch(number).await?.spec.job_count;
-            let mut jobs = self.scan_job_rows::<Jobs>(number, job_count).await?.value;
-            let is_truncated = self.get_row::<CancelledBatches>(&number).await?.value.is_some();
+            let batch = self.fetch_batch(number).await?;
+            let mut jobs = self.scan_job_rows::<Jobs>(number, batch.end_index).await?.value;
+            let is_truncated = batch.is_cancelled() || batch.spec.job_count < batch.end_index;
             Ok((is_truncated, self.remove_placeholders(&mut jobs).await?, jobs))
         };
         let (is_truncated, placeholder_count, jobs) =

@@ -30,7 +30,7 @@ impl SubmissionState {
         jobs: impl IntoIterator<Item = (&'a JobSpec, &'a Job)>,
     ) -> Self {
         let (specs, jobs): (Vec<_>, Vec<_>) = jobs.into_iter().unzip();
-        if jobs.iter().any(|job| job.status == JobStatus::Aborted) {
+        if batch.is_aborted() || jobs.iter().any(|job| job.status == JobStatus::Aborted) {
             Self::Aborted
         } else if specs.iter().any(|spec| is_placeholder(spec)) {
             Self::Cancelled

@@ -10,8 +10,8 @@ use gerdt_types::{
     AccountId, Amount, Batch, BatchNumber, ChainId, Genesis, Hash, Height, Job, JobId, JobSpec,
     TableRow, hash_name, hash_program, settle_outcome,
     tables::{
-        BatchNames, Batches, Claims, DisputeEvents, DuplicatePayments, JobSpecs, Jobs,
-        PaymentControls, PaymentRuns, PendingPaymentRuns, ProgramChunks, Programs,
+        BatchNames, Claims, DisputeEvents, DuplicatePayments, JobSpecs, PaymentControls,
+        PaymentRuns, PendingPaymentRuns, ProgramChunks, Programs, ReleasedBatches, ReleasedJobs,
         Version3PaymentRuns,
     },
 };
@@ -191,7 +191,12 @@ pub(super) async fn read_records(
         } else {
             let paid_jobs = source.get_rows::<PaidJobs>(&lookup.keys).await?;
             let numbers = PaidJobLookup::list_batches(&paid_jobs);
-            let batches = source.get_rows::<Batches>(&numbers).await?.into_iter().flatten();
+            let batches = source
+                .get_rows::<ReleasedBatches>(&numbers)
+                .await?
+                .into_iter()
+                .flatten()
+                .map(|row| row.0);
             let names =
                 BTreeMap::from_iter(numbers.iter().copied().zip(batches.map(|row| row.spec.name)));
             validate_equal("the number of paying batches", names.len(), numbers.len())?;
@@ -275,8 +280,14 @@ async fn read_settled_batch(
     let create_error = || BatchError::UnknownBatch { owner, name: batch_id.to_owned() };
     let mut names = source.scan_rows::<BatchNames>(&(owner, hash_name(batch_id))).await?.value;
     let (_, number) = names.pop().ok_or_else(create_error)?;
-    let (_, batch) =
-        source.scan_rows::<Batches>(&number).await?.value.pop().ok_or_else(create_error)?;
+    let batch = source
+        .scan_rows::<ReleasedBatches>(&number)
+        .await?
+        .value
+        .pop()
+        .ok_or_else(create_error)?
+        .1
+        .0;
     let (settled_count, job_count) = (batch.settled_count, batch.spec.job_count);
     if settled_count != job_count {
         return Err(EvidenceError::Unsettled { settled_count, job_count });
@@ -291,7 +302,12 @@ async fn read_jobs(
     batch: &Batch,
 ) -> Result<Vec<(JobSpec, Job)>, EvidenceError> {
     let specs = source.scan_rows::<JobSpecs>(&number).await?.value;
-    let jobs = source.scan_rows::<Jobs>(&number).await?.value;
+    let jobs = source
+        .scan_rows::<ReleasedJobs>(&number)
+        .await?
+        .value
+        .into_iter()
+        .map(|(id, job)| (id, job.0));
     let job_count = batch.spec.job_count as usize;
     let names: HashSet<_> = specs.iter().map(|(_, spec)| &spec.name).collect();
     validate_equal("the number of distinct job ids", names.len(), job_count)?;

@@ -35,6 +35,8 @@ impl TestChain {
             settled_count: job_count,
             escrow: Amount::ZERO,
             total_payout: Amount::ZERO,
+            end_index: 0,
+            termination: None,
         };
         self.insert_row::<Batches>(&batch, &record);
         let (status, result_root) = (Status::Halted, Hash([1; 32]));

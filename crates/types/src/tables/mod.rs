@@ -1,8 +1,10 @@
 //! The tables that clients read. The other identifiers from 128 up belong to the ledger's indexes.
 
 mod key;
+mod released;
 
 pub use key::KeyPart;
+pub use released::{ReleasedBatches, ReleasedJobs};
 
 use crate::{
     Account, AccountId, Amount, ApprovedValidators, Batch, BatchNumber, Claim, ClaimIndex,
@@ -211,8 +213,6 @@ define_tables! {
     /// Since version 5, [`JobSpecs`] with an empty `input`, for each job whose input is larger than
     /// [`limits::MAX_SMALL_INPUT_BYTES`] (C1).
     JobHeaders = 90: JobId => JobSpec;
-    /// Since version 5, the batches that `CancelBatch` has truncated (B5).
-    CancelledBatches = 91: BatchNumber => ();
     /// Since version 5, the height of the latest rule change that can delay the windows of a program's
     /// jobs, or of [`crate::late_close::ALL_PROGRAMS`] (C6).
     RuleChangeHeights = 92: Hash => Height;

@@ -98,6 +98,8 @@ mod tests {
             settled_count,
             escrow: Amount::ZERO,
             total_payout: Amount::ZERO,
+            end_index: job_count,
+            termination: None,
         };
         for (job_count, settled_count, height, expected) in [
             (31, 0, 100, None),
