@@ -75,6 +75,9 @@ fn describe_event(event: &DisputeEventKind) -> String {
             let (defender, interval) = (game.defender, describe_interval(game.interval));
             format!("claim {claim} challenges claim {defender} over {interval}")
         }
+        DisputeEventKind::Selected { claim, interval } => {
+            format!("claim {claim} narrows the dispute to {}", describe_interval(interval))
+        }
         DisputeEventKind::StepExecuted { step, pc, instruction, is_defender_right } => {
             let instruction = instruction.map_or("no instruction".to_owned(), |word| {
                 format!("`{}`", gerdt_vm::MachineVersion::V2.decode_instruction(word))
