@@ -5,12 +5,13 @@ use crate::support::*;
 use std::path::{Path, PathBuf};
 use std::{collections::BTreeMap, fs};
 
-const ARCHIVES: [&[u8]; 5] = [
+const ARCHIVES: [&[u8]; 6] = [
     include_bytes!("../fixtures/devnet-0.1.0-0.3.0.tar.zst"),
     include_bytes!("../fixtures/devnet-0.2.0.tar.zst"),
     include_bytes!("../fixtures/devnet-0.2.0-0.3.0.tar.zst"),
     include_bytes!("../fixtures/devnet-0.3.0.tar.zst"),
     include_bytes!("../fixtures/devnet-0.4.0.tar.zst"),
+    include_bytes!("../fixtures/devnet-0.5.0.tar.zst"),
 ];
 
 #[tokio::test]

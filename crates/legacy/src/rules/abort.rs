@@ -1,0 +1,63 @@
+//! An owner's abort of jobs that have no claim (S7).
+
+use crate::rules::job::JobEntry;
+use crate::rules::ledger::{Ledger, Plan, PlanResult, Result};
+use crate::rules::scheduler::RunStage;
+use crate::rules::schema::JobStates;
+use crate::types::limits::{MAX_ABORTED_JOB_COUNT, MAX_BATCH_JOB_COUNT};
+use crate::types::tables::{Batches, Jobs};
+use crate::types::{AccountId, Amount, BatchNumber, JobId, JobStatus, validate_range};
+
+/// What each job in the range of an abort counts as (B3).
+const JOB_WORK_BYTES: u64 = 128;
+
+impl Ledger<'_> {
+    /// Skips the jobs that are missing, claimed or aborted, so that no claim can refuse an abort.
+    pub fn plan_abort(
+        &self,
+        owner: AccountId,
+        batch: BatchNumber,
+        first_index: u32,
+        job_count: u32,
+    ) -> PlanResult<'static> {
+        self.get_owned_batch(owner, batch)?;
+        validate_range("first_index", first_index.into(), 0..=MAX_BATCH_JOB_COUNT.into())?;
+        validate_range("job_count", job_count.into(), 1..=MAX_ABORTED_JOB_COUNT.into())?;
+        let plan = Plan::new(move |ledger| {
+            for id in (first_index..first_index + job_count).map(|index| JobId { batch, index }) {
+                let record = ledger.get_row::<Jobs>(&id)?;
+                if record.is_some_and(|record| record.claim_count == 0 && !record.has_ended()) {
+                    ledger.abort_job(ledger.load_job(id)?)?;
+                }
+            }
+            Ok(())
+        });
+        Ok(Plan { work_bytes: JOB_WORK_BYTES * u64::from(job_count), ..plan })
+    }
+
+    /// Pays the executor whose lease is on time, and returns the rest of the escrow.
+    fn abort_job(&mut self, mut job: JobEntry) -> Result<()> {
+        let (id, fee) = (job.id, job.state.terms.execution_fee);
+        let escrow = self.load_job_header(id)?.limit + fee;
+        let mut refund = escrow;
+        if let (RunStage::Assigned(_), Some(lease)) = (job.state.runs[0].stage, job.record.lease) {
+            self.pay_earnings(&lease.account, fee)?;
+            refund -= fee;
+        }
+        for late in std::mem::take(&mut job.state.get_schedule_mut().late_leases) {
+            self.change_bond(&late.lease.account, late.reserved_bond, Amount::ZERO)?;
+        }
+        self.resolve_held_penalty(&mut job, &[])?;
+        let mut batch = self.get_existing_row::<Batches>(&id.batch)?;
+        batch.escrow -= escrow;
+        self.record_ended_job(id.batch, &mut batch)?;
+        self.record_execution_fee(batch.owner, escrow - refund)?;
+        self.update_account(&batch.owner, |account| account.balance += refund)?;
+
+        job.record.status = JobStatus::Aborted;
+        job.state.runs.iter_mut().for_each(|run| run.stage = RunStage::Idle);
+        self.save_job(job)?;
+        self.delete_row::<JobStates>(&id);
+        Ok(())
+    }
+}

@@ -1,0 +1,204 @@
+//! The time that a validator needs to execute and commit a transaction, at worst.
+//!
+//! Leaders fill blocks by these estimates. No state depends on them. The ledger's tests compare them
+//! with the rows and bytes that every applied transaction touches (journal/transaction-costs.md).
+
+use crate::rules::ledger::{Ledger, Result};
+use crate::rules::payments::MAX_RETRY_COUNT;
+use crate::rules::settlement::IMMEDIATE_CLAIM_COUNT;
+use crate::types::limits::{MAX_ABORTED_JOB_COUNT, MAX_SERVED_OWNER_COUNT};
+use crate::types::storage::list_group_members;
+use crate::types::tables::{
+    AcknowledgementGroups, Batches, JobSpecs, Jobs, Replays, Table, Traces, Version5Heights,
+    WorkerStates,
+};
+use crate::types::{
+    AccountId, Action, Hash, JobId, Lane, MAX_VALIDATOR_COUNT, TraceReference, Transaction,
+    get_encoded_length,
+};
+use crate::vm::{Program, compute_stride};
+
+/// A transaction's own bytes are copied, hashed and logged at this rate.
+const BYTES_PER_US: u64 = 128;
+/// Loading and hashing one page of a program, with its path in the memory tree.
+const PROGRAM_PAGE_US: u64 = 12;
+/// What each verifier after the first adds to a job: its queue entry.
+const VERIFIER_RUN_US: u64 = 4;
+/// Starting a game, without the bytes of the job's traces and input.
+const CHALLENGE_US: u64 = 60;
+/// Reading one job in a verifier's reserve, and the account's funds (S8).
+const RESERVED_JOB_US: u64 = 10;
+/// Locking or unlocking the bond of one confirmation at the start or end of a dispute (S8).
+const CONFIRMATION_US: u64 = 7;
+/// Refunding one claim of a settled job, and paying its reward.
+const CLOSED_CLAIM_US: u64 = 20;
+/// Reading the longest input of a job.
+const INPUT_READ_US: u64 = 135;
+/// Applying a certificate, which can settle the job and close its first claims.
+const CERTIFICATE_US: u64 = 370;
+/// Marking one encoding as stored or overdue, and paying its fee.
+const ENCODING_US: u64 = 40;
+/// Changing one batch's event, and queuing the check of its runs.
+const DECLARED_BATCH_US: u64 = 18;
+/// Moving an executor in the ranking of one owner that it lists.
+const LISTED_OWNER_US: u64 = 4;
+const MAX_LISTING_US: u64 = LISTED_OWNER_US * MAX_SERVED_OWNER_COUNT as u64;
+/// Checking one validator's proof of possession.
+const POSSESSION_PROOF_US: u64 = 2000;
+
+/// Returns the part of the cost of `transaction` that does not depend on the state. A lease is
+/// charged to the claim that ends it, and the scheduler's budget bounds the leases of one block.
+pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
+    let action_us = match &transaction.body.action {
+        Action::Transfer { .. } | Action::ActivateProtocol { .. } => 13,
+        Action::NamedTransfer { .. } | Action::AuthorizeSubmitter { .. } => 20,
+        Action::RecordObservedRun { .. } | Action::RecordPaymentRun { .. } => 30,
+        // Earlier declarations of the same block can give the batch its retries.
+        Action::DeclareEvent { .. } => DECLARED_BATCH_US * (MAX_RETRY_COUNT + 1) as u64,
+        Action::DeclareLateEvent { separation, .. } => {
+            DECLARED_BATCH_US * (MAX_RETRY_COUNT + 1 + separation.remaining_batches.len()) as u64
+        }
+        Action::AuthorizeWorker { .. } | Action::RegisterWorker { .. } => 30 + MAX_LISTING_US,
+        Action::CreateBatch(_)
+        | Action::CancelBatch { .. }
+        | Action::RegisterData(_)
+        | Action::Watermark(_) => 30,
+        Action::CreateRatedBatch { rates, .. } => 30 + 2 * rates.len() as u64,
+        Action::RegisterExecutor { owners, .. } => {
+            30 + MAX_LISTING_US + LISTED_OWNER_US * owners.len() as u64
+        }
+        Action::RegisterWatcher { pending_jobs, .. } => 30 + 40 * pending_jobs.len() as u64,
+        Action::AbortJobs { job_count, .. } => {
+            20 + 80 * u64::from(*job_count.min(&MAX_ABORTED_JOB_COUNT))
+        }
+        Action::ApproveRules(_) => 400,
+        Action::UploadProgram { chunk_count, bytes, .. } => {
+            // Any chunk may be the one that completes the program.
+            let elf_bytes = crate::types::compute_max_program_bytes(*chunk_count, bytes.len());
+            30 + elf_bytes / BYTES_PER_US + PROGRAM_PAGE_US * Program::get_max_page_count(elf_bytes)
+        }
+        Action::AddJobs { jobs, .. } => 40 + 12 * jobs.len() as u64,
+        Action::ControlPayments { job_indexes, .. } => 15 + 9 * job_indexes.len() as u64,
+        Action::ReleaseSlots { jobs } => 10 + MAX_LISTING_US + 40 * jobs.len() as u64,
+        Action::Claim { .. } | Action::ExtendWindow { .. } => 70,
+        Action::AcknowledgeData { .. } => 100,
+        Action::Dissect { .. } | Action::Select { .. } => 80,
+        Action::Prove { .. } => 150,
+        // It reads the approval of every validator.
+        Action::ApproveIssuance(_) => 30 + 2 * MAX_VALIDATOR_COUNT as u64,
+        // A witness, the signature of its assertion, and an elimination.
+        Action::Refute(_) => 250,
+        Action::Attest(_) | Action::ConfirmHandover { .. } => 30,
+        // It reads the waiver of every validator, and may copy the successor.
+        Action::WaiveHandover { .. } => 400 + 2 * MAX_VALIDATOR_COUNT as u64,
+        Action::AcknowledgeShards { groups } | Action::ReportMissingShards { groups } => {
+            30 + 15 * groups.len() as u64
+        }
+        Action::ApproveValidators { validators, .. } => {
+            POSSESSION_PROOF_US * validators.0.len() as u64
+        }
+    };
+    action_us + get_encoded_length(transaction) as u64 / BYTES_PER_US
+}
+
+impl Ledger<'_> {
+    /// Returns the cost of `transaction`, which is valid and belongs to `lane`.
+    pub fn estimate_cost_us(&self, transaction: &Transaction, lane: Lane) -> Result<u64> {
+        let state_us = match &transaction.body.action {
+            Action::Claim { job, .. } if matches!(lane, Lane::Challenge | Lane::Dispute) => {
+                // It compares two traces of any valid length, and may hash the input.
+                let spec = self.get_existing_row::<JobSpecs>(job)?;
+                let stride = compute_stride(spec.step_limit, self.rules.min_stride_steps);
+                let trace_bytes = spec.step_limit.div_ceil(stride) * size_of::<Hash>() as u64;
+                CHALLENGE_US + (trace_bytes + spec.input.len() as u64) / BYTES_PER_US
+            }
+            // Each missing attestation is charged an equal share, as for an acknowledgement.
+            Action::Attest(statement) => {
+                let replay = self.get_existing_row::<Replays>(&statement.get_replay_key())?;
+                let threshold = self.validators.get_max_faulty_count() + 1;
+                CERTIFICATE_US
+                    .div_ceil(threshold.saturating_sub(replay.attestations.len()).max(1) as u64)
+            }
+            &Action::Claim { job, trace: TraceReference::Digest(digest), .. } => {
+                let trace = self.state.read_bytes(&Traces::encode_key(&(job, digest)))?;
+                trace.map_or(0, |bytes| bytes.len() as u64) / BYTES_PER_US
+            }
+            Action::AddJobs { batch, jobs, .. } => {
+                let verifier_count = self.get_existing_row::<Batches>(batch)?.spec.verifiers.len();
+                // The owner's share of each verifier counts as one more job.
+                VERIFIER_RUN_US * (verifier_count.saturating_sub(1) * (jobs.len() + 1)) as u64
+            }
+            // A job from before version 5 has no row in `JobHeaders`, so its whole input is read.
+            Action::AbortJobs { batch, job_count, .. } => {
+                let created_height = self.get_existing_row::<Batches>(batch)?.created_height;
+                let has_headers = self.protocol_version >= 5
+                    && Some(created_height) >= self.get_row::<Version5Heights>(&())?;
+                u64::from(!has_headers) * INPUT_READ_US * u64::from(*job_count)
+            }
+            Action::AcknowledgeShards { groups } => {
+                groups.iter().map(|group| self.estimate_tally_us(*group)).sum::<Result<_>>()?
+            }
+            Action::ReportMissingShards { groups } => {
+                ENCODING_US
+                    * groups.iter().map(|(_, bits)| u64::from(bits.count_ones())).sum::<u64>()
+            }
+            _ => 0,
+        };
+        let claimant_us = match transaction.body.action {
+            Action::Claim { .. } => {
+                let job_count = self.get_reserve(&transaction.body.get_account())?.2.len();
+                let state = self.get_row::<WorkerStates>(&transaction.body.signer)?;
+                let owner_count = state.map_or(0, |state| state.owners.len());
+                RESERVED_JOB_US * job_count as u64 + LISTED_OWNER_US * owner_count as u64
+            }
+            _ => 0,
+        };
+        let action = &transaction.body.action;
+        let confirmations_us = match (action, action.get_job()) {
+            (Action::Claim { .. } | Action::ExtendWindow { .. } | Action::Refute(_), Some(job))
+                if self.protocol_version >= 5
+                    && matches!(lane, Lane::Challenge | Lane::Dispute) =>
+            {
+                let count = self.get_existing_row::<Jobs>(&job)?.claim_count.saturating_sub(1);
+                let verifiers = self.get_existing_row::<Batches>(&job.batch)?.spec.verifiers;
+                CONFIRMATION_US * u64::from(count).min(verifiers.len() as u64)
+            }
+            _ => 0,
+        };
+        let settlement_us = match action {
+            Action::Claim { job, .. } => {
+                self.estimate_settlement_us(job, &transaction.body.get_account())?
+            }
+            _ => 0,
+        };
+        Ok(estimate_base_cost_us(transaction)
+            + state_us
+            + claimant_us
+            + confirmations_us
+            + settlement_us)
+    }
+
+    /// After the window's deadline, the last verifier's claim settles the job `id` (C6).
+    fn estimate_settlement_us(&self, id: &JobId, account: &AccountId) -> Result<u64> {
+        let record = self.get_existing_row::<Jobs>(id)?;
+        if record.window_deadline_height > Some(self.height) {
+            return Ok(0);
+        }
+        let verifiers = self.get_existing_row::<Batches>(&id.batch)?.spec.verifiers;
+        let closed_count = u64::from(record.claim_count).min(IMMEDIATE_CLAIM_COUNT as u64);
+        Ok(u64::from(verifiers.contains(account)) * CLOSED_CLAIM_US * closed_count)
+    }
+
+    /// Only the acknowledgement that completes a quorum updates an encoding. Each of the missing
+    /// ones is charged an equal share, so a block that holds them all is charged the whole.
+    fn estimate_tally_us(&self, (group_index, bits): (u64, u64)) -> Result<u64> {
+        let group = self.get_row::<AcknowledgementGroups>(&group_index)?.unwrap_or_default();
+        let quorum_count = self.validators.get_quorum_count();
+        // Workers upload independently, so the encodings of a group are at different stages.
+        let shares_ns = list_group_members(group_index, bits & group.pending_bits).map(|number| {
+            let missing_count = quorum_count.saturating_sub(group.count_acknowledgements(number));
+            (1000 * ENCODING_US).div_ceil(missing_count.max(1) as u64)
+        });
+        Ok(shares_ns.sum::<u64>() / 1000)
+    }
+}

@@ -1,0 +1,87 @@
+//! Paid extensions of a window (C10).
+//!
+//! An owner picks the program, so no estimate bounds the time that a watcher needs. A watcher that
+//! is still executing therefore buys time. The last extension escalates the job to a whole replay,
+//! which bounds both the delay and what the watcher pays, and never favours the standing claim.
+
+use crate::rules::job::JobEntry;
+use crate::rules::ledger::{Ledger, Plan, PlanResult, is_planted, require_condition};
+use crate::types::limits::{EXTENSION_WINDOW_FACTOR, MAX_EXTENSION_COUNT};
+use crate::types::{AccountId, Height, JobId, Lane, Refusal, Trace, hash_value, validate_range};
+
+impl Ledger<'_> {
+    /// Every change of a deadline leaves at least `base_window_blocks`, so a sender whose
+    /// `deadline_height` has become obsolete has time to send the next one.
+    pub fn plan_extension(
+        &self,
+        account: AccountId,
+        id: JobId,
+        deadline_height: Height,
+    ) -> PlanResult<'static> {
+        let job = self.load_unsettled_job(id)?;
+        require_condition(!job.state.is_window_closed(), Refusal::WindowClosed)?;
+        let trace_count = u64::from(job.state.leader.is_some());
+        validate_range("the number of standing traces", trace_count, 1..=u32::MAX.into())?;
+        let current_height = job.record.window_deadline_height.expect("a trace stands");
+        let is_obsolete = deadline_height < current_height || job.state.awaits_replay();
+        require_condition(!is_obsolete, Refusal::Duplicate)?;
+        validate_range("deadline_height", deadline_height, current_height..=current_height)?;
+        let extension_count = self.get_admission_terms(&job.state).extension_count + 1;
+        Ok(self.plan_extensions_up_to(account, job, extension_count))
+    }
+
+    /// Handles the claim of a watcher of release 0.4.0 on a job of machine version 3, which it has
+    /// run on version 2 (C11). Its hashes always differ from the right ones, so a bond would be lost.
+    /// If its outcome differs too, it buys the remaining extensions, and with them the replay.
+    pub fn plan_outdated_claim(
+        &self,
+        account: AccountId,
+        id: JobId,
+        trace: &Trace,
+    ) -> PlanResult<'static> {
+        let job = self.load_unsettled_job(id)?;
+        let get_output = |trace: &Trace| {
+            let outcome = trace.terminal_state.get_outcome().ok()?;
+            Some((outcome.get_payout().ok(), outcome.result_root, outcome.result_bytes))
+        };
+        let is_challenge = match job.state.get_leading_digest() {
+            Some(digest) => get_output(&self.get_trace(id, digest)?) != get_output(trace),
+            None => false,
+        };
+        let reason = "it is not of machine version 3, on which the job runs; upgrade gerdt".into();
+        require_condition(is_challenge, Refusal::InvalidTrace { reason })?;
+        require_condition(!job.state.awaits_replay(), Refusal::Duplicate)?;
+        Ok(self.plan_extensions_up_to(account, job, MAX_EXTENSION_COUNT))
+    }
+
+    /// Charges `account` for the extensions of `job` up to number `extension_count`.
+    fn plan_extensions_up_to(
+        &self,
+        account: AccountId,
+        mut job: JobEntry,
+        extension_count: u8,
+    ) -> Plan<'static> {
+        let current_height = job.record.window_deadline_height.expect("a trace stands");
+        let (id, mut terms) = (job.id, self.get_admission_terms(&job.state));
+        let price = (terms.extension_count..extension_count)
+            .map(|count| job.state.terms.compute_extension_price(terms.min_bond, count))
+            .sum();
+        let plan = Plan::new(move |ledger| {
+            ledger.charge_fee(&account, price)?;
+            terms.extension_count = extension_count;
+            job.state.admission.0 = Some(terms);
+            job.state.is_window_expired = false;
+            let block_count = EXTENSION_WINDOW_FACTOR * terms.base_window_blocks;
+            job.extend_window(current_height.max(ledger.height) + block_count);
+            if terms.extension_count == MAX_EXTENSION_COUNT && !is_planted!(LastExtensionCloses) {
+                ledger.lock_confirmation_bonds(&mut job)?;
+                job.record.first_challenge_height.get_or_insert(ledger.height);
+                ledger.request_job_replay(&mut job);
+            }
+            ledger.save_job(job)
+        });
+        // Every window waits for this lane, also that of a challenged job (T4).
+        let conflict_key = Some(hash_value("extension slot", &(id, account)));
+        Plan { lane: Lane::Challenge, debit: price, conflict_key, ..plan }
+    }
+}

@@ -1,0 +1,133 @@
+//! The start and the end of a game (D1, D3). Its moves never reach the ledger.
+
+use crate::rules::job::JobEntry;
+use crate::rules::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
+use crate::rules::traces::TraceHashes;
+use crate::types::game::{Move, Pairing, Refutation, SignedMove};
+use crate::types::tables::{Authorizations, GameTasks};
+use crate::types::{
+    Claim, ClaimIndex, DisputeEventKind, Evidence, Game, Hash, Interval, JobId, Lane, Refusal,
+    Task, TaskKey, Trace, WorkerId, hash_value,
+};
+use crate::vm::{Status, Trap, WitnessError};
+
+/// The last failure reason of the runtime that release 0.4.0 describes.
+const MAX_DESCRIBED_REASON: u64 = 8;
+
+/// The reason is part of a receipt, and so of the state. It keeps the releases' text for each trap.
+pub fn create_witness_refusal(error: WitnessError) -> Refusal {
+    let format_reason =
+        |trap: &str| format!("witness variant does not match its status (trapped: {trap})");
+    let reason = match error {
+        WitnessError::WrongStatus(Status::Trapped(Trap::Breakpoint)) => {
+            format_reason("ebreak instruction")
+        }
+        WitnessError::WrongStatus(Status::Trapped(Trap::Runtime(code)))
+            if code >> 32 > MAX_DESCRIBED_REASON =>
+        {
+            format_reason(&format!("runtime failure {code:#x}"))
+        }
+        error => error.to_string(),
+    };
+    Refusal::InvalidWitness { reason }
+}
+
+impl Ledger<'_> {
+    /// Starts the game of the new challenge `claim` on `trace` (D1).
+    pub fn start_game(
+        &mut self,
+        job: &mut JobEntry,
+        index: ClaimIndex,
+        claim: &mut Claim,
+        trace: &Trace,
+        leading_digest: Hash,
+    ) -> Result<()> {
+        let defender = job.record.defender.expect("a leading trace has a standing claim");
+        let leading_trace = self.get_trace(job.id, leading_digest)?;
+        let leading_hashes = TraceHashes::new(&leading_trace);
+        let segment =
+            self.find_first_difference(job.id, &leading_hashes, &TraceHashes::new(trace))?;
+        let start = u64::from(segment.index) * job.state.terms.stride;
+        // The defender asserts its terminal state from its step count on, so the rest of the
+        // segment needs no rounds.
+        let end = leading_trace
+            .terminal_state
+            .step_count
+            .clamp(start + 1, start + job.state.terms.stride);
+        let game = Game { defender, interval: Interval { start, end } };
+        self.record_event(job, DisputeEventKind::Challenged { claim: index, game });
+        if self.protocol_version < 4 {
+            let hashes = [segment.start_hash, leading_hashes.get_end_hash(segment.index)];
+            return self.join_version_3_game(job, claim, game, hashes);
+        }
+        claim.game = Some(game);
+        self.set_play_tasks(job.id, index, claim.worker, game, true)
+    }
+
+    /// Takes `claim` out of its game, if it is in one. The caller writes `claim`.
+    pub fn leave_game(&mut self, id: JobId, index: ClaimIndex, claim: &mut Claim) -> Result<()> {
+        if self.protocol_version < 4 {
+            return self.leave_version_3_game(id, claim);
+        }
+        let Some(game) = claim.game.take() else { return Ok(()) };
+        self.set_play_tasks(id, index, claim.worker, game, false)
+    }
+
+    /// Writes or deletes the tasks of both players of the challenge `index`, which `worker` signed.
+    pub fn set_play_tasks(
+        &mut self,
+        id: JobId,
+        index: ClaimIndex,
+        worker: WorkerId,
+        Game { defender, interval }: Game,
+        is_assigned: bool,
+    ) -> Result<()> {
+        let players = [(index, worker), (defender, self.get_claim(id, defender)?.worker)];
+        for [(claim, worker), (opponent, opponent_worker)] in [players, [players[1], players[0]]] {
+            let task = Task::Play(Pairing { claim, opponent, opponent_worker, interval });
+            let key = (worker, id, TaskKey::Play { claim, opponent });
+            self.set_row::<GameTasks>(&key, is_assigned.then_some(&task));
+        }
+        Ok(())
+    }
+
+    /// Eliminates the claim whose key has signed a false assertion. Anyone may show that (D3).
+    pub fn plan_refutation<'t>(&self, refutation: &'t Refutation) -> PlanResult<'t> {
+        let &Refutation { key, assertion, signature, ref witness } = refutation;
+        let mut job = self.load_unsettled_job(key.job)?;
+        require_condition(key.claim < job.record.claim_count, Refusal::UnknownTurn)?;
+        let Claim { account, worker, eliminated_by, .. } = self.get_claim(key.job, key.claim)?;
+        require_condition(eliminated_by.is_none(), Refusal::Duplicate)?;
+        let task_key = TaskKey::Play { claim: key.claim, opponent: key.opponent };
+        require_condition(
+            self.has_row::<GameTasks>(&(worker, key.job, task_key))?,
+            Refusal::GameEnded,
+        )?;
+        // A stolen key can no longer lose the account's bonds once it is revoked.
+        let is_authorized =
+            worker == account || self.has_row::<Authorizations>(&(account, worker))?;
+        require_condition(is_authorized, Refusal::UnauthorizedWorker { account, signer: worker })?;
+
+        let end_hash = crate::vm::verify_step(&assertion.start_hash, witness)
+            .map_err(create_witness_refusal)?;
+        let reason = "it confirms the assertion".to_owned();
+        require_condition(end_hash != assertion.end_hash, Refusal::InvalidWitness { reason })?;
+        let signed = SignedMove { key, content: Move::Assertion(assertion), signature };
+        let chain_id = self.chain_id.get_or_init(|| self.genesis.compute_chain_id());
+        let is_signed = signed.verify_signature(chain_id, &worker);
+        require_condition(is_signed, Refusal::InvalidSignature)?;
+
+        let plan = Plan::new(move |ledger| {
+            let (step, is_defender_right) =
+                (assertion.step, job.record.defender != Some(key.claim));
+            let (pc, instruction) = (witness.get_pc().unwrap_or(0), witness.get_instruction_word());
+            let event = DisputeEventKind::StepExecuted { step, pc, instruction, is_defender_right };
+            ledger.record_event(&mut job, event);
+            ledger.record_event(&mut job, DisputeEventKind::Refuted(refutation.clone().into()));
+            ledger.eliminate_claim(&mut job, key.claim, Evidence::Step { step })?;
+            ledger.save_job(job)
+        });
+        let conflict_key = Some(hash_value("refutation slot", &(key.job, key.claim)));
+        Ok(Plan { lane: Lane::Dispute, conflict_key, ..plan })
+    }
+}

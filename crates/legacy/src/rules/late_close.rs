@@ -1,0 +1,80 @@
+//! The refusal of late windows that an owner could not foresee when it signed its jobs (C6).
+
+use crate::rules::job::JobState;
+use crate::rules::ledger::{Ledger, PlanError, Result};
+use crate::types::late_close::{
+    ALL_PROGRAMS, LATE_CLOSE_REASON, MAX_UNCONFIRMED_CLOSE_S, format_confirmation_id,
+};
+use crate::types::tables::{
+    OutstandingWork, ProgramCaps, RuleChangeHeights, Transfers, Version5Heights,
+};
+use crate::types::{Amount, Batch, BatchNumber, JobSpec, Refusal, RuleChange, hash_name};
+use std::collections::BTreeSet;
+
+impl Ledger<'_> {
+    /// Records the programs whose windows `change` can delay. Call it before `change` is stored.
+    pub fn record_window_changes(&mut self, change: &RuleChange) -> Result<()> {
+        if self.protocol_version < 5 {
+            return Ok(());
+        }
+        let (old, new) = (self.genesis.load_parameters(&self.state)?.1, change.parameters);
+        let height = self.height;
+        if new.watch_cores < old.watch_cores
+            || new.steps_per_block < old.steps_per_block
+            || new.base_window_blocks > old.base_window_blocks
+        {
+            self.put_row::<RuleChangeHeights>(&ALL_PROGRAMS, &height);
+        }
+        for (program, cap) in &change.program_caps {
+            let old_cap =
+                self.get_row::<ProgramCaps>(program)?.unwrap_or(old.compute_default_rate());
+            if cap.unwrap_or(new.compute_default_rate()) < old_cap {
+                self.put_row::<RuleChangeHeights>(program, &height);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the bound on the blocks until the window of a new job closes. Only the placeholder of
+    /// a cancellation has one: it is never refused, pays nothing and takes one step to check.
+    pub fn get_max_close_blocks(&self, limit: Amount, step_limit: u64) -> u64 {
+        match (self.protocol_version, limit, step_limit) {
+            (5.., Amount::ZERO, 1) => MAX_UNCONFIRMED_CLOSE_S * 1000 / self.rules.block_interval_ms,
+            _ => u64::MAX,
+        }
+    }
+
+    /// Refuses a job that would close after [`MAX_UNCONFIRMED_CLOSE_S`], if the rules are newer than
+    /// `batch` and its owner has not confirmed that. `states` are those of `specs`.
+    pub fn validate_job_closes(
+        &self,
+        number: BatchNumber,
+        &Batch { owner, created_height, .. }: &Batch,
+        specs: &[JobSpec],
+        states: &[JobState],
+    ) -> Result<(), PlanError> {
+        // Both tables are empty before version 5.
+        let mut change_height = self.get_row::<Version5Heights>(&())?.map(|height| height - 1);
+        let programs = specs.iter().map(|spec| spec.program).chain([ALL_PROGRAMS]);
+        for program in BTreeSet::from_iter(programs) {
+            change_height = change_height.max(self.get_row::<RuleChangeHeights>(&program)?);
+        }
+        let confirmation_key = (owner, owner, hash_name(&format_confirmation_id(number)));
+        if change_height < Some(created_height) || self.has_row::<Transfers>(&confirmation_key)? {
+            return Ok(());
+        }
+        let mut queue_ms = self.get_row::<OutstandingWork>(&owner)?.unwrap_or(0);
+        for (spec, state) in specs.iter().zip(states) {
+            let check_ms = state.get_check_ms();
+            let close_blocks = self.rules.compute_close_blocks(&state.terms, check_ms, queue_ms);
+            let close_s = close_blocks.saturating_mul(self.rules.block_interval_ms) / 1000;
+            // The placeholders of a cancellation have limit 0.
+            if close_s > MAX_UNCONFIRMED_CLOSE_S && spec.limit > Amount::ZERO {
+                let (name, reason) = (spec.name.clone(), LATE_CLOSE_REASON.into());
+                Err(Refusal::InvalidJob { name, reason })?;
+            }
+            queue_ms = queue_ms.saturating_add(check_ms);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,69 @@
+//! The settlement protocol of `docs/protocol.md` as a pure state transition.
+//!
+//! [`apply_block`] maps a state and a block to the block's writes. [`BlockExecutor`] does the same
+//! one transaction at a time, for proposers and the mempool. Callers verify signatures.
+//!
+//! Three conventions shape the code:
+//!
+//! - An action is validated by a read-only `plan_` function, which returns its effect as a
+//!   closure. A refused transaction therefore has nothing to roll back.
+//! - A job's timers, queue entries and execution tasks are a function of its record. Saving the
+//!   record writes the difference, so none of them can go stale.
+//! - A transaction only records evidence. What follows for a job's many claims is applied by a
+//!   review in bounded batches at the end of the block, so no transaction's cost grows with the
+//!   number of sybils.
+
+mod abort;
+mod accounts;
+mod approvals;
+mod audit;
+mod batches;
+mod block_times;
+mod claims;
+mod confirmation_bonds;
+mod cost;
+mod data_files;
+mod debts;
+mod executor;
+mod extensions;
+mod games;
+mod genesis;
+mod handover;
+mod job;
+mod job_rows;
+mod job_sets;
+mod lanes;
+mod late_close;
+mod ledger;
+mod overlay;
+mod payments;
+mod programs;
+mod pruning;
+mod replays;
+mod result_runs;
+mod results;
+mod review;
+mod rules;
+mod run_checks;
+mod scheduler;
+mod schema;
+mod settlement;
+mod shard_holders;
+mod stored_state;
+mod supply;
+mod timers;
+mod traces;
+mod upgrade;
+mod v3;
+mod v4;
+mod validators;
+mod workers;
+
+pub use audit::{AuditError, audit_supply};
+pub use cost::estimate_base_cost_us;
+pub use executor::{BlockExecutor, Classification, apply_block};
+pub use genesis::{GenesisError, create_genesis_changes, validate_genesis};
+pub use rules::validate_rule_change;
+pub use schema::{ChainStates, JobStates, Liens};
+pub use timers::has_deadline_between;
+pub use validators::find_approved_validators;

@@ -1,0 +1,205 @@
+//! Program upload. A program cannot be recomputed, so the ledger holds all of it (C1).
+
+use crate::rules::ledger::{Ledger, Plan, PlanResult, Result, get_key_range, require_condition};
+use crate::rules::schema::{UploadTimers, Uploads};
+use crate::types::limits::{MAX_ELF_BYTES, MAX_PROGRAM_CHUNK_COUNT};
+use crate::types::tables::{Batches, JobSpecs, Machine3Programs, ProgramChunks, Programs, Table};
+use crate::types::{
+    AccountId, Hash, Height, JobId, ProgramRecord, Refusal, StateRead, TableRead, Trace,
+    TransactionBody, compute_max_program_bytes, compute_upload_work_bytes, hash_program,
+    hash_value, validate_range,
+};
+use crate::vm::{MachineVersion, ProgramCommitment};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeMap;
+
+/// Abandoned uploads, of up to 4 MiB each, that are deleted in one block.
+const EXPIRY_BUDGET: usize = 16;
+
+/// An incomplete program.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Upload {
+    /// The byte length of each chunk received so far, by chunk index.
+    chunk_lengths: BTreeMap<u32, u64>,
+    /// One retention after the latest chunk (T7).
+    deadline_height: Height,
+}
+
+impl Ledger<'_> {
+    /// Returns the latest machine version that the chain admits.
+    pub fn get_machine_version(&self) -> MachineVersion {
+        match self.protocol_version {
+            ..4 => MachineVersion::V1,
+            4 => MachineVersion::V2,
+            5.. => MachineVersion::V3,
+        }
+    }
+
+    /// Returns the commitment with which a batch of `machine_version` runs `program`, if it can.
+    pub fn find_commitment(
+        &self,
+        program: &Hash,
+        machine_version: u32,
+    ) -> Result<Option<ProgramCommitment>> {
+        let commitment = self.get_row::<Programs>(program)?.map(|record| record.commitment);
+        let program_version = commitment.map(|commitment| commitment.get_machine_version());
+        match (program_version, MachineVersion::for_batch(machine_version)) {
+            (Some(MachineVersion::V2), MachineVersion::V3) => {
+                self.get_row::<Machine3Programs>(program)
+            }
+            _ => Ok(commitment),
+        }
+    }
+
+    /// Returns the commitment from which the c_0 of job `id` follows (C3).
+    pub fn get_job_commitment(&self, id: JobId, program: &Hash) -> Result<ProgramCommitment> {
+        let machine_version = self.get_existing_row::<Batches>(&id.batch)?.spec.machine_version;
+        let commitment = self.find_commitment(program, machine_version)?;
+        Ok(commitment.expect("the program was validated when the job was added"))
+    }
+
+    /// Returns whether the job `id` runs on machine version 3, and `trace` is of an earlier one (C3).
+    pub fn is_outdated_trace(&self, id: JobId, trace: &Trace) -> Result<bool> {
+        if self.protocol_version < 5 || trace.terminal_state.has_version_3_tag() {
+            return Ok(false);
+        }
+        let batch = self.get_row::<Batches>(&id.batch)?;
+        if batch.is_none_or(|batch| batch.spec.machine_version < MachineVersion::V3 as u32) {
+            return Ok(false);
+        }
+        let Some(spec) = self.get_row::<JobSpecs>(&id)? else { return Ok(false) };
+        Ok(self.get_job_commitment(id, &spec.program)?.get_machine_version() == MachineVersion::V3)
+    }
+
+    pub fn validate_machine_version(&self, actual: u32) -> Result<(), Refusal> {
+        let expected = self.get_machine_version() as u32;
+        let refusal = Refusal::WrongMachineVersion { expected, actual };
+        require_condition((1..=expected).contains(&actual), refusal)
+    }
+
+    pub fn plan_upload<'t>(
+        &self,
+        body: &'t TransactionBody,
+        id: Hash,
+        program: Hash,
+        chunk_index: u32,
+        chunk_count: u32,
+        bytes: &'t Vec<u8>,
+    ) -> PlanResult<'t> {
+        validate_range("chunk_count", chunk_count.into(), 1..=MAX_PROGRAM_CHUNK_COUNT.into())?;
+        validate_range("chunk_index", chunk_index.into(), 0..=u64::from(chunk_count) - 1)?;
+        if let Some(record) = self.get_row::<Programs>(&program)? {
+            return self.plan_preparation(program, record, chunk_count, bytes.len());
+        }
+        let uploader = body.get_account();
+        let mut upload = self.get_row::<Uploads>(&(program, uploader))?.unwrap_or_default();
+        upload.chunk_lengths.insert(chunk_index, bytes.len() as u64);
+        validate_range(
+            "the program's byte length",
+            upload.chunk_lengths.values().sum(),
+            1..=MAX_ELF_BYTES,
+        )?;
+
+        let chunk_key = (program, uploader, chunk_index);
+        let plan = Plan::new(move |ledger| {
+            ledger.put_row::<ProgramChunks>(&chunk_key, bytes);
+            let is_complete =
+                upload.chunk_lengths.range(..chunk_count).count() == chunk_count as usize;
+            ledger.delete_row::<UploadTimers>(&(upload.deadline_height, program, uploader));
+            upload.deadline_height = ledger.height + ledger.rules.retention_blocks;
+            let timer = (upload.deadline_height, program, uploader);
+            ledger.set_row::<UploadTimers>(&timer, (!is_complete).then_some(&()));
+            ledger.set_row::<Uploads>(&(program, uploader), (!is_complete).then_some(&upload));
+            // Parsing belongs to the effect: as a validation, a small transaction could repeat
+            // megabytes of hashing for free.
+            if is_complete && let Err(reason) = ledger.complete_program(program, uploader)? {
+                ledger.write_receipt(body, &id, Some(Refusal::InvalidProgram { reason }));
+            }
+            Ok(())
+        });
+        let work_bytes = compute_upload_work_bytes(chunk_count, bytes.len());
+        Ok(Plan { work_bytes, conflict_key: Some(hash_value("chunk slot", &chunk_key)), ..plan })
+    }
+
+    /// A repeated chunk prepares a stored program for machine version 3. The runtime is part of the
+    /// image, so that version has another commitment, for whose hashing the chunk pays (B3).
+    fn plan_preparation<'t>(
+        &self,
+        program: Hash,
+        record: ProgramRecord,
+        chunk_count: u32,
+        chunk_bytes: usize,
+    ) -> PlanResult<'t> {
+        let is_needed =
+            self.find_commitment(&program, self.get_machine_version() as u32)?.is_none();
+        let is_covered =
+            compute_max_program_bytes(chunk_count, chunk_bytes) >= record.length_bytes.into();
+        require_condition(is_needed && is_covered, Refusal::Duplicate)?;
+        let plan = Plan::new(move |ledger| {
+            let rows =
+                ledger.state.scan_rows::<ProgramChunks>(&(program, record.uploader), usize::MAX)?;
+            let elf = Vec::from_iter(rows.into_iter().map(|(_, bytes)| bytes)).concat();
+            let commitment = crate::vm::Program::compute_commitment(&elf, MachineVersion::V3)
+                .expect("versions 2 and 3 load the same files");
+            ledger.put_row::<Machine3Programs>(&program, &commitment);
+            Ok(())
+        });
+        let work_bytes = compute_upload_work_bytes(chunk_count, chunk_bytes);
+        Ok(Plan {
+            work_bytes,
+            conflict_key: Some(hash_value("preparation slot", &program)),
+            ..plan
+        })
+    }
+
+    /// Deletes the chunks of programs that their uploader has abandoned (T7).
+    pub fn expire_program_uploads(&mut self) -> Result<()> {
+        let range = get_key_range::<UploadTimers>(&(), &self.height);
+        for row in self.state.scan_bytes(&range, EXPIRY_BUDGET)? {
+            let (timer @ (_, program, uploader), ()) = UploadTimers::decode_row(&row)?;
+            let chunks = ProgramChunks::get_prefix_range(&(program, uploader));
+            self.delete_rows(self.state.scan_bytes(&chunks, usize::MAX)?);
+            self.delete_row::<Uploads>(&(program, uploader));
+            self.delete_row::<UploadTimers>(&timer);
+        }
+        Ok(())
+    }
+
+    /// Publishes the uploaded program, or deletes its chunks and returns the reason.
+    fn complete_program(
+        &mut self,
+        program: Hash,
+        uploader: AccountId,
+    ) -> Result<Result<(), String>> {
+        let rows = self.state.scan_rows::<ProgramChunks>(&(program, uploader), usize::MAX)?;
+        let (keys, chunks): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
+        let max_version = self.get_machine_version().min(MachineVersion::V2);
+        let record = parse_program(program, uploader, &chunks.concat(), max_version);
+        match &record {
+            Ok(record) => self.put_row::<Programs>(&program, record),
+            Err(_) => keys.iter().for_each(|key| self.delete_row::<ProgramChunks>(key)),
+        }
+        Ok(record.map(drop))
+    }
+}
+
+fn parse_program(
+    expected: Hash,
+    uploader: AccountId,
+    elf: &[u8],
+    max_version: MachineVersion,
+) -> Result<ProgramRecord, String> {
+    let actual = hash_program(elf);
+    if actual != expected {
+        return Err(format!("its hash is {actual}, expected {expected}"));
+    }
+    let commitment =
+        crate::vm::Program::compute_commitment(elf, max_version).map_err(
+            |error| match max_version {
+                // The reason is part of a receipt, and so of the state.
+                MachineVersion::V1 => error.format_for_version_1(),
+                _ => error.to_string(),
+            },
+        )?;
+    Ok(ProgramRecord { uploader, length_bytes: elf.len() as u32, commitment })
+}

@@ -1,0 +1,311 @@
+//! The life of a result's encodings, and the execution fee that waits for one (R1, R3, R4, B4).
+//!
+//! Nothing here changes a job's record, so finality never waits for a result's bytes (C8).
+
+mod retention;
+
+use crate::rules::job::JobEntry;
+use crate::rules::ledger::{Ledger, Result};
+use crate::rules::schema::UnpaidFees;
+use crate::types::limits::MAX_VERIFIER_COUNT;
+use crate::types::storage::{EncodingNumber, ResultEncoding, ShardCommitment, Uploader};
+use crate::types::tables::{EncodingCounts, Encodings, JobEncodings, Tasks, ValidatorChanges};
+use crate::types::{
+    AccountId, Amount, Hash, JobId, MAX_VALIDATOR_COUNT, TableRead, TableRow, Task, TaskKey,
+    WorkerId,
+};
+use crate::vm::{Outcome, TerminalState};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::ops::RangeInclusive;
+
+/// The uploaders of one job from which a further lease holder's commitment is ignored. Verifiers
+/// are exempt, so a series of lying lease holders cannot exclude them.
+const MAX_LEASE_UPLOADER_COUNT: usize = 2 * MAX_VERIFIER_COUNT;
+
+/// The execution fee of a final job.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct UnpaidFee {
+    pub amount: Amount,
+    /// The batch's owner, who gets the fee back if nobody stores the result.
+    pub owner: AccountId,
+    /// The lease holder and the verifiers that stand on the final trace, in that order.
+    pub candidates: Vec<AccountId>,
+}
+
+impl Ledger<'_> {
+    /// Records the commitment in the claim of a lease holder or verifier (R1). An unusable one is
+    /// ignored, because the claim must count regardless.
+    pub fn commit_result(
+        &mut self,
+        job: &JobEntry,
+        uploader: Uploader,
+        is_verifier: bool,
+        &TerminalState { result_root, result_bytes, .. }: &TerminalState,
+        shards: ShardCommitment,
+    ) -> Result<()> {
+        let encodings = match job.record.claim_count {
+            0 => Vec::new(),
+            _ => self.list_encodings(job.id)?,
+        };
+        let uploader_count: usize = encodings.iter().map(|row| row.1.uploaders.len()).sum();
+        if result_bytes == 0
+            || !self.compute_shard_counts().contains(&shards.shard_count.into())
+            || (!is_verifier && uploader_count >= MAX_LEASE_UPLOADER_COUNT)
+        {
+            return Ok(());
+        }
+        self.add_uploader(job.id, encodings, uploader, (result_root, result_bytes, shards))
+    }
+
+    /// Records a verifier's commitment to the final result, in place of its earlier one (R8).
+    pub fn commit_final_result(
+        &mut self,
+        job: JobId,
+        uploader: Uploader,
+        outcome: &Outcome,
+        shards: ShardCommitment,
+    ) -> Result<()> {
+        if let Some(mut fee) = self.get_row::<UnpaidFees>(&job)?
+            && !fee.candidates.contains(&uploader.account)
+        {
+            fee.candidates.push(uploader.account);
+            self.put_row::<UnpaidFees>(&job, &fee);
+        }
+        let content = (outcome.result_root, outcome.result_bytes, shards);
+        // The deletion of the earlier encoding must not release the fee before the new one exists.
+        let fee = self.get_row::<UnpaidFees>(&job)?.filter(|_| self.protocol_version >= 5);
+        let Some(fee) = fee else { return self.replace_commitment(job, uploader, content) };
+        self.delete_row::<UnpaidFees>(&job);
+        self.replace_commitment(job, uploader, content)?;
+        self.put_row::<UnpaidFees>(&job, &fee);
+        self.review_unpaid_fee(job)
+    }
+
+    fn replace_commitment(
+        &mut self,
+        job: JobId,
+        uploader: Uploader,
+        content @ (_, _, shards): (Hash, u64, ShardCommitment),
+    ) -> Result<()> {
+        for (number, encoding) in self.list_encodings(job)? {
+            let mut uploaders = encoding.uploaders.iter();
+            let Some(index) = uploaders.position(|old| old.account == uploader.account) else {
+                continue;
+            };
+            if encoding.stored_height.is_some() {
+                return Ok(());
+            } else if encoding.shards == shards {
+                return self
+                    .update_encoding(number, |encoding| encoding.uploaders[index] = uploader);
+            } else if encoding.uploaders.len() == 1 {
+                self.delete_encoding(number, &encoding)?;
+            } else {
+                self.update_encoding(number, |encoding| _ = encoding.uploaders.remove(index))?;
+            }
+        }
+        self.add_uploader(job, self.list_encodings(job)?, uploader, content)
+    }
+
+    /// The tolerance admits a claim that was signed before a change of the validator set.
+    pub fn compute_shard_counts(&self) -> RangeInclusive<u64> {
+        let validator_count = self.validators.0.len() as u64;
+        validator_count.div_ceil(2)..=(MAX_VALIDATOR_COUNT as u64).min(2 * validator_count)
+    }
+
+    /// Adds `uploader` to the one of the job's `encodings` that has `content`, or to a new one.
+    fn add_uploader(
+        &mut self,
+        job: JobId,
+        encodings: Vec<TableRow<Encodings>>,
+        uploader: Uploader,
+        content: (Hash, u64, ShardCommitment),
+    ) -> Result<()> {
+        for (number, encoding) in encodings {
+            if (encoding.result_root, encoding.result_bytes, encoding.shards) == content {
+                return self.update_encoding(number, |encoding| encoding.uploaders.push(uploader));
+            }
+        }
+        let (result_root, result_bytes, shards) = content;
+        let encoding = ResultEncoding {
+            job,
+            result_root,
+            result_bytes,
+            shards,
+            created_height: self.height,
+            uploaders: vec![uploader],
+            is_overdue: false,
+            stored_height: None,
+        };
+        let number = self.get_row::<EncodingCounts>(&())?.unwrap_or(0);
+        self.put_row::<EncodingCounts>(&(), &(number + 1));
+        if self.protocol_version < 4 {
+            self.save_encoding_v3(number, &encoding, Vec::new());
+        } else {
+            self.put_row::<Encodings>(&number, &encoding);
+            self.put_row::<JobEncodings>(&(job, number), &());
+            self.start_upload(uploader.worker, job, number);
+        }
+        self.set_pending_bit(number, true)
+    }
+
+    pub fn list_encodings(&self, job: JobId) -> Result<Vec<TableRow<Encodings>>> {
+        let max_rows = MAX_LEASE_UPLOADER_COUNT + MAX_VERIFIER_COUNT;
+        let rows = self.state.scan_rows::<JobEncodings>(&job, max_rows)?.into_iter();
+        rows.map(|((_, number), ())| Ok((number, self.get_existing_row::<Encodings>(&number)?)))
+            .collect()
+    }
+
+    /// Deletes the encodings of results other than the final one, and pays or holds `fee`. Returns
+    /// the uploaders that need no run for this result (R8).
+    pub fn settle_result(
+        &mut self,
+        job: JobId,
+        outcome: &Outcome,
+        fee: UnpaidFee,
+    ) -> Result<Vec<Uploader>> {
+        if self.protocol_version < 4 {
+            return self.settle_result_v3(job, outcome, fee);
+        }
+        let mut encodings = self.list_encodings(job)?;
+        let is_false = |(_, encoding): &mut TableRow<Encodings>| {
+            (encoding.result_root, encoding.result_bytes)
+                != (outcome.result_root, outcome.result_bytes)
+        };
+        for (number, encoding) in encodings.extract_if(.., is_false) {
+            self.delete_encoding(number, &encoding)?;
+        }
+        if let (0, Some(recipient)) = (outcome.result_bytes, fee.candidates.first()) {
+            self.pay_earnings(recipient, fee.amount)?;
+        } else if !self.try_release_fee(&fee, &encodings)? {
+            self.put_row::<UnpaidFees>(&job, &fee);
+        }
+        if encodings.iter().any(|row| row.1.stored_height.is_none()) {
+            self.schedule_result_deadline(job, self.height)?;
+        }
+        Ok(list_storing_uploaders(&encodings))
+    }
+
+    /// Applies `update`, and ends the upload of each worker that it removes. If it marks the
+    /// encoding as stored, all uploads end.
+    pub fn update_encoding(
+        &mut self,
+        number: EncodingNumber,
+        update: impl FnOnce(&mut ResultEncoding),
+    ) -> Result<()> {
+        if self.protocol_version < 4 {
+            return self.update_encoding_v3(number, update);
+        }
+        let mut encoding = self.get_existing_row::<Encodings>(&number)?;
+        let (old_uploaders, was_stored) = (encoding.uploaders.clone(), encoding.stored_height);
+        update(&mut encoding);
+        self.put_row::<Encodings>(&number, &encoding);
+        let is_newly_stored = encoding.stored_height != was_stored;
+        for uploader in old_uploaders {
+            if is_newly_stored || !encoding.uploaders.contains(&uploader) {
+                self.end_upload(uploader.worker, encoding.job, number)?;
+            }
+        }
+        if is_newly_stored && encoding.is_overdue {
+            self.end_result_runs(encoding.job, &encoding.uploaders)?;
+        }
+        if is_newly_stored { self.review_unpaid_fee(encoding.job) } else { Ok(()) }
+    }
+
+    pub fn delete_encoding(
+        &mut self,
+        number: EncodingNumber,
+        encoding: &ResultEncoding,
+    ) -> Result<()> {
+        if self.protocol_version < 4 {
+            return self.delete_encoding_v3(number, encoding);
+        }
+        self.delete_row::<Encodings>(&number);
+        self.delete_row::<JobEncodings>(&(encoding.job, number));
+        if encoding.stored_height.is_some() {
+            return Ok(());
+        }
+        for uploader in &encoding.uploaders {
+            self.end_upload(uploader.worker, encoding.job, number)?;
+        }
+        self.set_pending_bit(number, false)?;
+        self.review_unpaid_fee(encoding.job)
+    }
+
+    pub fn start_upload(&mut self, worker: WorkerId, job: JobId, number: EncodingNumber) {
+        self.put_row::<Tasks>(&(worker, job, TaskKey::Store), &Task::Store { number });
+    }
+
+    /// Most uploaders never get the task, and a write would wake their long polls.
+    fn end_upload(&mut self, worker: WorkerId, job: JobId, number: EncodingNumber) -> Result<()> {
+        let key = (worker, job, TaskKey::Store);
+        if self.get_row::<Tasks>(&key)? == Some(Task::Store { number }) {
+            self.delete_row::<Tasks>(&key);
+        }
+        Ok(())
+    }
+
+    pub fn review_unpaid_fee(&mut self, job: JobId) -> Result<()> {
+        let Some(fee) = self.get_row::<UnpaidFees>(&job)? else { return Ok(()) };
+        let is_released = match self.protocol_version {
+            ..4 => self.try_release_fee_v3(job, &fee)?,
+            _ => self.try_release_fee(&fee, &self.list_encodings(job)?)?,
+        };
+        if is_released {
+            self.delete_row::<UnpaidFees>(&job);
+        }
+        Ok(())
+    }
+
+    /// Pays `fee` to the first candidate with one of `encodings`, or refunds it if there is none.
+    /// Returns false while that candidate's encoding is pending and has no substitute (R4).
+    fn try_release_fee(
+        &mut self,
+        fee: &UnpaidFee,
+        encodings: &[TableRow<Encodings>],
+    ) -> Result<bool> {
+        let find_encoding = |account: &AccountId| {
+            let mut encodings = encodings.iter().map(|row| &row.1);
+            Some((*account, encodings.find(|encoding| encoding.has_uploader(account))?))
+        };
+        match fee.candidates.iter().find_map(find_encoding) {
+            Some((_, encoding))
+                if encoding.stored_height.is_none()
+                    && !self.has_stored_substitute(encoding, fee, encodings)? =>
+            {
+                return Ok(false);
+            }
+            Some((recipient, _)) => self.pay_earnings(&recipient, fee.amount)?,
+            None => self.refund_execution_fee(fee.owner, fee.amount)?,
+        }
+        Ok(true)
+    }
+
+    /// Returns whether a candidate of `fee` has a stored one of `encodings` that differs from
+    /// `pending` in its shard count, because the number of validators has changed (R4).
+    fn has_stored_substitute(
+        &self,
+        pending: &ResultEncoding,
+        fee: &UnpaidFee,
+        encodings: &[TableRow<Encodings>],
+    ) -> Result<bool> {
+        let substitutes = encodings.iter().map(|row| &row.1).filter(|encoding| {
+            encoding.stored_height.is_some()
+                && encoding.shards.shard_count != pending.shards.shard_count
+                && fee.candidates.iter().any(|account| encoding.has_uploader(account))
+        });
+        let stored_counts = Vec::from_iter(substitutes.map(|encoding| encoding.shards.shard_count));
+        if self.protocol_version < 5 || stored_counts.is_empty() {
+            return Ok(false);
+        }
+        let changes = self.state.scan_rows::<ValidatorChanges>(&(), usize::MAX)?;
+        let set_sizes = self.genesis.list_shard_counts(&changes, pending.created_height);
+        Ok(set_sizes.contains(&pending.shards.shard_count)
+            && stored_counts.iter().any(|count| set_sizes.contains(count)))
+    }
+}
+
+/// Returns the uploaders of those `encodings` that are stored.
+pub fn list_storing_uploaders(encodings: &[TableRow<Encodings>]) -> Vec<Uploader> {
+    let stored_rows = encodings.iter().filter(|row| row.1.stored_height.is_some());
+    stored_rows.flat_map(|row| row.1.uploaders.clone()).collect()
+}

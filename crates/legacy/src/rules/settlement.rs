@@ -1,0 +1,157 @@
+//! Finality (C7, D6), and the payments that follow from it (B1, B2, B4).
+
+use crate::rules::job::JobEntry;
+use crate::rules::ledger::{Ledger, Result, is_planted};
+use crate::rules::results::UnpaidFee;
+use crate::rules::review::Review;
+use crate::rules::schema::RivalExecutions;
+use crate::types::tables::{Batches, ExecutionCounts, JobSpecs, Replays, Table};
+use crate::types::{
+    AccountId, Amount, ClaimIndex, Hash, ReplayTarget, Settlement, StateRead, settle_outcome,
+};
+use crate::vm::TerminalState;
+use std::collections::BTreeMap;
+
+/// Claims closed together with the settlement: enough for a lease holder and all verifiers, so an
+/// ordinary job's refunds never queue behind disputes.
+pub const IMMEDIATE_CLAIM_COUNT: usize = 16;
+
+impl Ledger<'_> {
+    /// C7.
+    pub fn settle_if_undisputed(&mut self, job: &mut JobEntry) -> Result<()> {
+        let state = &job.state;
+        if let Some(digest) = state.get_leading_digest()
+            && job.record.settlement.is_none()
+            && state.is_window_closed()
+            && state.rival_count == 0
+            && state.review.is_none()
+        {
+            let trace = self.get_trace(job.id, digest)?;
+            self.settle_job(job, digest, &trace.terminal_state, false)?;
+        }
+        Ok(())
+    }
+
+    /// Makes the trace `trace_digest` final. `is_replayed` says that validators computed it (D6).
+    pub fn settle_job(
+        &mut self,
+        job: &mut JobEntry,
+        trace_digest: Hash,
+        terminal_state: &TerminalState,
+        is_replayed: bool,
+    ) -> Result<()> {
+        let outcome = terminal_state.get_outcome().expect("admission validated the terminal state");
+        let eliminated_count =
+            job.record.claim_count - self.count_standing_claims(job, trace_digest)?;
+        if eliminated_count > job.record.eliminated_claim_count {
+            job.record.eliminated_claim_count = eliminated_count;
+            job.record.last_elimination_height = Some(self.height);
+            job.record.defender = self.find_oldest_claim(job.id, trace_digest)?;
+        }
+        let run_claims = self.find_run_claims(job, trace_digest)?;
+        let mut candidates =
+            Vec::from_iter(run_claims.iter().flatten().map(|(_, account)| *account));
+        self.resolve_held_penalty(job, &candidates)?;
+        if self.protocol_version >= 5 && job.record.first_challenge_height.is_some() {
+            // Its claim precedes every one of `run_claims`.
+            candidates.splice(..0, self.find_rival_executor(job.id, trace_digest)?);
+            let range = RivalExecutions::get_prefix_range(&job.id);
+            self.delete_rows(self.state.scan_bytes(&range, usize::MAX)?);
+        }
+        let is_self_verified =
+            job.state.schedule.0.as_ref().is_some_and(|schedule| schedule.is_self_verified);
+        let have_verifiers_agreed = run_claims.len() > 1 && !run_claims[1..].contains(&None);
+        let is_verified = is_replayed
+            || (have_verifiers_agreed && !is_self_verified)
+            || is_planted!(DeadlineVerifies);
+        let execution_count =
+            run_claims.iter().flatten().count().saturating_sub(is_self_verified.into());
+        if self.protocol_version >= 4 && execution_count != run_claims.len() {
+            self.put_row::<ExecutionCounts>(&job.id, &(execution_count as u8));
+        }
+        let limit = match &job.state.schedule.0 {
+            Some(schedule) => schedule.limit,
+            None => self.get_existing_row::<JobSpecs>(&job.id)?.limit,
+        };
+        let (status, payout) = settle_outcome(&outcome, limit, self.protocol_version);
+        job.record.status = status;
+        let owner = self.release_escrow(job, limit, payout)?;
+        let fee = UnpaidFee { amount: job.state.terms.execution_fee, owner, candidates };
+        let uploaders = self.settle_result(job.id, &outcome, fee)?;
+        let height = self.height;
+        job.record.settlement =
+            Some(Settlement { height, trace_digest, outcome, payout, is_verified });
+        self.settle_runs(job, &uploaders)?;
+        if job.state.is_job_replay_requested {
+            self.delete_row::<Replays>(&(job.id, ReplayTarget::Job));
+        }
+        job.state.review = Some(Review::new(height));
+        self.continue_review(job, IMMEDIATE_CLAIM_COUNT).map(drop)
+    }
+
+    /// Returns, for each run of `job`, its claim and account if that claim stands on `digest`.
+    pub fn find_run_claims(
+        &self,
+        job: &JobEntry,
+        digest: Hash,
+    ) -> Result<Vec<Option<(ClaimIndex, AccountId)>>> {
+        let find_claim = |index: Option<ClaimIndex>| {
+            let Some(index) = index else { return Ok(None) };
+            if let Some(account) = job.find_run_account(index) {
+                let is_standing = job.state.get_leading_digest() == Some(digest);
+                return Ok(is_standing.then_some((index, account)));
+            }
+            let claim = self.get_claim(job.id, index)?;
+            let is_standing = claim.eliminated_by.is_none() && claim.trace_digest == digest;
+            Ok(is_standing.then_some((index, claim.account)))
+        };
+        job.state.runs.iter().map(|run| find_claim(run.claim)).collect()
+    }
+
+    /// Releases the job's escrow, of which the caller pays the execution fee (B4, B5).
+    /// Returns the batch's owner.
+    fn release_escrow(
+        &mut self,
+        job: &JobEntry,
+        limit: Amount,
+        payout: Amount,
+    ) -> Result<AccountId> {
+        let fee = job.state.terms.execution_fee;
+        let mut batch = self.get_existing_row::<Batches>(&job.id.batch)?;
+        batch.escrow -= limit + fee;
+        batch.total_payout += payout;
+        self.record_ended_job(job.id.batch, &mut batch)?;
+        self.return_limit(batch.owner, job.id, limit, payout, fee)?;
+        Ok(batch.owner)
+    }
+
+    /// Shares out the slashed bonds of a settled job whose claims are all closed (B2).
+    pub fn pay_rewards(&mut self, job: &mut JobEntry) -> Result<()> {
+        let Some(settlement) = &job.record.settlement else { return Ok(()) };
+        if job.record.eliminated_claim_count == 0 {
+            return Ok(());
+        }
+        let run_claims = self.find_run_claims(job, settlement.trace_digest)?;
+        let mut claimants: BTreeMap<_, _> =
+            run_claims.into_iter().flatten().map(|(_, account)| (account, 1)).collect();
+        if let Some(index) = job.record.defender {
+            claimants.insert(self.get_claim(job.id, index)?.account, 1);
+        }
+        self.share_reward(std::mem::take(&mut job.state.claimant_reward), claimants)?;
+        let signers = std::mem::take(&mut job.state.signer_steps);
+        self.share_reward(std::mem::take(&mut job.state.signer_reward), signers)
+    }
+
+    /// Pays `reward` in proportion to `weights`, and burns the remainder.
+    fn share_reward(&mut self, reward: Amount, weights: BTreeMap<AccountId, u64>) -> Result<()> {
+        let total_weight: u128 = weights.values().copied().map(u128::from).sum();
+        let mut remainder = reward;
+        for (account, weight) in weights {
+            let share = Amount((u128::from(reward.0) * u128::from(weight) / total_weight) as u64);
+            remainder -= share;
+            self.pay_earnings(&account, share)?;
+        }
+        self.chain.burned += remainder;
+        Ok(())
+    }
+}

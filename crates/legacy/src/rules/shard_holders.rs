@@ -1,0 +1,213 @@
+//! Which validator holds which shard (R6), and the tally of their acknowledgements (R2).
+//!
+//! An acknowledgement is one bit, in the transaction and in the state.
+
+use crate::rules::ledger::{Ledger, Plan, PlanError, PlanResult, Result};
+use crate::types::storage::{
+    AcknowledgementGroup, EncodingNumber, GROUP_SIZE, MAX_ACKNOWLEDGED_GROUP_COUNT, ShardHolder,
+    can_survive_faults, get_group_bit, list_group_members,
+};
+use crate::types::tables::{AcknowledgementGroups, Encodings, MissingShardReports, ShardHolders};
+use crate::types::{
+    PublicKey, Refusal, TableRead, ValidatorIndex, ValidatorInfo, ValidatorSet, hash_value,
+    validate_range,
+};
+
+/// Orders `validators` so that as many as possible keep their index in `old_holders`. A validator
+/// whose index changes has to rebuild every shard.
+fn assign_holders(old_holders: &[ShardHolder], validators: &ValidatorSet) -> Vec<ShardHolder> {
+    let mut slots = vec![None; validators.0.len()];
+    let mut unassigned = Vec::new();
+    for ValidatorInfo { operator_key, rpc_url, .. } in validators.0.iter().rev() {
+        let holder = ShardHolder { operator_key: *operator_key, rpc_url: rpc_url.clone() };
+        let old_index = old_holders.iter().position(|old| old.operator_key == *operator_key);
+        match old_index.and_then(|index| slots.get_mut(index)) {
+            Some(slot) => *slot = Some(holder),
+            None => unassigned.push(holder),
+        }
+    }
+    slots.into_iter().filter_map(|slot| slot.or_else(|| unassigned.pop())).collect()
+}
+
+impl Ledger<'_> {
+    /// Follows the validator set. An index that changes its holder loses its acknowledgements,
+    /// and the tallies of missing shards start again.
+    pub fn update_shard_holders(&mut self) -> Result<()> {
+        let old_holders = self.get_row::<ShardHolders>(&())?.unwrap_or_default();
+        let holders = assign_holders(&old_holders, &self.validators);
+        if holders == old_holders {
+            return Ok(());
+        }
+        // The number of holders determines the shards for which an acknowledgement stands.
+        let is_reassigned = self.protocol_version >= 5 && holders.len() != old_holders.len();
+        for (group_index, mut group) in
+            self.state.scan_rows::<AcknowledgementGroups>(&(), usize::MAX)?
+        {
+            for (index, bits) in group.holder_bits.iter_mut().enumerate() {
+                if is_reassigned || holders.get(index) != old_holders.get(index) {
+                    *bits = 0;
+                }
+            }
+            self.delete_missing_shard_reports(group_index)?;
+            // Before version 5, a smaller set has a smaller quorum, which the remaining bits may already reach.
+            self.tally_group(group_index, &group, group.pending_bits)?;
+        }
+        self.put_row::<ShardHolders>(&(), &holders);
+        self.shard_holders = holders.into();
+        Ok(())
+    }
+
+    /// Drops the pending acknowledgements of the holders that have moved since the set `previous`.
+    /// Their new machines may have empty disks, although the holder's `rpc_url` is the same.
+    pub fn drop_moved_acknowledgements(&mut self, previous: &ValidatorSet) -> Result<()> {
+        let moved_members = previous.0.iter().filter(|member| !self.validators.has_node(member));
+        let indexes = (moved_members.map(|member| self.find_holder_index(member.operator_key)))
+            .filter_map(Result::transpose)
+            .collect::<Result<Vec<_>>>()?;
+        for (group_index, mut group) in
+            self.state.scan_rows::<AcknowledgementGroups>(&(), usize::MAX)?
+        {
+            for &index in &indexes {
+                if let Some(bits) = group.holder_bits.get_mut(usize::from(index)) {
+                    *bits = 0;
+                }
+            }
+            self.ensure_row::<AcknowledgementGroups>(&group_index, &group)?;
+        }
+        Ok(())
+    }
+
+    /// Checks the size of a statement about `groups`, and returns the holder index of `signer`.
+    pub fn validate_holder_statement(
+        &self,
+        signer: PublicKey,
+        groups: &[(u64, u64)],
+    ) -> Result<usize, PlanError> {
+        let max_count = MAX_ACKNOWLEDGED_GROUP_COUNT as u64;
+        validate_range("the number of groups", groups.len() as u64, 1..=max_count)?;
+        Ok(self.find_holder_index(signer)?.ok_or(Refusal::NotValidator(signer))?.into())
+    }
+
+    pub fn find_holder_index(&self, operator_key: PublicKey) -> Result<Option<ValidatorIndex>> {
+        let holders = match self.shard_holders.get() {
+            Some(holders) => holders,
+            None => {
+                let holders = self.get_row::<ShardHolders>(&())?.unwrap_or_default();
+                self.shard_holders.get_or_init(|| holders)
+            }
+        };
+        Ok((0..).zip(holders).find(|row| row.1.operator_key == operator_key).map(|row| row.0))
+    }
+
+    /// The transaction is free, so it must add at least one acknowledgement.
+    pub fn plan_shard_acknowledgement<'t>(
+        &self,
+        signer: PublicKey,
+        groups: &'t [(u64, u64)],
+    ) -> PlanResult<'t> {
+        let holder_index = self.validate_holder_statement(signer, groups)?;
+        for &(group_index, bits) in groups {
+            let group = self.get_row::<AcknowledgementGroups>(&group_index)?.unwrap_or_default();
+            if bits & group.get_awaited_bits(holder_index) != 0 {
+                let plan = Plan::new(move |ledger| {
+                    groups
+                        .iter()
+                        .try_for_each(|&group| ledger.acknowledge_group(holder_index, group))
+                });
+                let conflict_key = Some(hash_value("shard slot", &(signer, group_index)));
+                return Ok(Plan { conflict_key, ..plan });
+            }
+        }
+        Err(Refusal::Duplicate)?
+    }
+
+    fn acknowledge_group(
+        &mut self,
+        holder_index: usize,
+        (group_index, bits): (u64, u64),
+    ) -> Result<()> {
+        let mut group = self.get_row::<AcknowledgementGroups>(&group_index)?.unwrap_or_default();
+        let new_bits = bits & group.get_awaited_bits(holder_index);
+        if new_bits == 0 {
+            return Ok(());
+        }
+        group.holder_bits.resize(group.holder_bits.len().max(holder_index + 1), 0);
+        group.holder_bits[holder_index] |= new_bits;
+        self.tally_group(group_index, &group, new_bits)
+    }
+
+    /// Writes `group`, and marks those of `candidate_bits` as stored that have a quorum.
+    fn tally_group(
+        &mut self,
+        group_index: u64,
+        group: &AcknowledgementGroup,
+        candidate_bits: u64,
+    ) -> Result<()> {
+        self.put_row::<AcknowledgementGroups>(&group_index, group);
+        let holder_count =
+            group.holder_bits.iter().filter(|&bits| bits & candidate_bits != 0).count();
+        if holder_count < self.validators.get_quorum_count() {
+            return Ok(());
+        }
+        let stored_height = Some(self.height);
+        for number in list_group_members(group_index, candidate_bits) {
+            if group.count_acknowledgements(number) >= self.validators.get_quorum_count()
+                && (self.protocol_version < 5 || self.admit_encoding(number, group)?)
+            {
+                self.set_pending_bit(number, false)?;
+                self.update_encoding(number, |encoding| encoding.stored_height = stored_height)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the quorum that has acknowledged encoding `number` stores it (R2, R11).
+    fn admit_encoding(
+        &mut self,
+        number: EncodingNumber,
+        group: &AcknowledgementGroup,
+    ) -> Result<bool> {
+        let shard_count = self.get_existing_row::<Encodings>(&number)?.shards.shard_count;
+        let (holder_count, indexes) = (self.validators.0.len(), group.list_acknowledgers(number));
+        let can_survive = |indexes, faulty_count| {
+            can_survive_faults(indexes, holder_count, shard_count, faulty_count)
+        };
+        // A quorum suffices if each holder has one shard of its own.
+        let is_redundant = usize::from(shard_count) == holder_count
+            || can_survive(indexes.clone(), self.validators.get_max_faulty_count());
+        Ok(is_redundant && self.admit_stored_bytes(indexes, can_survive)?)
+    }
+
+    /// Stores the encodings that a handover has kept pending (R11).
+    pub fn review_shard_tallies(&mut self) -> Result<()> {
+        for (group_index, group) in
+            self.state.scan_rows::<AcknowledgementGroups>(&(), usize::MAX)?
+        {
+            self.tally_group(group_index, &group, group.pending_bits)?;
+        }
+        Ok(())
+    }
+
+    /// Starts or ends the tally of encoding `number`. A group exists only while it has a tally.
+    pub fn set_pending_bit(&mut self, number: EncodingNumber, is_pending: bool) -> Result<()> {
+        let (group_index, bit) = (number / GROUP_SIZE, get_group_bit(number));
+        let mut group = self.get_row::<AcknowledgementGroups>(&group_index)?.unwrap_or_default();
+        group.pending_bits =
+            if is_pending { group.pending_bits | bit } else { group.pending_bits & !bit };
+        self.set_row::<AcknowledgementGroups>(
+            &group_index,
+            (group.pending_bits != 0).then_some(&group),
+        );
+        if group.pending_bits == 0 {
+            self.delete_missing_shard_reports(group_index)?;
+        }
+        Ok(())
+    }
+
+    fn delete_missing_shard_reports(&mut self, group_index: u64) -> Result<()> {
+        if self.has_row::<MissingShardReports>(&group_index)? {
+            self.delete_row::<MissingShardReports>(&group_index);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,150 @@
+//! Batches and jobs.
+
+use crate::types::{AccountId, Amount, ClaimIndex, Hash, Height, WorkerId};
+use crate::types::{Refusal, validate_name, validate_range};
+use crate::vm::{DataCommitment, MachineConfig, Outcome, ProgramCommitment};
+
+wire_types! {
+    /// A program whose ELF file is completely on the ledger. It is named by [`hash_program`].
+    pub struct ProgramRecord {
+        /// The account under which [`crate::types::tables::ProgramChunks`] holds the file.
+        pub uploader: AccountId,
+        pub length_bytes: u32,
+        pub commitment: ProgramCommitment,
+    }
+
+    /// What a submitter fixes for a whole batch.
+    pub struct BatchSpec {
+        /// Unique among the submitter's batches.
+        pub name: String,
+        pub machine_version: u32,
+        pub job_count: u32,
+        /// The sum of the jobs' payout limits.
+        pub total_limit: Amount,
+        /// The submitter's fingerprint of all jobs, by which a retry recognizes its own batch.
+        /// The ledger does not check it, and a cancellation changes it.
+        pub jobs_digest: Hash,
+        /// The accounts whose watchers check every job (C6).
+        pub verifiers: Vec<AccountId>,
+    }
+
+    /// A batch and its progress.
+    pub struct Batch {
+        pub owner: AccountId,
+        pub spec: BatchSpec,
+        pub created_height: Height,
+        /// Jobs added so far. The batch is completely submitted at `spec.job_count`.
+        pub added_count: u32,
+        /// Jobs that are final, failed or aborted.
+        pub settled_count: u32,
+        /// Funds held for the limits and fees of unsettled jobs.
+        pub escrow: Amount,
+        pub total_payout: Amount,
+    }
+
+    /// What a submitter fixes for one job (C1).
+    pub struct JobSpec {
+        /// The submitter's identifier, unique in the batch.
+        pub name: String,
+        /// An opaque reference to the payee.
+        pub beneficiary: String,
+        pub limit: Amount,
+        pub program: Hash,
+        /// Sizes leases and windows, and orders the queue.
+        pub expected_steps: u64,
+        pub step_limit: u64,
+        pub memory_bytes: u64,
+        #[serde(with = "hex")]
+        pub input: Vec<u8>,
+        pub data: Option<DataCommitment>,
+    }
+
+    /// The stage of a job.
+    #[derive(Copy, PartialOrd, Ord)]
+    #[serde(rename_all = "snake_case")]
+    pub enum JobStatus { Queued, Leased, Claimed, Disputed, Final, Failed, Aborted }
+
+    /// An executor's right to the first claim (C5).
+    #[derive(Copy)]
+    pub struct Lease {
+        pub account: AccountId,
+        pub worker: WorkerId,
+        pub start_height: Height,
+        pub deadline_height: Height,
+    }
+
+    /// The irreversible outcome of a job (C7).
+    pub struct Settlement {
+        pub height: Height,
+        pub trace_digest: Hash,
+        pub outcome: Outcome,
+        /// Capped at the limit; zero for a negative payout or a failed job (C2).
+        pub payout: Amount,
+        pub is_verified: bool,
+    }
+
+    /// The progress of a job.
+    pub struct Job {
+        pub status: JobStatus,
+        pub added_height: Height,
+        /// The latest lease.
+        pub lease: Option<Lease>,
+        pub first_claim_height: Option<Height>,
+        /// The height at which the last of the batch's verifiers claimed.
+        pub checked_height: Option<Height>,
+        pub first_challenge_height: Option<Height>,
+        /// The height of the latest elimination.
+        pub last_elimination_height: Option<Height>,
+        /// The leading trace's oldest standing claim (D1).
+        pub defender: Option<ClaimIndex>,
+        /// The earliest close of the window (C6). From version 4 on it never falls.
+        pub window_deadline_height: Option<Height>,
+        pub claim_count: u32,
+        pub eliminated_claim_count: u32,
+        /// An aborted job never has one.
+        pub settlement: Option<Settlement>,
+    }
+}
+
+/// Returns the hash that names the ELF file `elf`.
+pub fn hash_program(elf: &[u8]) -> Hash {
+    crate::types::hash_value("program", &elf)
+}
+
+/// Returns the fixed-size key under which a batch name, job name or beneficiary is indexed.
+pub fn hash_name(name: &str) -> Hash {
+    crate::types::hash_value("name", &name)
+}
+
+impl JobSpec {
+    /// Checks everything that needs no state. The ledger also requires a unique name, a known
+    /// program, and [`MachineConfig::validate_limits`] for that program.
+    pub fn validate(&self) -> Result<(), Refusal> {
+        validate_name("job name", &self.name)?;
+        validate_name("beneficiary", &self.beneficiary)?;
+        validate_range("step_limit", self.step_limit, 1..=crate::types::limits::MAX_STEP_LIMIT)
+    }
+
+    /// Returns the part of the job that, with the program, fixes its initial state.
+    pub fn to_machine_config(&self) -> MachineConfig {
+        MachineConfig {
+            step_limit: self.step_limit,
+            memory_bytes: self.memory_bytes,
+            input: self.input.clone(),
+            data: self.data,
+        }
+    }
+}
+
+impl Job {
+    /// Returns whether the job is final, failed or aborted.
+    pub fn has_ended(&self) -> bool {
+        self.settlement.is_some() || self.status == JobStatus::Aborted
+    }
+}
+
+impl std::fmt::Display for JobStatus {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        serde::Serialize::serialize(self, formatter)
+    }
+}

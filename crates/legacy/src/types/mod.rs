@@ -1,0 +1,73 @@
+//! Identifiers, transactions, blocks, state records and their canonical encoding.
+//!
+//! Borsh is the canonical encoding: it is what gets hashed, signed and stored. JSON is for people
+//! and for the HTTP API.
+
+#[macro_use]
+mod encoding;
+
+mod amount;
+
+mod block;
+pub mod certificate;
+mod changes;
+
+mod currency;
+mod dispute;
+pub mod game;
+mod genesis;
+mod ids;
+mod inclusion;
+mod job;
+mod keys;
+pub mod late_close;
+mod limited_list;
+pub mod limits;
+mod names;
+mod payment;
+mod payout;
+
+mod refusal;
+mod rules;
+mod small_order;
+
+mod state;
+mod statement;
+pub mod storage;
+pub mod tables;
+mod terms;
+
+mod transaction;
+mod validator_change;
+mod validator_set;
+mod version;
+mod worker;
+
+pub use crate::vm::Hash;
+pub use amount::*;
+pub use block::*;
+pub use changes::*;
+pub use currency::{AmountFormat, CurrencyError};
+pub use dispute::*;
+pub use encoding::*;
+pub use genesis::*;
+pub use ids::*;
+pub use inclusion::{
+    HeightsByLane, InclusionHeights, PendingReceipt, Watermark, compute_inclusion_heights,
+};
+pub use job::*;
+pub use keys::*;
+pub use names::*;
+pub use payment::*;
+pub use payout::settle_outcome;
+pub use refusal::*;
+pub use rules::RuleChange;
+pub use state::*;
+pub use statement::*;
+pub(crate) use tables::define_tables;
+pub use terms::*;
+pub use transaction::*;
+pub use validator_change::*;
+pub use validator_set::*;
+pub use version::*;
+pub use worker::*;

@@ -1,0 +1,153 @@
+//! The reasons for which the ledger refuses a transaction.
+
+use crate::types::{AccountId, Amount, BatchNumber, Hash, Height, JobId, PublicKey};
+use std::ops::RangeInclusive;
+
+wire_types! {
+    /// Why a transaction had no effect.
+    #[derive(thiserror::Error)]
+    #[serde(rename_all = "snake_case")]
+    pub enum Refusal {
+        #[error("the signature is invalid for this chain")]
+        InvalidSignature,
+        #[error("the action has already been applied")]
+        Duplicate,
+        #[error("the action needs {required}, but the balance is {available}")]
+        InsufficientFunds { required: Amount, available: Amount },
+        #[error("{field} is {value}, expected {min} to {max}")]
+        OutOfRange { field: String, value: u64, min: u64, max: u64 },
+        #[error("{field} {name:?} has a control character, outer whitespace or a leading = + - @")]
+        InvalidName { field: String, name: String },
+        #[error("the action is not idempotent, so it needs an expiry")]
+        MissingExpiry,
+        #[error("the transaction expired at height {expiry_height}")]
+        Expired { expiry_height: Height },
+        #[error("expiry height is {expiry_height}, above the current limit of {max_height}")]
+        ExpiryTooHigh { expiry_height: Height, max_height: Height },
+        #[error("account {account} has not authorized worker key {signer}")]
+        UnauthorizedWorker { account: AccountId, signer: PublicKey },
+        #[error("the action must be signed by the account's own key, without a principal")]
+        AccountKeyRequired,
+        #[error("the worker key is registered with another account or role")]
+        WorkerConflict,
+        #[error("machine_version is {actual}, but the chain runs version {expected}")]
+        WrongMachineVersion { expected: u32, actual: u32 },
+        #[error("the uploaded program was discarded: {reason}")]
+        InvalidProgram { reason: String },
+        #[error("program {0} is not on the ledger")]
+        UnknownProgram(Hash),
+        #[error("shared data file {0} is not stored by a quorum of validators")]
+        UnknownData(Hash),
+        #[error("batch name {0:?} is taken by a batch with different jobs or verifiers")]
+        BatchConflict(String),
+        #[error("verifier {0} is listed twice")]
+        RepeatedVerifier(AccountId),
+        #[error("verifier {0} has not authorized this submitter")]
+        UnauthorizedSubmitter(AccountId),
+        #[error("batch {0} does not exist")]
+        UnknownBatch(BatchNumber),
+        #[error("the batch or claim belongs to account {owner}")]
+        NotOwner { owner: AccountId },
+        #[error("job {name:?} is invalid: {reason}")]
+        InvalidJob { name: String, reason: String },
+        #[error("job {0} does not exist")]
+        UnknownJob(JobId),
+        #[error("job {0} is already settled")]
+        JobSettled(JobId),
+        #[error("the first claim is reserved for the lease holder (C5)")]
+        NotLeaseHolder,
+        #[error("the job's window is closed (C6)")]
+        WindowClosed,
+        #[error("trace {0} is not on the ledger")]
+        UnknownTrace(Hash),
+        #[error("the trace is malformed (C3): {reason}")]
+        InvalidTrace { reason: String },
+        #[error("a replay certificate refutes segment {segment_index} of the trace (D5)")]
+        RefutedTrace { segment_index: u32 },
+        #[error("no game awaits this move")]
+        UnknownTurn,
+        #[error("the game has ended")]
+        GameEnded,
+        #[error("the move answers dissection {actual}, but the defender posted {expected}")]
+        WrongDissection { expected: Hash, actual: Hash },
+        #[error("the witness is invalid: {reason}")]
+        InvalidWitness { reason: String },
+        #[error("{0} is not a validator's operator key")]
+        NotValidator(PublicKey),
+        #[error("no pending replay matches the attestation")]
+        UnknownReplay,
+        #[error("a payment run already covers job {0}")]
+        PaymentExported(JobId),
+        #[error("job {0} was released or held after this release was signed")]
+        NewerHold(JobId),
+        #[error("the transaction was refused at height {height}; see its receipt")]
+        AlreadyRefused { height: Height },
+        #[error("job {0} exists, but the transaction's jobs differ from those on the ledger")]
+        JobConflict(JobId),
+        #[error("validator set {set_index} is not current, or already has an approved successor")]
+        ApprovalsClosed { set_index: u32 },
+        #[error("the validator set was discarded: {reason}")]
+        InvalidValidators { reason: String },
+        #[error("transfer id {0:?} is taken by a transfer with another recipient or amount")]
+        TransferConflict(String),
+        #[error("batch {0} is completely submitted, so it cannot be cancelled")]
+        BatchComplete(BatchNumber),
+        #[error("the job indexes of batch {0} have a gap, which must be filled first")]
+        BatchHasGap(BatchNumber),
+        #[error("only the proposer of a block can add this action")]
+        ProposerOnly,
+        #[error("{0} is a small-order Ed25519 key, for which anyone can sign")]
+        SmallOrderKey(PublicKey),
+        #[error("{0:?} has one of = + - @ after a semicolon, where a spreadsheet may start a formula")]
+        EmbeddedFormula(String),
+        #[error("the action needs protocol version {version}, which the chain has not activated")]
+        InactiveProtocol { version: u32 },
+        #[error("job {0} was aborted by its owner")]
+        JobAborted(JobId),
+        #[error("an executor cannot claim for an account that verifies the job (S1)")]
+        VerifierExecutor,
+        #[error("the event of batch {0} was declared after the height that this transaction has observed")]
+        NewerDeclaration(BatchNumber),
+        #[error("the declaration would separate batch {0} from the other batches of its event")]
+        SplitEvent(BatchNumber),
+        #[error(
+            "event {0:?} is a former name, whose batches have moved to another event. For a retry, \
+             declare its original, or that batch's current name; for another event, an unused name"
+        )]
+        FormerEventName(String),
+    }
+}
+
+impl Refusal {
+    /// Returns whether sending the transaction again is pointless. Otherwise a later state may
+    /// admit it.
+    pub fn is_permanent(&self) -> bool {
+        !matches!(
+            self,
+            Self::InsufficientFunds { .. }
+                | Self::ExpiryTooHigh { .. }
+                | Self::UnauthorizedWorker { .. }
+                | Self::WorkerConflict
+                | Self::UnknownProgram(_)
+                | Self::UnknownData(_)
+                | Self::UnauthorizedSubmitter(_)
+                | Self::UnknownBatch(_)
+                | Self::UnknownJob(_)
+                | Self::NotLeaseHolder
+                | Self::WindowClosed
+                | Self::UnknownTrace(_)
+                | Self::UnknownTurn
+                | Self::UnknownReplay
+                | Self::BatchHasGap(_)
+                | Self::InactiveProtocol { .. }
+        )
+    }
+}
+
+/// Refuses a `value` of `field` that is outside `range`.
+pub fn validate_range(field: &str, value: u64, range: RangeInclusive<u64>) -> Result<(), Refusal> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    Err(Refusal::OutOfRange { field: field.into(), value, min: *range.start(), max: *range.end() })
+}

@@ -1,0 +1,227 @@
+//! The tables that clients read. The other identifiers from 128 up belong to the ledger's indexes.
+
+mod key;
+
+pub use key::KeyPart;
+
+use crate::types::{
+    Account, AccountId, Amount, ApprovedValidators, Batch, BatchNumber, Claim, ClaimIndex,
+    DecodeError, DisputeEvent, Hash, Height, HeightsByLane, Issuance, Job, JobFingerprint, JobId,
+    JobSpec, KeyRange, Parameters, PaymentControl, PaymentRun, Penalty, ProgramRecord, PublicKey,
+    Receipt, Replay, ReplayTarget, Role, Row, TableRow, Task, TaskKey, Trace, TransferRecord,
+    ValidatorSet, Worker, WorkerId, WorkerState, decode, storage,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// A typed view of the state keys that start with the byte `ID`.
+pub trait Table {
+    const ID: u8;
+    type Key: KeyPart;
+    type Value: BorshSerialize + BorshDeserialize;
+
+    fn encode_key(key: &Self::Key) -> Vec<u8> {
+        encode_prefix(Self::ID, key)
+    }
+
+    /// Returns the range of the rows whose key starts with `prefix`: `&()` for the whole table,
+    /// leading components of the key, or a whole key.
+    fn get_prefix_range(prefix: &impl KeyPart) -> KeyRange {
+        KeyRange::from_prefix(encode_prefix(Self::ID, prefix))
+    }
+
+    fn decode_row((key, value): &Row) -> Result<TableRow<Self>, DecodeError> {
+        let mut input = key.as_slice();
+        match <(u8, Self::Key)>::read_key(&mut input) {
+            Some((id, key)) if id == Self::ID && input.is_empty() => Ok((key, decode(value)?)),
+            _ => {
+                Err(DecodeError(format!("{} is not a key of table {}", hex::encode(key), Self::ID)))
+            }
+        }
+    }
+}
+
+fn encode_prefix(table_id: u8, prefix: &impl KeyPart) -> Vec<u8> {
+    let mut output = Vec::with_capacity(1 + size_of_val(prefix));
+    output.push(table_id);
+    prefix.write_key(&mut output);
+    output
+}
+
+/// Declares tables as `Name = id: Key => Value;`.
+macro_rules! define_tables {
+    ($($(#[$attribute:meta])* $name:ident = $id:literal: $key:ty => $value:ty;)*) => {$(
+        $(#[$attribute])*
+        pub struct $name;
+
+        impl $crate::types::tables::Table for $name {
+            const ID: u8 = $id;
+            type Key = $key;
+            type Value = $value;
+        }
+    )*};
+}
+
+pub(crate) use define_tables;
+
+define_tables! { /// Funds by account.
+    Accounts = 1: AccountId => Account;
+    /// Receipts by expiry height and transaction identifier.
+    Receipts = 2: (Height, Hash) => Receipt;
+    /// The worker keys that may act for an account.
+    Authorizations = 3: (AccountId, WorkerId) => ();
+    /// Registered workers.
+    Workers = 4: WorkerId => Worker;
+    /// The registered workers of each account.
+    AccountWorkers = 5: (AccountId, Role, WorkerId) => ();
+    /// Everything that the ledger awaits from each worker.
+    Tasks = 6: (WorkerId, JobId, TaskKey) => Task;
+    /// Complete programs by [`hash_program`].
+    Programs = 7: Hash => ProgramRecord;
+    /// ELF bytes by program, uploader and chunk index.
+    ProgramChunks = 8: (Hash, AccountId, u32) => Vec<u8>;
+    /// Batch numbers by owner and [`hash_name`].
+    BatchNames = 9: (AccountId, Hash) => BatchNumber;
+    /// Batches.
+    Batches = 10: BatchNumber => Batch;
+    /// Job indexes by batch and [`hash_name`].
+    JobNames = 11: (BatchNumber, Hash) => u32;
+    /// The immutable part of each job.
+    JobSpecs = 12: JobId => JobSpec;
+    /// The progress and settlement of each job.
+    Jobs = 13: JobId => Job;
+    /// Claims in order of admission.
+    Claims = 14: (JobId, ClaimIndex) => Claim;
+    /// The one claim of an account on a job (C4), from [`limits::UNINDEXED_CLAIM_COUNT`] on.
+    AccountClaims = 15: (JobId, AccountId) => ClaimIndex;
+    /// Traces by digest.
+    Traces = 16: (JobId, Hash) => Trace;
+    /// The timelines of challenged jobs.
+    DisputeEvents = 17: (JobId, u32) => DisputeEvent;
+    /// The replays that validators still owe.
+    Replays = 18: (JobId, ReplayTarget) => Replay;
+    /// The submitters (second) that may name an account (first) as a verifier.
+    SubmitterAuthorizations = 19: (AccountId, AccountId) => ();
+    /// Total final payouts by batch owner and [`hash_name`] of the beneficiary, up to version 3.
+    BeneficiaryPayouts = 20: (AccountId, Hash) => Amount;
+    /// The payment runs from before protocol version 4, which pay every job that they cover.
+    Version3PaymentRuns = 40: (BatchNumber, Hash) => PaymentRun;
+    /// The `end_height` of each batch's latest payment run.
+    PaymentCutoffs = 41: BatchNumber => Height;
+    /// Holds and releases.
+    PaymentControls = 42: JobId => PaymentControl;
+    /// Both players' tasks in each game. Workers of release 0.3.0 could not decode them in [`Tasks`].
+    GameTasks = 21: (WorkerId, JobId, TaskKey) => Task;
+    /// Payment runs by batch and [`hash_name`], once the ledger has checked them for duplicates.
+    PaymentRuns = 43: (BatchNumber, Hash) => PaymentRun;
+    /// The recorded runs whose check has not ended.
+    PendingPaymentRuns = 44: (BatchNumber, Hash) => ();
+    /// The pending checks of payment runs by owner, oldest first.
+    RunChecks = 161: (AccountId, u64) => crate::types::RunCheck;
+    /// By owner and fingerprint, a job that a run has paid. See [`crate::types::PaymentKeys`].
+    PaidJobs = 45: (AccountId, JobFingerprint) => JobId;
+    /// By job and payable height, what a run has excluded, with the name of the batch that paid it.
+    DuplicatePayments = 46: (JobId, Height) => String;
+    /// The `timestamp_ms` of each block that created a batch or settled a job, since version 4.
+    BlockTimes = 47: Height => u64;
+    /// The event that the owner of a batch has declared, since version 5.
+    BatchEvents = 48: BatchNumber => crate::types::DeclaredEvent;
+    /// By owner and [`hash_name`], the number of batches of a named event. Once 0, it stays 0.
+    EventBatchCounts = 39: (AccountId, Hash) => u32;
+    /// By owner and [`hash_name`], the oldest batch that may be an attempt at a named event. The name
+    /// answers only for older batches that lack one.
+    EventFirstBatches = 49: (AccountId, Hash) => BatchNumber;
+}
+
+define_tables! {
+    /// The encodings of results that validators store or await.
+    Encodings = 50: storage::EncodingNumber => storage::ResultEncoding;
+    /// The encodings of each job.
+    JobEncodings = 51: (JobId, storage::EncodingNumber) => ();
+    /// The number of the next encoding.
+    EncodingCounts = 52: () => storage::EncodingNumber;
+    /// The acknowledgements of pending encodings, by group index.
+    AcknowledgementGroups = 53: u64 => storage::AcknowledgementGroup;
+    /// The validators, in the order that assigns shard indexes.
+    ShardHolders = 54: () => Vec<storage::ShardHolder>;
+    /// Pending data files by manifest identifier.
+    DataUploads = 55: Hash => storage::DataUpload;
+    /// Stored data files by [`storage::hash_data_commitment`].
+    DataFiles = 56: Hash => storage::DataManifest;
+    /// Before version 4, the reports of missing shards by group index: a bitmap per holder index.
+    MissingShardReports = 57: u64 => Vec<u64>;
+    /// The settled jobs that a verifier still has to run, in order to store their result (R8).
+    ResultRuns = 58: JobId => ();
+    /// The handover to the set in [`HandoverValidators`] (R11).
+    Handovers = 59: () => storage::Handover;
+    /// The successor that has a quorum of standing approvals, until it takes effect.
+    HandoverValidators = 60: () => ApprovedValidators;
+    /// By operator key, the digest of the successor that it approves without a handover.
+    HandoverWaivers = 61: PublicKey => Hash;
+}
+
+define_tables! {
+    /// The number of validator set changes and the current set. Absent while that is the genesis's.
+    ActiveValidators = 70: () => (u32, ValidatorSet);
+    /// By operator key, the digest of the successor that it approves for the current set.
+    ValidatorApprovals = 71: PublicKey => Hash;
+    /// The approved successor of each set, by that set's index.
+    ValidatorChanges = 72: u32 => ApprovedValidators;
+    /// Named transfers by party (sender or recipient), sender and [`hash_name`].
+    Transfers = 73: (AccountId, AccountId, Hash) => TransferRecord;
+    /// Slashed bonds and lease penalties.
+    Penalties = 74: (AccountId, Height, JobId) => Penalty;
+    /// The protocol version of the next block. Absent while that is the genesis's.
+    ActiveProtocolVersion = 75: () => u32;
+    /// The execution fees of each batch owner's final jobs, less refunds (B4).
+    ExecutionFeeTotals = 76: AccountId => Amount;
+    /// Applied issuances with their heights, by recipient and [`hash_name`] (B6).
+    Issuances = 77: (AccountId, Hash) => (Height, Issuance);
+    /// By operator key, the digest of the last issuance that it approved.
+    IssuanceApprovals = 78: PublicKey => Hash;
+    /// The sum of all issuances.
+    IssuedTotals = 79: () => Amount;
+}
+
+define_tables! {
+    /// The end heights of each validator's watermarks (T4). Its identifier dates from when no client read it.
+    LaneHeights = 129: () => HeightsByLane;
+    /// It has rows from protocol version 4 on. Its identifier also dates from when no client read it.
+    WorkerStates = 144: WorkerId => WorkerState;
+    /// Since version 5, the bonds of each verifier's confirmations of undisputed jobs (S8).
+    ConfirmationBonds = 225: AccountId => crate::types::BondSums;
+}
+
+define_tables! {
+    /// The number of rule changes and the current parameters. Absent while they are the genesis's.
+    ActiveParameters = 80: () => (u32, Parameters);
+    /// By operator key, the digest of the [`RuleChange`] that it approves.
+    RuleApprovals = 81: PublicKey => Hash;
+    /// Approved rates in steps per second, by program (C9).
+    ProgramCaps = 82: Hash => u64;
+    /// The exceptions to [`Genesis::is_default_owner`].
+    DefaultOwners = 83: AccountId => bool;
+    /// Declared rates in steps per second, by batch and program (C9).
+    DeclaredRates = 84: (BatchNumber, Hash) => u64;
+    /// By owner, the declared time in milliseconds of its jobs that are not settled (C6).
+    OutstandingWork = 85: AccountId => u64;
+    /// The parties that executed a settled job, unless they are an executor and all verifiers.
+    ExecutionCounts = 86: JobId => u8;
+    /// The first height under protocol version 4, if a block activated it.
+    Version4Heights = 87: () => Height;
+    /// How often each registered worker has been suspended (S4).
+    SuspensionCounts = 88: WorkerId => u64;
+    /// The first height under protocol version 5, if a block activated it.
+    Version5Heights = 89: () => Height;
+    /// Since version 5, [`JobSpecs`] with an empty `input`, for each job whose input is larger than
+    /// [`limits::MAX_SMALL_INPUT_BYTES`] (C1).
+    JobHeaders = 90: JobId => JobSpec;
+    /// Since version 5, the batches that `CancelBatch` has truncated (B5).
+    CancelledBatches = 91: BatchNumber => ();
+    /// Since version 5, the height of the latest rule change that can delay the windows of a program's
+    /// jobs, or of [`crate::types::late_close::ALL_PROGRAMS`] (C6).
+    RuleChangeHeights = 92: Hash => Height;
+    /// The commitment for machine version 3 of each RV64GC program that is prepared for it (C1).
+    Machine3Programs = 120: Hash => crate::vm::ProgramCommitment;
+    /// The part of its slashed bonds and penalties that each account has not paid yet (S8).
+    Debts = 127: AccountId => Amount;
+}

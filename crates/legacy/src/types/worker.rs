@@ -1,0 +1,120 @@
+//! Accounts, their workers, and the tasks that the ledger assigns to workers.
+
+use crate::types::{AccountId, Amount, ClaimIndex, Game, Hash, Height};
+use std::collections::BTreeSet;
+
+wire_types! {
+    /// The funds of one account.
+    #[derive(Default)]
+    pub struct Account {
+        /// Funds available for bonds, fees and escrow.
+        pub balance: Amount,
+        /// Funds locked in standing claims, executors' leases and worker deposits.
+        pub bonded: Amount,
+        /// Lifetime total of bonds lost with eliminated claims (B1).
+        pub slashed: Amount,
+        /// Lifetime total of penalties for expired leases (B3).
+        pub penalties: Amount,
+        /// Lifetime total of transaction fees (B3).
+        pub fees_paid: Amount,
+        /// Lifetime total of execution fees and shares of slashed bonds (B2, B4).
+        pub earnings: Amount,
+    }
+
+    /// The two parts of the sum of `Claim::bond` over a verifier's confirmations of undisputed jobs.
+    #[derive(Copy, Default)]
+    pub struct BondSums {
+        /// Part of the account's bonded funds.
+        pub posted: Amount,
+        /// Part of the account's lien.
+        pub reclaimed: Amount,
+    }
+
+    /// The queue from which a worker receives jobs.
+    #[derive(Copy, PartialOrd, Ord)]
+    #[serde(rename_all = "snake_case")]
+    pub enum Role {
+        /// Receives the jobs of the owners that it serves, with the right to the first claim.
+        Executor,
+        /// Receives the jobs of the batches that name its account as a verifier.
+        Watcher,
+    }
+
+    /// A registered executor or watcher process.
+    pub struct Worker {
+        pub account: AccountId,
+        pub role: Role,
+        pub slot_count: u32,
+        pub used_slot_count: u32,
+        /// The jobs that the worker executes at a time.
+        pub core_count: u32,
+        /// The expected steps of the jobs in its used slots.
+        pub backlog_steps: u64,
+        /// The height of its latest lease or registration.
+        pub last_lease_height: Height,
+        /// Set when its lease is late or its claim is eliminated. It then gets no new lease until
+        /// it registers again.
+        pub is_suspended: bool,
+        /// The funds that its slots lock.
+        pub deposit: Amount,
+    }
+
+    /// What the scheduler keeps for each worker beside its [`Worker`] row.
+    #[derive(Default)]
+    pub struct WorkerState {
+        pub machine_version: u32,
+        /// The owners that an executor lists (S6).
+        pub owners: BTreeSet<AccountId>,
+        /// The declared time of the jobs in its used slots.
+        pub backlog_ms: u64,
+        /// How far its prefetch window has grown beyond the minimum (S2).
+        pub extra_prefetch_ms: u64,
+        /// The height of an executor's latest claim, or of any sign of life of a watcher.
+        pub answer_height: Height,
+        /// Whether an executor has had a late lease or an eliminated claim since its last claim on time (S4).
+        pub has_failed: bool,
+    }
+
+    /// Distinguishes the tasks that one worker has on one job.
+    #[derive(Copy, PartialOrd, Ord)]
+    #[serde(rename_all = "snake_case")]
+    pub enum TaskKey {
+        Execute,
+        Move(Game),
+        SupplyState { segment_index: u32 },
+        Store,
+        Play { claim: ClaimIndex, opponent: ClaimIndex },
+    }
+
+    /// Something that the ledger awaits from a worker. The row is deleted once it is done or
+    /// no longer needed, so a worker resumes from its rows alone.
+    #[serde(rename_all = "snake_case")]
+    pub enum Task {
+        /// Execute the job, and claim it once `is_claimable` (C5).
+        Execute {
+            assigned_height: Height,
+            is_claimable: bool,
+            /// Cleared by [`crate::types::Action::ReleaseSlots`].
+            occupies_slot: bool,
+            /// A claim may name this trace by its digest (C4).
+            leading_trace: Option<Hash>,
+        },
+        /// This and the next two are the turns of protocol version 3.
+        Dissect { game: Game },
+        Select { game: Game, interior_hashes: Vec<Hash> },
+        Prove { game: Game },
+        /// Send the state that starts the segment to its replay committee (D5).
+        SupplyState { claim: ClaimIndex, segment_index: u32, start_hash: Hash },
+        /// Upload the result as the encoding with this number (R3).
+        Store { number: crate::types::storage::EncodingNumber },
+        /// Play this game through relays (D2). It is a row of [`crate::types::tables::GameTasks`].
+        Play(crate::types::game::Pairing),
+    }
+}
+
+impl BondSums {
+    /// Returns the amount that a challenge or a claim in a dispute can add to the balance (S8).
+    pub fn get_reclaimable_amount(self, has_debt: bool) -> Amount {
+        if has_debt { Amount::ZERO } else { self.posted }
+    }
+}

@@ -1,0 +1,79 @@
+//! The read-only data file that the jobs of a batch share.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::vm::layout::{DATA_BASE, MAX_DATA_BYTES};
+use crate::vm::merkle::{MemoryTree, NodeCache, Page, ZeroMemory, get_region_page, pad_to_pages};
+use crate::vm::{ConfigError, Hash};
+
+/// Identifies a data file.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct DataCommitment {
+    /// Root of the zero-padded data region. Files that differ only in trailing zeros share it.
+    pub root: Hash,
+    pub length_bytes: u64,
+}
+
+/// A data file with its Merkle nodes, hashed once for all jobs.
+pub struct SharedData {
+    padded_bytes: Vec<u8>,
+    length_bytes: u64,
+    nodes: NodeCache,
+}
+
+impl SharedData {
+    /// Hashes `bytes`, of which there may be at most [`MAX_DATA_BYTES`].
+    pub fn new(bytes: Vec<u8>) -> Result<Self, ConfigError> {
+        let length_bytes = bytes.len() as u64;
+        if length_bytes > MAX_DATA_BYTES {
+            return Err(ConfigError::DataTooLarge(length_bytes));
+        }
+        let padded_bytes = pad_to_pages(bytes);
+        let nodes = NodeCache::from_bytes(DATA_BASE, &padded_bytes);
+        Ok(Self { padded_bytes, length_bytes, nodes })
+    }
+
+    /// Returns the value by which a job names this file.
+    pub fn get_commitment(&self) -> DataCommitment {
+        DataCommitment {
+            root: self.nodes.get_region_root(DATA_BASE, MAX_DATA_BYTES),
+            length_bytes: self.length_bytes,
+        }
+    }
+
+    /// Returns the file's content.
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.padded_bytes[..self.length_bytes as usize]
+    }
+}
+
+/// A memory that holds only the file, at [`DATA_BASE`].
+impl MemoryTree for SharedData {
+    fn get_page(&self, page_index: u64) -> &Page {
+        get_region_page(DATA_BASE, &self.padded_bytes, page_index)
+    }
+
+    fn get_node(&self, level: u32, index: u64) -> Hash {
+        self.nodes.get_node(level, index, &ZeroMemory)
+    }
+}
+
+impl fmt::Debug for SharedData {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("SharedData").field(&self.get_commitment()).finish()
+    }
+}

@@ -1,0 +1,56 @@
+//! A job's memory before the first step: a view of its program, input and data that copies only the input.
+
+use std::sync::Arc;
+
+use crate::vm::config::InitialState;
+use crate::vm::layout::{DATA_BASE, INPUT_BASE, LEAF_BYTES, PAGE_BYTES, PARAMETERS_BASE};
+use crate::vm::merkle::{MemoryTree, Page, get_region_page};
+use crate::vm::{ConfigError, Cpu, Hash, MachineConfig, Program, SharedData};
+
+/// The immutable base over which an engine keeps the pages that a job has written.
+#[derive(Clone, Debug)]
+pub struct InitialMemory {
+    pub(crate) program: Arc<Program>,
+    data: Option<Arc<SharedData>>,
+    state: InitialState,
+}
+
+impl InitialMemory {
+    /// Validates `config`, and checks that `data` is the file that it names.
+    pub fn new(
+        program: Arc<Program>,
+        config: &MachineConfig,
+        data: Option<Arc<SharedData>>,
+    ) -> Result<Self, ConfigError> {
+        let state = InitialState::new(&program.get_commitment(), config)?;
+        let actual = data.as_ref().map(|data| data.get_commitment());
+        if actual != config.data {
+            return Err(ConfigError::DataMismatch { expected: config.data, actual });
+        }
+        Ok(Self { program, data, state })
+    }
+
+    /// Returns the registers and limits before the first step.
+    pub fn get_cpu(&self) -> &Cpu {
+        &self.state.cpu
+    }
+}
+
+impl MemoryTree for InitialMemory {
+    fn get_page(&self, page_index: u64) -> &Page {
+        match (page_index * PAGE_BYTES, &self.data) {
+            (DATA_BASE.., Some(data)) => data.get_page(page_index),
+            (PARAMETERS_BASE, _) => &self.state.parameters,
+            (INPUT_BASE.., _) => get_region_page(INPUT_BASE, &self.state.input, page_index),
+            _ => self.program.get_page(page_index),
+        }
+    }
+
+    fn get_node(&self, level: u32, index: u64) -> Hash {
+        let address = (index << level) * LEAF_BYTES;
+        self.state.nodes.find_node(level, index).unwrap_or_else(|| match &self.data {
+            Some(data) if address >= DATA_BASE => data.get_node(level, index),
+            _ => self.program.get_node(level, index),
+        })
+    }
+}

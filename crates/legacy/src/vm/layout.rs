@@ -1,0 +1,92 @@
+//! The guest's address space.
+//!
+//! | Range | Content | Access |
+//! |---|---|---|
+//! | `0..code_start` | null guard | none |
+//! | `code_start..code_end` | code and constants; in version 2 also the runtime | read, execute |
+//! | `code_end..ram_end` | `memory_bytes` of RAM: data and heap; in version 1 also the stack | read, write |
+//! | [`v1`] or [`v2`] | result, payout, result length; in version 2 also the stack | read, write |
+//! | `INPUT_BASE..`, `PARAMETERS_BASE..`, `DATA_BASE..` | input, lengths, shared data | read |
+//!
+//! Before version 3, every other address below [`ADDRESS_SPACE_BYTES`] reads as zero. From then on
+//! it is unreadable, as are the pages that the input and the data file do not reach.
+//! Every boundary is page-aligned, and every fixed region is a subtree of the memory tree.
+
+/// Size of the address space. Every address fits a sign-extended 32-bit immediate.
+pub const ADDRESS_SPACE_BYTES: u64 = 1 << 31;
+/// Size of a Merkle leaf.
+pub const LEAF_BYTES: u64 = 256;
+/// Alignment of every region, and the unit of `memory_bytes`.
+pub const PAGE_BYTES: u64 = 4096;
+
+/// Link address of programs.
+pub const PROGRAM_BASE: u64 = 0x1_0000;
+/// ELF segments end at or below this address, so that the program image is one subtree.
+pub const MAX_IMAGE_END: u64 = 1 << 30;
+/// Start of the job's input.
+pub const INPUT_BASE: u64 = 0x5000_0000;
+/// Start of the read-only page that describes the job to the guest.
+pub const PARAMETERS_BASE: u64 = INPUT_BASE + MAX_INPUT_BYTES;
+/// Address of the input's length in bytes (`u64`).
+pub const INPUT_LENGTH_ADDRESS: u64 = PARAMETERS_BASE;
+/// Address of the shared data's length in bytes (`u64`).
+pub const DATA_LENGTH_ADDRESS: u64 = PARAMETERS_BASE + 8;
+/// Address of `ram_end` (`u64`).
+pub const RAM_END_ADDRESS: u64 = PARAMETERS_BASE + 16;
+/// Start of the shared read-only data file.
+pub const DATA_BASE: u64 = 0x6000_0000;
+
+/// Maximum size of an ELF file, of the bytes that it loads, and of the code range.
+pub const MAX_ELF_BYTES: u64 = 4 << 20;
+/// Maximum size of a job's input.
+pub const MAX_INPUT_BYTES: u64 = 64 << 10;
+/// Maximum size of the shared data file.
+pub const MAX_DATA_BYTES: u64 = 256 << 20;
+/// Maximum size of a result in any machine version.
+pub const MAX_RESULT_BYTES: u64 = v2::MAX_RESULT_BYTES;
+/// Maximum `memory_bytes` of a job.
+pub const MAX_MEMORY_BYTES: u64 = 1 << 30;
+
+/// The addresses of machine version 1.
+pub mod v1 {
+    /// Start of the result's bytes.
+    pub const RESULT_BASE: u64 = 0x4800_0000;
+    /// Maximum size of a result.
+    pub const MAX_RESULT_BYTES: u64 = 4 << 20;
+    /// Address of the payout, which the result's length follows.
+    pub const PAYOUT_ADDRESS: u64 = RESULT_BASE + MAX_RESULT_BYTES;
+    /// End of the writable range that starts at [`RESULT_BASE`].
+    pub const OUTPUT_END: u64 = PAYOUT_ADDRESS + super::PAGE_BYTES;
+}
+
+/// The addresses of machine versions 2 and 3.
+pub mod v2 {
+    /// Start of the runtime's code, and the initial pc.
+    pub const RUNTIME_BASE: u64 = 0xc000;
+    /// Where an `ecall` of the program continues.
+    pub const SYSTEM_CALL_ENTRY: u64 = RUNTIME_BASE + 4;
+    /// Address of a copy of the ELF file's program headers, and end of the runtime's code.
+    pub const PROGRAM_HEADERS_ADDRESS: u64 = 0xf7e0;
+    /// Address of four `u64`: the ELF entry point, [`PROGRAM_HEADERS_ADDRESS`], the number of
+    /// program headers, and the end of the last segment.
+    pub const PROGRAM_INFO_ADDRESS: u64 = 0xffe0;
+    /// Lowest address of the stack. More than 900 MiB below it are not writable.
+    pub const STACK_BASE: u64 = 0x7b00_0000;
+    /// Start of the result's bytes, and end of the stack.
+    pub const RESULT_BASE: u64 = 0x7c00_0000;
+    /// Maximum size of a result.
+    pub const MAX_RESULT_BYTES: u64 = 32 << 20;
+    /// Address of the payout, which the result's length and the runtime's state follow.
+    pub const PAYOUT_ADDRESS: u64 = RESULT_BASE + MAX_RESULT_BYTES;
+    /// End of the writable range that starts at [`STACK_BASE`].
+    pub const OUTPUT_END: u64 = PAYOUT_ADDRESS + (256 << 10);
+}
+
+/// The addresses in which machine version 3 differs from version 2.
+pub mod v3 {
+    /// The initial pc.
+    pub const ENTRY: u64 = super::v2::RUNTIME_BASE + 8;
+}
+
+const _: () = assert!(PROGRAM_BASE + MAX_ELF_BYTES + MAX_MEMORY_BYTES < v1::RESULT_BASE);
+const _: () = assert!(DATA_BASE + MAX_DATA_BYTES < v2::STACK_BASE);

@@ -1,0 +1,170 @@
+//! A loaded program: its memory image and the commitment to it.
+
+use std::{collections::BTreeMap, fmt};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::vm::elf::{ElfError, MAX_PROGRAM_HEADER_COUNT, PROGRAM_HEADER_BYTES, parse_executable};
+use crate::vm::layout::{MAX_ELF_BYTES, MAX_IMAGE_END, PAGE_BYTES, PROGRAM_BASE, v2, v3};
+use crate::vm::merkle::{MemoryTree, NodeCache, Page, ZERO_PAGE, ZeroMemory};
+use crate::vm::step::split_access;
+use crate::vm::{Hash, MachineVersion};
+
+/// The code that starts a program and handles its system calls. Release 0.4.0 has the source of version 2's.
+const VERSION_2_RUNTIME: &[u8] = include_bytes!("runtime_v2.bin");
+const VERSION_3_RUNTIME: &[u8] = include_bytes!("runtime.bin");
+const _: () =
+    assert!(v2::RUNTIME_BASE + VERSION_3_RUNTIME.len() as u64 <= v2::PROGRAM_HEADERS_ADDRESS);
+
+/// What the ledger needs of a program to derive c_0 (C3).
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct ProgramCommitment {
+    /// Root of the initial memory below [`MAX_IMAGE_END`].
+    pub image_root: Hash,
+    /// The initial pc.
+    pub entry: u64,
+    /// Page-aligned end of the code range, and start of RAM.
+    pub code_end: u64,
+    /// RAM that the ELF segments occupy: the lower bound of `memory_bytes`.
+    pub static_bytes: u64,
+}
+
+impl ProgramCommitment {
+    /// Versions 2 and 3 start at different addresses of their runtimes, below [`PROGRAM_BASE`].
+    pub fn get_machine_version(&self) -> MachineVersion {
+        match self.entry {
+            v3::ENTRY => MachineVersion::V3,
+            PROGRAM_BASE.. => MachineVersion::V1,
+            _ => MachineVersion::V2,
+        }
+    }
+}
+
+/// A validated executable, hashed once for all jobs.
+pub struct Program {
+    commitment: ProgramCommitment,
+    /// The bytes of the code range.
+    code: Vec<u8>,
+    pages: BTreeMap<u64, Box<Page>>,
+    nodes: NodeCache,
+}
+
+impl Program {
+    /// Loads `elf` as a new batch would run it. A job on the ledger needs [`Self::load_for_version`].
+    pub fn from_elf(elf: &[u8]) -> Result<Self, ElfError> {
+        Self::load_for_version(elf, MachineVersion::LATEST)
+    }
+
+    /// Loads an untrusted static ELF executable: for version 1 if it is RV64IM, otherwise for `max_version`.
+    pub fn load_for_version(elf: &[u8], max_version: MachineVersion) -> Result<Self, ElfError> {
+        let mut program = Self::load_image(elf, max_version)?;
+        let code_start = program.commitment.get_machine_version().get_code_start();
+        program.code = (code_start / PAGE_BYTES..program.commitment.code_end / PAGE_BYTES)
+            .map(|index| *program.get_page(index))
+            .collect::<Vec<_>>()
+            .into_flattened();
+        Ok(program)
+    }
+
+    /// Returns the commitment of an untrusted ELF file of at most `max_version`.
+    /// Its time depends on the pages that the file initializes, not on the sizes that it declares.
+    pub fn compute_commitment(
+        elf: &[u8],
+        max_version: MachineVersion,
+    ) -> Result<ProgramCommitment, ElfError> {
+        Ok(Self::load_image(elf, max_version)?.commitment)
+    }
+
+    /// Returns the most pages that an ELF file of `elf_bytes` can initialize. Each segment may map
+    /// the whole file, and straddle a page boundary at both ends.
+    pub fn get_max_page_count(elf_bytes: u64) -> u64 {
+        let segment_count = (elf_bytes / PROGRAM_HEADER_BYTES).min(MAX_PROGRAM_HEADER_COUNT as u64);
+        let runtime_page_count = (PROGRAM_BASE - v2::RUNTIME_BASE) / PAGE_BYTES;
+        (segment_count * elf_bytes).min(MAX_ELF_BYTES) / PAGE_BYTES
+            + 2 * segment_count
+            + runtime_page_count
+    }
+
+    /// Returns the program without its `code`.
+    fn load_image(elf: &[u8], max_version: MachineVersion) -> Result<Self, ElfError> {
+        let executable = parse_executable(elf, max_version)?;
+        let mut pages = BTreeMap::new();
+        let mut write_bytes = |address, bytes: &[u8]| {
+            for (page_index, offset, range) in split_access(address, bytes.len(), PAGE_BYTES) {
+                let page = pages.entry(page_index).or_insert_with(|| Box::new(ZERO_PAGE));
+                page[offset..][..range.len()].copy_from_slice(&bytes[range]);
+            }
+        };
+        executable.segments.iter().for_each(|segment| write_bytes(segment.address, segment.bytes));
+        let mut entry = executable.entry;
+        if executable.version > MachineVersion::V1 {
+            let (runtime, runtime_entry) = match executable.version {
+                MachineVersion::V3 => (VERSION_3_RUNTIME, v3::ENTRY),
+                _ => (VERSION_2_RUNTIME, v2::RUNTIME_BASE),
+            };
+            let header_count = executable.program_headers.len() as u64 / PROGRAM_HEADER_BYTES;
+            let info = [entry, v2::PROGRAM_HEADERS_ADDRESS, header_count, executable.image_end];
+            write_bytes(v2::RUNTIME_BASE, runtime);
+            write_bytes(v2::PROGRAM_HEADERS_ADDRESS, executable.program_headers);
+            write_bytes(v2::PROGRAM_INFO_ADDRESS, info.map(u64::to_le_bytes).as_flattened());
+            entry = runtime_entry;
+        }
+        let mut nodes = NodeCache::default();
+        nodes.update_pages(pages.iter().map(|(index, page)| (*index, &**page)), &ZeroMemory);
+        let commitment = ProgramCommitment {
+            image_root: nodes.get_region_root(0, MAX_IMAGE_END),
+            entry,
+            code_end: executable.code_end,
+            static_bytes: executable.image_end.saturating_sub(executable.code_end),
+        };
+        Ok(Self { commitment, code: Vec::new(), pages, nodes })
+    }
+
+    /// Returns the commitment from which c_0 follows.
+    pub fn get_commitment(&self) -> ProgramCommitment {
+        self.commitment
+    }
+
+    /// Reads 1 to 8 bytes at `address`, zero-extended, if all lie in the code range, which is immutable.
+    #[inline(always)]
+    pub fn read_code(&self, address: u64, byte_count: usize) -> Option<u64> {
+        let offset = address.checked_sub(self.commitment.get_machine_version().get_code_start())?;
+        let mut bytes = [0; 8];
+        bytes[..byte_count].copy_from_slice(self.code.get(offset as usize..)?.get(..byte_count)?);
+        Some(u64::from_le_bytes(bytes))
+    }
+
+    /// Returns the pages that the ELF file initializes, by ascending page index.
+    pub fn get_pages(&self) -> impl Iterator<Item = (u64, &Page)> {
+        self.pages.iter().map(|(index, page)| (*index, &**page))
+    }
+}
+
+/// A memory that holds only the program image.
+impl MemoryTree for Program {
+    fn get_page(&self, page_index: u64) -> &Page {
+        self.pages.get(&page_index).map_or(&ZERO_PAGE, |page| page)
+    }
+
+    fn get_node(&self, level: u32, index: u64) -> Hash {
+        self.nodes.get_node(level, index, &ZeroMemory)
+    }
+}
+
+impl fmt::Debug for Program {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Program").field(&self.commitment).finish()
+    }
+}

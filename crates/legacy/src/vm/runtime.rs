@@ -1,0 +1,95 @@
+//! What the host reads from the runtime of machine versions 2 and 3, whose source is in `guests/runtime`.
+
+use syscalls::riscv64::Sysno;
+
+use crate::vm::layout::{DATA_BASE, INPUT_BASE, MAX_DATA_BYTES, PAGE_BYTES, PARAMETERS_BASE, v2};
+use crate::vm::{Cpu, MachineVersion, MemoryTree, Trap};
+
+/// Address of the number of bytes written to standard error (`u64`).
+const STANDARD_ERROR_LENGTH_ADDRESS: u64 = v2::PAYOUT_ADDRESS + 16;
+/// Start and size of the ring buffer that holds the last of them.
+const STANDARD_ERROR_BASE: u64 = v2::PAYOUT_ADDRESS + (64 << 10);
+const STANDARD_ERROR_BYTES: u64 = 64 << 10;
+
+const ABSENT_INPUT: u64 = 9;
+const ABSENT_DATA: u64 = 10;
+
+/// A read past the end of a job's file, which fails the job in machine version 3.
+///
+/// It is a [`Trap::Runtime`] even if the step function raises it, so that every release can decode the outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AbsentBytes {
+    Input { offset: u32 },
+    Data { offset: u32 },
+}
+
+impl AbsentBytes {
+    /// Classifies the unreadable `address`.
+    pub(crate) fn from_address(address: u64) -> Option<Self> {
+        const DATA_END: u64 = DATA_BASE + MAX_DATA_BYTES;
+        match address {
+            INPUT_BASE..PARAMETERS_BASE => {
+                Some(Self::Input { offset: (address - INPUT_BASE) as u32 })
+            }
+            DATA_BASE..DATA_END => Some(Self::Data { offset: (address - DATA_BASE) as u32 }),
+            _ => None,
+        }
+    }
+
+    pub fn from_trap(trap: Trap) -> Option<Self> {
+        match trap {
+            Trap::Runtime(code) if code >> 32 == ABSENT_INPUT => {
+                Some(Self::Input { offset: code as u32 })
+            }
+            Trap::Runtime(code) if code >> 32 == ABSENT_DATA => {
+                Some(Self::Data { offset: code as u32 })
+            }
+            _ => None,
+        }
+    }
+
+    pub fn to_trap(self) -> Trap {
+        Trap::Runtime(match self {
+            Self::Input { offset } => ABSENT_INPUT << 32 | u64::from(offset),
+            Self::Data { offset } => ABSENT_DATA << 32 | u64::from(offset),
+        })
+    }
+}
+
+/// Describes the `code` of a [`Trap::Runtime`]: a `failure_reason` of `runtime.h` above a 32-bit detail.
+pub(crate) fn describe_failure(code: u64) -> String {
+    let detail = code as u32;
+    let call_name =
+        Sysno::new(detail as usize).map_or(detail.to_string(), |call| call.name().into());
+    match (code >> 32, detail) {
+        (0, _) => format!("unsupported system call {call_name}"),
+        (1, _) => format!("unsupported arguments to system call {call_name}"),
+        (2, _) => "access to a file other than data and payout_minor_units".into(),
+        (3, _) => "the program opens the file data, but the job has none; pass --data".into(),
+        (4, _) => "write to standard input or to the file data".into(),
+        (5, _) => format!("out of memory for a further {detail} MiB; raise memory_bytes"),
+        (6, 6) => "aborted (signal 6)".into(),
+        (6, _) => format!("signal {detail}"),
+        (7, _) => "payout_minor_units does not hold one finite decimal number".into(),
+        (8, _) => "payout_minor_units is rounded, such as 8.73457e+06; print every digit".into(),
+        (ABSENT_INPUT, 0) => "the program reads its input, which is empty".into(),
+        (ABSENT_INPUT, _) => format!("read at offset {detail}, past the end of the input"),
+        (ABSENT_DATA, _) => format!(
+            "read at offset {detail}, past the end of the data file, which is truncated or absent"
+        ),
+        _ => format!("runtime failure {code:#x}"),
+    }
+}
+
+/// Returns the last 64 KiB that the program has written to standard error.
+pub fn read_standard_error(cpu: &Cpu, tree: &impl MemoryTree) -> Vec<u8> {
+    if cpu.get_version() == MachineVersion::V1 {
+        return Vec::new();
+    }
+    let read_byte = |address| tree.get_page(address / PAGE_BYTES)[(address % PAGE_BYTES) as usize];
+    let length = u64::from_le_bytes(std::array::from_fn(|index| {
+        read_byte(STANDARD_ERROR_LENGTH_ADDRESS + index as u64)
+    }));
+    let offsets = length.saturating_sub(STANDARD_ERROR_BYTES)..length;
+    offsets.map(|offset| read_byte(STANDARD_ERROR_BASE + offset % STANDARD_ERROR_BYTES)).collect()
+}

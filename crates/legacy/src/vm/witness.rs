@@ -1,0 +1,165 @@
+//! One-step witnesses: what a validator needs to execute one step from a state hash (D3).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::vm::merkle::{LeafTree, ROOT_LEVEL};
+use crate::vm::proof::{LeafProof, PartialMemory};
+use crate::vm::step::fetch_encoding;
+use crate::vm::{
+    Cpu, Hash, Instruction, MachineVersion, Status, TerminalState, create_terminal_state,
+    execute_step,
+};
+
+/// Maximum size of a valid witness in its borsh encoding.
+pub const MAX_WITNESS_BYTES: u64 = 4624;
+
+/// Returns the number of leaves of an instruction, plus the two of a straddling access or an exit.
+const fn get_max_proof_count(version: MachineVersion) -> usize {
+    match version {
+        MachineVersion::V1 => 3,
+        MachineVersion::V2 | MachineVersion::V3 => 4,
+    }
+}
+
+/// The preimage of a state hash, as far as one step needs it. Each state has exactly one valid witness.
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Witness {
+    Running {
+        cpu: Box<Cpu>,
+        memory_root: Hash,
+        /// The leaves that the step accesses, in order of first access, starting with the instruction's.
+        proofs: Vec<LeafProof>,
+    },
+    /// A terminal state, which maps to itself (C2).
+    Terminal(TerminalState),
+}
+
+/// Why a witness proves nothing about a pre-state.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WitnessError {
+    #[error("witness is for state {actual}, expected {expected}")]
+    WrongPreState { expected: Hash, actual: Hash },
+    #[error("witness variant does not match its status ({0})")]
+    WrongStatus(Status),
+    #[error("witness has {count} proofs, above the limit of {limit}")]
+    TooManyProofs { count: usize, limit: usize },
+    #[error("proof of leaf {0} does not match memory_root")]
+    InvalidProof(u64),
+    #[error("witness proves leaves {actual:?}, but the step accesses {expected:?}")]
+    WrongLeaves { expected: Vec<u64>, actual: Vec<u64> },
+}
+
+impl Witness {
+    /// Returns the pre-state's pc, unless it is terminal.
+    pub fn get_pc(&self) -> Option<u64> {
+        match self {
+            Self::Running { cpu, .. } => Some(cpu.pc),
+            Self::Terminal(_) => None,
+        }
+    }
+
+    /// Returns the instruction that the step fetches, if any. Its `Display` is the disassembly.
+    pub fn get_instruction(&self) -> Option<Instruction> {
+        let Self::Running { cpu, .. } = self else { return None };
+        Some(cpu.get_version().decode_instruction(self.get_instruction_word()?))
+    }
+
+    /// Returns the encoding of the instruction that the step fetches, if any.
+    pub fn get_instruction_word(&self) -> Option<u32> {
+        let Self::Running { cpu, memory_root, proofs } = self else { return None };
+        let mut memory = PartialMemory::new(*memory_root, |index| find_proof(proofs, index));
+        fetch_encoding(cpu, &mut memory, cpu.pc)
+            .ok()
+            .filter(|_| !proofs.is_empty())
+            .map(|(bits, _)| bits)
+    }
+
+    /// Returns the first machine version that has this witness's encoding.
+    pub fn get_min_version(&self) -> MachineVersion {
+        match self {
+            Self::Running { cpu, .. } => cpu.get_version().max(cpu.status.get_min_version()),
+            Self::Terminal(state) => state.status.get_min_version(),
+        }
+    }
+}
+
+/// Returns the proof of the leaf at `index`, or a placeholder if `proofs` has none.
+fn find_proof(proofs: &[LeafProof], index: u64) -> LeafProof {
+    let proof = proofs.iter().find(|proof| proof.index == index).cloned();
+    proof.unwrap_or(LeafProof { index, bytes: [0; _], siblings: [Hash([0; _]); _] })
+}
+
+/// Creates the witness for the next step of the state that `cpu` and `tree` form.
+pub fn create_witness(cpu: &Cpu, tree: &impl LeafTree) -> Witness {
+    if let Some(state) = create_terminal_state(cpu, tree) {
+        return Witness::Terminal(state);
+    }
+    let memory_root = tree.compute_node(ROOT_LEVEL, 0);
+    let mut proofs = Vec::new();
+    compute_post_state(cpu, memory_root, |index| {
+        let proof = LeafProof::new(tree, index);
+        proofs.push(proof.clone());
+        proof
+    });
+    Witness::Running { cpu: Box::new(cpu.clone()), memory_root, proofs }
+}
+
+/// Checks an untrusted `witness` against `pre_state`, and returns the state hash after one step (D3).
+pub fn verify_step(pre_state: &Hash, witness: &Witness) -> Result<Hash, WitnessError> {
+    let (status, actual) = match witness {
+        Witness::Running { cpu, memory_root, .. } => (cpu.status, cpu.compute_hash(memory_root)),
+        Witness::Terminal(state) => (state.status, state.compute_hash()),
+    };
+    if actual != *pre_state {
+        return Err(WitnessError::WrongPreState { expected: *pre_state, actual });
+    }
+    match (witness, status == Status::Running) {
+        (Witness::Running { cpu, memory_root, proofs }, true) => {
+            verify_running_step(cpu, *memory_root, proofs)
+        }
+        (Witness::Terminal(_), false) => Ok(actual),
+        _ => Err(WitnessError::WrongStatus(status)),
+    }
+}
+
+fn verify_running_step(
+    cpu: &Cpu,
+    memory_root: Hash,
+    proofs: &[LeafProof],
+) -> Result<Hash, WitnessError> {
+    let (count, limit) = (proofs.len(), get_max_proof_count(cpu.get_version()));
+    if count > limit {
+        return Err(WitnessError::TooManyProofs { count, limit });
+    }
+    if let Some(proof) = proofs.iter().find(|proof| !proof.is_valid(&memory_root)) {
+        return Err(WitnessError::InvalidProof(proof.index));
+    }
+    // `Memory` is infallible, so the step runs on a placeholder for a missing leaf.
+    // Its index is recorded, and the comparison below discards the post-state.
+    let mut expected = Vec::new();
+    let post_state = compute_post_state(cpu, memory_root, |index| {
+        expected.push(index);
+        find_proof(proofs, index)
+    });
+    let actual: Vec<u64> = proofs.iter().map(|proof| proof.index).collect();
+    if actual == expected {
+        Ok(post_state)
+    } else {
+        Err(WitnessError::WrongLeaves { expected, actual })
+    }
+}
+
+fn compute_post_state(
+    cpu: &Cpu,
+    memory_root: Hash,
+    prove_leaf: impl FnMut(u64) -> LeafProof,
+) -> Hash {
+    let mut cpu = cpu.clone();
+    let mut memory = PartialMemory::new(memory_root, prove_leaf);
+    execute_step(&mut cpu, &mut memory);
+    memory.compute_state_hash(&cpu)
+}
