@@ -124,7 +124,7 @@ pub(crate) fn is_timestamp_acceptable(timestamp_ms: u64, parent_ms: u64, now_ms:
     // Half the limit, so that a voter whose time is ahead of the leader's accepts its decrease.
     let may_decrease = parent_ms.saturating_sub(now_ms) > MAX_TIMESTAMP_ERROR_MS / 2;
     let is_accurate = timestamp_ms.abs_diff(now_ms) <= MAX_TIMESTAMP_ERROR_MS;
-    // A leader whose time is behind this validator's, or that runs 0.3.0, repeats such a parent's.
+    // A leader whose time is behind this validator's repeats such a parent's.
     let repeats_future_parent = timestamp_ms == parent_ms && parent_ms > now_ms;
     is_accurate && (timestamp_ms >= parent_ms || may_decrease) || repeats_future_parent
 }

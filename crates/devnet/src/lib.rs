@@ -101,11 +101,6 @@ impl Devnet {
         self
     }
 
-    /// Makes nodes run the executable `binary` from their next start.
-    pub fn set_binary(&mut self, binary: &Path) {
-        self.binary = binary.to_owned();
-    }
-
     pub fn get_manifest(&self) -> &Manifest {
         &self.manifest
     }

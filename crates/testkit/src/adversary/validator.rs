@@ -31,8 +31,6 @@ pub struct ValidatorBehavior {
     pub censored_lanes: BTreeSet<Lane>,
     /// Replaces every `drained` bit. It also selects the `false` or the `withheld` watermarks.
     pub drained_bit: Option<bool>,
-    /// Omitted from JSON when honest, so that release 0.3.0 accepts the rest.
-    #[serde(skip_serializing_if = "WatermarkPolicy::is_honest")]
     pub watermark_policy: WatermarkPolicy,
     /// Holds each refutation back, and proposes it this many blocks later, even if it is obsolete.
     pub move_delay_blocks: Option<u64>,
@@ -63,12 +61,6 @@ pub enum WatermarkPolicy {
     False,
     /// Vouches for heights that the chain has not reached.
     Future,
-}
-
-impl WatermarkPolicy {
-    fn is_honest(&self) -> bool {
-        *self == Self::Honest
-    }
 }
 
 /// How a validator answers queries.

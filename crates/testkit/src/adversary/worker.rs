@@ -30,16 +30,10 @@ pub struct WorkerBehavior {
     pub result_policy: super::ResultPolicy,
     /// Added to every execution.
     pub execution_delay_ms: u64,
-    /// Added to every move of a game that the worker plays promptly. Omitted from JSON when 0, so
-    /// that release 0.3.0 accepts the rest.
-    #[serde(skip_serializing_if = "is_zero")]
+    /// Added to every move of a game that the worker plays promptly.
     pub move_delay_ms: u64,
     /// Replaces the machine version of this build.
     pub machine_version: Option<u32>,
-}
-
-fn is_zero(value: &u64) -> bool {
-    *value == 0
 }
 
 /// What a worker does with a lease.

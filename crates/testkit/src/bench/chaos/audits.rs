@@ -28,7 +28,6 @@ impl RecordingClient {
     /// Reads what changes with height alone, until it is cancelled.
     pub async fn audit_deadlines(self) -> Result<()> {
         loop {
-            self.record_call("read protocol version", self.read_protocol_version()).await;
             self.record_call("read encodings", self.read_oldest_encoding()).await;
             tokio::time::sleep(AUDIT_INTERVAL).await;
         }
@@ -38,13 +37,10 @@ impl RecordingClient {
         let Verified { height, value } = self.client.scan_rows::<Encodings>(&()).await?;
         let ids = Vec::from_iter(value.iter().map(|(_, encoding)| encoding.job));
         let jobs = self.client.get_rows::<Jobs>(&ids).await?.value;
-        // Since version 5 the retention starts at finality.
-        let waits_for_finality = self.client.fetch_protocol_version().await? >= 5;
         let ages = value.iter().zip(jobs).map(|((_, encoding), job)| {
             let final_height =
                 job.and_then(|job| job.settlement).map_or(height, |last| last.height);
-            let min_height = if waits_for_finality { final_height } else { 0 };
-            height.saturating_sub(encoding.created_height.max(min_height))
+            height.saturating_sub(encoding.created_height.max(final_height))
         });
         Ok(Observation::OldestEncoding { age_blocks: ages.max().unwrap_or(0) })
     }
@@ -152,11 +148,9 @@ impl RecordingClient {
         let expiry_height = client.get_height().checked_sub(retention_blocks);
         let first_encodings: BTreeMap<_, _> =
             encodings.iter().rev().map(|(_, encoding)| (encoding.job, encoding)).collect();
-        // Since version 4, a late upload only delays its fee.
-        let may_lose_fee = |encoding: &ResultEncoding| {
-            encoding.is_overdue
-                && (load.genesis.protocol_version < 4 || encoding.stored_height.is_none())
-        };
+        // A late upload only delays its fee.
+        let may_lose_fee =
+            |encoding: &ResultEncoding| encoding.is_overdue && encoding.stored_height.is_none();
         let mut statement = ObservedStatement { nodes: nodes.into(), ..Default::default() };
         for batch in 0..load.count_batches() {
             let number = load.get_batch_number(batch);

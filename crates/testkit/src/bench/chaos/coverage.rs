@@ -20,9 +20,6 @@ pub struct Coverage {
     pub wipes_across_epoch_change: usize,
     pub wipes_across_validator_change: usize,
     pub exports_during_partition: usize,
-    pub upgrades_mid_dispute: usize,
-    /// The open disputes when the new protocol version was first seen.
-    pub disputes_at_activation: usize,
     /// Claims that lost a game, whose moves had to pass the relays.
     pub refutations: usize,
 }
@@ -41,24 +38,14 @@ pub fn measure_coverage(events: &[Event], topology: Topology) -> Coverage {
     let counts = disputes.iter().map(|heights| count_disputes(heights.start));
     coverage.peak_disputes = counts.max().unwrap_or(0);
 
-    let (mut refuted_claims, mut previous_version) = (BTreeSet::new(), u32::MAX);
-    for (event, reply) in list_replies(events) {
-        match reply {
-            Observation::Upgrade { .. } => {
-                coverage.upgrades_mid_dispute += usize::from(count_disputes_at(event.end_ms) > 0);
-            }
-            Observation::ProtocolVersion { height, version }
-                if std::mem::replace(&mut previous_version, *version) < *version =>
-            {
-                let count = count_disputes(*height);
-                coverage.disputes_at_activation = coverage.disputes_at_activation.max(count);
-            }
-            Observation::Claims { batch, claims, .. } => refuted_claims.extend(
+    let mut refuted_claims = BTreeSet::new();
+    for (_, reply) in list_replies(events) {
+        if let Observation::Claims { batch, claims, .. } = reply {
+            refuted_claims.extend(
                 (claims.iter())
                     .filter(|claim| matches!(claim.eliminated_by, Some(Evidence::Step { .. })))
                     .map(|claim| (batch, claim.job_index, claim.claim_index)),
-            ),
-            _ => {}
+            );
         }
     }
     coverage.refutations = refuted_claims.len();

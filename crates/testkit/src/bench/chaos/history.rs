@@ -157,16 +157,6 @@ pub enum Observation {
     OldestEncoding {
         age_blocks: u64,
     },
-    ProtocolVersion {
-        height: Height,
-        version: u32,
-    },
-    /// From now on only `old_nodes` run the earlier release, and `has_quorum` tells whether 2f+1
-    /// validators do not.
-    Upgrade {
-        old_nodes: Vec<usize>,
-        has_quorum: bool,
-    },
     /// An honest validator's raw reply, which no client has filtered.
     Header(ObservedHeader),
     /// An honest validator's report about itself.
@@ -316,8 +306,6 @@ impl Observation {
             Self::Download { .. } => "download",
             Self::ExpiredResult => "expired_result",
             Self::OldestEncoding { .. } => "oldest_encoding",
-            Self::ProtocolVersion { .. } => "protocol_version",
-            Self::Upgrade { .. } => "upgrade",
             Self::Header(_) => "header",
             Self::Status { .. } => "status",
             Self::Faults { allows_quorum: true, .. } => "phase_with_quorum",

@@ -5,12 +5,11 @@ use super::history::{Observation, read_time_ms};
 use super::load::{Load, POLL_INTERVAL};
 use super::proxy::Proxies;
 use super::schedule::{FaultKind, Phase, Schedule, Topology, Trigger};
-use super::upgrade::Upgrade;
 use anyhow::Result;
 use gerdt_devnet::{Devnet, Signal};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fs, path::Path, pin::pin, sync::atomic::Ordering, time::Duration};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout, timeout_at};
 
 const CLIENT_NAME: &str = "injector";
 const BACKUP_DIRECTORY: &str = "backup";
@@ -18,8 +17,6 @@ const BACKUP_DIRECTORY: &str = "backup";
 const SIGNAL_DELAY: Duration = Duration::from_millis(200);
 /// A phase's own faults can prevent its trigger.
 const TRIGGER_TIMEOUT: Duration = Duration::from_secs(30);
-/// Part of the message with which an outdated validator exits.
-const UNSUPPORTED_VERSION_TEXT: &str = "but this binary supports";
 
 pub struct Injector<'a> {
     pub devnet: &'a mut Devnet,
@@ -27,9 +24,6 @@ pub struct Injector<'a> {
     pub load: &'a Load,
     pub topology: Topology,
     pub recovery_timeout: Duration,
-    pub upgrade: Upgrade,
-    /// From this time on, each phase starts with the upgrade of one node.
-    pub upgrade_time: Instant,
 }
 
 impl Injector<'_> {
@@ -38,7 +32,6 @@ impl Injector<'_> {
         let mut schedule = Schedule::new(self.topology, self.load.create_rng(CLIENT_NAME));
         let (mut current, mut recovering_nodes) = (Phase::default(), BTreeSet::new());
         let mut counts = BTreeMap::new();
-        self.upgrade_nodes(0);
         while self.load.is_active() {
             let round = schedule.generate_round();
             let damaged_nodes: BTreeSet<_> = (round.iter())
@@ -58,15 +51,14 @@ impl Injector<'_> {
                 for fault in phase.faults.iter().filter(|fault| !current.faults.contains(fault)) {
                     *counts.entry(fault.kind).or_default() += 1;
                 }
-                let upgraded_count = usize::from(Instant::now() >= self.upgrade_time);
-                self.change_phase(&current, &phase, None, upgraded_count)?;
+                self.change_phase(&current, &phase, None)?;
                 let has_healthy_quorum = self.has_healthy_quorum(&phase);
                 let record = record_phase(load, &phase, self.topology, has_healthy_quorum);
                 self.run_in_phase(&phase, record).await?;
                 current = phase;
             }
         }
-        self.change_phase(&current, &Phase::default(), None, usize::MAX)?;
+        self.change_phase(&current, &Phase::default(), None)?;
         Ok(counts)
     }
 
@@ -81,7 +73,7 @@ impl Injector<'_> {
             tokio::select! {
                 output = &mut task => return Ok(output),
                 () = self.load.restart_request.notified() => {
-                    self.change_phase(phase, phase, Some(self.topology.get_spare_index()), 0)?;
+                    self.change_phase(phase, phase, Some(self.topology.get_spare_index()))?;
                 }
             }
         }
@@ -89,9 +81,8 @@ impl Injector<'_> {
 
     async fn wait_for_recovery(&mut self, validators: BTreeSet<usize>) -> Result<bool> {
         let load = self.load;
-        // An outdated validator cannot recover, and the quorum may need it.
-        let outdated_count = self.upgrade.list_outdated_validators(self.topology).len();
-        self.change_phase(&Phase::default(), &Phase::default(), None, outdated_count)?;
+        // This records the exits of the last phase.
+        self.change_phase(&Phase::default(), &Phase::default(), None)?;
         for index in validators {
             let (node, start_ms) = (&load.validators[index], read_time_ms());
             let recovery = timeout(self.recovery_timeout, load.wait_for_recovery(node, 0));
@@ -111,7 +102,6 @@ impl Injector<'_> {
     fn has_healthy_quorum(&self, phase: &Phase) -> bool {
         let Topology { byzantine_count, max_faulty_count, .. } = self.topology;
         let recovering = self.load.recovering_validators.lock();
-        let outdated = self.upgrade.list_outdated_validators(self.topology);
         let faulty_validators = self.load.validators.iter().enumerate().filter(|(index, node)| {
             *index < byzantine_count
                 || phase
@@ -119,24 +109,8 @@ impl Injector<'_> {
                     .iter()
                     .any(|fault| fault.kind.is_outage() && fault.nodes.contains(index))
                 || recovering.contains(&node.account)
-                || outdated.contains(index)
         });
         faulty_validators.count() <= max_faulty_count
-    }
-
-    /// Records that up to `count` more nodes are about to run this binary, and returns them.
-    fn upgrade_nodes(&mut self, count: usize) -> Vec<usize> {
-        if self.upgrade.old_nodes.is_empty() {
-            return Vec::new();
-        }
-        let count = count.min(self.upgrade.old_nodes.len());
-        let upgraded_nodes = self.upgrade.old_nodes.drain(..count).collect();
-        let observation = Observation::Upgrade {
-            old_nodes: self.upgrade.old_nodes.clone(),
-            has_quorum: self.upgrade.has_quorum(self.topology),
-        };
-        self.load.history.record_event(CLIENT_NAME, "upgrade", read_time_ms(), Ok(observation));
-        upgraded_nodes
     }
 
     fn change_phase(
@@ -144,7 +118,6 @@ impl Injector<'_> {
         previous: &Phase,
         next: &Phase,
         restarted_node: Option<usize>,
-        upgraded_count: usize,
     ) -> Result<()> {
         let nodes = self.devnet.get_manifest().nodes.clone();
         let select_nodes = |kinds: &[_]| [previous, next].map(|phase| phase.select_nodes(kinds));
@@ -153,15 +126,11 @@ impl Injector<'_> {
         let contains_name = |indexes: &BTreeSet<usize>, name: &str| {
             indexes.iter().any(|index| nodes[*index].name == name)
         };
-        let mut outdated = self.upgrade.list_outdated_validators(self.topology);
-        outdated.retain(|index| nodes[*index].read_log_tail().contains(UNSUPPORTED_VERSION_TEXT));
-        let may_be_down = &was_down | &outdated.into_iter().collect();
-        self.load
-            .record_exits(nodes.iter().filter(|node| !contains_name(&may_be_down, &node.name)));
+        self.load.record_exits(nodes.iter().filter(|node| !contains_name(&was_down, &node.name)));
 
         self.proxies.set_cut_links(next.list_cut_links(self.topology));
         let mut killed = &is_down | &(&had_backup ^ &has_backup);
-        killed.extend(restarted_node.into_iter().chain(self.upgrade_nodes(upgraded_count)));
+        killed.extend(restarted_node);
         self.devnet.kill_nodes(|node| contains_name(&killed, &node.name))?;
         for node in has_backup.difference(&had_backup).map(|index| &nodes[*index]) {
             copy_directory(&node.data_dir, &node.get_file_path(BACKUP_DIRECTORY))?;
@@ -183,10 +152,6 @@ impl Injector<'_> {
                 self.load.history.record_event(&node.name, "process", read_time_ms(), restart);
             }
         }
-        let old_nodes = &BTreeSet::from_iter(self.upgrade.old_nodes.clone()) - &is_down;
-        self.devnet.set_binary(&self.upgrade.old_binary);
-        self.devnet.start_nodes(|node| contains_name(&old_nodes, &node.name))?;
-        self.devnet.set_binary(&std::env::current_exe()?);
         self.devnet.start_nodes(|node| !contains_name(&is_down, &node.name))?;
         let paused = next.select_nodes(&[FaultKind::Pause]);
         for (index, node) in self.devnet.get_manifest().nodes.iter().enumerate() {

@@ -40,7 +40,6 @@ pub struct Load {
     pub validators: Vec<Node>,
     pub honest_accounts: BTreeSet<AccountId>,
     pub batch_job_count: u32,
-    pub has_upgrade: bool,
     /// Whether some batches also name the outsider as a verifier, and so wait for its deadline.
     pub has_absent_verifier: bool,
     /// No new write starts after this time.
@@ -76,7 +75,6 @@ impl Load {
             outsider,
             has_absent_verifier: options.verification_blocks.is_some(),
             batch_job_count: options.job_count,
-            has_upgrade: options.upgrade_from.is_some(),
             end_time: Instant::now() + Duration::from_secs(options.duration.into()),
             recovering_validators: Mutex::default(),
             batches: Mutex::default(),

@@ -40,8 +40,8 @@ impl RecordingClient {
             if let Some(key) = &new_key {
                 entry.consensus_key = key.get_public_key();
                 entry.proof_of_possession = key.create_proof_of_possession(&spare.account);
-                // Both procedures in turn. An earlier release supports only the restart.
-                preloads_key = !preloads_key && !load.has_upgrade;
+                // Both procedures in turn.
+                preloads_key = !preloads_key;
                 if preloads_key {
                     files::write_consensus_key(&get_next_key_path(&key_path), key)?;
                 }

@@ -20,7 +20,6 @@ mod schedule;
 mod second_owner;
 #[cfg(test)]
 mod tests;
-mod upgrade;
 mod writes;
 
 pub use checker::{Check, Failure};
@@ -52,7 +51,6 @@ use tokio::{
     time::{Instant, timeout},
 };
 use tracing::info;
-use upgrade::Upgrade;
 
 const LIAR_STRATEGIES: [Strategy; 3] = [Strategy::Play, Strategy::Silent, Strategy::Stall];
 const RESULT_POLICIES: [ResultPolicy; 2] = [ResultPolicy::Withhold, ResultPolicy::Corrupt];
@@ -84,9 +82,6 @@ pub struct ChaosOptions {
     /// Let windows wait this many blocks for verifiers, and name one that checks nothing
     #[arg(long, value_name = "N", conflicts_with = "network")]
     pub verification_blocks: Option<u64>,
-    /// Start on this `gerdt` executable of release 0.3.0, and upgrade during the faults
-    #[arg(long, value_name = "FILE", conflicts_with = "network")]
-    pub upgrade_from: Option<PathBuf>,
     /// Write every request, reply and fault to this file, as one JSON object per line
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
@@ -102,7 +97,7 @@ pub struct ChaosFigures {
     /// The longest time without a new block while at most f validators were faulty.
     pub max_block_gap_s: Option<f64>,
     pub fault_counts: BTreeMap<FaultKind, usize>,
-    /// Steps of one node's wall clock. With `--upgrade-from` or `--network` there are none.
+    /// Steps of one node's wall clock. With `--network` there are none.
     pub clock_step_count: usize,
     /// The `--behavior` of each Byzantine validator.
     pub byzantine_behaviors: Vec<serde_json::Value>,
@@ -154,10 +149,6 @@ pub async fn run_chaos(options: ChaosOptions) -> Result<BenchReport<ChaosFigures
         load: &load,
         topology,
         recovery_timeout,
-        upgrade: (options.upgrade_from.clone())
-            .map(|binary| Upgrade::new(binary, topology, load.create_rng("upgrade")))
-            .unwrap_or_default(),
-        upgrade_time: start_time + (load.end_time - start_time) / 4,
     });
 
     let (mut fault_counts, mut healing_ms, mut stage) = (BTreeMap::new(), 0, "");
@@ -168,13 +159,7 @@ pub async fn run_chaos(options: ChaosOptions) -> Result<BenchReport<ChaosFigures
     };
     info!("the load runs for {} s", options.duration);
     let mut clock_step_count = 0;
-    let step_clocks = async {
-        // A clock step halts a validator of 0.3.0 or earlier.
-        match options.upgrade_from {
-            Some(_) => Ok(0),
-            None => clocks::step_clocks(&load, &nodes, topology).await,
-        }
-    };
+    let step_clocks = clocks::step_clocks(&load, &nodes, topology);
     let outcome = match injector {
         Some(mut injector) => {
             (fault_counts, clock_step_count) =
@@ -225,7 +210,6 @@ pub async fn run_chaos(options: ChaosOptions) -> Result<BenchReport<ChaosFigures
 fn create_rules(load: &Load, options: &ChaosOptions) -> checker::Rules {
     checker::Rules {
         honest_accounts: load.honest_accounts.clone(),
-        genesis_version: load.genesis.protocol_version,
         parameters: load.genesis.parameters,
         max_block_gap_ms: u64::from(options.max_block_gap) * 1000,
     }
@@ -271,18 +255,12 @@ async fn start_network(options: &ChaosOptions) -> Result<(BenchNetwork, Option<P
         }
         for index in 0..byzantine_count {
             let mut behavior = choose_behavior(&mut rng);
-            // A censor's watermarks are false. Earlier releases know only `drained_bit`.
-            match (seed.wrapping_add(index as u64) % 3, &options.upgrade_from) {
-                (0, Some(_)) => _ = behavior.drained_bit.get_or_insert(false),
-                (_, Some(_)) => {}
-                (0, None) => behavior.watermark_policy = WatermarkPolicy::Withheld,
-                (1, None) => behavior.watermark_policy = WatermarkPolicy::False,
-                (_, None) => behavior.watermark_policy = WatermarkPolicy::Future,
-            }
+            behavior.watermark_policy = match seed.wrapping_add(index as u64) % 3 {
+                0 => WatermarkPolicy::Withheld,
+                1 => WatermarkPolicy::False,
+                _ => WatermarkPolicy::Future,
+            };
             devnet.set_behavior(&format!("validator-{index}"), &behavior)?;
-        }
-        if let Some(binary) = &options.upgrade_from {
-            upgrade::install_old_release(devnet, binary)?;
         }
         devnet.get_manifest().nodes.iter().try_for_each(Node::enable_clock_offset)?;
         proxies = Some(Proxies::start(devnet)?);
@@ -411,10 +389,6 @@ async fn complete_load(
         auditor.audit_penalties(account, &indexes).await;
     }
     join_tasks(&mut tasks).await?;
-    if load.has_upgrade {
-        start_stage("the latest protocol version");
-        auditor.wait_for_activation().await;
-    }
     Ok(())
 }
 

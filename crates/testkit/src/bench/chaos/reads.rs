@@ -151,10 +151,7 @@ impl RecordingClient {
     async fn has_result_expired(&self, job: JobId) -> Result<bool> {
         let Verified { height, value } = self.client.get_row::<Jobs>(&job).await?;
         // This repeats R5, so that a wrong rule in the ledger cannot excuse a lost result.
-        let start_height = value.and_then(|job| match self.load.genesis.protocol_version {
-            ..5 => job.first_claim_height,
-            5.. => Some(job.settlement?.height),
-        });
+        let start_height = value.and_then(|job| Some(job.settlement?.height));
         let retention_blocks = self.load.genesis.parameters.result_retention_blocks;
         Ok(start_height.is_some_and(|start_height| height >= start_height + retention_blocks))
     }

@@ -16,9 +16,6 @@ impl RecordingClient {
         let minority = &operators[..2 * load.genesis.validators.get_max_faulty_count()];
         while load.is_active() {
             sleep(CHANGE_INTERVAL).await;
-            if !self.has_version_4().await {
-                continue;
-            }
             let (index, old_parameters) = self.wait_for_rules().await;
             let change = RuleChange {
                 index,

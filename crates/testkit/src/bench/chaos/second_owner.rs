@@ -48,7 +48,6 @@ impl RecordingClient {
         self.apply_action(&load.outsider, authorization).await;
         let (mut rng, mut copied_batches) = (load.create_rng("second owner"), BTreeSet::new());
         for round in (0..).take_while(|_| load.is_active()) {
-            let has_version_4 = self.has_version_4().await;
             let mut request = BatchRequest {
                 name: load.format_name(round) + "-second",
                 verifiers: vec![submitter],
@@ -56,8 +55,7 @@ impl RecordingClient {
             };
             match round % 4 {
                 0 => {
-                    let kernel = if has_version_4 { Kernel::Inundation } else { Kernel::Stencil };
-                    let list = generate_jobs(kernel, SHORT_JOB_STEPS, &mut rng)?;
+                    let list = generate_jobs(Kernel::Inundation, SHORT_JOB_STEPS, &mut rng)?;
                     let rows = compute_rows(&list)?;
                     request.verifiers.push(owner);
                     if load.has_absent_verifier && round % 8 == 4 {
@@ -66,12 +64,12 @@ impl RecordingClient {
                     (request.jobs, request.programs) = (list.jobs, list.programs);
                     self.submit_request(&request, None, &rows).await;
                 }
-                1 if has_version_4 => {
+                1 => {
                     let list = generate_jobs(Kernel::Montecarlo, ENDLESS_JOB_STEPS, &mut rng)?;
                     let rows = Vec::from_iter(list.jobs.iter().map(create_aborted_row));
                     self.submit_and_abort(request, list, &rows, &mut rng).await;
                 }
-                3 if has_version_4 => {
+                3 => {
                     let list = generate_jobs(Kernel::Montecarlo, SHORT_JOB_STEPS, &mut rng)?;
                     let rows = compute_rows(&list)?;
                     self.submit_and_abort(request, list, &rows, &mut rng).await;

@@ -28,7 +28,6 @@ const TOPOLOGY: Topology = Topology {
 fn create_rules() -> Rules {
     Rules {
         honest_accounts: [HONEST].into(),
-        genesis_version: 1,
         parameters: Parameters {
             block_interval_ms: 10,
             base_lease_blocks: 4,
@@ -238,10 +237,6 @@ fn create_history(planted: &[Observation]) -> Vec<Event> {
         Chunk { number: 9, job_ids: create_job_ids(&[]) },
         Cancellation { number: 9, job_ids: create_job_ids(&[2, 3]) },
         OldestEncoding { age_blocks: 208 },
-        Upgrade { old_nodes: vec![0], has_quorum: false },
-        ProtocolVersion { height: 5, version: 1 },
-        Upgrade { old_nodes: vec![0], has_quorum: true },
-        ProtocolVersion { height: 7, version: 2 },
         create_bank_file(|_| ()),
         create_window(10, 10),
         UnauthorizedWrite { saved_height: None },
@@ -340,14 +335,6 @@ fn each_planted_bug_fails_exactly_its_check() {
         (Retention, vec![create_claims(118, &[(LIAR, true), (HONEST, false)])]),
         (Retention, vec![OldestEncoding { age_blocks: 209 }]),
         (BlockInterval, vec![Header(create_header(14))]),
-        (ProtocolVersions, vec![ProtocolVersion { height: 8, version: 1 }]),
-        (
-            ProtocolVersions,
-            vec![
-                Upgrade { old_nodes: vec![0], has_quorum: false },
-                ProtocolVersion { height: 6, version: 2 },
-            ],
-        ),
     ] {
         assert_eq!(list_failed_checks(&planted), [expected], "{planted:?}");
     }
@@ -425,22 +412,6 @@ fn only_the_earliest_run_pays_a_resubmitted_job() {
 }
 
 #[test]
-fn two_copies_may_be_paid_only_before_the_activation() {
-    for (activation_height, is_correct) in [(11, false), (12, true)] {
-        let history = create_history(&[
-            create_submission(1),
-            Resubmission { batch: 1, original_batch: 0 },
-            create_report(1, 10, 5, Some(10)),
-            create_run(1, "late", 12, Some(5)),
-            ProtocolVersion { height: activation_height, version: 4 },
-        ]);
-        let mut rules = create_rules();
-        rules.genesis_version = 3;
-        assert_eq!(check_history(&history, &rules).contains_key(&Check::PaymentRuns), !is_correct);
-    }
-}
-
-#[test]
 fn a_block_gap_counts_only_while_a_healthy_quorum_exists() {
     for (outage_ms, next_reply, is_too_long) in [
         (1000..2000, Header(create_header(6)), false),
@@ -459,7 +430,7 @@ fn a_block_gap_counts_only_while_a_healthy_quorum_exists() {
 }
 
 fn list_timed_failures<const N: usize>(events: [(u64, u64, Observation); N]) -> Vec<Check> {
-    let rules = Rules { genesis_version: 4, max_block_gap_ms: u64::MAX, ..create_rules() };
+    let rules = Rules { max_block_gap_ms: u64::MAX, ..create_rules() };
     check_history(&create_timed_events(events), &rules).into_keys().collect()
 }
 
@@ -587,9 +558,6 @@ fn coverage_counts_only_faults_that_overlap_with_their_load() {
         (0, 0, Disputes(vec![(5..70, 1); 16])),
         (0, 0, Disputes(vec![(1..2, 16)])),
         (0, 1, Header(create_header(5))),
-        (1, 1, Upgrade { old_nodes: vec![], has_quorum: true }),
-        (1, 1, ProtocolVersion { height: 4, version: 3 }),
-        (1, 1, ProtocolVersion { height: 5, version: 4 }),
         (1, 1, Claims { batch: 0, height: 5, claims: vec![refuted_claim; 2] }),
         (2, 3, create_phase(FaultKind::Kill, 0..7)),
         (4, 5, create_phase(FaultKind::Kill, 0..8)),
@@ -613,8 +581,6 @@ fn coverage_counts_only_faults_that_overlap_with_their_load() {
         wipes_across_epoch_change: 1,
         wipes_across_validator_change: 1,
         exports_during_partition: 1,
-        upgrades_mid_dispute: 1,
-        disputes_at_activation: 16,
         refutations: 1,
     };
     assert_eq!(measure_coverage(&events, TOPOLOGY), expected);

@@ -46,7 +46,6 @@ pub enum Check {
     Slashing,
     ValidatorSets,
     RuleChanges,
-    ProtocolVersions,
     BlockInterval,
     BlockGaps,
     NoEquivocation,
@@ -64,7 +63,6 @@ pub struct Failure {
 /// What the checks know about a run besides its history.
 pub struct Rules {
     pub honest_accounts: BTreeSet<AccountId>,
-    pub genesis_version: u32,
     /// Those of the genesis.
     pub parameters: Parameters,
     pub max_block_gap_ms: u64,
@@ -89,7 +87,6 @@ pub fn check_history(events: &[Event], rules: &Rules) -> BTreeMap<Check, Failure
     checker.check_block_interval();
     checker.check_block_gaps();
     checker.check_retention();
-    checker.check_protocol_versions();
     checker.check_restarts();
     checker.check_windows();
     checker.check_aborts();

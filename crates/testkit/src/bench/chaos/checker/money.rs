@@ -83,15 +83,10 @@ impl Checker<'_> {
                 }
             }
         }
-        let activation_height = self.find_max_activation_height();
         for (event, covered, paid) in jobs.into_values() {
-            // Version 3 pays every copy.
-            let is_paid_by_version_3 = paid.len() > 1
-                && paid.array_windows().all(|[earlier, later]| earlier.1 < later.1)
-                && paid.iter().all(|row| row.0 <= activation_height && covered.contains(row));
             let is_paid_once = matches!(paid[..], [payment]
                 if covered.contains(&payment) && covered.iter().all(|other| other.0 >= payment.0));
-            self.require_condition(Check::PaymentRuns, event, is_paid_once || is_paid_by_version_3);
+            self.require_condition(Check::PaymentRuns, event, is_paid_once);
         }
     }
 
@@ -124,19 +119,6 @@ impl Checker<'_> {
             };
             self.require_condition(Check::BankFiles, event, is_exact && is_unique);
         }
-    }
-
-    /// Returns the lowest height at which the chain is known to have activated version 4, or 0
-    /// if its genesis has that version.
-    fn find_max_activation_height(&self) -> Height {
-        let has_old_genesis = self.rules.genesis_version < 4;
-        let heights = self.list_replies().filter_map(|(_, reply)| match *reply {
-            Observation::ProtocolVersion { height, version: 4.. } if has_old_genesis => {
-                Some(height)
-            }
-            _ => None,
-        });
-        heights.min().unwrap_or(0)
     }
 
     /// A bundle has the outcomes that clients saw, and their runs up to its height.

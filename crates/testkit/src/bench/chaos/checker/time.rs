@@ -1,4 +1,4 @@
-//! The checks of when things happen: blocks, pruning and the activation of a protocol version.
+//! The checks of when things happen: blocks, windows and pruning.
 
 use super::super::history::{Event, Observation, list_replies};
 use super::{Check, Checker};
@@ -36,7 +36,7 @@ impl Checker<'_> {
         }
     }
 
-    /// No job is final before its earliest close, and under version 4 no deadline falls (P7).
+    /// No job is final before its earliest close, and no deadline falls (P7).
     pub(super) fn check_windows(&mut self) {
         let mut deadlines = BTreeMap::new();
         for (event, reply) in self.list_replies() {
@@ -44,7 +44,7 @@ impl Checker<'_> {
             for (job_index, window) in windows.iter().enumerate() {
                 let key = (&event.client, batch, job_index);
                 let earlier = deadlines.insert(key, window.deadline_height).flatten();
-                let is_kept = self.rules.genesis_version < 4 || earlier <= window.deadline_height;
+                let is_kept = earlier <= window.deadline_height;
                 let is_early = window.final_height.is_some_and(|height| height < window.min_height);
                 self.require_condition(Check::Windows, event, is_kept && !is_early);
             }
@@ -67,24 +67,6 @@ impl Checker<'_> {
                 _ => false,
             };
             self.require_condition(Check::Retention, event, !is_late);
-        }
-    }
-
-    /// The active version never decreases, and rises only after 2f+1 validators' upgrades (U3).
-    pub(super) fn check_protocol_versions(&mut self) {
-        let (mut is_blocked, mut versions) = (false, Vec::new());
-        for (event, reply) in self.list_replies() {
-            if let Observation::Upgrade { has_quorum, .. } = reply {
-                is_blocked = !has_quorum;
-            } else if let Observation::ProtocolVersion { height, version } = *reply {
-                let is_early = is_blocked && version != self.rules.genesis_version;
-                self.require_condition(Check::ProtocolVersions, event, !is_early);
-                versions.push((height, version, event));
-            }
-        }
-        versions.sort_by_key(|(height, ..)| *height);
-        for [(_, earlier, _), (_, later, event)] in versions.array_windows() {
-            self.require_condition(Check::ProtocolVersions, event, earlier <= later);
         }
     }
 }
