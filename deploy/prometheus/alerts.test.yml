@@ -29,7 +29,7 @@ tests:
       - {series: gerdt_validator_equivocators, values: 1x120}
       - {series: gerdt_worker_active, values: 0x120}
       - {series: gerdt_worker_slashed_cents, values: 0x100 5x20}
-      - {series: gerdt_worker_penalties_cents, values: 0x100 5x20}
+      - {series: gerdt_worker_failed, values: 1x120}
       - {series: 'gerdt_watch_jobs{state="missed"}', values: 0x100 1x20}
       - {series: 'gerdt_watch_jobs{state="contradicted"}', values: 0x100 1x20}
       - {series: 'up{job="gerdt-monitor"}', values: 0x120}
@@ -41,9 +41,8 @@ tests:
     interval: 1m
     input_series:
       - {series: gerdt_worker_slashed_cents, values: 0x10 _x120 5x120}
-      - {series: gerdt_worker_penalties_cents, values: 0x10 _x120 5x120}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 140m, exp_samples: [{value: 2}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 140m, exp_samples: [{value: 1}]}
       - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 200m}
   - name: jobs missed before a first scrape or during a restart raise their alert for an hour
     interval: 1m

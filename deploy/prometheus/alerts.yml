@@ -86,11 +86,10 @@ groups:
         annotations: {summary: A claim of the worker's account was proven wrong}
 
       - alert: GerdtLeaseExpired
-        expr: |
-          delta(gerdt_worker_penalties_cents[1h]) > 0
-          or gerdt_worker_penalties_cents > last_over_time(gerdt_worker_penalties_cents[30d] offset 1h)
+        expr: gerdt_worker_failed == 1
+        for: 1h
         labels: {severity: warning}
-        annotations: {summary: A lease of the worker's account expired}
+        annotations: {summary: The worker has finished no lease on time since a late one}
 
       # The gauge restarts with its process, so any value after a change or a gap can be of new jobs.
       - alert: GerdtWatchMissed

@@ -2,13 +2,11 @@
 
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Plan, PlanResult, Result};
-use crate::scheduler::RunStage;
+use crate::scheduler::EXECUTOR_RUN;
 use crate::schema::JobStates;
 use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_BATCH_JOB_COUNT};
 use gerdt_types::tables::{Batches, Jobs};
-use gerdt_types::{
-    AccountId, Amount, Batch, BatchNumber, JobId, JobStatus, Termination, validate_range,
-};
+use gerdt_types::{AccountId, Batch, BatchNumber, JobId, JobStatus, Termination, validate_range};
 
 /// What each job in the range of an abort counts as (B3).
 const JOB_WORK_BYTES: u64 = 128;
@@ -46,14 +44,10 @@ impl Ledger<'_> {
         let (id, fee) = (job.id, job.state.terms.execution_fee);
         let escrow = self.load_job_header(id)?.limit + fee;
         let mut refund = escrow;
-        if let (RunStage::Assigned(_), Some(lease)) = (job.state.runs[0].stage, job.record.lease) {
-            self.pay_earnings(&lease.account, fee)?;
+        if let Some(held) = job.state.schedule.runs[EXECUTOR_RUN].list_active_leases().next() {
+            self.pay_earnings(&held.lease.account, fee)?;
             refund -= fee;
         }
-        for late in std::mem::take(&mut job.state.get_schedule_mut().late_leases) {
-            self.change_bond(&late.lease.account, late.reserved_bond, Amount::ZERO)?;
-        }
-        self.resolve_held_penalty(&mut job, &[])?;
         let mut batch = self.get_existing_row::<Batches>(&id.batch)?;
         batch.escrow -= escrow;
         self.record_ended_job(id.batch, &mut batch)?;
@@ -61,7 +55,7 @@ impl Ledger<'_> {
         self.update_account(&batch.owner, |account| account.balance += refund)?;
 
         job.record.status = JobStatus::Aborted;
-        job.state.runs.iter_mut().for_each(|run| run.stage = RunStage::Idle);
+        job.state.schedule.end_runs(&[]);
         self.save_job(job)?;
         self.delete_row::<JobStates>(&id);
         Ok(())

@@ -4,7 +4,7 @@ use crate::genesis::validate_rates;
 use crate::ledger::{
     Ledger, Plan, PlanError, PlanResult, Result, get_key_range, require_condition,
 };
-use crate::schema::{BatchStalls, UnallocatedLimits};
+use crate::schema::UnallocatedLimits;
 use gerdt_types::limits::{
     MAX_BATCH_JOB_COUNT, MAX_RULE_ENTRY_COUNT, MAX_SMALL_INPUT_BYTES, MAX_VERIFIER_COUNT,
 };
@@ -160,9 +160,6 @@ impl Ledger<'_> {
     pub fn record_ended_job(&mut self, number: BatchNumber, batch: &mut Batch) -> Result<()> {
         batch.settled_count += 1;
         self.put_row::<Batches>(&number, batch);
-        if batch.settled_count == batch.added_count && self.has_row::<BatchStalls>(&number)? {
-            self.delete_row::<BatchStalls>(&number);
-        }
         Ok(())
     }
 

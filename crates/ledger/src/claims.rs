@@ -10,8 +10,8 @@ use gerdt_types::limits::UNINDEXED_CLAIM_COUNT;
 use gerdt_types::storage::{ShardCommitment, Uploader};
 use gerdt_types::tables::{AccountClaims, Accounts, Claims, Debts, Traces, Workers};
 use gerdt_types::{
-    AccountId, Amount, Claim, ClaimIndex, DisputeEventKind, Evidence, Hash, JobId, Lane, Lease,
-    Refusal, Role, Trace, TraceReference, WorkerId, hash_value,
+    AccountId, Amount, Claim, ClaimIndex, DisputeEventKind, Evidence, Hash, JobId, Lane, Refusal,
+    Role, Trace, TraceReference, WorkerId, hash_value,
 };
 use std::borrow::Cow;
 
@@ -19,7 +19,7 @@ impl JobEntry {
     /// Returns whether `account` holds the lease or is the verifier of `pool`.
     fn is_run_owner(&self, pool: Pool, account: AccountId) -> bool {
         match pool {
-            Pool::Executors => self.find_lease(account).is_some(),
+            Pool::Executors => self.state.schedule.is_lease_holder(account),
             Pool::Watchers(verifier) => verifier == account,
         }
     }
@@ -27,8 +27,8 @@ impl JobEntry {
     /// Returns the account of the claim `index`, if it belongs to a run of an unchallenged job.
     /// Such a claim stands on the leading trace, so its row need not be read.
     pub fn find_run_account(&self, index: ClaimIndex) -> Option<AccountId> {
-        let run = self.state.runs.iter().find(|run| run.claim == Some(index))?;
-        match run.pool {
+        let run_index = self.state.run_claims.iter().position(|claim| *claim == Some(index))?;
+        match self.state.schedule.runs[run_index].pool {
             _ if self.record.first_challenge_height.is_some() => None,
             Pool::Executors => self.record.lease.map(|lease| lease.account),
             Pool::Watchers(verifier) => Some(verifier),
@@ -41,7 +41,7 @@ impl JobEntry {
             Lane::Dispute
         } else if self.state.get_leading_digest().is_some_and(|leading| leading != digest) {
             Lane::Challenge
-        } else if self.state.runs.iter().any(|run| self.is_run_owner(run.pool, account)) {
+        } else if self.state.schedule.runs.iter().any(|run| self.is_run_owner(run.pool, account)) {
             Lane::Claim
         } else {
             Lane::General
@@ -60,13 +60,6 @@ impl Ledger<'_> {
     ) -> PlanResult<'t> {
         let mut job = match self.load_unsettled_job(id) {
             Err(PlanError::Refused(Refusal::JobSettled(_))) => {
-                if self.is_executor(worker)? {
-                    // The executor's lease was superseded, and this ends it (S4).
-                    return self.plan_slot_release(worker, &[id]).map_err(|error| match error {
-                        PlanError::Refused(_) => Refusal::JobSettled(id).into(),
-                        error => error,
-                    });
-                }
                 let uploader = Uploader { account, worker };
                 return self.plan_late_commitment(uploader, id, reference, shards);
             }
@@ -95,7 +88,8 @@ impl Ledger<'_> {
         if job.state.is_verifier(account) && !is_planted!(VerifierExecutes) {
             require_condition(!self.is_executor(worker)?, Refusal::VerifierExecutor)?;
         }
-        let may_claim = job.state.is_claimable || job.is_run_owner(Pool::Executors, account);
+        let may_claim =
+            job.state.schedule.is_claimable || job.is_run_owner(Pool::Executors, account);
         require_condition(may_claim, Refusal::NotLeaseHolder)?;
         // A certificate refutes every trace of another machine version, so this comes first.
         if let TraceReference::Full(trace) = reference
@@ -110,33 +104,29 @@ impl Ledger<'_> {
             Err(Refusal::RefutedTrace { segment_index })?;
         }
 
+        // Another claim has ended the executor's lease, so it would pay for a claim that earns nothing.
+        if job.state.get_leading_digest() == Some(trace_digest) && !job.state.is_verifier(account) {
+            require_condition(!self.is_executor(worker)?, Refusal::Duplicate)?;
+        }
         let lane = job.get_claim_lane(account, trace_digest);
         let bond = self.get_claim_bond(&job, account, trace_digest)?;
         let height = self.height;
         let claim =
             Claim { account, worker, trace_digest, bond, height, game: None, eliminated_by: None };
         let conflict_key = Some(hash_value("claim slot", &(id, account)));
-        let (lease, is_verifier) = (job.find_lease(account), job.state.is_verifier(account));
-        let debit = bond - lease.map_or(Amount::ZERO, |(_, reserved_bond)| reserved_bond);
+        let (is_lease_holder, is_verifier) =
+            (job.state.schedule.is_lease_holder(account), job.state.is_verifier(account));
+        let debit = if is_lease_holder { Amount::ZERO } else { bond };
         let reclaimed = match is_verifier && lane != Lane::Claim && job.state.leader.is_some() {
             true => self.compute_reclaimed_amount(&account, debit)?,
             false => Amount::ZERO,
         };
-        if is_verifier && job.state.leader.is_none() {
-            // S8: a first claim has no deadline, so it leaves the bond for a challenge.
-            for (_, reserved_bond) in self.list_reserved_challenges(&account)? {
-                let balance = self.get_row::<Accounts>(&account)?.unwrap_or_default().balance;
-                let required = debit + reserved_bond;
-                require_condition(
-                    balance >= required,
-                    Refusal::InsufficientFunds { required, available: balance },
-                )?;
-            }
-        }
-        let is_prepaid = lease.is_some() || is_verifier;
-        let is_execution = lease.is_some() && self.is_first_execution(&job, trace_digest)?;
-        let is_rival_execution =
-            lease.is_some() && !is_execution && self.is_rival_execution(&job, trace_digest)?;
+        // The claim that an executor challenges may have ended its lease a moment earlier.
+        let is_rival_execution = job.state.leader.is_some()
+            && !is_verifier
+            && self.is_executor(worker)?
+            && self.count_standing_claims(&job, trace_digest)? == 0;
+        let is_prepaid = is_lease_holder || is_verifier;
         // The job's owner has paid for one copy of the trace, and can name itself as 8 verifiers.
         let is_repeated = is_verifier && job.state.get_leading_digest() == Some(trace_digest);
         let work_bytes = match reference {
@@ -149,25 +139,21 @@ impl Ledger<'_> {
             let trace =
                 trace.map_or_else(|| ledger.get_trace(id, trace_digest).map(Cow::Owned), Ok)?;
             if let Some(shards) =
-                shards.filter(|_| is_execution || is_rival_execution || is_verifier)
+                shards.filter(|_| is_lease_holder || is_rival_execution || is_verifier)
             {
                 let uploader = Uploader { account, worker };
                 ledger.commit_result(&job, uploader, is_verifier, &trace.terminal_state, shards)?;
             }
             if is_rival_execution {
                 ledger.put_row::<RivalExecutions>(&(id, trace_digest), &job.record.claim_count);
-            }
-            let is_later_execution = is_execution && job.state.leader.is_some();
-            if is_rival_execution || (is_later_execution) {
                 // A false trace can have the right result, whose first uploader may withhold it.
                 ledger.start_late_upload(id, Uploader { account, worker })?;
             }
-            let lease = lease.map(|(lease, _)| lease).filter(|_| is_execution);
             ledger.reclaim_bonds(&account, reclaimed)?;
             if lane == Lane::Challenge {
                 ledger.lock_confirmation_bonds(&mut job)?;
             }
-            ledger.admit_claim(job, claim, &trace, lease)
+            ledger.admit_claim(job, claim, &trace, is_lease_holder)
         });
         Ok(Plan { lane, debit: debit - reclaimed, is_prepaid, work_bytes, conflict_key, ..plan })
     }
@@ -179,8 +165,7 @@ impl Ledger<'_> {
         let is_unbonded = state.is_verifier(account)
             && state.get_leading_digest() == Some(digest)
             && state.rival_count == 0
-            && job.find_lease(account).is_none()
-            && self.get_confirmation_balance(&account)? < bond
+            && self.get_row::<Accounts>(&account)?.unwrap_or_default().balance < bond
             && !self.has_row::<Debts>(&account)?;
         Ok(if is_unbonded { Amount::ZERO } else { bond })
     }
@@ -209,23 +194,6 @@ impl Ledger<'_> {
         Ok(self.get_row::<Workers>(&worker)?.is_some_and(|worker| worker.role == Role::Executor))
     }
 
-    /// Returns whether a lease holder's claim on `digest` counts as the executors' execution. One
-    /// that follows another lease holder's, or a verifier's equal one, could be a copy (C5).
-    fn is_first_execution(&self, job: &JobEntry, digest: Hash) -> Result<bool> {
-        if job.state.leader.is_none() {
-            return Ok(true);
-        }
-        let run_claims = self.find_run_claims(job, digest)?;
-        Ok(job.state.runs[0].claim.is_none() && run_claims.iter().all(Option::is_none))
-    }
-
-    /// Returns whether a later lease holder's claim on `digest` stores its result and may earn the
-    /// fee, because no lease holder or verifier stands on that trace (C5).
-    fn is_rival_execution(&self, job: &JobEntry, digest: Hash) -> Result<bool> {
-        Ok(self.find_run_claims(job, digest)?.iter().all(Option::is_none)
-            && self.find_rival_executor(job.id, digest)?.is_none())
-    }
-
     /// Returns the account of the claim in [`RivalExecutions`] for `digest`, unless it is eliminated.
     pub fn find_rival_executor(&self, id: JobId, digest: Hash) -> Result<Option<AccountId>> {
         let Some(index) = self.get_row::<RivalExecutions>(&(id, digest))? else { return Ok(None) };
@@ -233,31 +201,22 @@ impl Ledger<'_> {
         Ok(claim.eliminated_by.is_none().then_some(claim.account))
     }
 
-    /// `lease` is present if the claim counts as the executors' execution.
     fn admit_claim(
         &mut self,
         mut job: JobEntry,
         mut claim: Claim,
         trace: &Trace,
-        lease: Option<Lease>,
+        is_lease_holder: bool,
     ) -> Result<()> {
         let index = job.record.claim_count;
         job.record.claim_count += 1;
         job.record.first_claim_height.get_or_insert(self.height);
-        self.record_execution(&mut job, claim.worker);
-        self.extend_superseded_leases(&mut job);
-        self.end_account_leases(&mut job, claim.account)?;
+        self.end_leases_at_claim(&mut job, claim.account, claim.worker)?;
         self.change_bond(&claim.account, Amount::ZERO, claim.bond)?;
         self.update_lien(&job, &claim, true)?;
-        if lease.is_some() || job.state.is_verifier(claim.account) {
-            let is_on_time = lease.is_some_and(|lease| self.is_on_time(&lease));
-            self.record_answer(claim.worker, is_on_time)?;
+        if is_lease_holder {
+            job.state.run_claims[0] = Some(index);
         }
-        if lease.is_some() {
-            self.replace_lease(&mut job, lease)?;
-            job.state.runs[0].claim = Some(index);
-        }
-        self.open_claims(&mut job);
         self.complete_verifier_run(&mut job, claim.account, index);
         let leading_digest = job.state.get_leading_digest();
         if leading_digest != Some(claim.trace_digest) {
@@ -283,8 +242,8 @@ impl Ledger<'_> {
 
     fn complete_verifier_run(&self, job: &mut JobEntry, account: AccountId, index: ClaimIndex) {
         let was_checked = job.state.have_verifiers_claimed();
-        for run in job.state.runs.iter_mut().filter(|run| run.pool == Pool::Watchers(account)) {
-            run.claim = Some(index);
+        if let Some(run_index) = job.state.schedule.find_run_index(Pool::Watchers(account)) {
+            job.state.run_claims[run_index] = Some(index);
         }
         if !was_checked && job.state.have_verifiers_claimed() {
             job.record.checked_height = Some(self.height);
@@ -315,8 +274,8 @@ impl Ledger<'_> {
             || self.has_unbonded_claim(job)?
             || self.needs_reclaimable_bonds(job);
         self.slash_bond(job, &claim, was_escalated)?;
-        self.update_worker_state(claim.worker, |worker, state| {
-            (worker.is_suspended, state.has_failed) = (true, true)
+        self.update_worker(claim.worker, |worker| {
+            (worker.record.is_suspended, worker.state.has_failed) = (true, true)
         })?;
         self.record_event(job, DisputeEventKind::Eliminated { claim: index, evidence });
         // A settlement has already counted the claims that it eliminates.
@@ -331,7 +290,7 @@ impl Ledger<'_> {
 
     /// The replay that eliminates such a claim is paid from the other claims' bonds.
     fn has_unbonded_claim(&self, job: &JobEntry) -> Result<bool> {
-        for index in job.state.get_verifier_runs().iter().filter_map(|run| run.claim) {
+        for index in job.state.run_claims[1..].iter().flatten().copied() {
             let Claim { bond, eliminated_by, .. } = self.get_claim(job.id, index)?;
             if bond == Amount::ZERO || (bond < job.state.terms.bond && eliminated_by.is_none()) {
                 return Ok(true);

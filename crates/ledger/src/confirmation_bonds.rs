@@ -23,7 +23,7 @@ impl Ledger<'_> {
         };
         let reclaimable = sums.get_reclaimable_amount(self.has_row::<Debts>(verifier)?);
         let balance = self.get_existing_row::<Accounts>(verifier)?.balance;
-        let spendable = balance.checked_sub(self.get_fee_margin(verifier)?).unwrap_or_default();
+        let spendable = balance;
         Ok(debit.checked_sub(spendable).unwrap_or_default().min(reclaimable))
     }
 
@@ -88,7 +88,7 @@ impl Ledger<'_> {
     /// Precedes a challenge of `job`. A verifier that sees it cannot reclaim the bond at stake.
     pub fn lock_confirmation_bonds(&mut self, job: &mut JobEntry) -> Result<()> {
         if job.has_reclaimable_bonds() {
-            for index in job.state.get_verifier_runs().iter().filter_map(|run| run.claim) {
+            for index in job.state.run_claims[1..].iter().flatten().copied() {
                 let mut claim = self.get_claim(job.id, index)?;
                 self.remove_confirmation_bond(job, index, &mut claim)?;
                 self.ensure_row::<Claims>(&(job.id, index), &claim)?;
@@ -107,7 +107,7 @@ impl Ledger<'_> {
         }
         let min_close_height = self.height + state.admission.base_window_blocks;
         let has_long_window = record.window_deadline_height > Some(min_close_height);
-        match state.get_verifier_runs().len() {
+        match state.run_claims.len() - 1 {
             0 => false,
             1 => has_long_window,
             _ => has_long_window || !state.have_verifiers_claimed(),
@@ -127,7 +127,7 @@ impl Ledger<'_> {
         if !job.has_reclaimable_bonds() && state.signer_reward >= state.terms.replay_share {
             let terms = AdmissionTerms { is_dispute_resolved: true, ..state.admission };
             job.state.admission = terms;
-            for index in job.state.get_verifier_runs().iter().filter_map(|run| run.claim) {
+            for index in job.state.run_claims[1..].iter().flatten().copied() {
                 self.add_confirmation_bond(job, index, &self.get_claim(job.id, index)?)?;
             }
         }

@@ -15,7 +15,9 @@ use gerdt_types::{
     AccountId, Action, Hash, JobId, Lane, MAX_VALIDATOR_COUNT, TraceReference, Transaction,
     get_encoded_length,
 };
+use gerdt_types::{Registration, TaskKey, tables::Tasks};
 use gerdt_vm::{Program, compute_stride};
+use std::collections::BTreeSet;
 
 /// A transaction's own bytes are copied, hashed and logged at this rate.
 const BYTES_PER_US: u64 = 128;
@@ -25,8 +27,6 @@ const PROGRAM_PAGE_US: u64 = 12;
 const VERIFIER_RUN_US: u64 = 4;
 /// Starting a game, without the bytes of the job's traces and input.
 const CHALLENGE_US: u64 = 60;
-/// Reading one job in a verifier's reserve, and the account's funds (S8).
-const RESERVED_JOB_US: u64 = 10;
 /// Locking or unlocking the bond of one confirmation at the start or end of a dispute (S8).
 const CONFIRMATION_US: u64 = 7;
 /// Refunding one claim of a settled job, and paying its reward.
@@ -39,7 +39,10 @@ const ENCODING_US: u64 = 40;
 const DECLARED_BATCH_US: u64 = 18;
 /// Moving an executor in the ranking of one owner that it lists.
 const LISTED_OWNER_US: u64 = 4;
-const MAX_LISTING_US: u64 = LISTED_OWNER_US * MAX_SERVED_OWNER_COUNT as u64;
+/// The same for the most owners.
+const MAX_WORKER_US: u64 = LISTED_OWNER_US * MAX_SERVED_OWNER_COUNT as u64;
+/// Releasing or returning one lease.
+const LEASE_UPDATE_US: u64 = 50;
 /// Checking one validator's proof of possession.
 const POSSESSION_PROOF_US: u64 = 2000;
 
@@ -55,16 +58,17 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         Action::DeclareLateEvent { separation, .. } => {
             DECLARED_BATCH_US * (MAX_RETRY_COUNT + 1 + separation.remaining_batches.len()) as u64
         }
-        Action::AuthorizeWorker { .. } | Action::RegisterWorker { .. } => 30 + MAX_LISTING_US,
+        Action::AuthorizeWorker { .. } => 30 + MAX_WORKER_US,
         Action::CreateBatch(_)
         | Action::CancelBatch { .. }
         | Action::RegisterData(_)
         | Action::Watermark(_) => 30,
         Action::CreateRatedBatch { rates, .. } => 30 + 2 * rates.len() as u64,
-        Action::RegisterExecutor { owners, .. } => {
-            30 + MAX_LISTING_US + LISTED_OWNER_US * owners.len() as u64
+        Action::RegisterWorker(Registration { owners, corrections_ms, .. }) => {
+            30 + MAX_WORKER_US
+                + LISTED_OWNER_US * owners.len() as u64
+                + 2 * corrections_ms.len() as u64
         }
-        Action::RegisterWatcher { pending_jobs, .. } => 30 + 40 * pending_jobs.len() as u64,
         Action::AbortJobs { job_count, .. } => {
             20 + 80 * u64::from(*job_count.min(&MAX_ABORTED_JOB_COUNT))
         }
@@ -76,7 +80,9 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         }
         Action::AddJobs { jobs, .. } => 40 + 12 * jobs.len() as u64,
         Action::ControlPayments { job_indexes, .. } => 15 + 9 * job_indexes.len() as u64,
-        Action::ReleaseSlots { jobs } => 10 + MAX_LISTING_US + 40 * jobs.len() as u64,
+        Action::ReleaseSlots { jobs } | Action::ReturnLeases { jobs, .. } => {
+            10 + MAX_WORKER_US + 2 * jobs.len() as u64
+        }
         Action::Claim { .. } | Action::ExtendWindow { .. } => 70,
         Action::AcknowledgeData { .. } => 100,
         // It reads the approval of every validator.
@@ -121,6 +127,14 @@ impl Ledger<'_> {
                 // The owner's share of each verifier counts as one more job.
                 VERIFIER_RUN_US * (verifier_count.saturating_sub(1) * (jobs.len() + 1)) as u64
             }
+            Action::ReleaseSlots { jobs } | Action::ReturnLeases { jobs, .. } => {
+                let mut lease_count = 0;
+                for &id in BTreeSet::from_iter(jobs) {
+                    let key = (transaction.body.signer, id, TaskKey::Execute);
+                    lease_count += u64::from(self.has_row::<Tasks>(&key)?);
+                }
+                LEASE_UPDATE_US * lease_count
+            }
             Action::AcknowledgeShards { groups } => {
                 groups.iter().map(|group| self.estimate_tally_us(*group)).sum::<Result<_>>()?
             }
@@ -128,10 +142,9 @@ impl Ledger<'_> {
         };
         let claimant_us = match transaction.body.action {
             Action::Claim { .. } => {
-                let job_count = self.get_reserve(&transaction.body.get_account())?.2.len();
                 let state = self.get_row::<WorkerStates>(&transaction.body.signer)?;
                 let owner_count = state.map_or(0, |state| state.owners.len());
-                RESERVED_JOB_US * job_count as u64 + LISTED_OWNER_US * owner_count as u64
+                LISTED_OWNER_US * owner_count as u64
             }
             _ => 0,
         };

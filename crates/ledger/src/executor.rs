@@ -1,10 +1,11 @@
 //! Blocks and the envelope of a transaction: size, expiry, authority, fee and receipt.
 
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
+use crate::scheduler::actions::LeaseUpdate;
 use gerdt_types::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_LIFETIME_BLOCKS};
 use gerdt_types::tables::{Accounts, Authorizations, Receipts};
 use gerdt_types::{
-    Action, Amount, Block, Changes, Expiry, Genesis, Hash, Height, Lane, Receipt, Refusal, Role,
+    Action, Amount, Block, Changes, Expiry, Genesis, Hash, Height, Lane, Receipt, Refusal,
     StateRead, Transaction, TransactionBody, get_encoded_length, validate_protocol_version,
     validate_range,
 };
@@ -121,7 +122,7 @@ impl<'a> BlockExecutor<'a> {
         let inclusion_heights = ledger.get_inclusion_heights(&ledger.validators)?;
         ledger.fire_timers(inclusion_heights)?;
         ledger.collect_debts()?;
-        ledger.schedule_pools()?;
+        ledger.grant_leases()?;
         if let Some(validators) = &header.next_validators {
             ledger.adopt_validators(validators)?;
         }
@@ -137,7 +138,6 @@ impl<'a> BlockExecutor<'a> {
 
         // A validator never commits a block that activates rules which it lacks.
         block.find_activated_version().map_or(Ok(()), validate_protocol_version)?;
-        ledger.queue_changed_groups()?;
         Ok(ledger.into_changes())
     }
 }
@@ -189,30 +189,7 @@ impl Ledger<'_> {
             Action::AuthorizeSubmitter { submitter, is_authorized } => {
                 Self::plan_submitter_authorization(account, submitter, is_authorized)
             }
-            Action::RegisterWorker { role, slot_count, core_count, machine_version } => {
-                let (capacity, owners) = ((slot_count, core_count), BTreeSet::new());
-                self.plan_registration(body, role, capacity, machine_version, &owners)
-            }
-            Action::RegisterExecutor { slot_count, core_count, machine_version, ref owners } => {
-                let capacity = (slot_count, core_count);
-                self.plan_registration(body, Role::Executor, capacity, machine_version, owners)
-            }
-            Action::RegisterWatcher {
-                slot_count,
-                core_count,
-                machine_version,
-                ref pending_jobs,
-            } => {
-                let (capacity, owners) = ((slot_count, core_count), BTreeSet::new());
-                let plan = self.plan_registration(
-                    body,
-                    Role::Watcher,
-                    capacity,
-                    machine_version,
-                    &owners,
-                )?;
-                self.plan_pending_leases(plan, body.signer, pending_jobs)
-            }
+            Action::RegisterWorker(ref registration) => self.plan_registration(body, registration),
             Action::UploadProgram { program, chunk_index, chunk_count, ref bytes } => {
                 self.plan_upload(body, *id, program, chunk_index, chunk_count, bytes)
             }
@@ -241,7 +218,12 @@ impl Ledger<'_> {
             Action::ControlPayments { batch, ref job_indexes, decision, observed_height } => {
                 self.plan_payment_control(account, batch, job_indexes, decision, observed_height)
             }
-            Action::ReleaseSlots { ref jobs } => self.plan_slot_release(body.signer, jobs),
+            Action::ReleaseSlots { ref jobs } => {
+                self.plan_lease_update(body.signer, jobs, LeaseUpdate::Release)
+            }
+            Action::ReturnLeases { ref jobs, observed_height } => {
+                self.plan_lease_update(body.signer, jobs, LeaseUpdate::Return(observed_height))
+            }
             Action::Claim { job, ref trace, shards } => {
                 self.plan_claim(account, body.signer, job, trace, shards)
             }
@@ -298,9 +280,8 @@ impl Ledger<'_> {
             return Ok(());
         }
         match body.action {
-            Action::RegisterWorker { .. }
-            | Action::RegisterExecutor { .. }
-            | Action::RegisterWatcher { .. }
+            Action::RegisterWorker(_)
+            | Action::ReturnLeases { .. }
             | Action::ReleaseSlots { .. }
             | Action::Claim { .. }
             | Action::ExtendWindow { .. }

@@ -3,10 +3,8 @@
 use crate::ledger::{Ledger, PlanError, Result, is_planted, require_condition};
 use crate::replays::SegmentCertificate;
 use crate::review::Review;
-use crate::scheduler::overruns::OverrunState;
-use crate::scheduler::{LateLease, Pool, Run, RunStage, Schedule};
+use crate::scheduler::{EXECUTOR_RUN, Pool, Schedule};
 use crate::schema::JobStates;
-use crate::stored_state::{RecordProgress, StoredState};
 use crate::traces::LeadingTrace;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::MAX_EXTENSION_COUNT;
@@ -24,10 +22,9 @@ use std::collections::BTreeMap;
 pub struct JobState {
     pub terms: JobTerms,
     pub step_limit: u64,
-    /// The executors' run, then one run per verifier.
-    pub runs: Vec<Run>,
-    /// Whether any account may claim: a lease has expired or a claim was admitted (C5).
-    pub is_claimable: bool,
+    pub limit: Amount,
+    /// The claim of each run.
+    pub run_claims: Vec<Option<ClaimIndex>>,
     pub leader: Option<LeadingTrace>,
     /// Standing traces other than the leading one.
     pub rival_count: u32,
@@ -48,7 +45,6 @@ pub struct JobState {
     pub event_count: u32,
     pub schedule: Schedule,
     pub admission: AdmissionTerms,
-    pub overrun: Option<OverrunState>,
 }
 
 /// What a job's admission fixes beside [`JobTerms`], and the state that belongs to it.
@@ -57,7 +53,6 @@ pub struct AdmissionTerms {
     /// What the job adds to [`OutstandingWork`] (C6).
     pub check_ms: u64,
     pub base_window_blocks: u64,
-    pub lease_penalty: Amount,
     /// Prices the job's extensions (C10).
     pub min_bond: Amount,
     /// C10.
@@ -70,11 +65,10 @@ pub struct AdmissionTerms {
 
 impl AdmissionTerms {
     fn new(rules: &Parameters, check_ms: u64) -> Self {
-        let Parameters { base_window_blocks, lease_penalty, min_bond, .. } = *rules;
+        let Parameters { base_window_blocks, min_bond, .. } = *rules;
         Self {
             check_ms,
             base_window_blocks,
-            lease_penalty,
             min_bond,
             extension_count: 0,
             has_eliminated_verifier: false,
@@ -88,43 +82,32 @@ pub struct JobEntry {
     pub id: JobId,
     pub record: Job,
     pub state: JobState,
-    /// Both as they were loaded, and the row from which the state came.
-    stored: Option<(Job, JobState, StoredState)>,
+    /// Both as they were loaded.
+    stored: Option<(Job, JobState)>,
 }
 
 impl JobState {
-    pub fn get_verifier_runs(&self) -> &[Run] {
-        &self.runs[1..]
+    pub fn get_extension_count(&self) -> u8 {
+        self.admission.extension_count
+    }
+    pub fn get_terms(&self) -> JobTerms {
+        self.terms
+    }
+    pub fn get_min_bond(&self) -> Option<Amount> {
+        Some(self.admission.min_bond)
     }
 
     pub fn is_verifier(&self, account: AccountId) -> bool {
-        self.get_verifier_runs().iter().any(|run| run.pool == Pool::Watchers(account))
-    }
-
-    pub fn list_late_leases(&self) -> &[LateLease] {
-        &self.schedule.late_leases
-    }
-
-    pub fn has_late_executor(&self) -> bool {
-        self.list_late_leases().iter().any(|late| late.run_index == 0)
-    }
-
-    pub fn get_schedule(&self) -> &Schedule {
-        &self.schedule
-    }
-
-    pub fn get_schedule_mut(&mut self) -> &mut Schedule {
-        &mut self.schedule
+        self.schedule.find_run_index(Pool::Watchers(account)).is_some()
     }
 
     pub fn is_verifier_claim(&self, index: ClaimIndex) -> bool {
-        self.get_verifier_runs().iter().any(|run| run.claim == Some(index))
+        self.run_claims[1..].contains(&Some(index))
     }
 
     /// Returns whether every verifier has a claim. An eliminated one is none.
     pub fn have_verifiers_claimed(&self) -> bool {
-        self.get_verifier_runs().iter().all(|run| run.claim.is_some())
-            && !self.admission.has_eliminated_verifier
+        self.run_claims[1..].iter().all(Option::is_some) && !self.admission.has_eliminated_verifier
     }
 
     /// C6.
@@ -148,17 +131,30 @@ impl JobEntry {
         self.record.window_deadline_height = self.record.window_deadline_height.max(Some(height));
     }
 
+    /// Marks the runs from which the job awaits a claim. A job with no standing trace is leased again.
+    /// The runs of a settled job follow its result instead.
+    fn update_runs(&mut self) {
+        if !self.record.has_ended() {
+            let (is_open, has_leader) =
+                (!self.state.is_window_closed(), self.state.leader.is_some());
+            for (index, run) in self.state.schedule.runs.iter_mut().enumerate() {
+                let has_claim = if index == EXECUTOR_RUN {
+                    has_leader
+                } else {
+                    self.state.run_claims[index].is_some()
+                };
+                run.is_needed = is_open && !has_claim;
+            }
+        }
+    }
+
     fn compute_status(&self) -> JobStatus {
         match &self.record.settlement {
             Some(_) => self.record.status,
             None if self.record.status == JobStatus::Aborted => JobStatus::Aborted,
             None if self.state.rival_count > 0 => JobStatus::Disputed,
             None if self.state.leader.is_some() => JobStatus::Claimed,
-            None if self.state.runs[0].stage == RunStage::Queued
-                && !self.state.has_late_executor() =>
-            {
-                JobStatus::Queued
-            }
+            None if self.state.schedule.runs[EXECUTOR_RUN].leases.is_empty() => JobStatus::Queued,
             None => JobStatus::Leased,
         }
     }
@@ -167,11 +163,11 @@ impl JobEntry {
 impl Ledger<'_> {
     /// Admits a job, which fixes the earliest close of its window (P7).
     pub fn create_job(&mut self, id: JobId, state: JobState) -> Result<()> {
-        let (Schedule { owner, limit, .. }, check_ms) = (&state.schedule, state.admission.check_ms);
+        let (Schedule { owner, .. }, check_ms) = (&state.schedule, state.admission.check_ms);
         let outstanding_ms = self.add_outstanding_work(*owner, check_ms as i64)?;
         let outstanding_ms = if is_planted!(WindowIgnoresQueue) { 0 } else { outstanding_ms };
         let close_blocks = self.rules.compute_close_blocks(&state.terms, check_ms, outstanding_ms);
-        let max_blocks = self.get_max_close_blocks(*limit, state.step_limit);
+        let max_blocks = self.get_max_close_blocks(state.limit, state.step_limit);
         let window_deadline_height = Some(self.height + close_blocks.min(max_blocks));
         let record = Job {
             status: JobStatus::Queued,
@@ -228,8 +224,6 @@ impl Ledger<'_> {
     }
 
     fn create_job_state(&self, batch: &Batch, spec: &JobSpec, rates: ProgramRates) -> JobState {
-        let verifiers = batch.spec.verifiers.iter().copied();
-        let pools = [Pool::Executors].into_iter().chain(verifiers.map(Pool::Watchers));
         let run_ms = self.rules.compute_run_ms(spec, rates);
         let terms = self.rules.compute_job_terms(self.validators.get_quorum_count(), spec, rates);
         let check_ms = match is_planted!(QueueUsesDeclaredRate) {
@@ -239,8 +233,8 @@ impl Ledger<'_> {
         JobState {
             terms,
             step_limit: spec.step_limit,
-            runs: pools.map(Run::new).collect(),
-            is_claimable: false,
+            limit: spec.limit,
+            run_claims: vec![None; 1 + batch.spec.verifiers.len()],
             leader: None,
             rival_count: 0,
             is_window_expired: false,
@@ -254,17 +248,16 @@ impl Ledger<'_> {
             signer_reward: Amount::ZERO,
             claimant_reward: Amount::ZERO,
             event_count: 0,
-            schedule: Schedule::new(batch.owner, batch.spec.machine_version, spec.limit, run_ms),
+            schedule: Schedule::new(batch.owner, run_ms, &batch.spec.verifiers),
             admission: AdmissionTerms::new(&self.rules, check_ms),
-            overrun: None,
         }
     }
 
     /// Gives a pruned job a new state with idle runs, so that it can be leased again (R8).
     pub fn restore_pruned_job(&self, id: JobId, record: Job) -> Result<JobEntry> {
         let mut state = self.load_initial_state(id)?;
-        state.is_claimable = true;
-        state.end_runs(&[]);
+        state.schedule.is_claimable = true;
+        state.schedule.end_runs(&[]);
         Ok(JobEntry { id, record, state, stored: None })
     }
 
@@ -286,10 +279,8 @@ impl Ledger<'_> {
     }
 
     fn load_job_state(&self, id: JobId, record: Job) -> Result<JobEntry> {
-        let row = self.get_existing_row::<JobStates>(&id)?;
-        let state = self.restore_job_state(id, &record, row.clone())?;
-        let stored = Some((record.clone(), state.clone(), row));
-
+        let state = self.get_existing_row::<JobStates>(&id)?;
+        let stored = Some((record.clone(), state.clone()));
         Ok(JobEntry { id, stored, record, state })
     }
 
@@ -297,29 +288,17 @@ impl Ledger<'_> {
     pub fn save_job(&mut self, mut job: JobEntry) -> Result<()> {
         self.update_dispute_bonds(&mut job)?;
         self.settle_if_undisputed(&mut job)?;
-        if let Some((record, state, _)) = &job.stored
-            && state.is_window_closed()
-            && record.settlement.is_none()
-            && (job.record.settlement.is_some() || !job.state.is_window_closed())
-        {
-            // The closed window has refused the claims of late executors until now (P8).
-            self.extend_late_leases(&mut job);
-        }
         job.update_runs();
         self.end_obsolete_leases(&mut job)?;
         job.record.status = job.compute_status();
-        job.state.schedule.progress = RecordProgress::new(&job.record);
-        let JobEntry { id, record, state, stored } = job;
-        let (old, row) = stored.map(|(record, state, row)| ((record, state), row)).unzip();
+        let JobEntry { id, record, state, stored: old } = job;
         let (old_record, old_state) = old.as_ref().map(|(record, state)| (record, state)).unzip();
         if old_record != Some(&record) {
             self.put_row::<Jobs>(&id, &record);
         }
-        if !row.is_some_and(|row| row.implies_state(&record, &state, self.get_base_late_blocks())) {
-            self.put_row::<JobStates>(&id, &StoredState(state.clone()));
+        if old_state != Some(&state) {
+            self.put_row::<JobStates>(&id, &state);
         }
-        self.move_loads(old_state, &state)?;
-        self.update_unfunded_loads(id, old_state, &state)?;
         if record.has_ended() && old_record.is_some_and(|old| !old.has_ended()) {
             self.add_outstanding_work(state.schedule.owner, -(state.admission.check_ms as i64))?;
         }

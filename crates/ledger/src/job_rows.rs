@@ -2,38 +2,22 @@
 
 use crate::job::JobState;
 use crate::ledger::{Ledger, Result, is_planted};
-use crate::scheduler::index::QueueId;
-use crate::scheduler::{Assignment, LateLease, RunStage};
+use crate::scheduler::queues::QueueId;
+use crate::scheduler::{EXECUTOR_RUN, LeaseStage};
 use crate::schema::JobQueues;
 use crate::timers::{Timer, TimerEvent, TimerQueue};
 
 use gerdt_types::tables::{ResultRuns, Tasks};
-use gerdt_types::{Hash, Height, Job, JobId, Task, TaskKey, WorkerId};
+use gerdt_types::{Height, Job, JobId, Task, TaskKey, WorkerId};
 
 /// A row, or a bit of a row, that one job implies.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, PartialEq)]
 pub enum DerivedRow {
     Queued(QueueId),
 
-    Task(WorkerId, ExecutionTask),
+    Task(WorkerId, Task),
     ResultRun,
     Timer(TimerQueue, Height, TimerEvent),
-}
-
-/// The fields of [`Task::Execute`].
-#[derive(Clone, Copy, PartialEq)]
-pub struct ExecutionTask {
-    assigned_height: Height,
-    is_claimable: bool,
-    occupies_slot: bool,
-    leading_trace: Option<Hash>,
-}
-
-impl From<ExecutionTask> for Task {
-    fn from(task: ExecutionTask) -> Self {
-        let ExecutionTask { assigned_height, is_claimable, occupies_slot, leading_trace } = task;
-        Self::Execute { assigned_height, is_claimable, occupies_slot, leading_trace }
-    }
 }
 
 impl Ledger<'_> {
@@ -68,12 +52,14 @@ impl Ledger<'_> {
     fn set_derived_row(&mut self, id: JobId, row: &DerivedRow, exists: bool) -> Result<()> {
         let unit = exists.then_some(&());
         match *row {
-            DerivedRow::Queued(queue) => {
+            DerivedRow::Queued(queue @ (share, _)) => {
+                if exists {
+                    self.list_share(share)?;
+                }
                 self.set_membership::<JobQueues, _>(queue, id.index, exists)?
             }
-            DerivedRow::Task(worker, task) => {
-                let task = exists.then(|| task.into());
-                self.set_row::<Tasks>(&(worker, id, TaskKey::Execute), task.as_ref())
+            DerivedRow::Task(worker, ref task) => {
+                self.set_row::<Tasks>(&(worker, id, TaskKey::Execute), exists.then_some(task))
             }
             DerivedRow::ResultRun => self.set_row::<ResultRuns>(&id, unit),
             DerivedRow::Timer(queue, height, event) => {
@@ -85,31 +71,25 @@ impl Ledger<'_> {
 
     fn derive_job_rows(&self, id: JobId, record: &Job, state: &JobState) -> Vec<DerivedRow> {
         let final_digest = record.settlement.as_ref().map(|settlement| settlement.trace_digest);
-        let derive_task_row = |run_index: usize, worker, assigned_height, occupies_slot| {
-            let task = ExecutionTask {
-                assigned_height,
-                is_claimable: state.is_claimable || run_index == 0,
-                occupies_slot,
+        let (job, schedule) = ((id, record, &state.terms), &state.schedule);
+        let queues =
+            (0..schedule.runs.len()).filter_map(|index| self.find_queue(job, schedule, index));
+        let mut rows = Vec::from_iter(queues.map(DerivedRow::Queued));
+        for (run_index, held) in schedule.list_leases() {
+            let task = Task::Execute {
+                assigned_height: held.lease.start_height,
+                late_height: held.late_height,
+                declared_ms: schedule.declared_ms,
+                is_claimable: schedule.is_claimable || run_index == EXECUTOR_RUN,
+                occupies_slot: held.stage != LeaseStage::Executed,
                 leading_trace: final_digest.or(state.get_leading_digest()),
             };
-            DerivedRow::Task(worker, task)
-        };
-        let (job, schedule) = ((id, record, state), &state.schedule);
-        let mut rows = Vec::with_capacity(2 * state.runs.len() + 1);
-        for (index, run) in state.runs.iter().enumerate() {
-            rows.extend(match run.stage {
-                RunStage::Idle => None,
-                RunStage::Queued => self.find_queue(job, schedule, index).map(DerivedRow::Queued),
-                RunStage::Assigned(Assignment { worker, height, occupies_slot, .. }) => {
-                    Some(derive_task_row(index, worker, height, occupies_slot))
-                }
-            });
+            rows.push(DerivedRow::Task(held.lease.worker, task));
         }
-        for LateLease { run_index, lease, .. } in state.list_late_leases() {
-            let run_index = usize::from(*run_index);
-            rows.push(derive_task_row(run_index, lease.worker, lease.start_height, true));
+        if let Some(height) = schedule.find_next_deadline() {
+            rows.push(DerivedRow::Timer(TimerQueue::Lateness, height, TimerEvent::Lease));
         }
-        if final_digest.is_some() && state.has_open_run() {
+        if final_digest.is_some() && schedule.has_open_run() {
             rows.push(DerivedRow::ResultRun);
         }
         self.visit_job_timers(record, state, |queue, height, event| {
@@ -132,28 +112,9 @@ impl Ledger<'_> {
             None => (TimerQueue::Window, TimerQueue::Lease, 0),
             Some(height) => (TimerQueue::ChallengedWindow, TimerQueue::ChallengedLease, height),
         };
-        for (index, run) in (0..).zip(&state.runs) {
-            if let RunStage::Assigned(assignment) = run.stage
-                && (assignment.occupies_slot || state.is_claimable)
-            {
-                let height = assignment.deadline_height.max(min_height);
-                let queue = match lease_queue {
-                    TimerQueue::Lease => TimerQueue::Lateness,
-                    _ => lease_queue,
-                };
-                visit(queue, height, TimerEvent::Lease(index));
-            }
-        }
-        for (index, late) in (0..).zip(state.list_late_leases()) {
-            let height = late.lease.deadline_height.max(min_height);
-            visit(lease_queue, height, TimerEvent::LateLease(index));
-        }
-        if let Some(height) = self.find_opening_height(state) {
-            visit(TimerQueue::Lateness, height, TimerEvent::Opening);
-        }
         if let Some(settlement) = &record.settlement {
-            if state.review.is_none() && !state.has_late_executor() {
-                let height = match state.has_open_run() {
+            if state.review.is_none() {
+                let height = match state.schedule.has_open_run() {
                     true => self.compute_result_end_height(record),
                     false => settlement.height + self.rules.retention_blocks,
                 };

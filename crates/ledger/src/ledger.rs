@@ -2,7 +2,6 @@
 
 use crate::overlay::Overlay;
 
-use crate::scheduler::index::{ShareId, WorkerGroup};
 use crate::schema::{ChainState, ChainStates};
 use borsh::BorshSerialize;
 use gerdt_types::tables::{KeyPart, Table};
@@ -92,9 +91,6 @@ pub struct Ledger<'a> {
     pub set_index: u32,
     pub height: Height,
     pub chain: ChainState,
-    /// The shares that gained a job in this block, and the groups whose workers changed.
-    pub changed_shares: BTreeSet<ShareId>,
-    pub changed_groups: BTreeSet<WorkerGroup>,
     /// The changed accounts that have a balance and may have a debt (S8).
     pub slashed_accounts: BTreeSet<AccountId>,
     /// The row of that name, decoded once for all acknowledgements of the block.
@@ -116,8 +112,6 @@ impl<'a> Ledger<'a> {
             set_index,
             height,
             chain: state.get_row::<ChainStates>(&())?.unwrap_or_default(),
-            changed_shares: BTreeSet::new(),
-            changed_groups: BTreeSet::new(),
 
             slashed_accounts: BTreeSet::new(),
             shard_holders: Default::default(),

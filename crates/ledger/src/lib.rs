@@ -49,7 +49,6 @@ mod scheduler;
 mod schema;
 mod settlement;
 mod shard_holders;
-mod stored_state;
 mod supply;
 #[cfg(test)]
 mod tests;

@@ -92,7 +92,7 @@ impl Ledger<'_> {
     /// claims only once (C4), so no worker may be left to verify or execute it.
     pub fn replay_if_unverifiable(&mut self, job: &mut JobEntry) -> Result<()> {
         let mut terms = job.state.admission;
-        for index in job.state.get_verifier_runs().iter().filter_map(|run| run.claim) {
+        for index in job.state.run_claims[1..].iter().flatten().copied() {
             terms.has_eliminated_verifier |= self.get_claim(job.id, index)?.eliminated_by.is_some();
         }
         if terms.has_eliminated_verifier {

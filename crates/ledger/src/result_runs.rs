@@ -3,10 +3,10 @@
 //! Such a run is an ordinary lease of the verifier's pool, and ends with an ordinary `Claim`
 //! transaction. So the scheduler bounds each watcher's load.
 
-use crate::job::{JobEntry, JobState};
+use crate::job::JobEntry;
 use crate::ledger::{Ledger, Plan, PlanResult, Result, get_key_range, require_condition};
 use crate::results::list_storing_uploaders;
-use crate::scheduler::{Pool, RunStage};
+use crate::scheduler::Pool;
 use crate::schema::{JobStates, ResultDeadlines};
 use crate::traces::validate_trace;
 use gerdt_types::storage::{ShardCommitment, Uploader};
@@ -19,27 +19,6 @@ use gerdt_types::{
 /// The deadlines that are applied in one block.
 const DEADLINE_BUDGET: usize = 256;
 
-impl JobState {
-    pub fn has_open_run(&self) -> bool {
-        self.runs.iter().any(|run| run.stage != RunStage::Idle)
-    }
-
-    /// Ends every run but those of `kept_pools`.
-    pub fn end_runs(&mut self, kept_pools: &[Pool]) {
-        for run in self.runs.iter_mut().filter(|run| !kept_pools.contains(&run.pool)) {
-            run.stage = RunStage::Idle;
-        }
-    }
-
-    fn queue_idle_runs(&mut self, pools: &[Pool]) {
-        for run in &mut self.runs {
-            if run.stage == RunStage::Idle && pools.contains(&run.pool) {
-                run.stage = RunStage::Queued;
-            }
-        }
-    }
-}
-
 impl Ledger<'_> {
     pub fn compute_result_end_height(&self, record: &Job) -> Height {
         self.rules.compute_result_end_height(record)
@@ -51,7 +30,7 @@ impl Ledger<'_> {
         if !self.list_uncommitted_pools(job, uploaders).is_empty() {
             self.schedule_result_deadline(job.id, self.height)?;
         }
-        job.state.end_runs(&[]);
+        job.state.schedule.end_runs(&[]);
         Ok(())
     }
 
@@ -66,7 +45,7 @@ impl Ledger<'_> {
         let is_uncommitted = |pool: &Pool| {
             uploaders.iter().all(|uploader| Pool::Watchers(uploader.account) != *pool)
         };
-        job.state.get_verifier_runs().iter().map(|run| run.pool).filter(is_uncommitted).collect()
+        job.state.schedule.runs[1..].iter().map(|run| run.pool).filter(is_uncommitted).collect()
     }
 
     /// Admits a claim on the settled job `id` from the watcher that leases it. The claim posts no
@@ -81,11 +60,10 @@ impl Ledger<'_> {
         let has_lease = self.has_row::<Tasks>(&(uploader.worker, id, TaskKey::Execute))?;
         require_condition(has_lease, Refusal::JobSettled(id))?;
         let mut job = self.load_job(id)?;
-        job.restore_late_lease(uploader.worker);
-        let run_index = job.state.runs.iter().position(|run| {
-            run.pool == Pool::Watchers(uploader.account)
-                && matches!(run.stage, RunStage::Assigned(lease) if lease.worker == uploader.worker)
-        });
+        let lease = job.state.schedule.find_worker_lease(uploader.worker);
+        let run_index = lease
+            .filter(|(_, held)| held.lease.account == uploader.account)
+            .map(|(index, _)| index);
         let (run_index, settlement) =
             run_index.zip(job.record.settlement.clone()).ok_or(Refusal::JobSettled(id))?;
         let trace_digest = match reference {
@@ -105,7 +83,7 @@ impl Ledger<'_> {
                 ledger.commit_final_result(id, uploader, &settlement.outcome, shards)?;
                 ledger.start_late_upload(id, uploader)?;
             }
-            job.state.runs[run_index].stage = RunStage::Idle;
+            job.state.schedule.runs[run_index].is_needed = false;
             ledger.save_job(job)
         });
         let conflict_key = Some(hash_value("claim slot", &(id, uploader.account)));
@@ -132,10 +110,8 @@ impl Ledger<'_> {
         };
         let pools = self.list_uncommitted_pools(&job, uploaders);
         if !pools.is_empty() {
-            job.state.queue_idle_runs(&pools);
+            job.state.schedule.open_runs(&pools);
             self.save_job(job)?;
-            // This block has already scheduled its leases.
-            self.queue_changed_groups()?;
         }
         Ok(pools)
     }
@@ -196,7 +172,7 @@ impl Ledger<'_> {
         }
         let mut job = self.load_job(id)?;
         let pools = self.list_uncommitted_pools(&job, uploaders);
-        job.state.end_runs(&pools);
+        job.state.schedule.end_runs(&pools);
         self.save_job(job)
     }
 }

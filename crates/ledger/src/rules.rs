@@ -2,7 +2,6 @@
 
 use crate::genesis::{validate_parameters, validate_rates};
 use crate::ledger::{Ledger, Plan, PlanResult, Result};
-use crate::scheduler::Pool;
 use crate::schema::RuleProposals;
 use gerdt_types::limits::MAX_RULE_ENTRY_COUNT;
 use gerdt_types::tables::{ActiveParameters, DefaultOwners, ProgramCaps, RuleApprovals};
@@ -78,7 +77,6 @@ impl Ledger<'_> {
         }
         for (owner, is_default) in &change.default_owners {
             self.put_row::<DefaultOwners>(owner, is_default);
-            self.changed_shares.insert((Pool::Executors, *owner));
         }
         Ok(())
     }

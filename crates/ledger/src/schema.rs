@@ -1,13 +1,14 @@
 //! The tables that only the ledger reads. Their records are defined beside their rules.
 
+use crate::job::JobState;
 use crate::job_sets::{JobBitmap, PageIndex};
 use crate::programs::Upload;
 use crate::replays::SegmentRequest;
 use crate::review::Challenge;
-use crate::scheduler::funds::ReservedJobs;
-use crate::scheduler::index::{QueueId, Share, ShareId, WaitStart, WorkerGroup, WorkerRank};
-use crate::scheduler::{cursors::QueuePosition, visit::BatchStall};
-use crate::stored_state::StoredState;
+use crate::scheduler::queues::{QueueId, Share};
+use crate::scheduler::ranks::{ShareLoad, WorkerGroup, WorkerRank};
+use crate::scheduler::reputation::{Reputation, ReputationId};
+use crate::scheduler::{ShareId, matching::Tier};
 use crate::timers::TimerGroup;
 use crate::traces::RivalTrace;
 
@@ -35,7 +36,7 @@ define_tables! {
     Uploads = 131: (Hash, AccountId) => Upload;
     /// The escrow of an incomplete batch that no job's limit has taken yet.
     UnallocatedLimits = 132: BatchNumber => Amount;
-    JobStates = 133: JobId => StoredState;
+    JobStates = 133: JobId => JobState;
     /// The standing claims of each trace, oldest first. It omits the first few of a job.
     TraceClaims = 138: (JobId, Hash, ClaimIndex) => ();
     /// The standing traces other than the leading one, by digest.
@@ -49,17 +50,14 @@ define_tables! {
     RankedWorkers = 145: (WorkerGroup, WorkerRank, WorkerId) => ();
     /// The jobs that await a worker, by share and rank.
     JobQueues = 146: (QueueId, PageIndex) => JobBitmap;
-    Shares = 147: ShareId => Share;
-    /// The default owners that may have queued jobs for a group that serves several.
-    WaitingOwners = 148: (WorkerGroup, AccountId) => ();
-    /// The groups that are scheduled at a height even if nothing changes.
-    PendingGroups = 149: (Height, WorkerGroup) => ();
+    /// The shares that may have queued jobs.
+    Shares = 93: (Tier, ShareId) => Share;
+    /// The last share of each tier that the previous block has visited, unless it reached the end.
+    ShareCursors = 94: Tier => ShareId;
+    ShareLoads = 96: ShareId => ShareLoad;
+    Reputations = 95: ReputationId => Reputation;
     /// The jobs that have each deadline.
     Timers = 150: (TimerGroup, PageIndex) => JobBitmap;
-    /// The shares that may have queued jobs, of owners other than the default ones.
-    PolledShares = 158: ShareId => ();
-    /// The last share that the previous block has polled, unless it reached the end.
-    PollCursor = 159: () => ShareId;
     /// The height at which each incomplete program is deleted.
     UploadTimers = 160: (Height, Hash, AccountId) => ();
     RunCheckQueues = 162: () => crate::run_checks::RunCheckQueue;
@@ -91,34 +89,13 @@ define_tables! {
     RetentionTimers = 177: (Height, storage::EncodingNumber) => ();
     /// Present if a handover has kept something pending in this epoch (R11).
     DeferredTallies = 178: () => ();
-    /// By trace of an unsettled job, the claim of the first lease holder on it, if
-    /// another lease holder had claimed before (C5).
+    /// By trace of an unsettled job, the executor's challenge that has introduced it (C5).
     RivalExecutions = 179: (JobId, Hash) => ClaimIndex;
 }
 
 define_tables! {
-    /// The sum of the deposits of each account's workers.
-    AccountDeposits = 210: AccountId => Amount;
-    /// The bond that a verifier's leases and confirmations leave in its balance, until when, and the
-    /// jobs whose bonds its first claims leave too (S8).
-    VerifierReserves = 211: AccountId => (Amount, Height, ReservedJobs);
-    /// The last job that a share's unfinished walk has passed over (S5).
-    ResumePositions = 212: ShareId => QueuePosition;
-    BatchStalls = 213: BatchNumber => BatchStall;
     /// The sum of the bonds that a verifier's standing confirmations have not posted (S8).
     Liens = 214: AccountId => u128;
-    /// The shares that may have queued jobs. Among equal loads, the earliest start is next (S6).
-    ShareWaitStarts = 215: ShareId => WaitStart;
-    /// The leases that their watchers' registrations have listed as pending (S8).
-    UnfundedLeases = 216: (JobId, WorkerId) => ();
-    /// Their part of each share's load.
-    UnfundedLoads = 217: ShareId => u64;
-    /// The shares whose latest lease was of a job that had expired, and whose bond was missing.
-    UnfundedRetries = 218: ShareId => ();
-    /// The leases of each watcher that have become late since its latest registration (B3).
-    LateLeaseCounts = 219: WorkerId => u32;
-    /// The shares with a newly pending challenge, whose next job is one that the verifier can bond.
-    FundedPriorities = 220: ShareId => ();
 }
 
 define_tables! {

@@ -51,7 +51,9 @@ impl Ledger<'_> {
         let run_claims = self.find_run_claims(job, trace_digest)?;
         let mut candidates =
             Vec::from_iter(run_claims.iter().flatten().map(|(_, account)| *account));
-        self.resolve_held_penalty(job, &candidates)?;
+        if let Some((_, account)) = run_claims[0] {
+            self.record_final_claim((job.state.schedule.owner, account))?;
+        }
         if job.record.first_challenge_height.is_some() {
             // Its claim precedes every one of `run_claims`.
             candidates.splice(..0, self.find_rival_executor(job.id, trace_digest)?);
@@ -64,7 +66,7 @@ impl Ledger<'_> {
         if execution_count != run_claims.len() {
             self.put_row::<ExecutionCounts>(&job.id, &(execution_count as u8));
         }
-        let limit = job.state.schedule.limit;
+        let limit = job.state.limit;
         let (status, payout) = settle_outcome(&outcome, limit);
         job.record.status = status;
         let owner = self.release_escrow(job, limit, payout)?;
@@ -97,7 +99,7 @@ impl Ledger<'_> {
             let is_standing = claim.eliminated_by.is_none() && claim.trace_digest == digest;
             Ok(is_standing.then_some((index, claim.account)))
         };
-        job.state.runs.iter().map(|run| find_claim(run.claim)).collect()
+        job.state.run_claims.iter().map(|claim| find_claim(*claim)).collect()
     }
 
     /// Releases the job's escrow, of which the caller pays the execution fee (B4, B5).

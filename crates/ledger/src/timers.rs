@@ -27,7 +27,7 @@ pub enum TimerQueue {
     Lease,
     ChallengedLease,
     Pruning,
-    /// The leases of unchallenged jobs until they are late (S3).
+    /// The deadlines of leases.
     Lateness,
 }
 
@@ -38,8 +38,8 @@ pub enum TimerEvent {
     Window,
     /// The verification deadline has expired (C6).
     Verification,
-    /// The lease of the run with this index is late (S3).
-    Lease(u8),
+    /// A lease is late or has expired.
+    Lease,
     /// A challenge has reached its next stage (D4, D6, D7).
     Challenge(ClaimIndex),
     /// The job is not final G + R blocks after its window's nominal close (D6).
@@ -47,10 +47,6 @@ pub enum TimerEvent {
     Review,
     /// Ends the runs of a settled job (R8) or, if it has none, deletes its rows (T7).
     Pruning,
-    /// The late lease with this index has expired (S4).
-    LateLease(u8),
-    /// A late watcher may make the first claim (C5).
-    Opening,
 }
 
 /// The timers that share a bitmap: the index of their queue, and their height, batch and event.
@@ -179,11 +175,7 @@ impl Ledger<'_> {
         match timer.event {
             TimerEvent::Window => job.state.is_window_expired = true,
             TimerEvent::Verification => job.state.is_verification_expired = true,
-            TimerEvent::Lease(run_index) => {
-                work_count = self.mark_lease_late(&mut job, run_index.into())?
-            }
-            TimerEvent::LateLease(index) => self.expire_late_lease(&mut job, index.into())?,
-            TimerEvent::Opening => self.open_claims(&mut job),
+            TimerEvent::Lease => work_count = self.apply_lease_deadlines(&mut job, timer.height)?,
             TimerEvent::Challenge(index) => self.fire_challenge_timer(&mut job, index)?,
             TimerEvent::JobReplay => self.request_job_replay(&mut job),
             TimerEvent::Review => {
@@ -193,7 +185,9 @@ impl Ledger<'_> {
                     review.height = self.height + 1;
                 }
             }
-            TimerEvent::Pruning if job.state.has_open_run() => job.state.end_runs(&[]),
+            TimerEvent::Pruning if job.state.schedule.has_open_run() => {
+                job.state.schedule.end_runs(&[])
+            }
             TimerEvent::Pruning => return self.prune_job(&job, &timer, JOB_BUDGET),
         }
         self.save_job(job)?;

@@ -62,9 +62,8 @@ wire_types! {
         pub replay_price_multiplier: u64,
         /// The fee for 1,024 transaction bytes in a lane that has capacity (B3).
         pub min_fee_per_kib: Amount,
-        /// What an executor locks for each slot.
+        /// This and the next have no effect. They stay because the genesis is hashed.
         pub slot_deposit: Amount,
-        /// The least that an expired lease costs (B3).
         pub lease_penalty: Amount,
         /// The cores with which an honest watcher checks one owner's jobs (C6). A genesis before
         /// version 4 has none.

@@ -51,6 +51,10 @@ pub const MAX_RULE_ENTRY_COUNT: usize = 64;
 pub const MAX_ABORTED_JOB_COUNT: u32 = 512;
 /// Leases that one worker holds at a time.
 pub const MAX_SLOT_COUNT: u32 = 1024;
+/// Jobs whose leases one transaction releases or returns.
+pub const MAX_LEASE_UPDATE_COUNT: usize = 64;
+/// Batches whose measured time one registration reports.
+pub const MAX_CORRECTED_BATCH_COUNT: usize = 32;
 /// Size of a state key.
 pub const MAX_KEY_BYTES: usize = 128;
 /// Key ranges in one state query.

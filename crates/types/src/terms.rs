@@ -130,6 +130,11 @@ impl Parameters {
         self.convert_steps_to_ms(self.prefetch_steps / PREFETCH_SPEED_FACTOR)
     }
 
+    /// Returns the interval at which a watcher, or an executor with leases, registers for free.
+    pub fn compute_renewal_blocks(&self) -> u64 {
+        self.base_lease_blocks.div_ceil(4)
+    }
+
     /// Returns the blocks from a job's admission to the earliest close of its window (C6).
     ///
     /// `outstanding_ms` sums `check_ms` over the owner's earlier jobs that are not settled. On

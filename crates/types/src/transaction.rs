@@ -7,11 +7,11 @@
 use crate::storage::{DataManifest, ShardCommitment};
 use crate::{
     AccountId, Amount, BatchEvent, BatchNumber, BatchSpec, ChainId, Hash, Height, JobId, JobSpec,
-    PaymentDecision, PublicKey, Refusal, ReplayStatement, Role, RuleChange, SecretKey, Signature,
-    Trace, ValidatorSet, Watermark, WorkerId, compute_signing_digest, game,
+    PaymentDecision, PublicKey, Refusal, ReplayStatement, RuleChange, SecretKey, Signature, Trace,
+    ValidatorSet, Watermark, WorkerId, compute_signing_digest, game,
 };
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 wire_types! {
     /// A trace in full, or the digest of one that is on the ledger (C4).
@@ -29,9 +29,6 @@ wire_types! {
         Transfer { recipient: AccountId, amount: Amount } = 0,
         /// Grants or revokes the right of `worker` to register, claim and move for the account.
         AuthorizeWorker { worker: WorkerId, is_authorized: bool } = 1,
-        /// Registers the signer or changes its slot count. With zero slots it gets no new leases.
-        /// It executes `core_count` jobs at a time; the other slots hold prefetched leases.
-        RegisterWorker { role: Role, slot_count: u32, core_count: u32, machine_version: u32 } = 2,
         /// Stores one chunk of an ELF file. The last missing chunk completes the program.
         UploadProgram {
             program: Hash,
@@ -45,8 +42,8 @@ wire_types! {
         CreateBatch(BatchSpec) = 4,
         /// Adds consecutive rows to the account's batch. Row ranges may arrive in any order.
         AddJobs { batch: BatchNumber, first_index: u32, jobs: Vec<JobSpec> } = 5,
-        /// Frees the slots of jobs that a watcher has executed but may not claim yet (C5), or
-        /// declines an executor's leases (S4).
+        /// Frees the slots of jobs that a watcher has executed but may not claim yet (C5). It is
+        /// valid if it applies to the first job.
         ReleaseSlots { jobs: Vec<JobId> } = 6,
         /// `shards` entitles a lease holder or verifier to store the result (R1). On a settled
         /// job, only the watcher that leases it may claim, and only `shards` takes effect (R8).
@@ -85,13 +82,6 @@ wire_types! {
         /// Like `CreateBatch`, and declares the rates of its programs in steps per second (C9). A
         /// retry is a duplicate whatever its rates.
         CreateRatedBatch { spec: BatchSpec, rates: BTreeMap<Hash, u64> } = 23,
-        /// Like `RegisterWorker` for an executor that serves only `owners` (S6).
-        RegisterExecutor {
-            slot_count: u32,
-            core_count: u32,
-            machine_version: u32,
-            owners: BTreeSet<AccountId>,
-        } = 24,
         /// Aborts those of these jobs of the account's batch that have no claim (S7).
         AbortJobs { batch: BatchNumber, first_index: u32, job_count: u32 } = 25,
         /// A validator's approval of a change. It replaces the signer's earlier approval (V5).
@@ -127,14 +117,11 @@ wire_types! {
             observed_height: Height,
             separation: crate::EventSeparation,
         } = 35,
-        /// `RegisterWorker` for a watcher that has executed `pending_jobs` and is repeating their
-        /// claims. Until its leases of them end, those add nothing to their owners' loads (S8).
-        RegisterWatcher {
-            slot_count: u32,
-            core_count: u32,
-            machine_version: u32,
-            pending_jobs: Vec<JobId>,
-        } = 36,
+        /// Registers the signer as a worker, or renews its registration.
+        RegisterWorker(crate::Registration) = 50,
+        /// Gives up the leases of `jobs` that the signer had at `observed_height`. It is valid if it
+        /// applies to the first job.
+        ReturnLeases { jobs: Vec<JobId>, observed_height: Height } = 51,
     }
 
     /// The signed part of a transaction.
@@ -175,7 +162,10 @@ impl Action {
     pub fn is_idempotent(&self) -> bool {
         self.get_job().is_some()
             || self.is_acknowledgement()
-            || matches!(self, Self::ReleaseSlots { .. } | Self::Watermark(_))
+            || matches!(
+                self,
+                Self::ReleaseSlots { .. } | Self::ReturnLeases { .. } | Self::Watermark(_)
+            )
     }
 
     /// Returns whether this is a validator's statement about stored or missing bytes.

@@ -1,7 +1,7 @@
 //! Accounts, their workers, and the tasks that the ledger assigns to workers.
 
-use crate::{AccountId, Amount, ClaimIndex, Hash, Height};
-use std::collections::BTreeSet;
+use crate::{AccountId, Amount, BatchNumber, ClaimIndex, Hash, Height};
+use std::collections::{BTreeMap, BTreeSet};
 
 wire_types! {
     /// The funds of one account.
@@ -9,11 +9,11 @@ wire_types! {
     pub struct Account {
         /// Funds available for bonds, fees and escrow.
         pub balance: Amount,
-        /// Funds locked in standing claims, executors' leases and worker deposits.
+        /// Funds locked in standing claims and executors' leases.
         pub bonded: Amount,
         /// Lifetime total of bonds lost with eliminated claims (B1).
         pub slashed: Amount,
-        /// Lifetime total of penalties for expired leases (B3).
+        /// Lifetime total of penalties for expired leases. No current rule adds to it.
         pub penalties: Amount,
         /// Lifetime total of transaction fees (B3).
         pub fees_paid: Amount,
@@ -40,6 +40,21 @@ wire_types! {
         Watcher,
     }
 
+    /// What a worker offers to the scheduler.
+    pub struct Registration {
+        pub role: Role,
+        /// The leases that it holds at a time. With zero it gets no new ones.
+        pub slot_count: u32,
+        /// The jobs that it executes at a time. The other slots hold prefetched leases.
+        pub core_count: u32,
+        pub machine_version: u32,
+        /// The owners that an executor serves. With none it serves the default owners.
+        pub owners: BTreeSet<AccountId>,
+        /// By batch, the measured CPU time minus the declared time of the jobs that it has executed
+        /// since it last reported them. It affects only how owners share this worker.
+        pub corrections_ms: BTreeMap<BatchNumber, i64>,
+    }
+
     /// A registered executor or watcher process.
     pub struct Worker {
         pub account: AccountId,
@@ -52,11 +67,21 @@ wire_types! {
         pub backlog_steps: u64,
         /// The height of its latest lease or registration.
         pub last_lease_height: Height,
-        /// Set when its lease is late or its claim is eliminated. It then gets no new lease until
-        /// it registers again.
+        pub registration_height: Height,
+        /// Set when it is late and silent, returns a lease, or has a claim eliminated. It then gets
+        /// no new lease until it registers again.
         pub is_suspended: bool,
-        /// The funds that its slots lock.
-        pub deposit: Amount,
+        /// Whether several owners competed for its latest lease, so that its corrections matter.
+        pub is_shared: bool,
+    }
+
+    /// One owner's use of one worker.
+    #[derive(Copy, Default)]
+    pub struct OwnerLoad {
+        /// Its leases that occupy a slot.
+        pub lease_count: u32,
+        /// How much more of the worker's time it has had than the waiting owner with the least.
+        pub lead_ms: u64,
     }
 
     /// What the scheduler keeps for each worker beside its [`Worker`] row.
@@ -73,6 +98,9 @@ wire_types! {
         pub answer_height: Height,
         /// Whether an executor has had a late lease or an eliminated claim since its last claim on time (S4).
         pub has_failed: bool,
+        /// Whether a lease has ended since its latest registration.
+        pub has_ended_lease: bool,
+        pub owner_loads: BTreeMap<AccountId, OwnerLoad>,
     }
 
     /// Distinguishes the tasks that one worker has on one job.
@@ -93,6 +121,9 @@ wire_types! {
         /// Execute the job, and claim it once `is_claimable` (C5).
         Execute {
             assigned_height: Height,
+            /// After this height the job is also leased to another worker.
+            late_height: Height,
+            declared_ms: u64,
             is_claimable: bool,
             /// Cleared by [`crate::Action::ReleaseSlots`].
             occupies_slot: bool,
@@ -112,5 +143,13 @@ impl BondSums {
     /// Returns the amount that a challenge or a claim in a dispute can add to the balance (S8).
     pub fn get_reclaimable_amount(self, has_debt: bool) -> Amount {
         if has_debt { Amount::ZERO } else { self.posted }
+    }
+}
+
+impl Registration {
+    /// Returns a registration without listed owners or corrections.
+    pub fn new(role: Role, slot_count: u32, core_count: u32, machine_version: u32) -> Self {
+        let (owners, corrections_ms) = Default::default();
+        Self { role, slot_count, core_count, machine_version, owners, corrections_ms }
     }
 }

@@ -14,7 +14,7 @@ use crate::{Capacity, WorkerError, WorkerRuntime, core_queue::CoreQueue};
 /// Enough short jobs to keep a core busy during the blocks between a claim and the next lease.
 /// The ledger also bounds a worker's backlog in time, so long jobs do not fill these slots.
 const EXECUTOR_SLOTS_PER_THREAD: u32 = 16;
-/// A watcher's slot also stays occupied until the lease holder has claimed, and needs no deposit.
+/// A watcher's slot also stays occupied until the lease holder has claimed.
 const WATCHER_SLOTS_PER_THREAD: u32 = 128;
 const DEFAULT_SNAPSHOT_CACHE_MIB: u32 = 1024;
 
@@ -41,6 +41,8 @@ pub struct WorkerConfig {
     pub slot_count: Option<u32>,
     /// Memory for the snapshots that shorten dispute moves. The default is 1,024.
     pub snapshot_cache_mib: Option<u32>,
+    /// The longest drain. The worker returns the leases that it cannot finish in this time.
+    pub drain_timeout_s: Option<u64>,
     #[serde(default)]
     pub engine: Engine,
     /// Where the command serves `/metrics`. There is no default, because workers share machines.

@@ -2,34 +2,30 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::future::{AbortHandle, BoxFuture, OptionFuture, abortable};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use gerdt_client::{ClientError, RangeWatch, Signer, Verified, decode_rows};
 use gerdt_types::tables::{GameTasks, Table, Tasks, Workers};
-use gerdt_types::{Action, JobId, JobSpec, KeyRange, Row, Task, TaskKey};
+use gerdt_types::{Action, Height, JobId, JobSpec, KeyRange, Row, Task, TaskKey};
 
+use crate::cpu_time::Corrections;
 use crate::plan::{Effect, WorkerPlan, plan_actions};
-use crate::requests::{
-    RETRY_DELAY, Registration, fetch_specs, register_worker, send_actions, skip_outage,
-};
+use crate::requests::{RETRY_DELAY, fetch_specs, register_worker, send_actions, skip_outage};
 use crate::results::store_result;
-use crate::v3::wait_for_activation;
-use crate::view::{Progress, TICK_INTERVAL, TaskId, View};
+use crate::view::{IDLE_TICK_INTERVAL, Progress, TICK_INTERVAL, TaskId, View};
 use crate::{Capacity, TaskContext, TaskOutput, WorkerError, WorkerHooks, WorkerRuntime};
 
 /// The completion of one of the daemon's futures.
 enum Event {
     Polled(RangeWatch, Result<Verified<Vec<Vec<Row>>>, ClientError>),
     Refreshed(Result<Verified<Vec<Vec<Row>>>, ClientError>),
-    Registered(Result<Option<Registration>, WorkerError>),
-    /// The chain now admits a later machine version than this worker has registered.
-    Activated(Result<(), ClientError>),
+    Registered(Result<Option<Height>, WorkerError>, Corrections),
     FetchedSpecs(Result<Vec<(JobId, Arc<JobSpec>)>, ClientError>),
     FinishedTask(TaskId, TaskOutput),
     Sent,
-    DrainRequested,
+    DrainRequested(Option<Duration>),
 }
 
 struct Daemon<'a, H> {
@@ -43,7 +39,8 @@ struct Daemon<'a, H> {
     running_tasks: BTreeMap<TaskId, AbortHandle>,
 }
 
-/// Answers the tasks of `signer`'s key until `drain_request` has completed and none is left.
+/// Answers the tasks of `signer`'s key until `drain_request` has completed and none is left, or the
+/// timeout that it yields has passed.
 ///
 /// Without a `capacity` the key takes no leases, and only plays the games of its claims.
 pub async fn run_daemon(
@@ -51,7 +48,7 @@ pub async fn run_daemon(
     signer: Signer,
     capacity: Option<Capacity>,
     hooks: impl WorkerHooks,
-    drain_request: impl Future<Output = ()> + Send,
+    drain_request: impl Future<Output = Option<Duration>> + Send,
 ) -> Result<(), WorkerError> {
     let (worker, signer) = (signer.key.get_public_key(), Arc::new(signer));
     let mut daemon = Daemon {
@@ -68,7 +65,7 @@ pub async fn run_daemon(
         running_tasks: BTreeMap::new(),
     };
     daemon.start_poll(runtime.client.watch_ranges(daemon.ranges.clone()));
-    daemon.push_future(drain_request.map(|()| Event::DrainRequested));
+    daemon.push_future(drain_request.map(Event::DrainRequested));
     daemon.run_loop().await
 }
 
@@ -77,6 +74,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
         let mut last_reason = None;
         loop {
             self.view.now = Instant::now();
+            self.view.correction_ms = self.runtime.cpu_meter.get_total_ms();
             match plan_actions(&self.view) {
                 WorkerPlan::Act(effects) => self.apply_effects(effects),
                 WorkerPlan::Finished => return Ok(()),
@@ -85,9 +83,12 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                         tracing::debug!(?reason, task_count = self.view.tasks.len(), "waiting");
                     }
                     let has_sent = self.view.tasks.values().any(|state| state.last_send.is_some());
+                    let is_urgent = has_sent || self.view.drain_deadline.is_some();
+                    let interval = if is_urgent { TICK_INTERVAL } else { IDLE_TICK_INTERVAL };
+                    let has_tick = is_urgent || self.view.has_unfinished_execution();
                     let mut next_event = tokio::select! {
                         event = self.futures.next() => event,
-                        () = tokio::time::sleep(TICK_INTERVAL), if has_sent => None,
+                        () = tokio::time::sleep(interval), if has_tick => None,
                     };
                     // Planning is linear in the tasks, so it runs once for all ready events.
                     while let Some(event) = next_event {
@@ -95,9 +96,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                         next_event = self.futures.next().now_or_never().flatten();
                     }
                     self.runtime.results.cache.retain_results(|job| self.view.needs_result(job));
-                    self.runtime
-                        .pool
-                        .set_background_preference(self.view.has_unfinished_late_lease());
+                    self.runtime.pool.set_background_preference(self.view.has_overdue_execution());
                 }
             }
         }
@@ -124,21 +123,12 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                 self.view.is_refreshing = false;
                 skip_outage(result)?.map(|update| self.apply_update(update)).transpose()?;
             }
-            Event::Registered(result) => {
-                self.view.finish_registration(matches!(result, Ok(Some(_))));
-                if let Some(Registration { height, machine_version, core_count }) = result? {
-                    // Only protocol version 5 accepts machine version 3.
-                    self.view.registered_core_count = (machine_version >= 3).then_some(core_count);
-                    self.view.registration_height = Some(height);
-                    if machine_version < self.hooks.get_machine_version() {
-                        let activation = wait_for_activation(&self.runtime.client, machine_version);
-                        self.push_future(activation.map(Event::Activated));
-                    }
+            Event::Registered(result, corrections) => {
+                (self.view.is_registering, self.view.is_version_checked) = (false, true);
+                match result? {
+                    Some(height) => self.view.registration_height = Some(height),
+                    None => self.runtime.cpu_meter.add_corrections(corrections),
                 }
-            }
-            Event::Activated(result) => {
-                result?;
-                self.view.registration_height = None;
             }
             Event::FetchedSpecs(result) => {
                 self.view.is_fetching_specs = false;
@@ -152,7 +142,11 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                     .and_modify(|state| state.progress = Progress::Done(output));
             }
             Event::Sent => self.view.active_send_count -= 1,
-            Event::DrainRequested => self.view.is_draining = true,
+            Event::DrainRequested(timeout) => {
+                self.view.is_draining = true;
+                self.view.drain_deadline =
+                    timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+            }
         }
         Ok(())
     }
@@ -165,11 +159,17 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
         (self.view.height, self.view.read_time) = (update.height, Instant::now());
         self.view.has_read_rows = true;
         self.view.worker = decode_rows::<Workers>(&update.value[0])?.pop().map(|row| row.1);
+        if !self.view.worker.as_ref().is_some_and(|worker| worker.is_shared) {
+            self.runtime.cpu_meter.discard_corrections();
+        }
         let mut rows = decode_rows::<Tasks>(&update.value[1])?;
         rows.extend(decode_rows::<GameTasks>(&update.value[2])?);
         let tasks = rows.into_iter().map(|((_, job, key), task)| ((job, key), task));
         let disputed_jobs = self.list_disputed_jobs();
-        for id in self.view.replace_tasks(tasks) {
+        for (id, task) in self.view.replace_tasks(tasks) {
+            if let Task::Execute { declared_ms, .. } = task {
+                self.runtime.cpu_meter.refund_lease(id.0.batch, declared_ms);
+            }
             self.running_tasks.remove(&id).inspect(|handle| handle.abort());
         }
         let remaining_jobs = self.list_disputed_jobs();
@@ -193,12 +193,12 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
         for effect in effects {
             match effect {
                 Effect::Register(capacity) => {
-                    let pending_jobs = self.view.start_registration();
-                    let machine_version = self.hooks.get_machine_version();
-                    self.push_future(
-                        register_worker(client, signer, capacity, machine_version, pending_jobs)
-                            .map(Event::Registered),
-                    );
+                    self.view.is_registering = true;
+                    let corrections = self.runtime.cpu_meter.take_corrections();
+                    let version = self.hooks.get_machine_version();
+                    let request =
+                        register_worker(client, signer, capacity, version, corrections.clone());
+                    self.push_future(request.map(|result| Event::Registered(result, corrections)));
                 }
                 Effect::Refresh => {
                     (self.view.is_refreshing, self.view.refresh_time) = (true, self.view.now);

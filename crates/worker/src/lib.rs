@@ -8,6 +8,7 @@
 
 mod config;
 mod core_queue;
+mod cpu_time;
 mod daemon;
 mod downloads;
 mod error;
@@ -21,7 +22,6 @@ mod runtime;
 mod supply;
 mod sweep;
 mod task;
-mod v3;
 mod view;
 
 pub use config::WorkerConfig;
@@ -35,12 +35,14 @@ pub use supply::supply_state;
 pub use task::{HonestHooks, TaskContext, TaskOutput, WorkerHooks, perform_task};
 pub use view::Capacity;
 
+use futures::FutureExt;
 use gerdt_types::Role;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Runs a worker process. The first SIGTERM or SIGINT drains it: it takes no new lease, and returns
-/// once its tasks are done. The second one makes it return at once.
+/// once its tasks are done or `drain_timeout_s` has passed. The second one makes it return at once.
 ///
 /// It clears `exits_on_signal`, the condition of the caller's handlers, once its own are installed.
 pub async fn run_worker(
@@ -73,7 +75,9 @@ pub async fn run_worker(
         drain_request.notify_one();
         wait_for_signal().await;
     };
-    let daemon = run_daemon(runtime, signer, Some(capacity), hooks, drain_request.notified());
+    let drain_timeout = config.drain_timeout_s.map(Duration::from_secs);
+    let drain_request = drain_request.notified().map(|()| drain_timeout);
+    let daemon = run_daemon(runtime, signer, Some(capacity), hooks, drain_request);
     tokio::select! {
         result = daemon => result,
         () = signals => Ok(()),

@@ -4,7 +4,8 @@
 //! from, and in that a watcher's job becomes claimable only after the lease holder's claim (C5).
 //! A challenge is not a separate decision: it is a claim whose trace differs from the leading one.
 
-use gerdt_types::{Action, JobId, Role, Task, TraceReference, limits::MAX_SLOT_COUNT};
+use gerdt_types::limits::MAX_LEASE_UPDATE_COUNT;
+use gerdt_types::{Action, Height, JobId, Role, Task, TraceReference, Worker};
 
 use crate::task::get_lease_rank;
 use crate::view::{CHALLENGE_ATTEMPT, Progress, RESEND_ATTEMPT, TaskId, TaskState, View};
@@ -50,13 +51,16 @@ pub(crate) enum WaitReason {
 
 /// Decides what the worker does next.
 pub(crate) fn plan_actions(view: &View) -> WorkerPlan {
+    if view.drain_deadline.is_some_and(|deadline| view.now >= deadline) {
+        return WorkerPlan::Finished;
+    }
     let mut effects = Vec::from_iter(plan_registration(view));
     effects.extend(plan_spec_fetch(view));
     effects.extend(plan_task_starts(view));
     effects.extend(view.tasks.iter().filter_map(|(&id, state)| plan_send(view, id, state)));
     effects.extend(view.needs_refresh().then_some(Effect::Refresh));
     effects.extend(plan_slot_release(view));
-    effects.extend(plan_decline(view));
+    effects.extend(plan_return(view));
     if !effects.is_empty() {
         return WorkerPlan::Act(effects);
     }
@@ -78,20 +82,26 @@ fn plan_registration(view: &View) -> Option<Effect> {
         return active_worker
             .map(|_| Effect::Register(Capacity { slot_count: 0, ..capacity.clone() }));
     }
-    // A pending challenge keeps its lease, and with it the reserve for its bond, but uses no core (S8).
-    let pending_count =
-        view.tasks.values().filter(|state| view.is_pending_challenge(state)).count();
-    let extra_count =
-        (pending_count as u32).min(MAX_SLOT_COUNT.saturating_sub(capacity.core_count));
-    let core_count = capacity.core_count + extra_count;
-    let slot_count =
-        capacity.slot_count + extra_count.min(MAX_SLOT_COUNT.saturating_sub(capacity.slot_count));
     // Every start registers, because that is where the ledger checks the machine version.
     let is_required = view.registration_height.is_none()
-        || active_worker.is_none_or(|worker| worker.is_suspended)
-        || view.registered_core_count.is_some_and(|count| count != core_count)
-        || !view.list_unreported_jobs().is_empty();
-    is_required.then(|| Effect::Register(Capacity { slot_count, core_count, ..capacity.clone() }))
+        || active_worker.is_none_or(|worker| worker.is_suspended || needs_renewal(view, worker));
+    is_required.then(|| Effect::Register(capacity.clone()))
+}
+
+/// Whether `worker` has something to tell the ledger, and can do so for free: that it is running
+/// although a lease will be late, which spares it a suspension, or its measured time.
+fn needs_renewal(view: &View, worker: &Worker) -> bool {
+    // A registration covers the leases that become late within two renewal intervals.
+    let covered_height = worker.registration_height + view.renewal_blocks / 2;
+    let is_uncovered = |state: &TaskState| {
+        view.find_overdue_height(state)
+            .is_some_and(|height| (covered_height..=view.height).contains(&height))
+    };
+    let interval_ms = view.block_interval.as_millis() as u64 * view.renewal_blocks;
+    view.height >= worker.registration_height + view.renewal_blocks
+        && worker.used_slot_count > 0
+        && (view.correction_ms >= interval_ms * u64::from(worker.core_count)
+            || view.tasks.values().any(is_uncovered))
 }
 
 fn plan_spec_fetch(view: &View) -> Option<Effect> {
@@ -109,13 +119,7 @@ fn plan_task_starts(view: &View) -> impl Iterator<Item = Effect> {
     let new_tasks = view.tasks.iter().filter(|(_, state)| state.progress == Progress::New);
     let mut starts = Vec::from_iter(new_tasks.filter_map(|(&id, state)| {
         let spec = view.specs.get(&id.0)?;
-        let lease_order = match state.task {
-            Task::Execute { assigned_height, .. } => {
-                Some(get_lease_rank(assigned_height, id.0, spec))
-            }
-            _ => None,
-        };
-        Some((lease_order, id))
+        Some((get_lease_rank(&state.task, spec), id))
     }));
     starts.sort_unstable();
     starts.into_iter().map(|(_, id)| Effect::StartTask(id))
@@ -174,7 +178,8 @@ const MAX_RELEASED_JOBS_PER_SLOT: u32 = 8;
 /// Frees the slots of executed jobs that may not be claimed yet, so that a slow lease holder does
 /// not idle the watcher. A claim frees its slot without this extra transaction, so the release
 /// waits until the remaining backlog is short, or a lease is on its way to expiry.
-fn plan_slot_release(view: &View) -> Option<Effect> {
+fn plan_slot_release(view: &View) -> Vec<Effect> {
+    let Some(capacity) = &view.capacity else { return Vec::new() };
     let (mut tasks, mut attempt, mut backlog_count) = (Vec::new(), 0, 0);
     let (mut is_expiring, mut released_count) = (false, 0);
     for (&id, state) in &view.tasks {
@@ -190,31 +195,75 @@ fn plan_slot_release(view: &View) -> Option<Effect> {
         {
             tasks.push(id);
             attempt = attempt.max(due_attempt);
-            is_expiring |= view.height >= assigned_height + view.base_lease_blocks / 4;
+            is_expiring |= view.height >= assigned_height + view.renewal_blocks;
         }
     }
-    let min_backlog_count = tasks.len().max(2 * view.capacity.as_ref()?.core_count as usize);
+    let min_backlog_count = tasks.len().max(2 * capacity.core_count as usize);
     let needs_jobs = backlog_count <= min_backlog_count
-        && released_count < MAX_RELEASED_JOBS_PER_SLOT * view.capacity.as_ref()?.slot_count;
-    if tasks.is_empty() || !(needs_jobs || is_expiring) {
-        return None;
+        && released_count < MAX_RELEASED_JOBS_PER_SLOT * capacity.slot_count;
+    if !(needs_jobs || is_expiring) {
+        return Vec::new();
     }
-    tasks.truncate(MAX_SLOT_COUNT as usize);
-    let action = Action::ReleaseSlots { jobs: tasks.iter().map(|id| id.0).collect() };
-    Some(Effect::Send { tasks, action, attempt })
+    create_lease_updates(&tasks, attempt, |jobs| Action::ReleaseSlots { jobs })
 }
 
-/// Ends an executor's unfinished leases of jobs that another party has claimed. That is free, while
-/// finishing them earns nothing and their expiry is fined (S4).
-fn plan_decline(view: &View) -> Option<Effect> {
-    view.capacity.as_ref().filter(|capacity| capacity.role == Role::Executor)?;
-    let (tasks, attempts): (Vec<_>, Vec<_>) = (view.tasks.iter())
-        .filter(|(_, state)| matches!(state.task, Task::Execute { leading_trace: Some(_), .. }))
-        .filter(|(_, state)| !matches!(state.progress, Progress::Done(_)))
-        .filter_map(|(&id, state)| Some((id, view.get_due_attempt(state)?)))
-        .unzip();
-    let action = Action::ReleaseSlots { jobs: tasks.iter().map(|id: &TaskId| id.0).collect() };
-    Some(Effect::Send { tasks, action, attempt: attempts.into_iter().max()? })
+fn create_lease_updates(
+    tasks: &[TaskId],
+    attempt: u32,
+    create_action: impl Fn(Vec<JobId>) -> Action,
+) -> Vec<Effect> {
+    let create_effect = |tasks: &[TaskId]| {
+        let action = create_action(tasks.iter().map(|id| id.0).collect());
+        Effect::Send { tasks: tasks.into(), action, attempt }
+    };
+    tasks.chunks(MAX_LEASE_UPDATE_COUNT).map(create_effect).collect()
+}
+
+/// The blocks before the end of a drain at which every remaining lease is returned.
+const RETURN_MARGIN_BLOCKS: Height = 8;
+
+/// Returns the leases that this worker will not finish in time, so that others get them at once: those
+/// that outlast its drain, and those that are overdue while they wait behind another owner's jobs.
+fn plan_return(view: &View) -> Vec<Effect> {
+    let Some(capacity) = &view.capacity else { return Vec::new() };
+    let is_shared = view.worker.as_ref().is_some_and(|worker| worker.is_shared);
+    let end_height = (view.drain_deadline)
+        .map(|deadline| view.estimate_height(deadline).saturating_sub(RETURN_MARGIN_BLOCKS));
+    if !is_shared && end_height.is_none() {
+        return Vec::new();
+    }
+    let mut leases = Vec::from_iter(view.tasks.iter().filter_map(|(&id, state)| {
+        let Task::Execute { assigned_height, late_height, declared_ms, is_claimable, .. } =
+            state.task
+        else {
+            return None;
+        };
+        let run_blocks = declared_ms / view.block_interval.as_millis().max(1) as u64;
+        let is_done = matches!(state.progress, Progress::Done(_));
+        let finish_height = if is_done { 0 } else { assigned_height + run_blocks };
+        (!is_done || !is_claimable).then_some((
+            is_done,
+            assigned_height,
+            late_height,
+            id,
+            finish_height,
+        ))
+    }));
+    leases.sort_unstable();
+    let (mut tasks, mut attempt) = (Vec::new(), 0);
+    for (index, (.., id, finish_height)) in leases.into_iter().enumerate() {
+        let state = &view.tasks[&id];
+        let finish_height = finish_height.max(view.estimate_height(view.now));
+        if (end_height.is_some_and(|height| finish_height >= height)
+            || (is_shared && index >= capacity.core_count as usize && view.is_overdue(state)))
+            && let Some(due_attempt) = view.get_due_attempt(state)
+        {
+            tasks.push(id);
+            attempt = attempt.max(due_attempt);
+        }
+    }
+    let observed_height = view.height;
+    create_lease_updates(&tasks, attempt, |jobs| Action::ReturnLeases { jobs, observed_height })
 }
 
 fn get_wait_reason(view: &View) -> WaitReason {

@@ -1,12 +1,13 @@
 //! The daemon's requests to validators, and which of their failures stop the worker.
 
-use gerdt_vm::MACHINE_VERSION;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use gerdt_client::{Client, ClientError, Delivery, Signer, UnknownCause, WriteError, WriteOutcome};
-use gerdt_types::{Action, Height, JobId, JobSpec, Refusal, Transaction, tables::JobSpecs};
+use gerdt_types::{
+    Action, Height, JobId, JobSpec, Refusal, Registration, Transaction, tables::JobSpecs,
+};
 
-use crate::{Capacity, WorkerError};
+use crate::{Capacity, WorkerError, cpu_time::Corrections};
 
 /// The pause after a failed attempt.
 pub const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -20,10 +21,6 @@ pub fn skip_outage<T>(result: Result<T, ClientError>) -> Result<Option<T>, Clien
         }
         result => result.map(Some),
     }
-}
-
-fn find_refusal(result: &WriteOutcome) -> Option<&Refusal> {
-    result.as_ref().err()?.get_refusal()
 }
 
 /// Submits `action` as one transaction, through any outage. An abandoned registration would stay
@@ -43,74 +40,31 @@ async fn submit_through_outages(
     }
 }
 
-/// An accepted registration.
-pub(crate) struct Registration {
-    pub height: Height,
-    pub machine_version: u32,
-    pub core_count: u32,
-}
-
-/// Returns the registration, or `None` if it has to be tried again.
+/// Returns the height of the registration, or `None` if it has to be tried again.
 pub(crate) async fn register_worker(
     client: &Client,
     signer: &Signer,
-    Capacity { role, slot_count, core_count, mut owners }: Capacity,
-    mut machine_version: u32,
-    pending_jobs: Vec<JobId>,
-) -> Result<Option<Registration>, WorkerError> {
-    let protocol_version = loop {
-        match skip_outage(client.fetch_protocol_version().await)? {
-            Some(version) => break version,
-            None => tokio::time::sleep(RETRY_DELAY).await,
-        }
-    };
-    // The daemon renews a registration for machine version 1 when protocol version 4 activates.
-    if protocol_version < 4 && !owners.is_empty() {
-        tracing::warn!(
-            protocol_version,
-            "`owners` has no effect until protocol version 4 is active"
-        );
-        (owners, machine_version) = (BTreeSet::new(), 1);
-    }
-    let register = |machine_version| {
-        let action = match owners.clone() {
-            _ if !pending_jobs.is_empty() => {
-                let pending_jobs = pending_jobs.clone();
-                Action::RegisterWatcher { slot_count, core_count, machine_version, pending_jobs }
-            }
-            owners if owners.is_empty() => {
-                Action::RegisterWorker { role, slot_count, core_count, machine_version }
-            }
-            owners => Action::RegisterExecutor { slot_count, core_count, machine_version, owners },
-        };
-        submit_through_outages(client, signer, action)
-    };
-    let mut result = register(machine_version).await?;
-    // Until protocol version 4 is active, a chain expects machine version 1, which this binary runs too.
-    if let Some(&Refusal::WrongMachineVersion { expected: expected @ ..MACHINE_VERSION, .. }) =
-        find_refusal(&result)
-    {
-        machine_version = expected;
-        result = register(machine_version).await?;
-        if let Some(Refusal::WrongMachineVersion { .. }) = find_refusal(&result) {
-            return Ok(None);
-        }
-    }
-    if let Some(refusal @ (Refusal::WrongMachineVersion { .. } | Refusal::OutOfRange { .. })) =
-        result.as_ref().err().and_then(WriteError::get_confirmed_refusal)
-    {
-        return Err(WorkerError::RegistrationRefused(refusal.clone()));
-    }
-    match result {
+    Capacity { role, slot_count, core_count, owners }: Capacity,
+    machine_version: u32,
+    corrections_ms: Corrections,
+) -> Result<Option<Height>, WorkerError> {
+    let registration =
+        Registration { role, slot_count, core_count, machine_version, owners, corrections_ms };
+    match submit_through_outages(client, signer, Action::RegisterWorker(registration)).await? {
         Ok(height) => {
             tracing::info!(height, slot_count, machine_version, "registered");
-            Ok(Some(Registration { height, machine_version, core_count }))
+            Ok(Some(height))
         }
-        Err(error) => {
-            tracing::warn!(%error, "cannot register; retrying");
-            tokio::time::sleep(RETRY_DELAY).await;
-            Ok(None)
-        }
+        Err(error) => match error.get_confirmed_refusal() {
+            Some(refusal @ (Refusal::WrongMachineVersion { .. } | Refusal::OutOfRange { .. })) => {
+                Err(WorkerError::RegistrationRefused(refusal.clone()))
+            }
+            _ => {
+                tracing::warn!(%error, "cannot register; retrying");
+                tokio::time::sleep(RETRY_DELAY).await;
+                Ok(None)
+            }
+        },
     }
 }
 

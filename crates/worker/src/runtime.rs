@@ -14,6 +14,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 
+use crate::cpu_time::CpuMeter;
 use crate::downloads::{DownloadCache, JobFile};
 use crate::file_thread::FileThread;
 use crate::game::GameResources;
@@ -61,6 +62,7 @@ pub struct WorkerRuntime {
     /// Loads programs and data files. In `pool` a lease's load would wait for all of a long move.
     load_pool: ComputePool,
     pub(crate) core_queue: Option<CoreQueue>,
+    pub(crate) cpu_meter: CpuMeter,
     pub(crate) supply_permits: SupplyPermits,
     pub(crate) state_file_thread: Arc<FileThread>,
     pub(crate) data_lease_permits: Semaphore,
@@ -94,6 +96,7 @@ impl WorkerRuntime {
     ) -> Arc<Self> {
         Arc::new(Self {
             core_queue,
+            cpu_meter: CpuMeter::default(),
             results: ResultBuffer::new(thread_count.get()),
             client,
             pool: ComputePool::new(thread_count),

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use gerdt_client::Signer;
 use gerdt_engine::{Cancellation, EngineError, Execution, Priority};
 use gerdt_types::storage::ShardCommitment;
-use gerdt_types::{Action, Height, Interval, JobId, JobSpec, ReplayTarget, Task, Trace};
+use gerdt_types::{Action, Interval, JobId, JobSpec, ReplayTarget, Task, Trace};
 
 use crate::core_queue::read_clock_ms;
 use crate::results::{execute_job, store_result};
@@ -84,12 +84,9 @@ pub async fn perform_task(context: TaskContext) -> Result<TaskOutput, WorkerErro
 }
 
 /// Returns a lease's position in the order from which the ledger computed the deadlines.
-pub(crate) fn get_lease_rank(assigned_height: Height, job: JobId, spec: &JobSpec) -> [u64; 3] {
-    [
-        assigned_height,
-        u64::MAX - spec.expected_steps,
-        u64::from(job.batch) << 32 | u64::from(job.index),
-    ]
+pub(crate) fn get_lease_rank(task: &Task, spec: &JobSpec) -> Option<[u64; 3]> {
+    let &Task::Execute { assigned_height, late_height, .. } = task else { return None };
+    Some([assigned_height, late_height, u64::MAX - spec.expected_steps])
 }
 
 impl TaskContext {
@@ -99,11 +96,17 @@ impl TaskContext {
         work: impl FnOnce(&Execution, &Cancellation) -> Result<T, EngineError> + Send + 'static,
     ) -> Result<T, EngineError> {
         let (runtime, run_steps) = (self.runtime.clone(), self.spec.get_run_steps());
-        let rank = read_clock_ms();
+        let (rank, batch) = (read_clock_ms(), self.job.batch);
+        let declared_ms = match self.task {
+            Task::Execute { declared_ms, .. } => declared_ms,
+            _ => 0,
+        };
         self.run_engine(move |execution, cancellation| {
             let queue = runtime.core_queue.as_ref().filter(|_| run_steps >= MIN_QUEUED_STEPS);
             let _core = queue.map(|queue| queue.wait_for_core(rank, cancellation)).transpose()?;
-            work(execution, cancellation)
+            runtime
+                .cpu_meter
+                .measure_execution(batch, declared_ms, || work(execution, cancellation))
         })
         .await
     }
@@ -114,14 +117,15 @@ impl TaskContext {
         work: impl FnOnce(&Execution, &Cancellation) -> Result<T, EngineError> + Send + 'static,
     ) -> Result<T, EngineError> {
         let priority = match self.task {
-            Task::Execute { assigned_height, .. } => {
-                Priority::Background(get_lease_rank(assigned_height, self.job, &self.spec))
-            }
             Task::SupplyState { segment_index, .. } => {
                 let step = self.get_start_step(segment_index);
                 Priority::Urgent(self.runtime.sweep.compute_rank(self.job, step))
             }
-            _ => Priority::Background([self.runtime.client.get_height(), 0, 0]),
+            _ => Priority::Background(get_lease_rank(&self.task, &self.spec).unwrap_or([
+                self.runtime.client.get_height(),
+                0,
+                0,
+            ])),
         };
         self.run_with_priority(priority, work).await
     }

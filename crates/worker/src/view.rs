@@ -20,6 +20,8 @@ pub(crate) const CHALLENGE_ATTEMPT: u32 = u32::MAX;
 const MIN_REFRESH_INTERVAL_BLOCKS: u32 = 4;
 /// The period of planning while a transaction awaits its effect.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// The period of planning while only the height can make an action due.
+pub(crate) const IDLE_TICK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A task among those of one worker.
 pub(crate) type TaskId = (JobId, TaskKey);
@@ -39,9 +41,14 @@ pub(crate) struct View {
     /// Absent for an account that takes no leases and only plays the games of its claims.
     pub capacity: Option<Capacity>,
     pub block_interval: Duration,
-    pub base_lease_blocks: u64,
+    /// The interval at which a worker with a lease can register for free.
+    pub renewal_blocks: u64,
     pub now: Instant,
     pub is_draining: bool,
+    /// When a drain ends even if tasks are left.
+    pub drain_deadline: Option<Instant>,
+    /// The magnitude of the measured time that no registration has reported.
+    pub correction_ms: u64,
     /// The height of the state that `worker` and `tasks` mirror, and the time of its arrival.
     pub height: Height,
     pub read_time: Instant,
@@ -49,8 +56,6 @@ pub(crate) struct View {
     pub worker: Option<Worker>,
     pub tasks: BTreeMap<TaskId, TaskState>,
     pub specs: BTreeMap<JobId, Arc<JobSpec>>,
-    /// The leases that an executor held while it was suspended, as it is when one becomes late (S4).
-    late_leases: BTreeSet<TaskId>,
     /// Calls to validators that have not returned, each with any number of transactions.
     pub active_send_count: usize,
     pub is_refreshing: bool,
@@ -61,10 +66,8 @@ pub(crate) struct View {
     /// Whether a registration has ended without an objection to this binary's machine version. One
     /// that lacks funds counts, because the leases of an earlier process still need their claims.
     pub is_version_checked: bool,
-    /// The height of this process's latest accepted registration, unless that needs a renewal.
+    /// The height of this process's latest accepted registration.
     pub registration_height: Option<Height>,
-    /// Its `core_count`, if the ledger reserves the bond of a pending challenge (S8).
-    pub registered_core_count: Option<u32>,
 }
 
 pub(crate) struct TaskState {
@@ -72,8 +75,6 @@ pub(crate) struct TaskState {
     pub progress: Progress,
     /// The latest send since `task` last changed.
     pub last_send: Option<SendRecord>,
-    /// Whether a registration has listed the job as pending since then (S8).
-    pub is_reported: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -95,16 +96,17 @@ impl View {
         Self {
             capacity,
             block_interval: Duration::from_millis(parameters.block_interval_ms),
-            base_lease_blocks: parameters.base_lease_blocks,
+            renewal_blocks: parameters.compute_renewal_blocks(),
             now: Instant::now(),
             is_draining: false,
+            drain_deadline: None,
+            correction_ms: 0,
             height: 0,
             read_time: Instant::now(),
             has_read_rows: false,
             worker: None,
             tasks: BTreeMap::new(),
             specs: BTreeMap::new(),
-            late_leases: BTreeSet::new(),
             active_send_count: 0,
             is_refreshing: false,
             refresh_time: Instant::now(),
@@ -112,17 +114,18 @@ impl View {
             is_registering: false,
             is_version_checked: false,
             registration_height: None,
-            registered_core_count: None,
         }
     }
 
     /// Replaces the tasks by `rows`, and returns those whose running work is no longer needed.
-    pub fn replace_tasks(&mut self, rows: impl IntoIterator<Item = (TaskId, Task)>) -> Vec<TaskId> {
+    pub fn replace_tasks(
+        &mut self,
+        rows: impl IntoIterator<Item = (TaskId, Task)>,
+    ) -> Vec<(TaskId, Task)> {
         let mut obsolete_tasks = std::mem::take(&mut self.tasks);
         let mut old_specs = std::mem::take(&mut self.specs);
         for (id, task) in rows {
-            let mut state =
-                TaskState { task, progress: Progress::New, last_send: None, is_reported: false };
+            let mut state = TaskState { task, progress: Progress::New, last_send: None };
             match obsolete_tasks.remove(&id) {
                 Some(old) if old.task == state.task => state = old,
                 // The flags of an execution change what is sent, but not what is computed.
@@ -132,12 +135,8 @@ impl View {
             self.tasks.insert(id, state);
             self.specs.extend(old_specs.remove_entry(&id.0));
         }
-        self.late_leases.retain(|id| self.tasks.contains_key(id));
-        if self.worker.as_ref().is_some_and(|row| row.role == Role::Executor && row.is_suspended) {
-            self.late_leases.extend(self.tasks.keys().filter(|id| id.1 == TaskKey::Execute));
-        }
         obsolete_tasks.retain(|_, state| state.progress == Progress::Running);
-        obsolete_tasks.into_keys().collect()
+        obsolete_tasks.into_iter().map(|(id, state)| (id, state.task)).collect()
     }
 
     /// Whether the worker uploads the result of `job`, or probably will. The block that includes
@@ -153,12 +152,17 @@ impl View {
         }
     }
 
-    /// Returns the record of a send at `self.now`. The long poll reports only changes, so the
-    /// ledger may have advanced since `self.height` was read.
+    /// Returns the highest height that the ledger can have at `time`. The long poll reports only
+    /// changes, so the ledger may have advanced since `self.height` was read.
+    pub fn estimate_height(&self, time: Instant) -> Height {
+        let age_ms = time.saturating_duration_since(self.read_time).as_millis();
+        self.height + (age_ms / self.block_interval.as_millis().max(1)) as Height
+    }
+
+    /// Returns the record of a send at `self.now`.
     pub fn create_send_record(&self, attempt: u32) -> SendRecord {
-        let age_ms = self.now.saturating_duration_since(self.read_time).as_millis();
-        let age_blocks = age_ms / self.block_interval.as_millis().max(1);
-        let height = self.height + age_blocks.min(RESEND_INTERVAL_BLOCKS.into()) as Height;
+        let height =
+            self.estimate_height(self.now).min(self.height + Height::from(RESEND_INTERVAL_BLOCKS));
         SendRecord { attempt, height, time: self.now }
     }
 
@@ -179,41 +183,22 @@ impl View {
         is_due.then_some(RESEND_ATTEMPT)
     }
 
-    /// Whether a lease needs the whole core. With a quarter of it until the lease is late, and all of
-    /// it from then on, even a job that runs to its step limit ends before the expiry (P8).
-    pub fn has_unfinished_late_lease(&self) -> bool {
-        self.late_leases.iter().any(|id| !matches!(self.tasks[id].progress, Progress::Done(_)))
+    /// Returns the height from which the unfinished lease of `state` is about to be late.
+    pub fn find_overdue_height(&self, state: &TaskState) -> Option<Height> {
+        let Task::Execute { late_height, .. } = state.task else { return None };
+        let overdue_height = late_height.saturating_sub(self.renewal_blocks);
+        (!matches!(state.progress, Progress::Done(_))).then_some(overdue_height)
     }
 
-    /// Returns whether a watcher's challenge still occupies a slot after its first send, on a ledger
-    /// that reserves its bond (S8).
-    pub fn is_pending_challenge(&self, state: &TaskState) -> bool {
-        self.capacity.as_ref().is_some_and(|capacity| capacity.role == Role::Watcher)
-            && self.registered_core_count.is_some()
-            && matches!(state.task, Task::Execute { occupies_slot: true, .. })
-            && state.last_send.is_some_and(|send| send.attempt == CHALLENGE_ATTEMPT)
+    pub fn is_overdue(&self, state: &TaskState) -> bool {
+        self.find_overdue_height(state).is_some_and(|height| height <= self.height)
     }
 
-    /// Returns the jobs of the pending challenges that no registration has listed.
-    pub fn list_unreported_jobs(&self) -> Vec<JobId> {
-        let tasks = self.tasks.iter().filter(|(_, state)| self.is_pending_challenge(state));
-        tasks.filter(|(_, state)| !state.is_reported).map(|(id, _)| id.0).collect()
-    }
-
-    /// Returns the jobs that the registration lists.
-    pub fn start_registration(&mut self) -> Vec<JobId> {
-        self.is_registering = true;
-        let jobs = self.list_unreported_jobs();
-        for &job in &jobs {
-            self.tasks.entry((job, TaskKey::Execute)).and_modify(|state| state.is_reported = true);
-        }
-        jobs
-    }
-
-    /// Unless the registration `is_accepted`, the next one lists every pending challenge.
-    pub fn finish_registration(&mut self, is_accepted: bool) {
-        (self.is_registering, self.is_version_checked) = (false, true);
-        self.tasks.values_mut().for_each(|state| state.is_reported &= is_accepted);
+    /// Whether an executor's lease needs the whole core. With a quarter of it until the lease is overdue,
+    /// and all of it from then on, even a job that runs to its step limit ends before the expiry.
+    pub fn has_overdue_execution(&self) -> bool {
+        self.capacity.as_ref().is_some_and(|capacity| capacity.role == Role::Executor)
+            && self.tasks.values().any(|state| self.is_overdue(state))
     }
 
     pub fn has_unfinished_execution(&self) -> bool {
@@ -223,7 +208,7 @@ impl View {
         })
     }
 
-    /// Whether a resend may be due before the long poll, which waits for a change, shows it.
+    /// Whether a resend may be due, or a lease overdue, before the long poll shows that height.
     pub fn needs_refresh(&self) -> bool {
         let may_be_due = |state: &TaskState| {
             let Some(SendRecord { height, time, .. }) = state.last_send else { return false };
@@ -233,6 +218,14 @@ impl View {
             self.now >= time + self.block_interval * RESEND_INTERVAL_BLOCKS
                 && self.now >= self.refresh_time.max(self.read_time) + min_delay
         };
-        !self.is_refreshing && self.tasks.values().any(may_be_due)
+        let min_time = self.refresh_time.max(self.read_time)
+            + self.block_interval * MIN_REFRESH_INTERVAL_BLOCKS;
+        let unread_heights = self.height + 1..=self.estimate_height(self.now);
+        let may_be_overdue = |state: &TaskState| {
+            let height = self.find_overdue_height(state).filter(|_| self.now >= min_time);
+            height.is_some_and(|height| unread_heights.contains(&height))
+        };
+        !self.is_refreshing
+            && self.tasks.values().any(|state| may_be_due(state) || may_be_overdue(state))
     }
 }

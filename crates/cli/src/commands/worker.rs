@@ -5,13 +5,16 @@ use crate::{allocator::start_background_purging, context::Context, process::exit
 use anyhow::Result;
 use gerdt_client::files::load_config;
 use gerdt_types::Role;
-use gerdt_worker::{HonestHooks, run_worker};
+use gerdt_worker::{HonestHooks, WorkerConfig, run_worker};
 use std::sync::{Arc, atomic::AtomicBool};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run the worker that --config describes; the first SIGTERM or Ctrl-C drains it
     Run {
+        /// End a drain after this many seconds, and return the leases that would take longer
+        #[arg(long, value_name = "SECONDS")]
+        drain_timeout: Option<u64>,
         /// Misbehave as this JSON describes. It is refused outside a test network
         #[cfg(feature = "adversaries")]
         #[arg(long, hide = true, value_name = "JSON")]
@@ -24,11 +27,13 @@ impl Command {
         // Until the daemon starts, this process has nothing to drain.
         let exits_on_signal = Arc::new(AtomicBool::new(true));
         exit_on_signal_while(&exits_on_signal, 0)?;
-        let config = load_config(context.get_config_path()?)?;
+        let mut config: WorkerConfig = load_config(context.get_config_path()?)?;
+        let Self::Run { drain_timeout, .. } = self;
+        config.drain_timeout_s = drain_timeout.or(config.drain_timeout_s);
         start_worker_metrics(&config, None).await?;
         start_background_purging()?;
         #[cfg(feature = "adversaries")]
-        if let Self::Run { behavior: Some(json) } = self {
+        if let Self::Run { behavior: Some(json), .. } = self {
             return super::adversary::run_worker(config, role, &json, &exits_on_signal).await;
         }
         Ok(run_worker(config, role, HonestHooks, &exits_on_signal).await?)

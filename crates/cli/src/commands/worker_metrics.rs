@@ -4,7 +4,7 @@ use crate::metrics_server::MetricsServer;
 use anyhow::Result;
 use gerdt_client::files::{load_genesis, read_key};
 use gerdt_client::{Client, ClientError, ClientOptions, decode_rows};
-use gerdt_types::tables::{Accounts, Table, Workers};
+use gerdt_types::tables::{Accounts, Table, WorkerStates, Workers};
 use gerdt_types::{Account, AccountId, PublicKey, TaskKey, Worker};
 use gerdt_validator::Metrics;
 use gerdt_worker::{Coverage, WorkerConfig};
@@ -24,6 +24,7 @@ pub struct WorkerReader {
 struct WorkerRows {
     account: Account,
     worker: Option<Worker>,
+    has_failed: bool,
     tasks: Vec<TaskKey>,
 }
 
@@ -40,11 +41,15 @@ impl WorkerReader {
         let ranges = vec![
             Accounts::get_prefix_range(&self.account),
             Workers::get_prefix_range(&self.signer),
+            WorkerStates::get_prefix_range(&self.signer),
         ];
         let rows = self.client.read_ranges(ranges).await?.value;
         Ok(WorkerRows {
             account: decode_rows::<Accounts>(&rows[0])?.pop().map(|row| row.1).unwrap_or_default(),
             worker: decode_rows::<Workers>(&rows[1])?.pop().map(|row| row.1),
+            has_failed: decode_rows::<WorkerStates>(&rows[2])?
+                .pop()
+                .is_some_and(|row| row.1.has_failed),
             tasks: self.client.fetch_task_keys(&[self.signer]).await?.concat(),
         })
     }
@@ -104,7 +109,7 @@ impl WorkerRows {
         let Account { balance, bonded, slashed, penalties, fees_paid, earnings } = self.account;
         let gauges = [
             ("balance_cents", "The account's available funds", balance.0),
-            ("bonded_cents", "The account's bonds and deposits", bonded.0),
+            ("bonded_cents", "The account's bonds", bonded.0),
             ("slashed_cents", "The account's lifetime slashed bonds", slashed.0),
             ("penalties_cents", "The account's lifetime lease penalties", penalties.0),
             ("fees_paid_cents", "The account's lifetime transaction fees", fees_paid.0),
@@ -120,6 +125,11 @@ impl WorkerRows {
                 "active",
                 "1 while it is registered and not suspended",
                 get_value(|row| (!row.is_suspended).into()),
+            ),
+            (
+                "failed",
+                "1 from a late lease or lost claim until its next answer on time",
+                self.has_failed.into(),
             ),
             ("slots", "Leases that it accepts at a time", get_value(|row| row.slot_count.into())),
             ("used_slots", "Leases that it holds", get_value(|row| row.used_slot_count.into())),

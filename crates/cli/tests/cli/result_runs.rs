@@ -5,6 +5,7 @@ use crate::results::create_options;
 use crate::support::{TestNetwork, wait_until};
 use gerdt_client::{ClientConfig, Signer, files};
 use gerdt_devnet::{DevnetOptions, NodeRole};
+use gerdt_types::Registration;
 use gerdt_types::tables::{Jobs, Traces};
 use gerdt_types::{Action, Amount, Parameters, Role, SecretKey, TraceReference};
 use serde_json::{Value, json};
@@ -98,7 +99,8 @@ async fn a_wait_for_stored_results_ends_although_the_watcher_of_a_second_verifie
     let verifier = create_funded_account(&network).await;
     let authorization = Action::AuthorizeSubmitter { submitter, is_authorized: true };
     let (role, slot_count, core_count, machine_version) = (Role::Watcher, 1, 1, 1);
-    let registration = Action::RegisterWorker { role, slot_count, core_count, machine_version };
+    let registration =
+        Action::RegisterWorker(Registration::new(role, slot_count, core_count, machine_version));
     let client = network.devnet.create_client().unwrap();
     for action in [authorization, registration] {
         client.submit_action(&verifier, action).await.unwrap();

@@ -4,9 +4,9 @@ use super::{BatchError, BatchRequest};
 use crate::{Client, ClientError};
 use futures::future::try_join_all;
 use gerdt_types::tables::{AccountWorkers, DefaultOwners, Programs, WorkerStates, Workers};
-use gerdt_types::{Account, AccountId, Amount, Role, Worker, WorkerId, WorkerState, hash_program};
+use gerdt_types::{AccountId, Amount, Role, Worker, WorkerId, WorkerState, hash_program};
 use gerdt_vm::{MachineVersion, Program};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 /// What a verifier has to check jobs with.
 #[derive(Clone, Copy, Debug)]
@@ -26,8 +26,7 @@ pub(super) struct ExecutorCapacity {
     pub max_machine_version: Option<u32>,
     /// Whether the executors that list no owners serve it (S6).
     pub is_default_owner: bool,
-    /// The deposits of these executors, by account.
-    pub deposits: BTreeMap<AccountId, Amount>,
+    pub accounts: BTreeSet<AccountId>,
 }
 
 /// Counts the cores of the `workers` that get leases of `machine_version` in `role` (S1, S4).
@@ -39,11 +38,6 @@ fn count_cores(workers: &[(Worker, WorkerState)], role: Role, machine_version: u
             && state.machine_version >= machine_version
     });
     active.map(|(worker, _)| u64::from(worker.core_count)).sum()
-}
-
-/// Returns the balance and bonds of `account`. The `deposits` of its workers do not return.
-pub(super) fn sum_bond_funds(account: &Account, deposits: Amount) -> Amount {
-    account.balance + account.bonded.checked_sub(deposits).unwrap_or_default()
 }
 
 /// Returns the latest machine version of the registered `workers` in `role`.
@@ -116,11 +110,10 @@ impl Client {
         let records = self.get_rows::<Workers>(&ids).await?.value;
         let workers = ids.into_iter().zip(records).filter_map(|(id, record)| Some((id, record?)));
         let workers = self.fetch_worker_states(workers).await?;
-        let deposits: Amount = workers.iter().map(|(worker, _)| worker.deposit).sum();
         Ok(VerifierCapacity {
             core_count: count_cores(&workers, Role::Watcher, machine_version),
             max_machine_version: find_max_version(&workers, Role::Watcher),
-            funds: sum_bond_funds(&account, deposits),
+            funds: account.balance + account.bonded,
         })
     }
 
@@ -153,12 +146,8 @@ impl Client {
         workers.retain(|(_, state)| {
             state.owners.contains(&owner) || (state.owners.is_empty() && is_default_owner)
         });
-        let mut deposits = BTreeMap::new();
-        for (worker, _) in &workers {
-            *deposits.entry(worker.account).or_default() += worker.deposit;
-        }
         Ok(ExecutorCapacity {
-            deposits,
+            accounts: workers.iter().map(|(worker, _)| worker.account).collect(),
             core_count: count_cores(&workers, Role::Executor, machine_version),
             max_machine_version: find_max_version(&workers, Role::Executor),
             is_default_owner,

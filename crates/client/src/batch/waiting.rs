@@ -1,6 +1,6 @@
 //! What an unsettled job is waiting for.
 
-use super::{JobDetails, capacity::sum_bond_funds};
+use super::JobDetails;
 use crate::{Client, ClientError};
 use gerdt_types::{
     AccountId, Amount, Batch, BatchNumber, Height, Job, JobId, JobSpec, JobStatus,
@@ -111,10 +111,10 @@ impl Client {
             let executors = self
                 .fetch_executor_capacity(*owner, &batch.verifiers, batch.machine_version)
                 .await?;
-            let (ids, deposits): (Vec<_>, Vec<_>) = executors.deposits.into_iter().unzip();
-            let accounts = self.get_rows::<Accounts>(&ids).await?.value;
-            let mut funds = (accounts.into_iter().zip(deposits))
-                .map(|(account, deposits)| sum_bond_funds(&account.unwrap_or_default(), deposits));
+            let accounts =
+                self.get_rows::<Accounts>(&Vec::from_iter(executors.accounts)).await?.value;
+            let mut funds =
+                accounts.into_iter().flatten().map(|account| account.balance + account.bonded);
             if executors.core_count == 0 {
                 reasons.push(WaitReason::NoExecutor);
             } else if funds.all(|funds| funds < bond) {

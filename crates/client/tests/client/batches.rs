@@ -42,7 +42,7 @@ pub fn compute_trace(request: &BatchRequest) -> Trace {
 
 pub async fn register_worker(client: &Client, signer: &Signer, role: Role) {
     let machine_version = crate::funds::get_machine_version(client);
-    let action = Action::RegisterWorker { role, slot_count: 16, core_count: 16, machine_version };
+    let action = Action::RegisterWorker(Registration::new(role, 16, 16, machine_version));
     client.submit_action(signer, action).await.unwrap();
 }
 

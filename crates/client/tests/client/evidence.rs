@@ -186,7 +186,8 @@ async fn measure_job_bytes(job_count: u32) -> u64 {
     let (client, owner, executor) = (network.create_client(), create_signer(0), create_signer(1));
     let (role, machine_version) = (Role::Executor, gerdt_vm::MACHINE_VERSION);
     let (slot_count, core_count) = (job_count, job_count);
-    let action = Action::RegisterWorker { role, slot_count, core_count, machine_version };
+    let action =
+        Action::RegisterWorker(Registration::new(role, slot_count, core_count, machine_version));
     client.submit_action(&executor, action).await.unwrap();
     for (batch, name) in [(0, "paid"), (1, "night")] {
         let mut request = BatchRequest { name: name.into(), ..create_request(job_count) };

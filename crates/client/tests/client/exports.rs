@@ -33,8 +33,7 @@ impl Exchange {
                         payee,Polder BV,NL91ABNA0417164300\n";
         fs::write(directory.path().join("bank.csv"), accounts).unwrap();
         let (role, machine_version) = (Role::Executor, get_machine_version(&client));
-        let action =
-            Action::RegisterWorker { role, slot_count: 16, core_count: 16, machine_version };
+        let action = Action::RegisterWorker(Registration::new(role, 16, 16, machine_version));
         client.submit_action(&create_signer(1), action).await.unwrap();
         Self { network, client, directory }
     }

@@ -85,7 +85,22 @@ async fn a_submission_waits_for_bonded_funds_but_not_forever() {
     let (client, signer, request) =
         (network.create_client(), create_signer(0), create_request(2000));
     create_empty_batch(&client, &signer, &request).await;
+    // Its executor's lease of another owner's job locks a bond.
     register_worker(&client, &signer, Role::Executor).await;
+    let mut long_request = create_request(1);
+    long_request.jobs[0].step_limit = 1 << 40;
+    let other_batch = client.submit_batch(&create_signer(1), &long_request, drop).await.unwrap();
+    while client
+        .get_row::<tables::Workers>(&signer.get_account())
+        .await
+        .unwrap()
+        .value
+        .unwrap()
+        .used_slot_count
+        == 0
+    {
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    }
     reduce_balance(&network, &signer, Amount(5)).await;
     let outcome = run_with_timeout(client.submit_batch(&signer, &request, drop)).await;
     assert!(
@@ -93,16 +108,15 @@ async fn a_submission_waits_for_bonded_funds_but_not_forever() {
         "{outcome:?}"
     );
 
-    let release_deposit = async {
+    let release_bond = async {
         let end_height = client.get_height() + 30;
         while network.chain.lock().get_height() < end_height {
             tokio::time::sleep(std::time::Duration::from_millis(10)).await;
         }
-        let (role, machine_version) = (Role::Executor, MACHINE_VERSION);
-        let action = Action::RegisterWorker { role, slot_count: 0, core_count: 1, machine_version };
-        client.submit_action(&signer, action).await.unwrap();
+        let action = Action::AbortJobs { batch: other_batch.number, first_index: 0, job_count: 1 };
+        client.submit_action(&create_signer(1), action).await.unwrap();
     };
-    let (outcome, ()) = tokio::join!(client.submit_batch(&signer, &request, drop), release_deposit);
+    let (outcome, ()) = tokio::join!(client.submit_batch(&signer, &request, drop), release_bond);
     assert_eq!(outcome.unwrap().job_count, 2000);
 }
 

@@ -9,11 +9,14 @@ use gerdt_vm::assembler::{build_extended_elf, exit_program};
 /// Returns the registration of an executor that lists the owners with `owner_seeds`.
 fn create_executor(core_count: u32, machine_version: u32, owner_seeds: &[u8]) -> Action {
     let owners = owner_seeds.iter().map(|&seed| create_signer(seed).get_account()).collect();
-    Action::RegisterExecutor { slot_count: 16, core_count, machine_version, owners }
+    Action::RegisterWorker(Registration {
+        owners,
+        ..Registration::new(Role::Executor, 16, core_count, machine_version)
+    })
 }
 
 fn create_watcher(machine_version: u32) -> Action {
-    Action::RegisterWorker { role: Role::Watcher, slot_count: 2, core_count: 1, machine_version }
+    Action::RegisterWorker(Registration::new(Role::Watcher, 2, 1, machine_version))
 }
 
 /// Registers `workers`, submits a batch of seed 0 that the watchers verify, and returns its version
@@ -28,7 +31,7 @@ async fn submit_beside(
     let (client, owner) = (network.create_client(), create_signer(0));
     let mut verifiers = Vec::new();
     for (seed, action) in (1..).zip(workers) {
-        let is_watcher = matches!(action, Action::RegisterWorker { .. });
+        let is_watcher = matches!(action, Action::RegisterWorker(_));
         verifiers.extend(is_watcher.then(|| owner.get_account()));
         let signer = create_signer(if is_watcher { 0 } else { seed });
         client.submit_action(&signer, action.clone()).await.unwrap();

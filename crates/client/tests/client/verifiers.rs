@@ -13,8 +13,7 @@ async fn workers_of_an_earlier_machine_version_count_only_for_the_programs_that_
     let (client, owner) = (network.create_client(), create_signer(0));
     let verifier = owner.get_account();
     for (signer, role) in [(&owner, Role::Watcher), (&create_signer(1), Role::Executor)] {
-        let action =
-            Action::RegisterWorker { role, slot_count: 2, core_count: 2, machine_version: 1 };
+        let action = Action::RegisterWorker(Registration::new(role, 2, 2, 1));
         client.submit_action(signer, action).await.unwrap();
     }
     let mut request = BatchRequest { verifiers: vec![verifier], ..create_request(1) };
@@ -101,12 +100,8 @@ async fn a_verifier_that_has_claimed_every_job_needs_no_watcher() {
     let (job, trace) =
         (JobId { batch: 0, index: 0 }, TraceReference::Full(compute_trace(&request).into()));
     let claim = Action::Claim { job, trace, shards: None };
-    let drain = Action::RegisterWorker {
-        role: Role::Watcher,
-        slot_count: 0,
-        core_count: 0,
-        machine_version: gerdt_vm::MACHINE_VERSION,
-    };
+    let drain =
+        Action::RegisterWorker(Registration::new(Role::Watcher, 0, 0, gerdt_vm::MACHINE_VERSION));
     for (signer, action) in
         [(executor, &claim), (owner, &claim), (owner, &drain), (other_verifier, &drain)]
     {

@@ -1,219 +1,321 @@
-//! Assigns queued jobs to workers at the end of a block (S1, S2, S5, S6).
+//! Grants leases at the end of a block.
 //!
-//! The share with the least load gets the next lease, for the first of its jobs that a worker can
-//! take. Among equal loads, the share that has waited longest is next.
-//! A default owner's share is visited when it gains a job or its workers gain a slot.
-//! Anyone can create other shares, so each block polls a fixed number of those, in rotation.
+//! The ready worker with the best rank takes a job of the owner that has had the least of its time.
+//! That time is counted per worker, so what one worker hoards or reports affects no other.
 
-use super::Pool;
-use super::cursors::skip_first_key;
-use super::index::{ShareId, WaitStart, WorkerGroup};
-use crate::job::JobEntry;
+use super::queues::{Offer, QueueClass, Share, ShareQueue};
+use super::ranks::{BUSY_RANK, WorkerGroup, WorkerRank};
+use super::{Pool, ShareId};
 use crate::ledger::{Ledger, Result, get_key_range, is_planted};
-use crate::schema::{
-    PendingGroups, PollCursor, PolledShares, ShareWaitStarts, Shares, UnfundedLoads, WaitingOwners,
-};
-use gerdt_types::tables::{DefaultOwners, Table};
-use gerdt_types::{AccountId, StateRead, TableRead, WorkerId};
+use crate::schema::{JobQueues, RankedWorkers, ShareCursors, ShareLoads, Shares};
+use crate::workers::WorkerEntry;
+use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::tables::{AccountWorkers, Accounts, DefaultOwners, Table};
+use gerdt_types::{Amount, KeyRange, Role, StateRead, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The jobs that are leased or marked as unserved in one block. Passing over a job or a worker is
-/// not counted here, because an account can repeat it for free.
+/// The jobs that are leased or marked as unserved in one block.
 pub const JOB_BUDGET: usize = 8192;
-/// The workers that are passed over in one block, after which they are suspended. Default owners and
-/// the others each have this budget, so that no outsider can use up the former's.
+/// The shares of each tier that one block visits, in rotation.
+pub const SHARE_BUDGET: usize = 512;
+/// The leases of failed jobs that a tier's shares divide. Unlike first leases, nobody pays for them.
+const RETRY_BUDGET: usize = 512;
+/// The workers, batches and jobs that one block passes over. Each tier's groups divide it.
 pub const SKIP_BUDGET: usize = 16_384;
-/// The workers that are then suspended, after which each job tries only its first. So keeping a fit
-/// worker from a job costs this many registrations per block.
-pub const SUSPENSION_BUDGET: usize = 256;
-/// The shares of owners other than the default ones that one block visits.
-pub const POLL_BUDGET: usize = 512;
-/// More than the transactions of one block can change, so that they cannot build a backlog.
-const GROUP_BUDGET: usize = 1 << 16;
-/// Workers that are tried for a job before it goes to an account that has already failed it.
-pub const MAX_CANDIDATE_COUNT: usize = 8;
-/// How often a share is visited while one of its jobs is passed over.
-pub const RETRY_BLOCKS: u64 = 4;
+/// A group that exceeds its part suspends that part over this of its first workers, so keeping a fit
+/// worker from a job costs registrations. Later ones could always be the same honest ones.
+pub const SUSPENSION_DIVISOR: usize = 64;
+/// Only one block in this many searches far, because the same workers are passed over each time.
+pub const SEARCH_PERIOD_BLOCKS: u64 = 4;
+/// What each group passes over in the other blocks.
+const SHORT_SEARCH_LENGTH: usize = 64;
+/// A queue's first job waits for busy executors for this multiple of `base_lease_blocks` + W.
+const BUSY_WAIT_FACTOR: u64 = 4;
 
-/// One block's walk through the queue of a share.
-pub trait ShareVisit {
-    fn new(id: ShareId) -> Self;
-
-    /// Leases or passes the next job. Returns whether the share continues.
-    fn visit_next_job(&mut self, matching: &mut Matching) -> Result<bool>;
-
-    /// Returns the sum of what [`Matching::lease_job`] has returned.
-    fn get_extra_load_ms(&self) -> u64;
+/// Each tier has its own budgets, so that no outsider can use up those of the default owners.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Tier {
+    /// A default owner's shares of the executors, and of verifiers that have a watcher.
+    Default,
+    Other,
 }
 
-/// The scheduling of one block.
-pub struct Matching<'l, 'a> {
-    pub ledger: &'l mut Ledger<'a>,
-    pub changed_job_count: usize,
-    /// Indexed by whether the share's owner is a default owner.
-    skips: [Skips; 2],
+impl Tier {
+    /// Returns the jobs or batches of a queue that one worker passes over.
+    pub const fn get_search_length(self) -> usize {
+        if matches!(self, Self::Default) { 256 } else { 16 }
+    }
 }
 
-/// The workers that a block has passed over.
+/// The ready workers of a group that have not been passed over, and the shares that they serve.
+struct GroupCursor {
+    rows: KeyRange,
+    tier: Tier,
+    queue_indexes: Vec<usize>,
+    skip_count: usize,
+    passed_ids: Vec<WorkerId>,
+}
+
 #[derive(Default)]
-struct Skips {
-    count: usize,
-    /// The first ones, up to [`SUSPENSION_BUDGET`]. A later one would always be the same honest one
-    /// behind sybils that stay within [`SKIP_BUDGET`].
-    workers: BTreeSet<WorkerId>,
-    /// Those of `workers` that are not suspended yet.
-    active_workers: Vec<WorkerId>,
+struct Matching {
+    queues: Vec<ShareQueue>,
+    groups: BTreeMap<WorkerGroup, GroupCursor>,
+    job_count: usize,
 }
 
 impl Ledger<'_> {
-    pub fn is_default_owner(&self, owner: &AccountId) -> Result<bool> {
-        Ok(self.genesis.is_default_owner(owner, self.get_row::<DefaultOwners>(owner)?))
-    }
-
-    pub fn schedule_pools(&mut self) -> Result<()> {
-        self.visit_shares::<super::visit::Visit>()
-    }
-
-    fn visit_shares<V: ShareVisit>(&mut self) -> Result<()> {
-        let mut visits = BTreeMap::new();
-        let mut order = BTreeSet::new();
-        for id in self.take_changed_shares()? {
-            visits.insert(id, V::new(id));
-            order.insert((self.get_share_load(id)?, self.get_wait_start(id)?, id));
-        }
-        let mut matching =
-            Matching { ledger: self, changed_job_count: 0, skips: Default::default() };
-        while matching.changed_job_count < JOB_BUDGET {
-            let Some((.., id)) = order.pop_first() else { break };
-            let visit = visits.get_mut(&id).expect("every ordered share has a visit");
-            if visit.visit_next_job(&mut matching)? {
-                let load_ms = matching.ledger.get_share_load(id)? + visit.get_extra_load_ms();
-                order.insert((load_ms, matching.ledger.get_wait_start(id)?, id));
-            }
-        }
-        // A lease frees no slot, and a job that was moved back has been visited.
-        self.changed_groups.clear();
-        order.into_iter().try_for_each(|(.., id)| self.retry_share(id, 1))
-    }
-
-    fn get_share_load(&self, id: ShareId) -> Result<u64> {
-        let share = self.get_row::<Shares>(&id)?.filter(|_| !is_planted!(SharesIgnoreLoad));
-        let Some(share) = share else { return Ok(0) };
-        Ok(share.load_ms - self.get_row::<UnfundedLoads>(&id)?.unwrap_or_default())
-    }
-
-    pub fn get_wait_start(&self, id: ShareId) -> Result<WaitStart> {
-        let start =
-            self.get_row::<ShareWaitStarts>(&id)?.filter(|_| !is_planted!(SharesIgnoreWaitTime));
-        Ok(start.unwrap_or((self.height, 0)))
-    }
-
-    pub fn retry_share(&mut self, id: ShareId, delay_blocks: u64) -> Result<()> {
-        if let Some(group) = self.register_waiting_share(id)? {
-            self.put_row::<PendingGroups>(&(self.height + delay_blocks, group), &());
+    /// Lists the share `id`, which has a queued job, unless it is listed already.
+    pub fn list_share(&mut self, id: ShareId) -> Result<()> {
+        if !self.has_row::<Shares>(&(Tier::Default, id))?
+            && !self.has_row::<Shares>(&(Tier::Other, id))?
+        {
+            let height = self.height;
+            let share =
+                Share { lease_order: (height, 0), front_height: height, absent_height: None };
+            self.put_row::<Shares>(&(self.find_tier(id)?, id), &share);
         }
         Ok(())
     }
 
-    fn take_changed_shares(&mut self) -> Result<BTreeSet<ShareId>> {
-        let mut groups = self.take_changed_groups()?;
-        let range = get_key_range::<PendingGroups>(&(), &(self.height + 1));
-        let rows = self.state.scan_bytes(&range, GROUP_BUDGET)?;
-        for row in &rows {
-            groups.insert(PendingGroups::decode_row(row)?.0.1);
+    pub(super) fn find_tier(&self, (pool, owner): ShareId) -> Result<Tier> {
+        let is_default =
+            self.genesis.is_default_owner(&owner, self.get_row::<DefaultOwners>(&owner)?)
+                && match pool {
+                    Pool::Executors => true,
+                    Pool::Watchers(id) => {
+                        self.get_first_row::<AccountWorkers>(&(id, Role::Watcher))?.is_some()
+                    }
+                };
+        Ok(if is_default { Tier::Default } else { Tier::Other })
+    }
+
+    pub fn grant_leases(&mut self) -> Result<()> {
+        let (mut matching, mut old_rows) = (Matching::default(), Vec::new());
+        for tier in [Tier::Default, Tier::Other] {
+            let shares = self.take_next_shares(tier)?;
+            for &(id, share) in &shares {
+                let quota = RETRY_BUDGET / shares.len();
+                matching.add_queue(
+                    ShareQueue::new(self, id, share, quota)?,
+                    self.rules.compute_prefetch_ms(),
+                );
+                old_rows.push((tier, share));
+            }
         }
-        self.delete_rows(rows);
-        let mut shares = self.poll_next_shares()?;
-        for group in groups {
-            let pool = match group {
-                WorkerGroup::ListingExecutors(owner) => {
-                    shares
-                        .extend(self.is_default_owner(&owner)?.then_some((Pool::Executors, owner)));
-                    continue;
-                }
-                WorkerGroup::DefaultExecutors => Pool::Executors,
-                WorkerGroup::Watchers(verifier) => Pool::Watchers(verifier),
-            };
-            let owners = self.state.scan_rows::<WaitingOwners>(&group, GROUP_BUDGET)?;
-            shares.extend(owners.into_iter().map(|((_, owner), ())| (pool, owner)));
+        matching.visit_workers(self)?;
+        for (mut queue, (old_tier, old_share)) in matching.queues.into_iter().zip(old_rows) {
+            if queue.id.0 == Pool::Executors && self.height.is_multiple_of(SEARCH_PERIOD_BLOCKS) {
+                self.mark_unserved_jobs(&mut queue, &mut matching.job_count)?;
+            }
+            let is_empty = self.get_first_row::<JobQueues>(&queue.id)?.is_none();
+            if is_empty || queue.tier != old_tier {
+                self.delete_row::<Shares>(&(old_tier, queue.id));
+            }
+            if !is_empty && (queue.tier, queue.share) != (old_tier, old_share) {
+                self.put_row::<Shares>(&(queue.tier, queue.id), &queue.share);
+            }
+        }
+        Ok(())
+    }
+
+    fn take_next_shares(&mut self, tier: Tier) -> Result<Vec<(ShareId, Share)>> {
+        let (mut range, old_id) =
+            (Shares::get_prefix_range(&tier), self.get_row::<ShareCursors>(&tier)?);
+        if let Some(id) = old_id {
+            range.start = [Shares::encode_key(&(tier, id)), vec![0]].concat();
+        }
+        let mut shares = Vec::new();
+        for row in self.state.scan_bytes(&range, SHARE_BUDGET)? {
+            shares.push(Shares::decode_row(&row).map(|((_, id), share)| (id, share))?);
+        }
+        let last_id = shares.get(SHARE_BUDGET - 1).map(|(id, _)| id);
+        if last_id != old_id.as_ref() {
+            self.set_row::<ShareCursors>(&tier, last_id);
         }
         Ok(shares)
     }
 
-    fn poll_next_shares(&mut self) -> Result<BTreeSet<ShareId>> {
-        let (mut range, old_id) =
-            (PolledShares::get_prefix_range(&()), self.get_row::<PollCursor>(&())?);
-        if let Some(id) = old_id {
-            range.start = PolledShares::encode_key(&id);
-            skip_first_key(&mut range);
+    /// Lets any account claim the first jobs of `queue` that have waited too long for an executor, and
+    /// moves them behind the others.
+    fn mark_unserved_jobs(&mut self, queue: &mut ShareQueue, job_count: &mut usize) -> Result<()> {
+        let mut has_busy_executor = false;
+        for group in list_groups(queue) {
+            has_busy_executor |=
+                self.get_first_row::<RankedWorkers>(&(group, BUSY_RANK))?.is_some();
         }
-        let mut ids = Vec::new();
-        for row in self.state.scan_bytes(&range, POLL_BUDGET)? {
-            ids.push(PolledShares::decode_row(&row)?.0);
+        let absent_height = queue.share.absent_height.take().unwrap_or(self.height);
+        while let Some((id, class)) = queue.find_first_job(self)?
+            && class < QueueClass::Backup as u8
+            && *job_count < JOB_BUDGET
+        {
+            let mut job = self.load_job(id)?;
+            let (front_height, terms) = (queue.share.front_height, job.state.terms);
+            let end_height = if has_busy_executor || queue.max_funds >= terms.bond {
+                // The bonds of the owner's earlier jobs return by this job's earliest close.
+                front_height.max(job.record.window_deadline_height.unwrap_or(0))
+                    + BUSY_WAIT_FACTOR * (self.rules.base_lease_blocks + terms.window_blocks)
+            } else {
+                // An executor may be restarting.
+                queue.share.absent_height = Some(absent_height.max(front_height));
+                absent_height.max(front_height) + self.get_base_late_blocks()
+            };
+            if self.height < end_height {
+                break;
+            }
+            queue.remove_first_job();
+            *job_count += 1;
+            job.state.schedule.is_unserved = true;
+            self.open_claims(&mut job);
+            self.save_job(job)?;
         }
-        let last_id = ids.get(POLL_BUDGET - 1);
-        if last_id != old_id.as_ref() {
-            self.set_row::<PollCursor>(&(), last_id);
-        }
-        Ok(BTreeSet::from_iter(ids))
+        Ok(())
     }
 }
 
-impl Matching<'_, '_> {
-    /// Leases a run of `job`. Returns what that counts in this block beyond its load, so that owners
-    /// divide idle cores equally whatever time they declare (P6).
-    pub fn lease_job(
+/// Returns the groups that serve `queue`.
+fn list_groups(queue: &ShareQueue) -> Vec<WorkerGroup> {
+    match (queue.id, queue.tier) {
+        ((Pool::Watchers(verifier), _), _) => vec![WorkerGroup::Watchers(verifier)],
+        ((_, owner), Tier::Other) => vec![WorkerGroup::ListingExecutors(owner)],
+        ((_, owner), _) => {
+            vec![WorkerGroup::ListingExecutors(owner), WorkerGroup::DefaultExecutors]
+        }
+    }
+}
+
+impl Matching {
+    fn add_queue(&mut self, queue: ShareQueue, max_wait_ms: u64) {
+        for group in list_groups(&queue) {
+            let rows = get_key_range::<RankedWorkers>(&group, &(group, max_wait_ms + 1));
+            let (queue_indexes, skip_count, passed_ids) = Default::default();
+            let cursor =
+                GroupCursor { rows, tier: queue.tier, queue_indexes, skip_count, passed_ids };
+            self.groups.entry(group).or_insert(cursor).queue_indexes.push(self.queues.len());
+        }
+        self.queues.push(queue);
+    }
+
+    /// A lease only moves its worker back, so no cursor passes the same deleted rows twice.
+    fn visit_workers(&mut self, ledger: &mut Ledger) -> Result<()> {
+        let (mut heads, mut group_counts) = (BTreeSet::new(), [0; 2]);
+        for cursor in self.groups.values_mut() {
+            let head = cursor.take_worker(ledger)?;
+            group_counts[cursor.tier as usize] += usize::from(head.is_some());
+            heads.extend(head);
+        }
+        let is_long_search = ledger.height.is_multiple_of(SEARCH_PERIOD_BLOCKS);
+        while self.job_count < JOB_BUDGET
+            && let Some((rank, id, group)) = heads.pop_first()
+        {
+            // A lease through another group may have changed its rank.
+            let has_rank = |worker: &WorkerEntry| ledger.compute_worker_rank(worker) == Some(rank);
+            let (is_leased, skip_count) = match ledger.load_worker(id)?.filter(has_rank) {
+                Some(worker) => self.lease_job(ledger, (id, worker), rank.0)?,
+                None => (true, 0),
+            };
+            let cursor = self.groups.get_mut(&group).expect("every head has a cursor");
+            cursor.skip_count += skip_count;
+            cursor.passed_ids.extend((!is_leased).then_some(id));
+            while let Some(&index) = cursor.queue_indexes.last()
+                && self.queues[index].find_first_job(ledger)?.is_none()
+            {
+                cursor.queue_indexes.pop();
+            }
+            let budget = SKIP_BUDGET / group_counts[cursor.tier as usize];
+            let limit = if is_long_search { budget } else { budget.min(SHORT_SEARCH_LENGTH) };
+            if cursor.skip_count <= limit && !cursor.queue_indexes.is_empty() {
+                heads.extend(cursor.take_worker(ledger)?);
+            } else if cursor.skip_count > budget {
+                for &id in cursor.passed_ids.iter().take(budget.div_ceil(SUSPENSION_DIVISOR)) {
+                    ledger.update_worker(id, |worker| worker.record.is_suspended = true)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Leases one job to the worker `id`, which has `wait_ms` of work. Returns whether it has found
+    /// one, and what it has passed over.
+    fn lease_job(
         &mut self,
-        job: JobEntry,
-        run_index: usize,
-        (worker, account): (WorkerId, AccountId),
+        ledger: &mut Ledger,
+        (id, old): (WorkerId, WorkerEntry),
         wait_ms: u64,
-    ) -> Result<u64> {
-        self.changed_job_count += 1;
-        let has_idle_core = wait_ms == 0 && !is_planted!(SharesIgnoreLoad);
-        let extra_load_ms = u64::from(has_idle_core) * job.state.get_schedule().get_extra_load_ms();
-        self.ledger.start_lease(job, run_index, (worker, account), wait_ms)?;
-        Ok(extra_load_ms)
+    ) -> Result<(bool, usize)> {
+        let cursors = old.list_groups().into_iter().filter_map(|group| self.groups.get(&group));
+        let mut indexes = Vec::from_iter(cursors.flat_map(|cursor| cursor.queue_indexes.clone()));
+        let min_count = indexes.iter().map(|&index| self.queues[index].load.lease_count).min();
+        indexes.sort_by_cached_key(|&index| {
+            let ShareQueue { id: (_, owner), share, load, .. } = self.queues[index];
+            let order = Some(share.lease_order).filter(|_| !is_planted!(SharesIgnoreWaitTime));
+            (old.rank_owner(owner, load, min_count.unwrap_or(0)), order)
+        });
+        let mut skip_count = 0;
+        for (position, &index) in indexes.iter().enumerate() {
+            let queue = &mut self.queues[index];
+            let Some(offer) =
+                queue.find_first_job(ledger)?.map(|_| create_offer(ledger, queue.id, (id, &old)))
+            else {
+                continue;
+            };
+            let offer = offer?;
+            let Some(mut job) = queue.take_job(ledger, &offer, &mut skip_count)? else {
+                skip_count += 1;
+                continue;
+            };
+            // Leads are relative to the waiting owner that has had the least time.
+            let leads_ms = indexes[position..]
+                .iter()
+                .map(|&index| old.get_load(self.queues[index].id.1).lead_ms);
+            let (min_ms, mut worker) = (leads_ms.min().unwrap_or(0), old.clone());
+            for load in worker.state.owner_loads.values_mut() {
+                load.lead_ms = load.lead_ms.saturating_sub(min_ms);
+            }
+            let queue = &mut self.queues[index];
+            ledger.start_lease(
+                &mut job,
+                queue.id.0,
+                (id, &mut worker),
+                (wait_ms, offer.is_trusted),
+            )?;
+            worker.record.is_shared = indexes.len() > 1 || worker.state.owner_loads.len() > 1;
+            ledger.save_worker(id, Some(old), worker)?;
+            ledger.save_job(job)?;
+            self.job_count += 1;
+            queue.share.lease_order = (ledger.height, self.job_count as u32);
+            queue.load = ledger.get_existing_row::<ShareLoads>(&queue.id)?;
+            return Ok((true, skip_count));
+        }
+        Ok((false, skip_count.max(1)))
     }
+}
 
-    pub fn forget_empty_share(&mut self, id @ (pool, owner): ShareId) -> Result<()> {
-        let group = match pool {
-            Pool::Executors => WorkerGroup::DefaultExecutors,
-            Pool::Watchers(verifier) => WorkerGroup::Watchers(verifier),
-        };
-        if self.ledger.has_row::<WaitingOwners>(&(group, owner))? {
-            self.ledger.delete_row::<WaitingOwners>(&(group, owner));
-        }
-        if self.ledger.has_row::<PolledShares>(&id)? {
-            self.ledger.delete_row::<PolledShares>(&id);
-        }
-        self.ledger.update_share(id, |share| share.unserved_height = None)
+impl GroupCursor {
+    fn take_worker(
+        &mut self,
+        ledger: &Ledger,
+    ) -> Result<Option<(WorkerRank, WorkerId, WorkerGroup)>> {
+        let row = ledger.take_row::<RankedWorkers>(&mut self.rows)?;
+        Ok(row.map(|((group, rank, id), ())| (rank, id, group)))
     }
+}
 
-    /// Lets the verifier claim `job` first, and moves it behind the share's other jobs (S5).
-    /// Returns false if it was there already, like all that follow.
-    pub fn mark_unserved(&mut self, mut job: JobEntry) -> Result<bool> {
-        if std::mem::replace(&mut job.state.get_schedule_mut().is_unserved, true) {
-            return Ok(false);
-        }
-        self.changed_job_count += 1;
-        self.ledger.open_claims(&mut job);
-        self.ledger.save_job(job).map(|()| true)
+fn create_offer(
+    ledger: &Ledger,
+    (pool, owner): ShareId,
+    (worker, entry): (WorkerId, &WorkerEntry),
+) -> Result<Offer> {
+    let (account, machine_version) = (entry.record.account, entry.state.machine_version);
+    // A watcher's lease locks nothing, and delays only the batches of its own account.
+    let (mut balance, mut funds, mut is_trusted, mut has_allowance) =
+        (Amount(u64::MAX), Amount::ZERO, true, true);
+    if pool == Pool::Executors {
+        let record = ledger.get_row::<Accounts>(&account)?.unwrap_or_default();
+        (balance, funds) = (record.balance, record.balance + record.bonded);
+        let reputation = ledger.get_reputation((owner, account))?;
+        is_trusted = reputation.is_trusted(ledger.height);
+        has_allowance = entry.get_load(owner).lease_count
+            < ledger.compute_allowance(reputation, entry.record.slot_count);
     }
-
-    /// Counts that `worker` was passed over (S5). Returns whether the search may continue.
-    pub fn record_skip(&mut self, worker: WorkerId, is_default_owner: bool) -> Result<bool> {
-        let skips = &mut self.skips[usize::from(is_default_owner)];
-        skips.count += 1;
-        if skips.workers.len() < SUSPENSION_BUDGET && skips.workers.insert(worker) {
-            skips.active_workers.push(worker);
-        }
-        if skips.count <= SKIP_BUDGET {
-            return Ok(true);
-        }
-        for id in skips.active_workers.drain(..) {
-            self.ledger.update_worker(id, |worker| worker.is_suspended = true)?;
-        }
-        Ok(skips.workers.len() < SUSPENSION_BUDGET)
-    }
+    Ok(Offer { worker, account, machine_version, balance, funds, is_trusted, has_allowance })
 }

@@ -1,25 +1,22 @@
-//! Which worker runs which job (S1-S9).
+//! Which worker runs which job.
 //!
 //! A job is run once by each *pool*: the executors, and each verifier's watchers. The jobs of one
-//! owner in one pool form a *share*, which has its own queue. This module holds the records;
-//! [`leases`] follows a lease from its start to its end, [`matching`] assigns new ones in a
-//! [`visit`] of each share, and [`index`] keeps the rows that make an assignment cost a constant
-//! number of row operations.
+//! owner in one pool form a *share*, which has its own queue. This module holds a job's records,
+//! [`leases`] follows a lease from its start to its end, and [`matching`] grants new ones.
 
-mod candidates;
-pub mod cursors;
-pub mod funds;
-pub mod index;
+pub mod actions;
 mod leases;
 pub mod matching;
-pub mod overruns;
-mod pending;
-pub mod visit;
+pub mod queues;
+pub mod ranks;
+pub mod reputation;
 
-use crate::job::JobEntry;
-use crate::stored_state::RecordProgress;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_types::{AccountId, Amount, ClaimIndex, Height, Lease, WorkerId};
+use gerdt_types::tables::KeyPart;
+use gerdt_types::{AccountId, Height, Lease, WorkerId};
+
+/// The index of the executors' run. The verifiers' runs follow in the batch's order.
+pub const EXECUTOR_RUN: usize = 0;
 
 /// The workers that run a job once between them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -28,124 +25,143 @@ pub enum Pool {
     Watchers(AccountId),
 }
 
+/// The jobs of one owner in one pool.
+pub type ShareId = (Pool, AccountId);
+
+/// All that the scheduler keeps for one job.
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Schedule {
+    pub owner: AccountId,
+    pub declared_ms: u64,
+    pub runs: Vec<Run>,
+    /// Whether any account may claim, and not only a lease holder.
+    pub is_claimable: bool,
+    /// Whether any pool has leased the job.
+    was_leased: bool,
+    /// Whether the job waits at the back of its queue, because no executor takes it.
+    pub is_unserved: bool,
+    /// Whether a watcher has executed the job before its lease was late.
+    is_time_confirmed: bool,
+}
+
 /// One pool's execution of one job.
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Run {
     pub pool: Pool,
-    pub stage: RunStage,
-    /// The expired leases of live workers. Each doubles the time until the next one expires.
+    /// Whether the job awaits a claim from this pool. Saving a job ends the leases of other runs.
+    pub is_needed: bool,
+    /// Oldest first. Each of an executor has locked the job's bond.
+    pub leases: Vec<RunLease>,
+    /// The leases that have become late or were returned.
+    pub failure_count: u8,
+    /// Each expiry doubles the time until the next one.
     pub expiry_count: u8,
-    /// The claim of the verifier, or the first claim of a lease holder.
-    pub claim: Option<ClaimIndex>,
 }
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub enum RunStage {
-    Idle,
-    Queued,
-    Assigned(Assignment),
-}
-
-/// The lease of an executor or watcher that is on time.
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Assignment {
-    pub worker: WorkerId,
-    pub height: Height,
-    /// The height at which it becomes late (S3).
-    pub deadline_height: Height,
-    pub occupies_slot: bool,
-}
-
-/// A lease that continues until it expires, while its job is also leased to another worker (S4).
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct LateLease {
-    pub run_index: u8,
+pub struct RunLease {
+    /// It expires at its `deadline_height`.
     pub lease: Lease,
-    pub reserved_bond: Amount,
+    pub late_height: Height,
+    /// What it adds to [`ranks::ShareLoad`].
+    pub load_ms: u64,
+    pub stage: LeaseStage,
+    /// Whether the executor's account was trusted when the lease started.
+    pub is_trusted: bool,
 }
 
-/// What the scheduler keeps for each job beside its runs.
-#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Schedule {
-    pub owner: AccountId,
-    pub machine_version: u32,
-    /// A copy that spares the settlement a read of the job's specification.
-    pub limit: Amount,
-    /// The declared time (C9).
-    pub run_ms: u64,
-    /// Whether any pool has leased the job (C6).
-    pub was_leased: bool,
-    /// What the account of the executor whose lease is on time has locked for its claim.
-    pub reserved_bond: Amount,
-    pub late_leases: Vec<LateLease>,
-    /// The executors' leases that became late or were declined.
-    pub failed_lease_count: u8,
-    /// Whether the job waits at the back of its queue, because no executor can take it (S5).
-    pub is_unserved: bool,
-    pub progress: RecordProgress,
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum LeaseStage {
+    OnTime,
+    /// It continues until it expires, while the job is also leased to another worker.
+    Late,
+    /// A watcher has finished and freed its slot. It has no deadline until it may claim.
+    Executed,
 }
+
+macro_rules! borsh_key_parts {
+    ($($type:ty),*) => {$(
+        impl KeyPart for $type {
+            fn write_key(&self, output: &mut Vec<u8>) {
+                self.serialize(output).expect("writing to a Vec cannot fail");
+            }
+
+            fn read_key(input: &mut &[u8]) -> Option<Self> {
+                Self::deserialize(input).ok()
+            }
+        }
+    )*};
+}
+
+borsh_key_parts!(Pool, ranks::WorkerGroup, matching::Tier, crate::timers::TimerEvent);
 
 impl Run {
-    pub fn new(pool: Pool) -> Self {
-        Self { pool, stage: RunStage::Queued, expiry_count: 0, claim: None }
-    }
-}
-
-impl RunStage {
-    pub fn get_worker(self) -> Option<WorkerId> {
-        match self {
-            Self::Assigned(assignment) => Some(assignment.worker),
-            _ => None,
-        }
-    }
-
-    pub fn get_slot_owner(self) -> Option<WorkerId> {
-        match self {
-            Self::Assigned(Assignment { worker, occupies_slot: true, .. }) => Some(worker),
-            _ => None,
-        }
+    /// Returns the leases that are not late.
+    pub fn list_active_leases(&self) -> impl Iterator<Item = &RunLease> {
+        self.leases.iter().filter(|held| held.stage != LeaseStage::Late)
     }
 }
 
 impl Schedule {
-    pub fn new(owner: AccountId, machine_version: u32, limit: Amount, run_ms: u64) -> Self {
+    pub fn new(owner: AccountId, declared_ms: u64, verifiers: &[AccountId]) -> Self {
+        let pools = verifiers.iter().copied().map(Pool::Watchers);
+        let create_run =
+            |pool| Run { pool, is_needed: true, leases: vec![], failure_count: 0, expiry_count: 0 };
         Self {
             owner,
-            machine_version,
-            limit,
-            run_ms,
+            declared_ms,
+            runs: [Pool::Executors].into_iter().chain(pools).map(create_run).collect(),
+            is_claimable: false,
             was_leased: false,
-            reserved_bond: Amount::ZERO,
-            late_leases: Vec::new(),
-            failed_lease_count: 0,
             is_unserved: false,
-
-            progress: RecordProgress::default(),
+            is_time_confirmed: false,
         }
     }
-}
 
-impl JobEntry {
-    /// Queues the runs that the job needs and ends those that can no longer claim. A job with no
-    /// standing trace is leased again (C7). The runs of a settled job follow R8 instead.
-    pub fn update_runs(&mut self) {
-        if self.record.has_ended() {
-            return;
-        }
-        let is_open = !self.state.is_window_closed();
-        let has_leader = self.state.leader.is_some();
+    pub fn find_run_index(&self, pool: Pool) -> Option<usize> {
+        self.runs.iter().position(|run| run.pool == pool)
+    }
 
-        for run in &mut self.state.runs {
-            let is_needed = match run.pool {
-                Pool::Executors => !has_leader,
-                Pool::Watchers(_) => run.claim.is_none(),
-            };
-            let keeps_lease = is_open && run.claim.is_none() && is_needed;
-            run.stage = match run.stage {
-                RunStage::Assigned(_) if keeps_lease => run.stage,
-                _ if is_open && is_needed => RunStage::Queued,
-                _ => RunStage::Idle,
-            };
+    /// Returns every lease with the index of its run.
+    pub fn list_leases(&self) -> impl Iterator<Item = (usize, &RunLease)> {
+        let runs = self.runs.iter().enumerate();
+        runs.flat_map(|(index, run)| run.leases.iter().map(move |held| (index, held)))
+    }
+
+    /// A worker key holds at most one lease of a job.
+    pub fn find_worker_lease(&self, worker: WorkerId) -> Option<(usize, RunLease)> {
+        let found = self.list_leases().find(|(_, held)| held.lease.worker == worker);
+        found.map(|(index, held)| (index, *held))
+    }
+
+    /// Returns whether `account` holds an executor's lease, and so has locked the job's bond.
+    pub fn is_lease_holder(&self, account: AccountId) -> bool {
+        self.runs[EXECUTOR_RUN].leases.iter().any(|held| held.lease.account == account)
+    }
+
+    /// Returns the first height at which a lease becomes late or expires.
+    pub fn find_next_deadline(&self) -> Option<Height> {
+        self.list_leases().filter_map(|(_, held)| self.find_deadline(held)).min()
+    }
+
+    fn find_deadline(&self, held: &RunLease) -> Option<Height> {
+        match held.stage {
+            LeaseStage::OnTime => Some(held.late_height),
+            LeaseStage::Late => Some(held.lease.deadline_height),
+            LeaseStage::Executed => self.is_claimable.then_some(held.late_height),
         }
+    }
+
+    pub fn has_open_run(&self) -> bool {
+        self.runs.iter().any(|run| run.is_needed)
+    }
+
+    /// Ends every run but those of `kept_pools`.
+    pub fn end_runs(&mut self, kept_pools: &[Pool]) {
+        self.runs.iter_mut().for_each(|run| run.is_needed &= kept_pools.contains(&run.pool));
+    }
+
+    pub fn open_runs(&mut self, pools: &[Pool]) {
+        self.runs.iter_mut().for_each(|run| run.is_needed |= pools.contains(&run.pool));
     }
 }

@@ -122,7 +122,7 @@ fn worker_key_acts_only_while_authorized_and_cannot_move_funds() {
     assert_eq!(chain.submit_worker_action(EXECUTOR, worker, registration.clone()), unauthorized);
 
     chain.add_worker(EXECUTOR, worker, registration.clone());
-    assert_eq!(chain.get_account(EXECUTOR).bonded, Amount::from_units(30));
+    assert_eq!(chain.get_row::<Workers>(&worker).account, EXECUTOR);
     for action in [
         create_transfer(FEE),
         create_upload(&create_program(6)),

@@ -204,8 +204,7 @@ fn another_machine_version_gets_neither_a_batch_nor_a_lease() {
     let spec = BatchSpec { machine_version, ..create_batch_spec("other", &jobs, &[]) };
     chain.assert_refused(SUBMITTER, Action::CreateBatch(spec), refusal.clone());
     for role in [Role::Executor, Role::Watcher] {
-        let registration =
-            Action::RegisterWorker { role, slot_count: 1, core_count: 1, machine_version };
+        let registration = Action::RegisterWorker(Registration::new(role, 1, 1, machine_version));
         chain.assert_refused(EXECUTOR, registration, refusal.clone());
     }
 }

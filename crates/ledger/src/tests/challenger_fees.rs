@@ -1,4 +1,4 @@
-//! The result and the fee of a late lease holder that challenges another lease holder (C5, B4).
+//! The result and the fee of an executor that challenges the claim that has ended its lease (C5, B4).
 
 use super::result_runs::{BAD_ROOT, GOOD_ROOT, RESULT_RETENTION_BLOCKS};
 use super::support::*;
@@ -80,7 +80,13 @@ fn a_late_executor_takes_no_fee_from_an_earlier_claim_on_the_final_trace() {
         let fee = scenario.chain.get_terms().execution_fee;
         scenario.submit_claim(LIAR, is_first_right);
         scenario.submit_claim(WATCHER, true);
-        scenario.submit_claim(EXECUTOR, is_late_right);
+        match is_late_right && is_first_right {
+            true => {
+                let claim = create_claim(JOB, &scenario.chain.create_trace(&scenario.truth));
+                scenario.chain.assert_refused(EXECUTOR, claim, Refusal::Duplicate)
+            }
+            false => scenario.submit_claim(EXECUTOR, is_late_right),
+        }
         if is_first_right && is_late_right {
             scenario.submit_claim(get_sybil(1), false);
         }
@@ -120,7 +126,7 @@ fn a_late_executor_uploads_the_encoding_that_a_liar_has_committed_to_and_withhol
 fn an_executor_uploads_the_encoding_that_a_lying_verifier_has_committed_to_and_withholds() {
     let mut scenario = Scenario::new(&create_result_program(300), &[WATCHER]);
     let fee = scenario.chain.get_terms().execution_fee;
-    while !scenario.chain.get_job_state(JOB).is_claimable {
+    while !scenario.chain.get_job_state(JOB).schedule.is_claimable {
         scenario.chain.advance_blocks(1);
     }
     let mut lie = scenario.chain.create_trace(&scenario.truth);
@@ -133,7 +139,6 @@ fn an_executor_uploads_the_encoding_that_a_lying_verifier_has_committed_to_and_w
 }
 
 #[test]
-#[should_panic(expected = "known issue superseded-executor-gets-no-fee")]
 fn an_on_time_executor_that_refutes_a_late_liar_stores_its_result_and_earns_the_fee() {
     let mut scenario = Scenario::new(&create_result_program(300), &[]);
     let fee = scenario.chain.get_terms().execution_fee;
@@ -142,5 +147,5 @@ fn an_on_time_executor_that_refutes_a_late_liar_stores_its_result_and_earns_the_
     scenario.submit_claim(late_account, false);
     scenario.submit_claim(on_time_account, true);
     let fees = scenario.settle_and_store([on_time_account]);
-    assert_eq!(fees, [fee], "known issue superseded-executor-gets-no-fee");
+    assert_eq!(fees, [fee]);
 }

@@ -1,7 +1,7 @@
 //! Claims, windows, payouts and pruning (C2-C7, B4).
 
 use super::support::*;
-use crate::schema::{JobStates, ShareWaitStarts, Shares, Timers, WaitingOwners};
+use crate::schema::{JobStates, Reputations, ShareLoads, Timers};
 use gerdt_vm::Status;
 use gerdt_vm::assembler::{A1, ZERO, build_elf, exit_program, jal, load_immediate, store_payout};
 use std::collections::BTreeSet;
@@ -197,20 +197,12 @@ fn pruning_keeps_only_the_specification_settlement_and_penalties() {
     let tables = list_tables(&chain);
     assert_eq!(
         &tables - &initial_tables,
-        [BlockTimes::ID, ExecutionFeeTotals::ID, Penalties::ID, LaneHeights::ID].into()
+        [BlockTimes::ID, ExecutionFeeTotals::ID, Penalties::ID, LaneHeights::ID, Reputations::ID]
+            .into()
     );
     assert_eq!(
         &initial_tables - &tables,
-        [
-            Tasks::ID,
-            Timers::ID,
-            JobStates::ID,
-            Shares::ID,
-            WaitingOwners::ID,
-            ShareWaitStarts::ID,
-            OutstandingWork::ID
-        ]
-        .into()
+        [Tasks::ID, Timers::ID, JobStates::ID, ShareLoads::ID, OutstandingWork::ID].into()
     );
     assert_eq!(chain.get_job(), job);
     chain.assert_refused(

@@ -4,6 +4,7 @@ use super::support::{
     EXECUTOR, JOB, SUBMITTER, TestChain, WATCHER, create_genesis, create_job_spec, create_program,
     create_registration, create_shard_claim, create_upload, get_job_id, get_sybil, get_validator,
 };
+use gerdt_types::Registration;
 use gerdt_types::limits::{MAX_ELF_BYTES, MAX_INPUT_BYTES, MAX_VERIFIER_COUNT};
 use gerdt_types::tables::{Encodings, Programs, Tasks};
 use gerdt_types::{
@@ -245,8 +246,8 @@ fn an_abort_is_charged_for_a_queued_job() {
 }
 
 #[test]
-fn a_slot_release_is_charged_for_the_most_verifiers() {
-    let action = Action::ReleaseSlots { jobs: vec![JOB] };
+fn a_return_is_charged_for_the_most_verifiers() {
+    let action = super::support::create_return(&[JOB]);
     create_leased_jobs(1, MAX_INPUT_BYTES).apply_action(EXECUTOR, action);
 }
 
@@ -256,8 +257,10 @@ fn a_registration_is_charged_for_the_owners_that_it_replaces() {
     let owner_count = gerdt_types::limits::MAX_SERVED_OWNER_COUNT;
     for indexes in [0..owner_count, owner_count..2 * owner_count, 0..0] {
         let (owners, machine_version) = (indexes.map(get_sybil).collect(), 3);
-        let action =
-            Action::RegisterExecutor { slot_count: 8, core_count: 8, machine_version, owners };
+        let action = Action::RegisterWorker(Registration {
+            owners,
+            ..Registration::new(Role::Executor, 8, 8, machine_version)
+        });
         chain.apply_action(EXECUTOR, action);
     }
 }
@@ -267,7 +270,10 @@ fn a_claim_is_charged_for_the_owners_that_its_executor_lists() {
     let mut chain = create_leased_jobs(1, 0);
     let sybils = (1..gerdt_types::limits::MAX_SERVED_OWNER_COUNT).map(get_sybil);
     let (owners, machine_version) = (sybils.chain([SUBMITTER]).collect(), 3);
-    let action = Action::RegisterExecutor { slot_count: 8, core_count: 8, machine_version, owners };
+    let action = Action::RegisterWorker(Registration {
+        owners,
+        ..Registration::new(Role::Executor, 8, 8, machine_version)
+    });
     chain.apply_action(EXECUTOR, action);
     chain.apply_action(EXECUTOR, create_shard_claim(JOB, &create_long_trace(1, 1), 4, 1));
 }

@@ -55,7 +55,10 @@ impl Recorder {
         for (account, action) in [
             (
                 EXECUTOR,
-                Action::RegisterExecutor { slot_count, core_count, machine_version, owners },
+                Action::RegisterWorker(Registration {
+                    owners,
+                    ..Registration::new(Role::Executor, slot_count, core_count, machine_version)
+                }),
             ),
             (SUBMITTER, Action::CreateRatedBatch { spec, rates }),
             (SUBMITTER, Action::AddJobs { batch: 2, first_index: 0, jobs }),

@@ -2,7 +2,7 @@
 //! estimated time, so a small transaction with a large estimate displaces many others.
 
 use super::support::*;
-use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_PROGRAM_CHUNK_COUNT, MAX_SLOT_COUNT};
+use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_LEASE_UPDATE_COUNT, MAX_PROGRAM_CHUNK_COUNT};
 
 const HOUR_US: u64 = 3_600_000_000;
 /// The least that transactions with an estimated time of one hour cost.
@@ -66,12 +66,16 @@ fn a_chunk_pays_for_the_largest_program_that_it_can_complete() {
     }
 }
 
+/// It is free, and needs a lease. Those of failed jobs have a budget per block.
 #[test]
-fn a_slot_release_pays_for_each_job_whose_lease_it_does_not_decline() {
-    for account in [EXECUTOR, WATCHER] {
-        let jobs = vec![JOB; MAX_SLOT_COUNT as usize];
-        assert_hourly_fee(vec![(account, Action::ReleaseSlots { jobs })]);
-    }
+fn a_padded_return_reserves_little_more_of_a_block_than_its_one_lease() {
+    let mut chain = create_chain();
+    let [short_us, padded_us] = [1, MAX_LEASE_UPDATE_COUNT].map(|count| {
+        let transaction =
+            chain.create_transaction(EXECUTOR, EXECUTOR, create_return(&vec![JOB; count]));
+        chain.estimate_cost_us(&transaction, Lane::Claim)
+    });
+    assert!(padded_us < 3 * short_us, "{short_us} µs and {padded_us} µs");
 }
 
 /// The first chunk completes the program, so the ledger refuses the other eight.
@@ -87,20 +91,10 @@ fn transactions_that_an_earlier_one_of_their_block_invalidates_pay_their_fee() {
 #[test]
 fn a_leader_cannot_charge_for_a_copy_or_for_a_transaction_that_was_already_invalid() {
     let mut chain = create_chain();
-    let release =
-        chain.create_transaction(WATCHER, WATCHER, Action::ReleaseSlots { jobs: vec![JOB] });
-    assert_eq!(charge_block(&mut chain, &[WATCHER], vec![release.clone(); 3]), Amount(1));
-    assert_eq!(charge_block(&mut chain, &[WATCHER], vec![release]), Amount::ZERO);
-}
-
-/// Each slot gets a lease that becomes late and expires, which takes about 100 µs in all.
-#[test]
-fn a_watcher_pays_for_the_leases_that_its_registration_can_leave_unanswered() {
-    let mut chain = create_chain();
-    let registration = create_registration(Role::Watcher, MAX_SLOT_COUNT, MAX_SLOT_COUNT);
-    let transaction = chain.create_transaction(WATCHER, WATCHER, registration);
-    let fees = charge_block(&mut chain, &[WATCHER], vec![transaction]);
-    assert!(fees.0 * HOUR_US / (100 * u64::from(MAX_SLOT_COUNT)) >= MIN_HOURLY_FEE.0, "{fees}");
+    let transfer = Action::Transfer { recipient: SUBMITTER, amount: Amount(1) };
+    let transfer = chain.create_transaction(WATCHER, WATCHER, transfer);
+    assert_eq!(charge_block(&mut chain, &[WATCHER], vec![transfer.clone(); 3]), Amount(1));
+    assert_eq!(charge_block(&mut chain, &[WATCHER], vec![transfer]), Amount::ZERO);
 }
 
 #[test]

@@ -25,7 +25,7 @@ fn create_batch(spec: &JobSpec, machine_version: u32) -> Action {
 }
 
 fn create_executor(machine_version: u32) -> Action {
-    Action::RegisterWorker { role: Role::Executor, slot_count: 1, core_count: 1, machine_version }
+    Action::RegisterWorker(Registration::new(Role::Executor, 1, 1, machine_version))
 }
 
 fn start_job(code: &[u32], version: MachineVersion) -> (TestChain, History) {

@@ -16,6 +16,7 @@ mod game_model;
 mod games;
 mod job_sets;
 mod lane_prices;
+mod lease_failures;
 mod machine_2;
 mod model;
 mod night;
@@ -70,9 +71,15 @@ pub enum Fault {
     SharesIgnoreLoad,
     /// S6 serves owners with equal loads in the order of their keys.
     SharesIgnoreWaitTime,
-    /// Both of these, so S6 serves all owners in the order of their keys.
+    /// Both of these and `LatenessKeepsAllowance`, so S6 serves all owners in the order of their keys.
     SharesIgnoreLoadAndWaitTime,
-    /// S4 fines a lease as soon as it is late.
+    /// A late lease leaves its account's allowance as it is.
+    LatenessKeepsAllowance,
+    /// A failed job stays with an untrusted account, although a trusted one is idle.
+    SybilsKeepJobs,
+    /// The ledger ignores the CPU time that workers report.
+    SharesIgnoreCorrections,
+    /// A lease ends as soon as it is late.
     LateLeaseExpires,
     /// S1 lets a verifier's executor lease and claim its jobs.
     VerifierExecutes,
@@ -86,7 +93,10 @@ thread_local! {
 
 impl Fault {
     pub fn is_planted(self) -> bool {
-        let is_share_fault = matches!(self, Self::SharesIgnoreLoad | Self::SharesIgnoreWaitTime);
+        let is_share_fault = matches!(
+            self,
+            Self::SharesIgnoreLoad | Self::SharesIgnoreWaitTime | Self::LatenessKeepsAllowance
+        );
         PLANTED_FAULT.get() == Some(self)
             || (is_share_fault && Self::SharesIgnoreLoadAndWaitTime.is_planted())
     }

@@ -49,7 +49,7 @@ impl RandomChain {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let accounts = (0..ACCOUNT_COUNT).map(get_key).chain((0..4).map(get_validator));
         genesis.balances = accounts.map(|account| (account, INITIAL_BALANCE)).collect();
-        // This account can fund only a few bonds and deposits.
+        // This account can fund only a few bonds.
         genesis.balances.insert(get_key(0), Amount::from_units(random.random_range(1..3000)));
         let parameters = &mut genesis.parameters;
 
@@ -103,18 +103,13 @@ impl RandomChain {
         let role = [Role::Watcher, Role::Executor][role_index];
         let (slot_count, core_count) = (self.random.random_range(0..3), 1);
         let machine_version = self.choose_item(&[1, 1, 1, 1, 2, 2, 3]).unwrap();
-        let registration = match role == Role::Executor && self.random.random_ratio(1, 4) {
-            true => {
-                let owners = [self.choose_account()].into();
-                Action::RegisterExecutor { slot_count, core_count, machine_version, owners }
-            }
-            false if role == Role::Watcher && machine_version == 3 && self.random.random() => {
-                let tasks = self.chain.list_rows::<Tasks>(&()).into_iter();
-                let pending_jobs = tasks.map(|((_, job, _), _)| job).collect();
-                Action::RegisterWatcher { slot_count, core_count, machine_version, pending_jobs }
-            }
-            false => Action::RegisterWorker { role, slot_count, core_count, machine_version },
-        };
+        let mut registration = Registration::new(role, slot_count, core_count, machine_version);
+        if role == Role::Executor && self.random.random_ratio(1, 4) {
+            registration.owners.insert(self.choose_account());
+        }
+        let excess_ms = self.choose_item(&[i64::MIN, -500, 0, 9000, i64::MAX]).unwrap();
+        registration.corrections_ms.insert(self.random.random_range(0..8), excess_ms);
+        let registration = Action::RegisterWorker(registration);
         let is_authorized = self.random.random_ratio(7, 8);
         vec![
             (account, account, Action::AuthorizeWorker { worker, is_authorized }),
@@ -202,6 +197,7 @@ impl RandomChain {
             self.chain.genesis.parameters.dissection_arity,
         );
         let action = match task {
+            Task::Execute { .. } if self.random.random_ratio(1, 8) => create_return(&[job, job]),
             Task::Execute { .. } if self.random.random() => {
                 Action::ReleaseSlots { jobs: vec![job] }
             }

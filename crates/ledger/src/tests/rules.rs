@@ -60,18 +60,12 @@ fn a_withdrawal_is_no_approval() {
 }
 
 #[test]
-fn an_admitted_job_keeps_its_base_window_and_lease_penalty() {
+fn an_admitted_job_keeps_its_base_window() {
     let (mut chain, truth) = TestChain::with_default_job(&[]);
     let (rules, mut change) = (chain.genesis.parameters, create_change(&chain));
     change.parameters.base_window_blocks = 100_000;
-    change.parameters.lease_penalty = Amount::from_units(10);
     (0..3).for_each(|index| approve_change(&mut chain, index, &change).unwrap());
     chain.advance_blocks(rules.base_window_blocks + 1);
-    let mut hoarded = chain.clone();
-    hoarded.assert_refused(EXECUTOR, Action::ReleaseSlots { jobs: vec![JOB] }, Refusal::Duplicate);
-    hoarded.advance_to_height(hoarded.get_job().lease.unwrap().deadline_height + 3);
-    let expected = rules.lease_penalty.max(Amount(2 * chain.get_terms().execution_fee.0));
-    assert_eq!(hoarded.get_account(EXECUTOR).penalties, expected);
     chain.claim_history(EXECUTOR, &truth);
     let expected = chain.height + rules.base_window_blocks;
     assert_eq!(chain.get_job().window_deadline_height, Some(expected));
@@ -134,12 +128,8 @@ fn the_chain_id_covers_every_field_that_a_genesis_may_have() {
 }
 
 #[test]
-fn an_executor_without_a_balance_drains_after_a_raise_of_the_deposit() {
+fn an_executor_without_a_balance_drains() {
     let (mut chain, _) = TestChain::with_default_job(&[]);
-    let mut change = create_change(&chain);
-    change.parameters.slot_deposit += Amount::from_units(1);
-    (0..3).for_each(|index| approve_change(&mut chain, index, &change).unwrap());
-    chain.advance_blocks(1);
     let amount = chain.get_account(EXECUTOR).balance - Amount(1);
     chain.apply_action(EXECUTOR, Action::Transfer { recipient: SUBMITTER, amount });
     assert_eq!(chain.get_account(EXECUTOR).balance, Amount::ZERO);

@@ -5,15 +5,14 @@ use super::support::*;
 use crate::scheduler::Pool;
 
 const BOND: Amount = Amount::from_units(110);
-const SLOT_DEPOSIT: Amount = Amount::from_units(10);
 
 /// Creates a chain with one batch of jobs of `step_limits`, which [`WATCHER`] verifies. A core
 /// prefetches 10 blocks of work.
-fn create_chain(step_limits: &[u64]) -> (TestChain, Trace) {
+pub fn create_chain(step_limits: &[u64]) -> (TestChain, Trace) {
     create_chain_from(create_genesis(4), step_limits, &[WATCHER])
 }
 
-fn create_chain_from(
+pub fn create_chain_from(
     mut genesis: Genesis,
     step_limits: &[u64],
     verifiers: &[AccountId],
@@ -29,7 +28,7 @@ fn create_chain_from(
     (chain, trace)
 }
 
-fn list_job_ids(chain: &TestChain, worker: WorkerId) -> Vec<JobId> {
+pub fn list_job_ids(chain: &TestChain, worker: WorkerId) -> Vec<JobId> {
     chain.list_rows::<Tasks>(&worker).iter().map(|((_, job, _), _)| *job).collect()
 }
 
@@ -37,7 +36,12 @@ fn list_job_indexes(chain: &TestChain, worker: WorkerId) -> Vec<u32> {
     list_job_ids(chain, worker).iter().map(|job| job.index).collect()
 }
 
-fn register_executor(chain: &mut TestChain, account: AccountId, slot_count: u32, core_count: u32) {
+pub fn register_executor(
+    chain: &mut TestChain,
+    account: AccountId,
+    slot_count: u32,
+    core_count: u32,
+) {
     chain.apply_action(account, create_registration(Role::Executor, slot_count, core_count));
 }
 
@@ -108,16 +112,19 @@ fn the_prefetch_window_grows_with_prompt_claims_and_shrinks_with_slow_ones() {
     assert_eq!(lease_counts, [1, 2, 4, 8, 1]);
 }
 
-/// A worker starts the longest of one block's leases first.
+/// A worker starts the leases of one block in the order of their deadlines.
 #[test]
-fn a_long_job_is_not_prefetched_in_the_block_of_a_short_one() {
+fn a_long_job_that_is_prefetched_behind_a_short_one_has_the_later_deadline() {
     let (mut chain, _) = create_chain(&[1000]);
     chain.submit_batch(&[JobSpec { step_limit: 90_000, ..chain.get_row::<JobSpecs>(&JOB) }], &[]);
     register_executor(&mut chain, EXECUTOR, 2, 1);
     open_prefetch_window(&mut chain, EXECUTOR);
-    chain.advance_blocks(2);
-    let leases = [0, 1].map(|batch| chain.get_row::<Jobs>(&JobId { batch, index: 0 }).lease);
-    assert_eq!(leases.map(|lease| lease.unwrap().start_height), [1, 2]);
+    chain.advance_blocks(1);
+    let heights = chain.list_tasks(EXECUTOR).into_iter().map(|task| match task {
+        Task::Execute { late_height, .. } => late_height,
+        task => panic!("expected a lease, found {task:?}"),
+    });
+    assert_eq!(Vec::from_iter(heights), [1 + 10 + 2, 1 + 10 + 30]);
 }
 
 #[test]
@@ -144,7 +151,8 @@ fn a_verifiers_executor_gets_none_of_its_jobs_and_cannot_claim_for_it() {
 fn the_verifier_claims_first_if_no_other_executor_exists() {
     let (mut chain, trace) = create_chain(&[1000, 1000]);
     chain.add_worker(WATCHER, get_worker(0), create_registration(Role::Executor, 4, 4));
-    chain.advance_to_height(11);
+    // The ledger looks for absent executors in every fourth block.
+    chain.advance_to_height(16);
     chain.assert_refused(WATCHER, create_claim(JOB, &trace), Refusal::NotLeaseHolder);
     chain.advance_blocks(1);
     chain.apply_action(WATCHER, create_claim(JOB, &trace));
@@ -165,7 +173,7 @@ fn a_busy_executor_keeps_the_first_claim_from_the_verifier() {
 }
 
 #[test]
-fn the_verifier_claims_first_after_two_late_leases_and_each_hoarder_pays() {
+fn the_verifier_claims_first_after_two_late_leases() {
     let (mut chain, trace) = create_chain(&[1000]);
     let hoarders = [get_sybil(0), get_sybil(1)];
     hoarders.iter().for_each(|&account| register_executor(&mut chain, account, 1, 1));
@@ -185,11 +193,8 @@ fn the_verifier_claims_first_after_two_late_leases_and_each_hoarder_pays() {
     chain.apply_action(WATCHER, create_claim(JOB, &trace));
     assert!(chain.wait_for_settlement().is_verified);
     assert_eq!(chain.get_account(WATCHER).earnings, Amount::from_units(1));
-    assert_eq!(chain.get_account(hoarders[0]).penalties, Amount::ZERO);
-
-    chain.advance_to_height(70);
-    for account in hoarders.map(|account| chain.get_account(account)) {
-        assert_eq!((account.penalties, account.bonded), (Amount::from_units(2), SLOT_DEPOSIT));
+    for Account { balance, fees_paid, .. } in hoarders.map(|account| chain.get_account(account)) {
+        assert_eq!(balance + fees_paid, INITIAL_BALANCE);
     }
 }
 
@@ -198,47 +203,31 @@ fn a_late_executor_that_claims_first_earns_the_fee_and_ends_the_second_lease() {
     let (mut chain, trace) = create_chain_from(create_genesis(1), &[1000], &[]);
     [EXECUTOR, get_sybil(0)].iter().for_each(|&id| register_executor(&mut chain, id, 1, 1));
     wait_until_suspended(&mut chain, EXECUTOR);
-    assert_eq!(chain.get_account(get_sybil(0)).bonded, SLOT_DEPOSIT + BOND);
+    assert_eq!(chain.get_account(get_sybil(0)).bonded, BOND);
     chain.apply_action(EXECUTOR, create_claim(JOB, &trace));
     assert_eq!(chain.list_tasks(get_sybil(0)), []);
     chain.advance_blocks(100);
     assert_eq!(chain.get_job().lease.unwrap().account, EXECUTOR);
     let [first, second] = [EXECUTOR, get_sybil(0)].map(|id| chain.get_account(id));
-    assert_eq!((first.earnings, first.penalties), (Amount::from_units(1), Amount::ZERO));
-    assert_eq!((second.bonded, second.penalties), (SLOT_DEPOSIT, Amount::ZERO));
+    assert_eq!(first.earnings, Amount::from_units(1));
+    assert_eq!(second.bonded, Amount::ZERO);
 }
 
 #[test]
-fn a_claim_after_the_verifiers_earns_no_fee_and_counts_as_no_execution() {
+fn an_executors_claim_after_the_verifiers_equal_one_is_refused_and_costs_nothing() {
     for is_settled in [false, true] {
         let (mut chain, trace) = create_chain(&[1000]);
         register_executor(&mut chain, EXECUTOR, 1, 1);
-        chain.advance_to_height(26);
+        chain.advance_to_height(30);
         chain.apply_action(WATCHER, create_claim(JOB, &trace));
         chain.advance_blocks(if is_settled { 15 } else { 0 });
         assert_eq!(chain.get_job().settlement.is_some(), is_settled);
-        chain.apply_action(EXECUTOR, create_claim(JOB, &trace));
+        assert_eq!(chain.list_tasks(EXECUTOR), []);
+        let refusal = if is_settled { Refusal::JobSettled(JOB) } else { Refusal::Duplicate };
+        chain.assert_refused(EXECUTOR, create_claim(JOB, &trace), refusal);
         chain.advance_blocks(100);
-        let account = chain.get_account(EXECUTOR);
-        assert_eq!((account.earnings, account.penalties), (Amount::ZERO, Amount::ZERO));
+        assert_eq!(chain.get_account(EXECUTOR).balance, INITIAL_BALANCE - Amount(1));
         assert_eq!(chain.get_row::<ExecutionCounts>(&JOB), 1);
-    }
-}
-
-#[test]
-fn only_a_recent_first_lease_can_be_declined() {
-    for (age_blocks, expected) in [(10, [true, false]), (11, [false, false])] {
-        let (mut chain, _) = create_chain(&[1000]);
-        let accounts = [get_sybil(0), get_sybil(1)];
-        accounts.iter().for_each(|&account| register_executor(&mut chain, account, 1, 1));
-        chain.advance_blocks(age_blocks);
-        let are_declined = accounts.map(|account| {
-            let result = chain.submit_action(account, Action::ReleaseSlots { jobs: vec![JOB] });
-            chain.advance_blocks(1);
-            result.is_ok()
-        });
-        assert_eq!(are_declined, expected);
-        assert_eq!(accounts.map(|account| chain.get_account(account).penalties), [Amount::ZERO; 2]);
     }
 }
 
@@ -260,7 +249,11 @@ fn any_number_of_dead_watchers_costs_a_job_one_late_lease() {
         wait_until_suspended(&mut chain, live_worker);
         chain.submit_worker_action(WATCHER, live_worker, registration).unwrap();
         chain.advance_blocks(1);
-        assert_eq!((chain.height, list_job_indexes(&chain, live_worker)), (17, vec![0]));
+        let expected_height = if has_executed { 16 } else { 17 };
+        assert_eq!(
+            (chain.height, list_job_indexes(&chain, live_worker)),
+            (expected_height, vec![0])
+        );
         chain.submit_worker_action(WATCHER, live_worker, create_claim(JOB, &trace)).unwrap();
         assert!(chain.wait_for_settlement().is_verified);
         assert_eq!(chain.list_tasks(get_worker(0)), []);
@@ -287,7 +280,9 @@ fn a_failed_executor_ranks_last_and_is_late_sooner_until_it_claims_on_time() {
     let hoard_job = |chain: &mut TestChain, batch| {
         let job = JobId { batch, index: 0 };
         register_executor(chain, EXECUTOR, 1, 1);
-        wait_until_suspended(chain, EXECUTOR);
+        while chain.find_job_state(job).unwrap().schedule.runs[0].failure_count == 0 {
+            chain.advance_blocks(1);
+        }
         let Lease { start_height, deadline_height, .. } =
             chain.get_row::<Jobs>(&job).lease.unwrap();
         let late_blocks = chain.height - start_height;
@@ -298,33 +293,35 @@ fn a_failed_executor_ranks_last_and_is_late_sooner_until_it_claims_on_time() {
     let (late_blocks, expiry_blocks) = hoard_job(&mut chain, 0);
     chain.submit_batch(std::slice::from_ref(&spec), &[]);
     assert_eq!(hoard_job(&mut chain, 1), (late_blocks - 5, expiry_blocks));
-    // That claim would have been on time for any other executor.
     chain.submit_batch(std::slice::from_ref(&spec), &[]);
-    assert_eq!(hoard_job(&mut chain, 2), (late_blocks, expiry_blocks));
+    register_executor(&mut chain, EXECUTOR, 1, 1);
+    chain.advance_blocks(1);
+    chain.apply_action(EXECUTOR, create_claim(JobId { batch: 2, index: 0 }, &trace));
+    chain.submit_batch(std::slice::from_ref(&spec), &[]);
+    assert_eq!(hoard_job(&mut chain, 3), (late_blocks, expiry_blocks));
 
     [EXECUTOR, get_sybil(0)].iter().for_each(|&id| register_executor(&mut chain, id, 1, 1));
     chain.submit_batch(&[spec], &[]);
     chain.advance_blocks(1);
-    assert_eq!(list_job_ids(&chain, get_sybil(0)), [JobId { batch: 3, index: 0 }]);
+    assert_eq!(list_job_ids(&chain, get_sybil(0)), [JobId { batch: 4, index: 0 }]);
 }
 
+/// A worker cancels an execution whose task disappears.
 #[test]
-fn only_a_live_workers_expiry_doubles_the_next_lease() {
-    for (is_live, expected) in [(true, [48, 96, 192]), (false, [48; 3])] {
-        let (mut chain, _) = create_chain(&[1000]);
-        let lease_blocks = [(); 3].map(|()| {
+fn each_expiry_doubles_the_next_lease_which_a_running_executor_gets_without_a_gap() {
+    let (mut chain, _) = create_chain(&[1000]);
+    register_executor(&mut chain, EXECUTOR, 1, 1);
+    let mut lease_blocks = std::collections::BTreeSet::new();
+    for _ in 0..2000 {
+        chain.advance_blocks(1);
+        assert_eq!(list_job_ids(&chain, EXECUTOR), [JOB]);
+        let lease = chain.get_job().lease.unwrap();
+        lease_blocks.insert(lease.deadline_height - lease.start_height);
+        if chain.get_row::<Workers>(&EXECUTOR).is_suspended {
             register_executor(&mut chain, EXECUTOR, 1, 1);
-            chain.advance_blocks(1);
-            let lease = chain.get_job().lease.unwrap();
-            wait_until_suspended(&mut chain, EXECUTOR);
-            if is_live {
-                register_executor(&mut chain, EXECUTOR, 1, 1);
-            }
-            chain.advance_to_height(lease.deadline_height + 3);
-            lease.deadline_height - lease.start_height
-        });
-        assert_eq!(lease_blocks, expected);
+        }
     }
+    assert_eq!(lease_blocks, [48, 96, 192, 384, 768, 1536].into());
 }
 
 #[test]
@@ -333,13 +330,13 @@ fn an_expiry_ends_only_its_own_lease() {
     register_executor(&mut chain, EXECUTOR, 2, 2);
     chain.advance_blocks(60);
     assert_eq!(list_job_indexes(&chain, EXECUTOR), [0]);
-    assert_eq!(chain.get_account(EXECUTOR).penalties, Amount::from_units(2));
+    assert_eq!(chain.get_account(EXECUTOR).bonded, chain.get_terms().bond);
 }
 
 #[test]
 fn nobody_is_leased_a_job_whose_bond_it_cannot_fund() {
     let mut genesis = create_genesis(0);
-    genesis.balances.insert(EXECUTOR, Amount(4 * SLOT_DEPOSIT.0 + 2 * BOND.0 + 1));
+    genesis.balances.insert(EXECUTOR, Amount(2 * BOND.0 + 1));
     let (mut chain, trace) = create_chain_from(genesis, &[1000; 4], &[]);
     register_executor(&mut chain, EXECUTOR, 4, 4);
     chain.advance_blocks(1);
@@ -361,8 +358,10 @@ fn a_job_that_no_executor_can_fund_blocks_no_other() {
     let job = JobSpec { limit: Amount::from_units(1_000_000), ..chain.get_row::<JobSpecs>(&JOB) };
     chain.apply_action(SUBMITTER, Action::AbortJobs { batch: 0, first_index: 0, job_count: 2 });
     chain.submit_batch(&[job, chain.get_row::<JobSpecs>(&get_job_id(1))], &[WATCHER]);
-    chain.advance_blocks(5);
+    chain.advance_blocks(1);
     assert_eq!(list_job_ids(&chain, EXECUTOR), [JobId { batch: 1, index: 1 }]);
+    chain.apply_action(EXECUTOR, create_claim(JobId { batch: 1, index: 1 }, &trace));
+    chain.advance_blocks(16);
     chain.apply_action(WATCHER, create_claim(JobId { batch: 1, index: 0 }, &trace));
 }
 
@@ -380,7 +379,10 @@ fn a_production_executor_serves_the_owners_that_it_lists_or_the_default_ones() {
     chain.submit_batch(&[chain.get_row::<JobSpecs>(&JOB)], &[]);
     let machine_version = gerdt_vm::MACHINE_VERSION;
     let owners = [stranger].into();
-    let action = Action::RegisterExecutor { slot_count: 4, core_count: 4, machine_version, owners };
+    let action = Action::RegisterWorker(Registration {
+        owners,
+        ..Registration::new(Role::Executor, 4, 4, machine_version)
+    });
     chain.apply_action(get_sybil(0), action);
     chain.advance_blocks(1);
     assert_eq!(list_job_ids(&chain, get_sybil(0)), [JobId { batch: 1, index: 0 }]);
@@ -427,14 +429,14 @@ fn an_abort_frees_the_workers_pays_for_leases_and_spares_claimed_jobs() {
 }
 
 #[test]
-fn draining_worker_keeps_the_deposit_of_its_last_lease() {
+fn draining_worker_is_deleted_with_its_last_lease() {
     let (mut chain, trace) = create_chain(&[1000]);
     register_executor(&mut chain, EXECUTOR, 8, 2);
     chain.advance_blocks(1);
     register_executor(&mut chain, EXECUTOR, 0, 0);
     chain.submit_batch(&[chain.get_row::<JobSpecs>(&JOB)], &[]);
     chain.advance_blocks(1);
-    assert_eq!(chain.get_account(EXECUTOR).bonded, SLOT_DEPOSIT + BOND);
+    assert_eq!(chain.get_account(EXECUTOR).bonded, BOND);
     chain.assert_refused(
         EXECUTOR,
         create_registration(Role::Watcher, 1, 1),

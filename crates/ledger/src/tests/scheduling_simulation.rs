@@ -1,16 +1,17 @@
 //! Seeded random runs of an honest owner's batch beside a hostile owner and sybil executors (P6-P9).
 //!
 //! The hostile owner submits and aborts jobs that never end. Sybils take leases and then lie,
-//! decline or hoard, and the verifier runs a faulty executor of its own. `GERDT_SEED` selects the
+//! return or hoard them, and the verifier runs a faulty executor of its own. `GERDT_SEED` selects the
 //! first seed and `GERDT_SEED_COUNT` their number.
 
 use super::support::*;
 use super::{Fault, PLANTED_FAULT};
-use crate::scheduler::RunStage;
+use crate::scheduler::{LeaseStage, Run, RunLease};
+use crate::schema::Reputations;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::cmp::Ordering;
+use std::collections::BTreeMap;
 
 /// Sorts before the honest owner, so it would win every tie by key.
 const HOSTILE_OWNER: AccountId = SUBMITTER;
@@ -21,11 +22,15 @@ const CORE_COUNT: u32 = 4;
 const JOB_STEPS: u64 = 4000;
 /// A job's declared time. It may take four times as long, which is its step limit.
 const JOB_BLOCKS: u64 = 4;
-/// The load of a lease that is late, or that has taken an idle core in the current block.
-const CORE_LOAD_MS: u64 = 4000;
+/// The step limit, and the delay of the claim.
+const MAX_RUN_BLOCKS: u64 = 4 * JOB_BLOCKS + 4;
+/// The backoff after a second round of late leases.
+const BACKOFF_BLOCKS: u64 = 10;
 const RIGHT_PAYOUT: u64 = 0;
 /// Each of an honest job's turns on the honest executor's cores can follow one hostile lease.
 const MAX_DELAY_BLOCKS: u64 = 700;
+
+type Leases = BTreeMap<(JobId, WorkerId), RunLease>;
 
 struct Simulation {
     chain: TestChain,
@@ -33,8 +38,13 @@ struct Simulation {
     program: Hash,
     is_verifier_alive: bool,
     run_blocks: Vec<u64>,
-    /// The heights of the hostile and the honest owner's latest leases to executors.
-    lease_heights: [Height; 2],
+    /// The executors' leases after the previous block.
+    leases: Leases,
+    /// By account and whether the owner is honest: the rounds of late leases since its last claim,
+    /// and the height of the last round.
+    late_rounds: BTreeMap<(AccountId, bool), (u32, Height)>,
+    /// Whether the honest executor has had a final claim since its last failed lease.
+    is_executor_trusted: bool,
 }
 
 fn create_jobs(program: Hash, job_count: usize) -> Vec<JobSpec> {
@@ -68,7 +78,9 @@ impl Simulation {
             random,
             program,
             run_blocks,
-            lease_heights: [0; 2],
+            leases: BTreeMap::new(),
+            late_rounds: BTreeMap::new(),
+            is_executor_trusted: false,
         }
     }
 
@@ -95,7 +107,9 @@ impl Simulation {
             self.chain.list_rows::<Tasks>(&worker).choose(&mut self.random)
         {
             let action = match self.random.random_range(0..6) {
-                0 => Action::ReleaseSlots { jobs: vec![job] },
+                // This sybil only hoards.
+                _ if account == get_sybil(0) => return,
+                0 => create_return(&[job]),
                 1 if job.batch == HONEST_BATCH => create_job_claim(job, 7),
                 _ => return,
             };
@@ -134,36 +148,98 @@ impl Simulation {
         }
     }
 
-    /// S6: checks the hostile owner's last lease of the latest block against a waiting honest job.
-    fn find_order_violation(&mut self) -> Option<&'static str> {
-        let (mut loads_ms, old_heights) = ([0; 2], self.lease_heights);
-        let (height, mut has_hostile_lease) = (self.chain.height - 1, false);
+    fn get_executor_run(&self, id: JobId) -> Option<Run> {
+        Some(self.chain.find_job_state(id)?.schedule.runs.remove(0))
+    }
+
+    fn count_leases(&self, worker: WorkerId, is_honest: bool) -> u32 {
+        let is_counted =
+            |key: &&(JobId, _)| key.1 == worker && (key.0.batch == HONEST_BATCH) == is_honest;
+        self.leases.keys().filter(is_counted).count() as u32
+    }
+
+    /// Follows the leases of the latest block. Returns whether it has cut an honest execution short.
+    fn update_leases(&mut self) -> bool {
+        let (height, mut is_cut_short) = (self.chain.height - 1, false);
+        let mut leases = Leases::new();
         for (id, state) in self.chain.list_job_states() {
-            let index = usize::from(id.batch == HONEST_BATCH);
-            loads_ms[index] += CORE_LOAD_MS * state.list_late_leases().len() as u64;
-            match state.runs[0].stage {
-                RunStage::Assigned(lease) if lease.height == height => {
-                    // The verifier's executor cannot take an honest job, and may have been last.
-                    if lease.worker != get_worker(0) {
-                        loads_ms[index] += CORE_LOAD_MS;
-                        has_hostile_lease |= index == 0;
+            leases.extend(
+                state.schedule.runs[0].leases.iter().map(|held| ((id, held.lease.worker), *held)),
+            );
+        }
+        for (_, job) in self.chain.list_rows::<Jobs>(&HONEST_BATCH) {
+            self.is_executor_trusted |= job.settlement.is_some_and(|row| row.height == height)
+                && job.lease.is_some_and(|lease| lease.account == EXECUTOR)
+                && job.eliminated_claim_count == 0;
+        }
+        for (key @ (id, _), old) in std::mem::replace(&mut self.leases, leases) {
+            let (Lease { account, start_height, .. }, is_honest) =
+                (old.lease, id.batch == HONEST_BATCH);
+            match self.leases.get(&key).filter(|held| held.lease == old.lease) {
+                Some(held) if held.stage == LeaseStage::Late && old.stage != LeaseStage::Late => {
+                    let (count, late_height) =
+                        self.late_rounds.entry((account, is_honest)).or_default();
+                    if start_height >= *late_height {
+                        (*count, *late_height) = (*count + 1, height);
                     }
-                    self.lease_heights[index] = height;
+                    self.is_executor_trusted &= (account, is_honest) != (EXECUTOR, true);
                 }
-                RunStage::Assigned(_) => loads_ms[index] += state.get_schedule().run_ms,
-                _ => {}
+                Some(_) => {}
+                None if self.chain.get_row::<Jobs>(&id).claim_count > 0 => {
+                    self.late_rounds.remove(&(account, is_honest));
+                }
+                None => {
+                    is_cut_short |= (account, is_honest) == (EXECUTOR, true)
+                        && height < start_height + MAX_RUN_BLOCKS
+                        && self.get_executor_run(id).is_some_and(|run| run.leases.len() < 4);
+                }
             }
         }
-        let is_waiting = |(_, job): &(JobId, Job)| job.lease.is_none() && job.claim_count == 0;
-        if !has_hostile_lease || !self.chain.list_rows::<Jobs>(&HONEST_BATCH).iter().any(is_waiting)
+        is_cut_short
+    }
+
+    /// Checks the leases that the latest block has granted and ended.
+    fn find_lease_violation(&mut self) -> Option<&'static str> {
+        if self.update_leases() {
+            return Some("P8");
+        }
+        let (chain, height) = (&self.chain, self.chain.height - 1);
+        let mut has_hostile_lease = false;
+        for (&(id, worker), held) in
+            self.leases.iter().filter(|(_, held)| held.lease.start_height == height)
         {
+            let is_honest = id.batch == HONEST_BATCH;
+            has_hostile_lease |= worker == EXECUTOR && !is_honest;
+            if let Some(&(count, late_height)) =
+                self.late_rounds.get(&(held.lease.account, is_honest))
+                && (self.count_leases(worker, is_honest)
+                    > (chain.get_row::<Workers>(&worker).slot_count / 2).max(1)
+                    || (count > 1 && height < late_height + BACKOFF_BLOCKS))
+            {
+                return Some("L1: allowance");
+            }
+        }
+        let reputation = chain.find_row::<Reputations>(&(HONEST_OWNER, EXECUTOR));
+        if reputation.unwrap_or_default().halving_count > 0 {
             return None;
         }
-        match (loads_ms[0] - CORE_LOAD_MS).cmp(&loads_ms[1]) {
-            Ordering::Greater => Some("S6: load"),
-            Ordering::Equal if old_heights[0] > self.lease_heights[1] => Some("S6: wait time"),
-            _ => None,
+        let (executor, jobs) =
+            (chain.get_row::<Workers>(&EXECUTOR), chain.list_rows::<Jobs>(&HONEST_BATCH));
+        let is_kept_by_sybil = |(id, job): &(JobId, Job)| {
+            job.claim_count == 0
+                && !self.leases.contains_key(&(*id, EXECUTOR))
+                && self.get_executor_run(*id).is_some_and(|run| {
+                    run.failure_count > 0
+                        && run.list_active_leases().map(|held| held.is_trusted).eq([false])
+                })
+        };
+        let is_idle = !executor.is_suspended && executor.used_slot_count < CORE_COUNT;
+        if self.is_executor_trusted && is_idle && jobs.iter().any(is_kept_by_sybil) {
+            return Some("L1: trust");
         }
+        let is_waiting = jobs.iter().any(|(_, job)| job.lease.is_none() && job.claim_count == 0);
+        let is_unequal = self.count_leases(EXECUTOR, false) > self.count_leases(EXECUTOR, true) + 1;
+        (has_hostile_lease && is_waiting && is_unequal).then_some("S6")
     }
 
     fn find_job_violation(&self, index: usize) -> Option<&'static str> {
@@ -187,24 +263,18 @@ impl Simulation {
     fn find_violation(mut self) -> Option<&'static str> {
         for _ in 0..3000 {
             self.chain.advance_blocks(1);
-            // The combined fault tests the check of P6, which an order violation would precede.
-            if !Fault::SharesIgnoreLoadAndWaitTime.is_planted()
-                && let Some(rule) = self.find_order_violation()
+            // The combined fault tests the check of P6, which another violation would precede.
+            if let Some(rule) = self.find_lease_violation()
+                && !Fault::SharesIgnoreLoadAndWaitTime.is_planted()
             {
                 return Some(rule);
             }
             self.act_as_hostile_owner();
             self.act_as_sybils();
             self.act_as_honest_parties();
-            let penalties = self.chain.list_rows::<Penalties>(&EXECUTOR);
-            let is_penalty_held = |index| {
-                let state = self.chain.find_job_state(get_job_id(index));
-                let penalty = state.and_then(|state| state.overrun?.held_penalty);
-                penalty.is_some_and(|penalty| penalty.account == EXECUTOR)
-            };
-            if penalties.iter().any(|((_, _, job), _)| job.batch == HONEST_BATCH)
-                || (0..JOB_COUNT).any(is_penalty_held)
-            {
+            let Account { balance, bonded, earnings, .. } = self.chain.get_account(EXECUTOR);
+            // The fee of its first registration.
+            if balance + bonded - earnings != INITIAL_BALANCE - Amount(1) {
                 return Some("P8");
             } else if let Some(property) =
                 (0..JOB_COUNT).find_map(|index| self.find_job_violation(index))
@@ -234,8 +304,9 @@ fn hostile_owner_and_executors_violate_no_property() {
 #[test]
 fn hostile_owner_and_executors_find_each_planted_fault() {
     for (fault, expected) in [
-        (Fault::SharesIgnoreLoad, "S6: load"),
-        (Fault::SharesIgnoreWaitTime, "S6: wait time"),
+        (Fault::SharesIgnoreLoad, "S6"),
+        (Fault::LatenessKeepsAllowance, "L1: allowance"),
+        (Fault::SybilsKeepJobs, "L1: trust"),
         (Fault::SharesIgnoreLoadAndWaitTime, "P6"),
         (Fault::WindowIgnoresQueue, "P7"),
         (Fault::LateLeaseExpires, "P8"),

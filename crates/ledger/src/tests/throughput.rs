@@ -295,9 +295,9 @@ fn store_and_memory_agree_after_a_night() {
     }
     let encodings = chain.list_rows::<Encodings>(&());
     assert_eq!(encodings.iter().filter(|row| row.1.stored_height.is_some()).count(), job_count);
-    // A mispredicted state or a row per timer would break no other test.
+    // A needless write or a row per timer would break no other test.
     if chain.height < chain.genesis.parameters.retention_blocks {
-        for (table_id, max_count) in [(JobStates::ID, 3), (Timers::ID, 2), (AccountClaims::ID, 0)] {
+        for (table_id, max_count) in [(JobStates::ID, 7), (Timers::ID, 2), (AccountClaims::ID, 0)] {
             let write_count = store.counts.0[usize::from(table_id)][Counter::Writes as usize].get();
             assert!(write_count <= max_count * job_count, "table {table_id}: {write_count} writes");
         }

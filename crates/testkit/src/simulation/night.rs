@@ -7,6 +7,7 @@ use super::{Scenario, Violation, machine::Machine};
 use gerdt_client::{compute_shard_commitment, encode_result};
 use gerdt_engine::{Cancellation, Engine, Execution, JobDefinition, LoadedProgram, SnapshotCache};
 use gerdt_store::Snapshot;
+use gerdt_types::Registration;
 use gerdt_types::limits::MAX_TRANSACTION_LIFETIME_BLOCKS;
 use gerdt_types::storage::{EncodingNumber, Shard, ShardCommitment};
 use gerdt_types::tables::{Batches, Claims, Encodings, GameTasks, Jobs, Programs, Tasks, Workers};
@@ -107,8 +108,12 @@ impl Night {
             let worker = key.get_public_key();
             if state.get_row::<Workers>(&worker)?.is_none_or(|worker| worker.is_suspended) {
                 let (slot_count, core_count, machine_version) = (8, 8, 1);
-                let action =
-                    Action::RegisterWorker { role, slot_count, core_count, machine_version };
+                let action = Action::RegisterWorker(Registration::new(
+                    role,
+                    slot_count,
+                    core_count,
+                    machine_version,
+                ));
                 actions.push((key, action));
             }
             for ((_, job, _), task) in state.scan_rows::<Tasks>(&worker, usize::MAX)? {

@@ -14,7 +14,8 @@ pub const MAX_UNPAID_WORK_US: u64 = 32_768;
 /// The second half of that limit is only for groups whose refusals have taken less than this.
 const MAX_GROUP_WORK_US: u64 = 256;
 
-/// An unchecked `ReleaseSlots` would hold the `claim` watermark, and so every lease deadline.
+/// An unchecked release or return would hold the `claim` watermark, and so every lease deadline.
+/// Its refusal reads one lease.
 fn is_budgeted(entry: &Entry) -> bool {
     entry.is_deferrable() && entry.verdict.lane != Lane::Claim
 }

@@ -99,12 +99,12 @@ pub fn sign_lease_setup(genesis: &Genesis) -> [Transaction; 4] {
         jobs_digest: program,
         verifiers: Vec::new(),
     };
-    let registration = Action::RegisterWorker {
-        role: Role::Executor,
-        slot_count: JOB_COUNT,
-        core_count: JOB_COUNT,
+    let registration = Action::RegisterWorker(Registration::new(
+        Role::Executor,
+        JOB_COUNT,
+        JOB_COUNT,
         machine_version,
-    };
+    ));
     let actions = [
         (SUBMITTER, Action::UploadProgram { program, chunk_index: 0, chunk_count: 1, bytes }),
         (SUBMITTER, Action::CreateBatch(batch)),

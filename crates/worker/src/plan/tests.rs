@@ -23,7 +23,15 @@ fn create_task_id(index: u32) -> TaskId {
 }
 
 fn create_lease(assigned_height: Height, is_claimable: bool, leading_trace: Option<Hash>) -> Task {
-    Task::Execute { assigned_height, is_claimable, occupies_slot: true, leading_trace }
+    let (late_height, declared_ms) = (assigned_height + 1000, 40_000);
+    Task::Execute {
+        assigned_height,
+        late_height,
+        declared_ms,
+        is_claimable,
+        occupies_slot: true,
+        leading_trace,
+    }
 }
 
 fn create_trace() -> Box<Trace> {
@@ -52,7 +60,8 @@ fn create_view(tasks: impl IntoIterator<Item = Task>) -> View {
         backlog_steps: 0,
         last_lease_height: 0,
         is_suspended: false,
-        deposit: Amount(0),
+        registration_height: 0,
+        is_shared: false,
     });
     view.replace_tasks((0..).map(create_task_id).zip(tasks));
     for &(job, _) in view.tasks.keys() {
@@ -87,45 +96,74 @@ fn restarted_worker_claims_nothing_before_its_registration_is_accepted() {
     assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::Registration));
 }
 
-#[test]
-fn watcher_registers_an_extra_core_while_its_challenge_is_pending() {
-    let mut view = create_view([create_lease(1, true, Some(Hash([9; 32])))]);
-    finish_execution(&mut view, 0);
-    let extended = Capacity { slot_count: 17, core_count: 2, ..CAPACITY };
-    for (attempt, registered_core_count, expected) in [
-        (RESEND_ATTEMPT, Some(1), None),
-        (CHALLENGE_ATTEMPT, None, None),
-        (CHALLENGE_ATTEMPT, Some(1), Some(Effect::Register(extended))),
-        (CHALLENGE_ATTEMPT, Some(2), None),
-    ] {
-        get_task_mut(&mut view, 0).last_send = Some(view.create_send_record(attempt));
-        view.registered_core_count = registered_core_count;
-        assert_eq!(plan_registration(&view), expected);
-        if expected.is_some() {
-            view.start_registration();
-            view.finish_registration(true);
-        }
-    }
-    view.replace_tasks([]);
-    assert_eq!(plan_registration(&view), Some(Effect::Register(CAPACITY)));
+/// Returns the view of a worker that runs the first of `lease_count` leases. All are overdue at 963.
+fn create_busy_view(lease_count: u32) -> View {
+    let mut view = create_view((0..lease_count).map(|_| create_lease(1, true, None)));
+    view.tasks.values_mut().for_each(|state| state.progress = Progress::Running);
+    view.worker.as_mut().unwrap().used_slot_count = lease_count;
+    view.now = view.read_time;
+    view
 }
 
-/// The second lease replaces the first, so the core count does not change.
+fn create_return(indexes: std::ops::Range<u32>, observed_height: Height) -> Vec<Effect> {
+    let tasks = Vec::from_iter(indexes.map(create_task_id));
+    let action =
+        Action::ReturnLeases { jobs: tasks.iter().map(|id| id.0).collect(), observed_height };
+    vec![Effect::Send { tasks, action, attempt: 0 }]
+}
+
 #[test]
-fn watcher_lists_each_pending_lease_until_a_registration_is_accepted() {
-    let (mut view, id) = (create_view([]), create_task_id(0));
-    view.registered_core_count = Some(2);
-    for height in [1, 50] {
-        view.replace_tasks([(id, create_lease(height, true, Some(Hash([9; 32]))))]);
-        assert_eq!(view.list_unreported_jobs(), []);
-        get_task_mut(&mut view, 0).last_send = Some(view.create_send_record(CHALLENGE_ATTEMPT));
-        for is_accepted in [false, true] {
-            assert!(plan_registration(&view).is_some());
-            assert_eq!(view.start_registration(), [id.0]);
-            view.finish_registration(is_accepted);
-        }
-        assert_eq!(plan_registration(&view), None);
+fn worker_renews_its_registration_once_before_a_lease_is_late() {
+    let mut view = create_busy_view(1);
+    view.now += view.block_interval * 962;
+    assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::Computation));
+    view.now += view.block_interval;
+    assert_eq!(plan_actions(&view), WorkerPlan::Act(vec![Effect::Refresh]));
+    (view.height, view.read_time) = (963, view.now);
+    assert_eq!(plan_actions(&view), WorkerPlan::Act(vec![Effect::Register(CAPACITY)]));
+    (view.height, view.worker.as_mut().unwrap().registration_height) = (2000, 965);
+    assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::Computation));
+}
+
+/// The renewal interval is 38 blocks, or 15.2 s.
+#[test]
+fn worker_reports_its_measured_time_only_if_that_is_large_and_free() {
+    for (correction_ms, height, lease_count, expected) in [
+        (15_200, 38, 1, true),
+        (15_199, 38, 1, false),
+        (15_200, 37, 1, false),
+        (15_200, 38, 0, false),
+    ] {
+        let mut view = create_busy_view(lease_count);
+        (view.correction_ms, view.height) = (correction_ms, height);
+        assert_eq!(plan_registration(&view).is_some(), expected);
     }
+}
+
+#[test]
+fn shared_worker_returns_the_overdue_leases_that_it_has_not_started() {
+    for (is_shared, height, expected) in
+        [(true, 963, create_return(1..3, 963)), (true, 962, vec![]), (false, 963, vec![])]
+    {
+        let mut view = create_busy_view(3);
+        (view.worker.as_mut().unwrap().is_shared, view.height) = (is_shared, height);
+        assert_eq!(plan_return(&view), expected);
+    }
+}
+
+/// Each lease is declared as 100 blocks.
+#[test]
+fn drain_with_a_timeout_returns_the_leases_that_would_outlast_it() {
+    let mut view = create_busy_view(2);
+    view.drain_deadline = Some(view.now + view.block_interval * 109);
+    assert_eq!(plan_return(&view), create_return(0..2, 0));
+    view.drain_deadline = Some(view.now + view.block_interval * 110);
+    assert_eq!(plan_return(&view), []);
+    finish_execution(&mut view, 0);
+    view.now += view.block_interval * 102;
+    assert_eq!(plan_return(&view), create_return(1..2, 0));
+    view.now += view.block_interval * 8;
+    assert_eq!(plan_actions(&view), WorkerPlan::Finished);
 }
 
 #[test]
@@ -303,6 +341,8 @@ fn watcher_far_ahead_of_the_executors_releases_only_expiring_slots() {
     {
         let released = Task::Execute {
             assigned_height: 1,
+            late_height: 1000,
+            declared_ms: 1,
             is_claimable: false,
             occupies_slot: false,
             leading_trace: None,
@@ -312,8 +352,8 @@ fn watcher_far_ahead_of_the_executors_releases_only_expiring_slots() {
         );
         view.capacity = Some(Capacity { slot_count: 1, ..CAPACITY });
         (0..=released_count).for_each(|index| finish_execution(&mut view, index as _));
-        view.height = if is_expiring { view.base_lease_blocks / 2 } else { 1 };
-        assert_eq!(plan_slot_release(&view).is_some(), expected);
+        view.height = if is_expiring { 2 * view.renewal_blocks } else { 1 };
+        assert_eq!(plan_slot_release(&view).len(), usize::from(expected));
     }
 }
 
@@ -322,7 +362,7 @@ fn busy_watcher_releases_a_slot_before_its_lease_expires() {
     let mut view = create_view(vec![create_lease(1, false, None); 8]);
     view.tasks.values_mut().for_each(|state| state.progress = Progress::Running);
     finish_execution(&mut view, 0);
-    view.height = view.base_lease_blocks / 2;
+    view.height = 2 * view.renewal_blocks;
     let tasks = vec![create_task_id(0)];
     let action = Action::ReleaseSlots { jobs: vec![tasks[0].0] };
     assert_eq!(
@@ -336,8 +376,8 @@ fn update_keeps_a_finished_execution_and_cancels_a_deleted_one() {
     let mut view = create_view(vec![create_lease(1, false, None); 2]);
     finish_execution(&mut view, 0);
     get_task_mut(&mut view, 1).progress = Progress::Running;
-    let cancelled_ids = view.replace_tasks([(create_task_id(0), create_lease(1, true, None))]);
-    assert_eq!(cancelled_ids, [create_task_id(1)]);
+    let cancelled_tasks = view.replace_tasks([(create_task_id(0), create_lease(1, true, None))]);
+    assert_eq!(cancelled_tasks, [(create_task_id(1), create_lease(1, false, None))]);
     assert_eq!(view.specs.len(), 1);
     assert_eq!(plan_actions(&view), create_claim_plan(TraceReference::Full(create_trace()), 0));
 }
@@ -353,15 +393,6 @@ fn drain_deregisters_then_waits_for_the_last_task() {
     assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::Computation));
     view.replace_tasks([]);
     assert_eq!(plan_actions(&view), WorkerPlan::Finished);
-}
-
-#[test]
-fn draining_worker_claims_after_an_activation() {
-    let mut view = create_view([create_lease(1, true, None)]);
-    finish_execution(&mut view, 0);
-    view.worker.as_mut().unwrap().slot_count = 0;
-    (view.is_draining, view.registration_height) = (true, None);
-    assert_eq!(plan_actions(&view), create_claim_plan(TraceReference::Full(create_trace()), 0));
 }
 
 #[test]

@@ -39,7 +39,14 @@ fn insert_data(runtime: &WorkerRuntime, index: u32) -> Arc<SharedData> {
 }
 
 fn create_lease(assigned_height: u64) -> Task {
-    Task::Execute { assigned_height, is_claimable: true, occupies_slot: true, leading_trace: None }
+    Task::Execute {
+        assigned_height,
+        late_height: 0,
+        declared_ms: 0,
+        is_claimable: true,
+        occupies_slot: true,
+        leading_trace: None,
+    }
 }
 
 async fn run_job(

@@ -60,7 +60,7 @@ async fn the_files_of_overtaken_jobs_do_not_stop_the_prefetch() {
     // The programs of the first 64 jobs hold all permits of the prefetch.
     let fixture = slow_jobs::submit_jobs([Some(slow_jobs::ENDLESS_STEP_COUNT); 70]).await;
     let (role, machine_version) = (Role::Executor, gerdt_vm::MACHINE_VERSION);
-    let action = Action::RegisterWorker { role, slot_count: 256, core_count: 256, machine_version };
+    let action = Action::RegisterWorker(Registration::new(role, 256, 256, machine_version));
     fixture.apply_actions(EXECUTOR, [action]);
     fixture.claim_payout(JobId { index: 68, ..JOB }, 42);
     // Its window assumes one block for each earlier job.

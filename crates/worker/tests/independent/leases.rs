@@ -41,7 +41,7 @@ async fn start_executor(
     let task = tokio::spawn(async move {
         tokio::join!(runtime.pool.run_work(move_priority, run_move), run_executor(runtime.clone()));
     });
-    fixture.include_next(|action| matches!(action, Action::RegisterWorker { .. })).await;
+    fixture.include_next(|action| matches!(action, Action::RegisterWorker(_))).await;
     (AbortOnDropHandle::new(task), run_count)
 }
 
@@ -73,7 +73,7 @@ async fn a_late_lease_has_the_whole_core_until_it_ends() {
         chain.lock().produce_block();
     }
     // The lease stays late when the worker has registered again.
-    fixture.include_next(|action| matches!(action, Action::RegisterWorker { .. })).await;
+    fixture.include_next(|action| matches!(action, Action::RegisterWorker(_))).await;
 
     let get_count = || run_count.load(Ordering::Relaxed);
     let wait_for_pause = async {

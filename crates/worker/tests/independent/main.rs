@@ -100,8 +100,7 @@ impl Fixture {
         let fixture = Self { network, directory, elf: elf.clone() };
         fixture.apply_actions(OWNER, [create_upload(elf).1]);
         let (role, machine_version) = (Role::Executor, gerdt_vm::MACHINE_VERSION);
-        let action =
-            Action::RegisterWorker { role, slot_count: 16, core_count: 16, machine_version };
+        let action = Action::RegisterWorker(Registration::new(role, 16, 16, machine_version));
         fixture.apply_actions(EXECUTOR, [action]);
         fixture
     }

@@ -153,12 +153,12 @@ async fn assert_backlog_leaves_reserve(is_last_job_readable: bool) {
     const JOB_COUNT: u32 = 200;
     let (fixture, _) = start_chain(1100).await;
     let chain = &fixture.network.chain;
-    let registration = Action::RegisterWorker {
-        role: Role::Executor,
-        slot_count: 256,
-        core_count: 256,
-        machine_version: gerdt_vm::MACHINE_VERSION,
-    };
+    let registration = Action::RegisterWorker(Registration::new(
+        Role::Executor,
+        256,
+        256,
+        gerdt_vm::MACHINE_VERSION,
+    ));
     fixture.apply_actions(EXECUTOR, [registration]);
     fixture.submit_batches(0..1, JOB_COUNT + 1, SELECTED_BENEFICIARY);
     let jobs = Vec::from_iter((0..JOB_COUNT).map(|index| JobId { index, ..JOB }));

@@ -161,7 +161,7 @@ async fn successive_short_late_jobs_do_not_starve_a_claimed_slow_job() {
     const JOB_COUNT: u32 = 255;
     let fixture = submit_jobs([Some(1 << 33)]).await;
     let (role, machine_version) = (Role::Executor, gerdt_vm::MACHINE_VERSION);
-    let action = Action::RegisterWorker { role, slot_count: 256, core_count: 256, machine_version };
+    let action = Action::RegisterWorker(Registration::new(role, 256, 256, machine_version));
     fixture.apply_actions(EXECUTOR, [action]);
     // Together they have four times the steps of `JOB`.
     let (program, step_limit) = (hash_program(&build_elf(&[jal(ZERO, 0)], &[])), 1 << 27);

@@ -6,11 +6,8 @@ use tokio::{sync::watch, time::timeout};
 
 /// Returns a client of a new mock validator, and the transactions that it has received. Unless
 /// `admission` is a refusal, the validator answers no query after its first transaction.
-async fn start_validator(
-    protocol_version: u32,
-    admission: Admission,
-) -> (Client, watch::Receiver<Vec<Transaction>>) {
-    let genesis = Genesis { protocol_version, ..create_genesis(1, 1000) };
+async fn start_validator(admission: Admission) -> (Client, watch::Receiver<Vec<Transaction>>) {
+    let genesis = create_genesis(1, 1000);
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let validator_urls = vec![format!("http://{}", listener.local_addr().unwrap())];
     let options = ClientOptions {
@@ -41,7 +38,7 @@ async fn start_validator(
 async fn run_executor(
     client: Client,
     owners: &[AccountId],
-    drain_request: impl Future<Output = ()> + Send,
+    drain_request: impl Future<Output = Option<Duration>> + Send,
 ) -> Result<(), WorkerError> {
     let runtime = WorkerRuntime::new(client, Default::default(), NonZeroUsize::MIN, 0);
     let owners = owners.iter().copied().collect();
@@ -53,9 +50,9 @@ async fn run_executor(
 
 #[tokio::test]
 async fn a_drain_waits_for_the_outcome_of_a_registration() {
-    let (client, mut transactions) = start_validator(PROTOCOL_VERSION, Admission::Pending).await;
+    let (client, mut transactions) = start_validator(Admission::Pending).await;
     let transactions = tokio::select! {
-        result = run_executor(client, &[], async {}) => panic!("the drain ended with {result:?}"),
+        result = run_executor(client, &[], async { None }) => panic!("the drain ended with {result:?}"),
         list = transactions.wait_for(|list| list.len() >= 3) => list.unwrap().clone(),
     };
     assert!(transactions.iter().all(|transaction| *transaction == transactions[0]));

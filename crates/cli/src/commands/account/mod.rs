@@ -39,7 +39,7 @@ pub enum Command {
     RevokeWorker {
         #[command(flatten)]
         workers: KeyArguments,
-        /// Revoke a key that still has tasks; each of its leases then costs the lease penalty
+        /// Revoke a key that still has tasks; its leases then become late
         #[arg(long)]
         force: bool,
     },

@@ -32,6 +32,7 @@ struct WorkerRow {
     backlog_steps: u64,
     /// Leases, dispute moves, start states and uploads that the ledger awaits.
     task_count: usize,
+    /// Always zero: a slot locks no funds.
     deposit: Amount,
 }
 
@@ -53,7 +54,7 @@ impl WorkerRow {
             lease_count: record.map_or(0, |record| record.used_slot_count),
             backlog_steps: record.map_or(0, |record| record.backlog_steps),
             task_count,
-            deposit: record.map_or(Amount::ZERO, |record| record.deposit),
+            deposit: Amount::ZERO,
         }
     }
 }

@@ -174,7 +174,10 @@ impl Model for LedgerModel {
                 has_evidence(state, |evidence| *evidence == Evidence::JobReplay)
             }),
             Property::<Self>::sometimes("expired lease", |_, state| {
-                state.chain.get_account(EXECUTOR).penalties > Amount::ZERO
+                state
+                    .chain
+                    .find_job_state(JOB)
+                    .is_some_and(|job| job.schedule.runs[0].expiry_count > 0)
             }),
         ]
     }

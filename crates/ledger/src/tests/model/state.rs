@@ -1,6 +1,5 @@
 //! A state of the model, and which states count as equal.
 
-use crate::scheduler::RunStage;
 use crate::schema::*;
 use crate::tests::support::*;
 
@@ -52,7 +51,7 @@ impl ModelState {
             is_challenged,
         )));
         bytes.extend(encode(&(
-            state.is_claimable,
+            state.schedule.is_claimable,
             state.leader,
             state.is_window_expired,
             state.is_window_closed(),
@@ -63,7 +62,13 @@ impl ModelState {
             state.admission.extension_count,
             &state.certificates,
         )));
-        bytes.extend(state.runs.iter().map(|run| u8::from(run.stage == RunStage::Queued)));
+        bytes.extend(
+            state
+                .schedule
+                .runs
+                .iter()
+                .map(|run| u8::from(run.is_needed && run.list_active_leases().count() == 0)),
+        );
 
         let lane_heights =
             chain.find_row::<LaneHeights>(&()).unwrap_or_else(|| [(); 4].map(|()| vec![0; 4]));
@@ -73,11 +78,7 @@ impl ModelState {
             bytes.extend(heights.map(|&height| u8::from(height > deadline)));
         };
         let earliest_close_height = job.window_deadline_height.unwrap_or(0);
-        append_deadline(
-            vec![u8::from(state.get_schedule().is_unserved)],
-            earliest_close_height,
-            &[],
-        );
+        append_deadline(vec![u8::from(state.schedule.is_unserved)], earliest_close_height, &[]);
         for timer in chain.list_timers() {
             append_deadline(encode(&timer.event), timer.height, timer.queue.get_lanes());
         }

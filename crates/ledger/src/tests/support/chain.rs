@@ -151,7 +151,6 @@ impl TestChain {
         let mut executor = BlockExecutor::new(&self.genesis, &state, self.height).unwrap();
         state.reset_time();
         let result = executor.apply_transaction(transaction, &id).unwrap();
-        executor.ledger.queue_changed_groups().unwrap();
         let changes = executor.ledger.into_changes();
         let time_us = state.compute_time_us(&changes);
         (result, changes, time_us)
@@ -170,23 +169,7 @@ impl TestChain {
                 "{actual_us} µs exceed the {expected_us} µs in cost.rs: {action:?}"
             );
         }
-        let (account, action) = (transaction.body.get_account(), &transaction.body.action);
-        let expected_reclaimed = match (action, &result) {
-            (Action::Claim { job, trace, .. }, Ok(Classification { reserved_funds, .. })) => {
-                self.assert_claim_posts_bond(account, *job, trace, *reserved_funds)
-            }
-            _ => None,
-        };
-        let locked_bonds = action.get_job().map(|id| (id, self.list_locked_bonds(id)));
         commit_changes(&mut self.state, changes);
-        if let Some((id, expected)) = locked_bonds {
-            self.assert_locked_bonds(id, &expected);
-            // A settlement releases bonds.
-            if expected_reclaimed.is_some() && !self.get_row::<Jobs>(&id).has_ended() {
-                let sums = self.find_row::<ConfirmationBonds>(&account);
-                assert_eq!(Some(sums.unwrap_or_default().reclaimed), expected_reclaimed);
-            }
-        }
         result
     }
 
@@ -327,9 +310,7 @@ impl TestChain {
     }
 
     pub fn find_job_state(&self, id: JobId) -> Option<JobState> {
-        let ledger = Ledger::new(&self.genesis, &self.state, self.height).unwrap();
-        let stored = self.find_row::<JobStates>(&id)?;
-        Some(ledger.restore_job_state(id, &self.get_row::<Jobs>(&id), stored).unwrap())
+        self.find_row::<JobStates>(&id)
     }
 
     #[track_caller]
@@ -338,11 +319,7 @@ impl TestChain {
     }
 
     pub fn list_job_states(&self) -> Vec<(JobId, JobState)> {
-        let ledger = Ledger::new(&self.genesis, &self.state, self.height).unwrap();
-        let restore_state = |(id, stored)| {
-            (id, ledger.restore_job_state(id, &self.get_row::<Jobs>(&id), stored).unwrap())
-        };
-        self.list_rows::<JobStates>(&()).into_iter().map(restore_state).collect()
+        self.list_rows::<JobStates>(&())
     }
 
     pub fn get_job(&self) -> Job {

@@ -1,10 +1,7 @@
 //! What must hold after every block.
 
 use super::*;
-use crate::scheduler::{
-    Pool, RunStage,
-    index::{Slot, WorkerGroup},
-};
+use crate::scheduler::Pool;
 use crate::schema::*;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,8 +13,7 @@ impl TestChain {
         let unsettled: BTreeSet<_> =
             jobs.iter().filter(|(_, job)| !job.has_ended()).map(|(id, _)| *id).collect();
         self.assert_escrow(&unsettled);
-        self.assert_slots();
-        self.assert_scheduler_loads(&unsettled);
+        self.assert_lease_invariants(&unsettled);
         jobs.iter().for_each(|(id, job)| self.assert_verifiers_cover_result(*id, job));
         let states = self.list_job_states();
         if states.iter().all(|(id, state)| unsettled.contains(id) || state.review.is_none()) {
@@ -48,8 +44,8 @@ impl TestChain {
         if settlement.outcome.result_bytes == 0 {
             return assert_eq!(self.find_row::<ResultRuns>(&id), None);
         }
-        let runs = self.find_job_state(id).map_or(Vec::new(), |state| state.runs);
-        let open_runs = runs.iter().filter(|run| run.stage != RunStage::Idle);
+        let runs = self.find_job_state(id).map_or(Vec::new(), |state| state.schedule.runs);
+        let open_runs = runs.iter().filter(|run| run.is_needed);
         let pools = Vec::from_iter(open_runs.map(|run| run.pool));
         assert!(!pools.contains(&Pool::Executors));
         assert_eq!(self.find_row::<ResultRuns>(&id).is_none(), pools.is_empty());
@@ -107,109 +103,8 @@ impl TestChain {
         }
     }
 
-    fn assert_slots(&self) {
-        for (id, worker) in self.list_rows::<Workers>(&()) {
-            let tasks = self.list_tasks(id).into_iter();
-            let expected =
-                tasks.filter(|task| matches!(task, Task::Execute { occupies_slot: true, .. }));
-            assert_eq!(worker.used_slot_count as usize, expected.count());
-            assert_eq!(worker.used_slot_count == 0, worker.backlog_steps == 0);
-        }
-    }
-
-    /// Checks the sums and indexes  against the jobs and workers.
-    fn assert_scheduler_loads(&self, unsettled: &BTreeSet<JobId>) {
-        let (mut outstanding_ms, mut backlogs_ms) = (BTreeMap::new(), BTreeMap::<_, u64>::new());
-        let mut leasing_shares = BTreeSet::new();
-        for (id, state) in self.list_job_states() {
-            let schedule = &state.schedule;
-            if unsettled.contains(&id) {
-                *outstanding_ms.entry(schedule.owner).or_default() += state.admission.check_ms;
-            }
-            for Slot { run_index: index, worker, .. } in state.list_slots(schedule) {
-                *backlogs_ms.entry(worker).or_default() += schedule.run_ms;
-                leasing_shares.insert((state.runs[index].pool, schedule.owner));
-                let account = self.get_row::<Workers>(&worker).account;
-                assert!(index > 0 || !state.is_verifier(account), "a verifier executes job {id}");
-            }
-        }
-        assert_eq!(self.list_rows::<OutstandingWork>(&()), Vec::from_iter(outstanding_ms));
-        let shares = self.list_rows::<Shares>(&()).into_iter().filter(|row| row.1.load_ms > 0);
-        assert!(shares.map(|row| row.0).eq(leasing_shares));
-        for (id, state) in self.list_rows::<WorkerStates>(&()) {
-            assert_eq!(state.backlog_ms, backlogs_ms.remove(&id).unwrap_or_default());
-        }
-        for (id, ()) in self.list_rows::<FundedPriorities>(&()) {
-            assert!(id.0 != Pool::Executors && self.find_row::<ShareWaitStarts>(&id).is_some());
-        }
-        self.assert_unfunded_loads();
-        self.assert_worker_ranks();
-    }
-
-    fn assert_unfunded_loads(&self) {
-        let mut loads_ms = BTreeMap::<_, u64>::new();
-        for ((id, worker), ()) in self.list_rows::<UnfundedLeases>(&()) {
-            let state = self.get_job_state(id);
-            let late = state.list_late_leases().iter().find(|late| late.lease.worker == worker);
-            let (run, load_ms) = match late {
-                Some(late) => (&state.runs[usize::from(late.run_index)], 4000),
-                None => (
-                    state
-                        .runs
-                        .iter()
-                        .find(|run| run.stage.get_slot_owner() == Some(worker))
-                        .unwrap(),
-                    state.get_schedule().run_ms.clamp(250, 4000),
-                ),
-            };
-            assert!(run.pool != Pool::Executors);
-            *loads_ms.entry((run.pool, state.get_schedule().owner)).or_default() += load_ms;
-        }
-        assert!(
-            loads_ms.iter().all(|(id, load_ms)| *load_ms <= self.get_row::<Shares>(id).load_ms)
-        );
-        assert!(loads_ms == BTreeMap::from_iter(self.list_rows::<UnfundedLoads>(&())));
-    }
-
-    pub fn assert_worker_ranks(&self) {
-        let ledger = crate::ledger::Ledger::new(&self.genesis, &self.state, self.height).unwrap();
-        let mut rank_rows = Vec::new();
-        for (id, state) in self.list_rows::<WorkerStates>(&()) {
-            let worker = self.get_row::<Workers>(&id);
-            if let Some(rank) = ledger.compute_worker_rank(&worker, &state) {
-                let groups = WorkerGroup::list_groups(&worker, &state).into_iter();
-                rank_rows.extend(
-                    groups.map(|group| (RankedWorkers::encode_key(&(group, rank, id)), Vec::new())),
-                );
-            }
-        }
-        rank_rows.sort();
-        let range = RankedWorkers::get_prefix_range(&());
-        assert_eq!(self.state.scan_bytes(&range, usize::MAX).unwrap(), rank_rows);
-    }
-
     fn assert_bonds(&self, unsettled: &BTreeSet<JobId>) {
-        let mut expected = BTreeMap::<AccountId, Amount>::new();
-        for (_, worker) in self.list_rows::<Workers>(&()) {
-            *expected.entry(worker.account).or_default() += worker.deposit;
-        }
-        let deposits = expected.clone().into_iter().filter(|(_, sum)| *sum > Amount::ZERO);
-        assert_eq!(self.list_rows::<AccountDeposits>(&()), Vec::from_iter(deposits));
-        for (id, state) in self.list_job_states() {
-            if let Some(penalty) = state.overrun.and_then(|state| state.held_penalty) {
-                assert!(unsettled.contains(&id));
-                if penalty.is_bonded {
-                    *expected.entry(penalty.account).or_default() += penalty.amount;
-                }
-            }
-            let (schedule, Some(lease)) = (state.schedule, self.get_row::<Jobs>(&id).lease) else {
-                continue;
-            };
-            *expected.entry(lease.account).or_default() += schedule.reserved_bond;
-            for late in schedule.late_leases {
-                *expected.entry(late.lease.account).or_default() += late.reserved_bond;
-            }
-        }
+        let mut expected = self.sum_lease_bonds();
         for ((id, _), claim) in self.list_rows::<Claims>(&()) {
             if unsettled.contains(&id) && claim.eliminated_by.is_none() {
                 *expected.entry(claim.account).or_default() += claim.bond;
@@ -249,12 +144,6 @@ impl TestChain {
         for (id, sums) in self.list_rows::<ConfirmationBonds>(&()) {
             if sums.reclaimed > Amount::ZERO {
                 *expected.entry(id).or_default() += u128::from(sums.reclaimed.0);
-            }
-        }
-        for (_, state) in self.list_job_states() {
-            let penalty = state.overrun.and_then(|state| state.held_penalty);
-            if let Some(penalty) = penalty.filter(|penalty| !penalty.is_bonded) {
-                *expected.entry(penalty.account).or_default() += u128::from(penalty.amount.0);
             }
         }
         assert_eq!(self.list_rows::<Liens>(&()), Vec::from_iter(expected));
@@ -302,112 +191,6 @@ impl TestChain {
         is_resolved
     }
 
-    /// S8: returns the bond that each reclaimable claim of the job `id` keeps if it is locked now.
-    pub fn list_locked_bonds(&self, id: JobId) -> Vec<(ClaimIndex, Amount)> {
-        let Some(state) = self.find_job_state(id) else { return Vec::new() };
-        if self.get_row::<Jobs>(&id).has_ended() || !self.has_reclaimable_bonds(id) {
-            return Vec::new();
-        }
-
-        let indexes = state.get_verifier_runs().iter().filter_map(|run| run.claim);
-        Vec::from_iter(indexes.map(|index| {
-            let Claim { account, bond, .. } = self.get_row::<Claims>(&(id, index));
-            match self.find_row::<ConfirmationBonds>(&account) {
-                Some(sums) if index > 0 => (index, bond.min(sums.posted)),
-                _ => (index, bond),
-            }
-        }))
-    }
-
-    /// S8: compares the claims of the job `id` with an earlier result of `list_locked_bonds`.
-    pub fn assert_locked_bonds(&self, id: JobId, expected: &[(ClaimIndex, Amount)]) {
-        for &(index, bond) in expected {
-            if !self.get_row::<Jobs>(&id).has_ended() && !self.has_reclaimable_bonds(id) {
-                assert_eq!(self.get_row::<Claims>(&(id, index)).bond, bond);
-            }
-        }
-    }
-
-    /// S8: a claim on `trace`, which `self` admits with a debit of `debit`, omits its bond only for lack
-    /// of funds. In a dispute, a verifier without a debt reclaims exactly what it lacks. Returns its sum
-    /// of reclaimed amounts after such a claim.
-    pub fn assert_claim_posts_bond(
-        &self,
-        account: AccountId,
-        job: JobId,
-        trace: &TraceReference,
-        debit: Amount,
-    ) -> Option<Amount> {
-        let ledger = crate::ledger::Ledger::new(&self.genesis, &self.state, self.height).unwrap();
-        let job = ledger.load_unsettled_job(job).ok()?;
-        let bond = job.state.terms.bond;
-        if job.find_lease(account).is_some() {
-            return None;
-        }
-        let digest = match trace {
-            TraceReference::Full(trace) if ledger.is_outdated_trace(job.id, trace).unwrap() => {
-                return None;
-            }
-            TraceReference::Full(trace) => trace.compute_digest(),
-            TraceReference::Digest(digest) => *digest,
-        };
-        let sums = self.find_row::<ConfirmationBonds>(&account).unwrap_or_default();
-        if !job.state.is_verifier(account)
-            || job.state.leader.is_none()
-            || self.find_row::<Debts>(&account).is_some()
-        {
-            assert!(debit >= bond);
-            return Some(sums.reclaimed);
-        }
-        let workers = self.list_rows::<Workers>(&()).into_iter().map(|row| row.1);
-        let workers = Vec::from_iter(workers.filter(|worker| worker.account == account));
-        let has_watcher = workers.iter().any(|worker| worker.role == Role::Watcher);
-        let fee_margin = Amount(u64::from(has_watcher) * 1024 * ledger.rules.min_fee_per_kib.0);
-        let Account { balance, bonded, .. } = self.get_account(account);
-        let is_repeated = job.state.get_leading_digest() == Some(digest);
-        if is_repeated && job.state.rival_count == 0 {
-            let funds = balance + bonded - workers.iter().map(|worker| worker.deposit).sum();
-            let reserve = self.compute_expected_reserve(account, funds);
-            assert!(
-                debit >= bond || balance < bond + reserve + fee_margin,
-                "a balance of {balance} covers a bond of {bond}, a reserve of {reserve} and {fee_margin} for fees"
-            );
-            return Some(sums.reclaimed);
-        }
-        let spendable = balance.0.saturating_sub(fee_margin.0);
-        let reclaimed = Amount(bond.0.saturating_sub(spendable)).min(sums.posted);
-        let fee = match trace {
-            TraceReference::Full(trace) if is_repeated => {
-                ledger.rules.compute_work_fee(size_of_val(&trace.checkpoints[..]) as u64)
-            }
-            _ => Amount::ZERO,
-        };
-        assert_eq!(debit, bond - reclaimed + fee);
-        Some(sums.reclaimed + reclaimed)
-    }
-
-    /// S8: returns the largest bond that `verifier` has lacked for an unexpired reserve. A listed
-    /// job counts while `verifier` can challenge it with `funds`.
-    fn compute_expected_reserve(&self, verifier: AccountId, funds: Amount) -> Amount {
-        let (amount, end_height, jobs) =
-            self.find_row::<VerifierReserves>(&verifier).unwrap_or_default();
-        let mut reserves = vec![(amount, end_height)];
-        for (id, end_height) in jobs {
-            let Some(state) = self.find_job_state(id) else { continue };
-            let claims = self.list_rows::<Claims>(&id);
-            if !self.get_row::<Jobs>(&id).has_ended()
-                && !state.is_window_closed()
-                && claims.iter().any(|(_, claim)| claim.eliminated_by.is_none())
-                && claims.iter().all(|(_, claim)| claim.account != verifier)
-                && state.terms.bond <= funds
-            {
-                reserves.push((state.terms.bond, end_height));
-            }
-        }
-        reserves.retain(|&(_, end_height)| self.height <= end_height);
-        reserves.into_iter().map(|(amount, _)| amount).max().unwrap_or_default()
-    }
-
     fn assert_no_orphan_rows(&self, unsettled: &BTreeSet<JobId>) {
         let mut ids = BTreeSet::new();
         let task_keys = self.list_rows::<Tasks>(&()).into_iter().map(|(key, _)| key);
@@ -415,8 +198,6 @@ impl TestChain {
         let lacks_result_run = |id: &JobId| self.find_row::<ResultRuns>(id).is_none();
         ids.extend(task_keys.filter_map(|(_, id, key)| match key {
             TaskKey::Store => None,
-            // So may an executor's late lease (S4).
-            TaskKey::Execute if self.get_job_state(id).has_late_executor() => None,
             TaskKey::Execute => Some(id).filter(lacks_result_run),
             _ => Some(id),
         }));

@@ -3,6 +3,7 @@
 mod chain;
 mod history;
 mod invariants;
+mod lease_invariants;
 mod meter;
 mod player;
 mod watermarks;
@@ -123,7 +124,12 @@ pub fn create_batch_spec(name: &str, jobs: &[JobSpec], verifiers: &[AccountId]) 
 }
 
 pub fn create_registration(role: Role, slot_count: u32, core_count: u32) -> Action {
-    Action::RegisterWorker { role, slot_count, core_count, machine_version: 1 }
+    Action::RegisterWorker(Registration::new(role, slot_count, core_count, 1))
+}
+
+/// Returns the leases of `jobs`, whenever they started.
+pub fn create_return(jobs: &[JobId]) -> Action {
+    Action::ReturnLeases { jobs: jobs.into(), observed_height: Height::MAX }
 }
 
 pub fn create_upload(elf: &[u8]) -> Action {

@@ -35,6 +35,7 @@ pub struct SimulatedWorker {
     machine_index: usize,
     leases: BTreeMap<JobId, LeaseState>,
     activity: Activity,
+    registration_height: Height,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -47,11 +48,12 @@ enum Activity {
 #[derive(Default)]
 struct LeaseState {
     assigned_height: Height,
+    late_height: Height,
     is_claimable: bool,
     leading_trace: Option<Hash>,
     is_executed: bool,
     is_released: bool,
-    /// Whether its claim or its decline has been sent.
+    /// Whether its claim has been sent.
     is_answered: bool,
 }
 
@@ -81,6 +83,7 @@ impl SimulatedWorker {
             machine_index,
             leases: BTreeMap::new(),
             activity: Activity::Idle,
+            registration_height: 0,
         }
     }
 
@@ -108,15 +111,48 @@ impl Simulation {
 
     pub(super) fn update_task(&mut self, index: usize, job: JobId, task: Option<Task>) {
         let worker = &mut self.workers[index];
-        if let Some(Task::Execute { assigned_height, is_claimable, leading_trace, .. }) = task {
+        if let Some(Task::Execute {
+            assigned_height,
+            late_height,
+            is_claimable,
+            leading_trace,
+            ..
+        }) = task
+        {
             let lease = worker.leases.entry(job).or_default();
+            let is_new = std::mem::replace(&mut lease.late_height, late_height) != late_height;
             (lease.assigned_height, lease.is_claimable) = (assigned_height, is_claimable);
             lease.leading_trace = leading_trace;
+            if is_new {
+                let overdue_height = late_height - self.night.parameters.compute_renewal_blocks();
+                let delay_ms =
+                    self.convert_blocks_to_ms(overdue_height.saturating_sub(self.chain.height));
+                self.schedule_event(delay_ms, Event::Overdue(index, job, late_height));
+            }
         } else {
             worker.leases.remove(&job);
             self.release_core(index, job);
         }
         self.advance_worker(index);
+    }
+
+    /// Shows that the worker is running, unless an earlier registration covers `late_height`.
+    pub(super) fn renew_registration(&mut self, index: usize, job: JobId, late_height: Height) {
+        let (worker, interval_blocks) =
+            (&mut self.workers[index], self.night.parameters.compute_renewal_blocks());
+        if worker
+            .leases
+            .get(&job)
+            .is_some_and(|lease| !lease.is_executed && lease.late_height == late_height)
+            && worker.registration_height + interval_blocks * 3 / 2 <= late_height
+        {
+            let delay_blocks = (worker.registration_height + interval_blocks)
+                .saturating_sub(self.chain.height)
+                + 1;
+            worker.registration_height = self.chain.height + delay_blocks;
+            let registration = worker.create_registration();
+            self.send_delayed_action(index, registration, delay_blocks);
+        }
     }
 
     pub(super) fn complete_job(&mut self, index: usize, job: JobId) {
@@ -135,12 +171,16 @@ impl Simulation {
         }
     }
 
-    /// Returns the lease that a worker runs next: the oldest, and among those the longest.
+    /// Returns the lease that a worker runs next: the oldest, then the first to be late, then the longest.
     fn find_next_lease(&self, index: usize) -> Option<(Height, JobId)> {
         let leases = self.workers[index].leases.iter().filter(|(_, lease)| !lease.is_executed);
         let leases = leases.map(|(job, lease)| (lease.assigned_height, *job));
         leases.min_by_key(|(height, job)| {
-            (*height, Reverse(self.jobs[job.index as usize].expected_steps))
+            (
+                *height,
+                self.workers[index].leases[job].late_height,
+                Reverse(self.jobs[job.index as usize].expected_steps),
+            )
         })
     }
 
@@ -168,7 +208,7 @@ impl Simulation {
     }
 
     fn send_answers(&mut self, index: usize) {
-        let SimulatedWorker { role, ref mut leases, .. } = self.workers[index];
+        let SimulatedWorker { ref mut leases, .. } = self.workers[index];
         let backlog_count = leases.values().filter(|lease| !lease.is_executed).count();
         let is_held =
             |lease: &LeaseState| lease.is_executed && !lease.is_claimable && !lease.is_released;
@@ -184,16 +224,13 @@ impl Simulation {
             if lease.is_executed && lease.is_claimable {
                 lease.is_answered = true;
                 claims.push((job, lease.leading_trace));
-            } else if role == Role::Executor && lease.leading_trace.is_some() {
-                lease.is_answered = true;
-                jobs.push(job);
             } else if releases_slots && is_held(lease) {
                 lease.is_released = true;
                 jobs.push(job);
             }
         }
-        if !jobs.is_empty() {
-            self.send_action(index, Action::ReleaseSlots { jobs });
+        for jobs in jobs.chunks(limits::MAX_LEASE_UPDATE_COUNT) {
+            self.send_action(index, Action::ReleaseSlots { jobs: jobs.into() });
         }
         claims
             .into_iter()

@@ -1,6 +1,7 @@
 //! Owners with equal loads get leases in round-robin order, whatever their account keys (S6).
 
 use super::*;
+use crate::tests::{Fault, PLANTED_FAULT};
 
 const OWNERS: [AccountId; 3] = [get_sybil(0), get_sybil(1), get_sybil(2)];
 
@@ -50,6 +51,34 @@ fn owners_with_backlogs_get_equal_lease_counts_in_both_pools() {
             assert_eq!(count_leases(&mut fleet), [2 * worker_count; 3], "role is {role:?}");
         }
     }
+}
+
+#[test]
+fn owners_beyond_those_that_a_workers_row_keeps_get_leases_in_rotation() {
+    for (fault, expected) in [(None, true), (Some(Fault::SharesIgnoreWaitTime), false)] {
+        PLANTED_FAULT.set(fault);
+        let mut fleet = Fleet::new(&[100_000; 50]);
+        fleet.chain.is_audited = false;
+        fleet.start_worker(EXECUTOR, Role::Executor, 1, 1);
+        (0..50)
+            .for_each(|index| _ = fleet.submit_batch(get_sybil(index), &[SMALL_BOND; 20], &[], 1));
+        let owners = (0..50).flat_map(|_| wait_for_leases(&mut fleet));
+        assert_eq!(std::collections::BTreeSet::from_iter(owners).len() == 50, expected);
+    }
+}
+
+/// Each worker alone would give the new owner its next lease, which would stop the first for all of it.
+#[test]
+fn an_owner_of_long_jobs_takes_only_half_of_the_one_core_workers() {
+    let mut fleet = create_fleet(Role::Executor, 8);
+    fleet.submit_batch(SUBMITTER, &[SMALL_BOND; 200], &[], 1);
+    fleet.run_blocks(10);
+    let create_job = |index| JobSpec { step_limit: 900_000, ..fleet.create_job(index, SMALL_BOND) };
+    let jobs = Vec::from_iter((0..8).map(create_job));
+    fleet.chain.submit_owned_batch(OWNERS[1], &jobs, &[]);
+    fleet.run_blocks(20);
+    let tasks = fleet.chain.list_rows::<Tasks>(&());
+    assert_eq!(tasks.iter().filter(|((_, job, _), _)| job.batch == 1).count(), 4);
 }
 
 /// Two owners keep one queued job each, so their queues are empty after each of their leases.

@@ -1,8 +1,7 @@
 //! Honest workers that execute each job in two blocks, on accounts with chosen funds.
 
-use crate::schema::{ChainStates, UnfundedLeases};
+use crate::schema::ChainStates;
 use crate::tests::support::*;
-use gerdt_types::limits::MAX_SLOT_COUNT;
 use std::collections::BTreeMap;
 
 /// The bonds of jobs with the limits of [`Fleet::submit_batch`], in units.
@@ -46,7 +45,9 @@ impl Fleet {
     ) -> WorkerId {
         let id = get_worker(self.worker_count);
         self.worker_count += 1;
-        let action = Action::RegisterWorker { role, slot_count, core_count: 1, machine_version };
+        let action =
+            Action::RegisterWorker(Registration::new(role, slot_count, 1, machine_version));
+        self.fund_fees(account);
         self.chain
             .apply_action(account, Action::AuthorizeWorker { worker: id, is_authorized: true });
         _ = self.chain.submit_worker_action(account, id, action.clone());
@@ -72,6 +73,7 @@ impl Fleet {
         let batch = self.chain.get_row::<ChainStates>(&()).batch_count;
         for &verifier in verifiers {
             let action = Action::AuthorizeSubmitter { submitter: owner, is_authorized: true };
+            self.fund_fees(verifier);
             self.chain.apply_action(verifier, action);
         }
         let spec = create_batch_spec(&format!("batch-{batch}"), &jobs, verifiers);
@@ -81,6 +83,14 @@ impl Fleet {
                 .apply_action(owner, Action::AddJobs { batch, first_index, jobs: jobs.into() });
         }
         batch
+    }
+
+    /// The leases of its executors can lock the whole balance of `recipient`.
+    fn fund_fees(&mut self, recipient: AccountId) {
+        let amount = Amount(2);
+        if self.chain.get_account(recipient).balance < amount {
+            self.chain.apply_action(SUBMITTER, Action::Transfer { recipient, amount });
+        }
     }
 
     pub fn add_funds(&mut self, recipient: AccountId, units: u64) {
@@ -116,45 +126,7 @@ impl Fleet {
                 _ = self.chain.submit_worker_action(*account, id, action);
             }
         }
-        self.register_extra_cores();
         self.replay_disputed_jobs();
-    }
-
-    /// Like the daemon, a watcher of machine version 3 adds a core for each refused challenge, and lists its job.
-    fn register_extra_cores(&mut self) {
-        let right_digest = create_synthetic_trace(100, 64, RIGHT_PAYOUT).compute_digest();
-        for (&id, (account, registration)) in &self.workers {
-            let Action::RegisterWorker {
-                role: Role::Watcher,
-                machine_version: machine_version @ 3..,
-                mut slot_count,
-                mut core_count,
-            } = *registration
-            else {
-                continue;
-            };
-            let is_pending = |task: &Task| {
-                matches!(*task, Task::Execute { assigned_height, occupies_slot: true, leading_trace: Some(digest), .. }
-                    if digest != right_digest && self.chain.height >= assigned_height + RUN_BLOCKS)
-            };
-            let tasks = self.chain.list_rows::<Tasks>(&id).into_iter();
-            let mut pending_jobs =
-                Vec::from_iter(tasks.filter(|row| is_pending(&row.1)).map(|row| row.0.1));
-            slot_count = MAX_SLOT_COUNT.min(slot_count + pending_jobs.len() as u32);
-            core_count = MAX_SLOT_COUNT.min(core_count + pending_jobs.len() as u32);
-            pending_jobs.retain(|&job| self.chain.find_row::<UnfundedLeases>(&(job, id)).is_none());
-            if self.chain.find_row::<Workers>(&id).is_some_and(|row| row.core_count != core_count)
-                || !pending_jobs.is_empty()
-            {
-                let action = Action::RegisterWatcher {
-                    slot_count,
-                    core_count,
-                    machine_version,
-                    pending_jobs,
-                };
-                _ = self.chain.submit_worker_action(*account, id, action);
-            }
-        }
     }
 
     fn replay_disputed_jobs(&mut self) {

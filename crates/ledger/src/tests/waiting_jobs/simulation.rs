@@ -2,8 +2,8 @@
 //! `GERDT_SEED` selects the first seed and `GERDT_SEED_COUNT` their number.
 
 use super::fleet::*;
-use crate::scheduler::{Pool, RunStage, matching::RETRY_BLOCKS};
-use crate::schema::VerifierReserves;
+use crate::scheduler::{Pool, matching::SEARCH_PERIOD_BLOCKS};
+use crate::schema::Reputations;
 use crate::tests::support::*;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
@@ -15,8 +15,6 @@ const ACCOUNT_COUNT: usize = 5;
 const VERIFIER_COUNT: usize = 3;
 const MAX_EXECUTOR_COUNT: usize = 6;
 const EXECUTOR_SLOT_COUNT: u32 = 2;
-/// What the leases of an account with a watcher leave for its fees (S8).
-const FEE_MARGIN: Amount = Amount(1024);
 const BONDS: [u64; 4] = [SMALL_BOND, SMALL_BOND, 400, LARGE_BOND];
 /// From this height on nothing is submitted or credited, and every verifier has a current watcher.
 const HEALING_HEIGHT: Height = 150;
@@ -43,7 +41,6 @@ impl Simulation {
     fn new(seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let balances = Vec::from_iter((0..ACCOUNT_COUNT).map(|index| {
-            // It covers the deposits, and the penalties of executors that stop.
             let minimum = if index < VERIFIER_COUNT { LARGE_BOND + 400 } else { 0 };
             minimum + random.random_range(0..LARGE_BOND)
         }));
@@ -105,14 +102,12 @@ impl Simulation {
         if !is_available || worker.role == Role::Watcher || pool != Pool::Executors {
             return is_available && worker.role == Role::Watcher && pool == Pool::Watchers(account);
         }
-        let reserve = chain.find_row::<VerifierReserves>(&account);
-        let reserve =
-            reserve.filter(|(_, height, _)| *height + 1 >= chain.height).unwrap_or_default();
-        let has_watcher = !chain.list_rows::<AccountWorkers>(&(account, Role::Watcher)).is_empty();
-        let reserve = reserve.0 + if has_watcher { FEE_MARGIN } else { Amount::ZERO };
+        let owner = chain.get_row::<Batches>(&job.batch).owner;
+        let reputation = chain.find_row::<Reputations>(&(owner, account)).unwrap_or_default();
         !batch.verifiers.contains(&account)
             && chain.list_rows::<Claims>(&job).iter().all(|(_, claim)| claim.account != account)
-            && chain.get_account(account).balance >= chain.get_job_state(job).terms.bond + reserve
+            && chain.get_account(account).balance >= chain.get_job_state(job).terms.bond
+            && reputation.halving_count == 0
     }
 
     /// Returns the longest time for which a queued run has had a worker that could take it.
@@ -120,9 +115,9 @@ impl Simulation {
         let old_blocks = std::mem::take(&mut self.wait_blocks);
         let workers = self.fleet.chain.list_rows::<Workers>(&());
         for (job, state) in self.fleet.chain.list_job_states() {
-            for (index, run) in state.runs.iter().enumerate() {
-                if run.stage == RunStage::Queued
-                    && state.get_schedule().count_late_leases(index) < 4
+            for (index, run) in state.schedule.runs.iter().enumerate() {
+                if run.is_needed
+                    && run.list_active_leases().count() == 0
                     && workers.iter().any(|worker| self.can_take_run(worker, job, run.pool))
                 {
                     let block_count = old_blocks.get(&(job, index)).unwrap_or(&0) + 1;
@@ -145,7 +140,7 @@ impl Simulation {
                 }
             }
             self.fleet.chain.advance_blocks(1);
-            if self.update_wait_blocks() >= RETRY_BLOCKS {
+            if self.update_wait_blocks() >= SEARCH_PERIOD_BLOCKS {
                 return Some(Violation::IdleWorker);
             }
             self.fleet.answer_tasks();

@@ -1,15 +1,111 @@
-//! An owner gains no lasting share of a worker by declaring too short a time (P6, S6).
+//! Owners share each worker by the time that it measures, whatever they declare (P6).
 
 use super::*;
+use crate::tests::{Fault, PLANTED_FAULT};
 use std::collections::BTreeMap;
 
-const CORE_COUNT: u32 = 4;
-const JOB_COUNT: usize = 400;
+const JOB_COUNT: usize = 1500;
+const BLOCK_MS: u64 = 400;
 
-/// The jobs of `ACCOUNTS[index]` take `run_blocks[index]` and declare `declared_steps[index]`, at
-/// 1,000 per block. Returns the second owner's percentage of the time of one worker of `role`.
-fn measure_share_percent(role: Role, run_blocks: [u64; 2], declared_steps: [u64; 2]) -> u64 {
-    let mut fleet = Fleet::new(&[1_000_000; 2]);
+/// A worker that acts as the daemon does. Its jobs of batch `index` take `run_blocks[index]`.
+struct MeasuringWorker {
+    account: AccountId,
+    registration: Registration,
+    run_blocks: [u64; 2],
+    /// The executed blocks and the declared time of each lease.
+    progress: BTreeMap<JobId, (u64, u64)>,
+    /// By batch, the blocks that its cores have spent.
+    used_blocks: [u64; 2],
+}
+
+impl MeasuringWorker {
+    fn new(account: AccountId, role: Role, core_count: u32, run_blocks: [u64; 2]) -> Self {
+        let registration = Registration::new(role, 16 * core_count, core_count, 1);
+        Self { account, registration, run_blocks, progress: BTreeMap::new(), used_blocks: [0; 2] }
+    }
+
+    fn register_if_due(&mut self, chain: &mut TestChain) {
+        let interval_blocks = chain.genesis.parameters.compute_renewal_blocks();
+        let total_ms: u64 =
+            self.registration.corrections_ms.values().map(|ms| ms.unsigned_abs()).sum();
+        if chain.find_row::<Workers>(&self.account).is_none_or(|worker| {
+            worker.is_suspended
+                || (chain.height >= worker.registration_height + interval_blocks
+                    && total_ms >= interval_blocks * BLOCK_MS * u64::from(worker.core_count))
+        }) {
+            chain.apply_action(self.account, Action::RegisterWorker(self.registration.clone()));
+            self.registration.corrections_ms.clear();
+        }
+    }
+
+    fn run_block(&mut self, chain: &mut TestChain) {
+        self.register_if_due(chain);
+        let tasks = chain.list_rows::<Tasks>(&self.account).into_iter();
+        let mut leases = Vec::from_iter(tasks.filter_map(|((_, job, _), task)| match task {
+            Task::Execute {
+                assigned_height,
+                late_height,
+                declared_ms,
+                occupies_slot: true,
+                ..
+            } => Some((assigned_height, late_height, job, declared_ms)),
+            _ => None,
+        }));
+        leases.sort();
+        for &(.., job, declared_ms) in &leases {
+            self.progress.entry(job).or_insert((0, declared_ms));
+        }
+        let has_ended = |job: &JobId, _: &mut _| leases.iter().all(|lease| lease.2 != *job);
+        for (job, (block_count, declared_ms)) in self.progress.extract_if(.., has_ended) {
+            let excess_ms = (block_count * BLOCK_MS) as i64 - declared_ms as i64;
+            *self.registration.corrections_ms.entry(job.batch).or_default() += excess_ms;
+        }
+        let waiting = leases.split_off(leases.len().min(self.registration.core_count as usize));
+        let overdue_height = chain.height + chain.genesis.parameters.compute_renewal_blocks();
+        let jobs = Vec::from_iter(
+            waiting.iter().filter(|lease| lease.1 <= overdue_height).map(|lease| lease.2),
+        );
+        if !jobs.is_empty() {
+            chain.apply_action(self.account, create_return(&jobs));
+        }
+        for (.., job, _) in leases {
+            let (block_count, _) = self.progress.get_mut(&job).unwrap();
+            *block_count += 1;
+            self.used_blocks[job.batch as usize] += 1;
+            if *block_count == self.run_blocks[job.batch as usize] {
+                let trace = create_synthetic_trace(
+                    100,
+                    chain.get_job_state(job).terms.stride,
+                    RIGHT_PAYOUT,
+                );
+                if chain.submit_action(self.account, create_claim(job, &trace)).is_err() {
+                    chain.apply_action(self.account, Action::ReleaseSlots { jobs: vec![job] });
+                }
+            }
+        }
+    }
+
+    /// Runs for as long as the second owner's jobs last, and returns the percentage of this worker's
+    /// cores that they get. Idle time counts against them.
+    fn measure_share_percent(
+        mut self,
+        mut chain: TestChain,
+        mut act: impl FnMut(&mut TestChain),
+    ) -> u64 {
+        let core_count = u64::from(self.registration.core_count);
+        let block_count = JOB_COUNT as u64 * self.run_blocks.iter().min().unwrap() / core_count;
+        for _ in 0..block_count {
+            self.run_block(&mut chain);
+            act(&mut chain);
+            chain.advance_blocks(1);
+        }
+        100 * self.used_blocks[1] / (block_count * core_count)
+    }
+}
+
+/// The jobs of `ACCOUNTS[index]` declare `declared_steps[index]`, at 1,000 per block.
+fn create_chain(declared_steps: [u64; 2]) -> TestChain {
+    let mut fleet = Fleet::new(&[10_000_000; 2]);
     fleet.chain.is_audited = false;
     // The production window of 10 s.
     std::sync::Arc::make_mut(&mut fleet.chain.genesis).parameters.prefetch_steps = 100_000;
@@ -19,65 +115,57 @@ fn measure_share_percent(role: Role, run_blocks: [u64; 2], declared_steps: [u64;
             step_limit: expected_steps,
             ..fleet.create_job(index, SMALL_BOND)
         }));
-        let authorization = Action::AuthorizeSubmitter { submitter: owner, is_authorized: true };
-        fleet.chain.apply_action(WATCHER, authorization);
         fleet.chain.submit_owned_batch(owner, &jobs, &[WATCHER]);
     }
-    let (mut chain, account) =
-        (fleet.chain, if role == Role::Watcher { WATCHER } else { EXECUTOR });
-    let (mut counts, mut progress) = ([0; 2], BTreeMap::<JobId, u64>::new());
-    while counts.iter().sum::<usize>() < JOB_COUNT {
-        if chain.find_row::<Workers>(&account).is_none_or(|worker| worker.is_suspended) {
-            chain.apply_action(account, create_registration(role, 16 * CORE_COUNT, CORE_COUNT));
-        }
-        chain.advance_blocks(1);
-        let mut leases = Vec::from_iter(chain.list_rows::<Tasks>(&account).into_iter().filter_map(
-            |((_, job, _), task)| match task {
-                Task::Execute { assigned_height, occupies_slot: true, .. } => {
-                    Some((assigned_height, job))
-                }
-                _ => None,
-            },
-        ));
-        leases.sort();
-        for (_, job) in leases.into_iter().take(CORE_COUNT as usize) {
-            let block_count = progress.entry(job).or_default();
-            *block_count += 1;
-            let run_blocks = run_blocks[job.batch as usize];
-            counts[job.batch as usize] += usize::from(*block_count == run_blocks);
-            if *block_count >= run_blocks {
-                let trace = create_synthetic_trace(
-                    100,
-                    chain.get_job_state(job).terms.stride,
-                    RIGHT_PAYOUT,
-                );
-                _ = chain.submit_action(account, create_claim(job, &trace));
-            }
-        }
-        assert!(chain.height < 20_000, "only {counts:?} jobs are executed");
-    }
-    let [first, second] = [0, 1].map(|index| counts[index] as u64 * run_blocks[index]);
-    100 * second / (first + second)
+    fleet.chain
+}
+
+fn list_share_percents(run_blocks: [u64; 2], declared_steps: [u64; 2]) -> [u64; 4] {
+    let workers = [(EXECUTOR, Role::Executor), (WATCHER, Role::Watcher)];
+    std::array::from_fn(|index| {
+        let ((account, role), core_count) = (workers[index / 2], [1, 4][index % 2]);
+        let worker = MeasuringWorker::new(account, role, core_count, run_blocks);
+        worker.measure_share_percent(create_chain(declared_steps), |_| {})
+    })
 }
 
 #[test]
 fn owners_of_short_and_long_jobs_that_declare_their_times_get_equal_shares() {
-    for role in [Role::Executor, Role::Watcher] {
-        for run_blocks in [[4, 4], [1, 10], [100, 4]] {
-            let percent =
-                measure_share_percent(role, run_blocks, run_blocks.map(|blocks| 1000 * blocks));
-            assert!((45..=55).contains(&percent), "{percent}% for {role:?} and {run_blocks:?}");
-        }
+    for run_blocks in [[4, 4], [1, 10], [100, 4]] {
+        let percents = list_share_percents(run_blocks, run_blocks.map(|blocks| 1000 * blocks));
+        println!("{run_blocks:?} blocks: {percents:?}");
+        assert!(percents.iter().all(|percent| (45..=55).contains(percent)), "{percents:?}");
+    }
+}
+
+/// The first owner understates its time 40 and 1,000 times.
+#[test]
+fn an_owner_keeps_its_share_beside_one_that_understates_its_time() {
+    for run_blocks in [[4, 4], [100, 4]] {
+        let percents = list_share_percents(run_blocks, [100, 4000]);
+        println!("{run_blocks:?} blocks: {percents:?}");
+        assert!(percents.iter().all(|&percent| percent >= 45), "{percents:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue understated-time-exceeds-share")]
-fn an_owner_keeps_its_share_beside_one_that_understates_its_time() {
-    for role in [Role::Executor, Role::Watcher] {
-        for run_blocks in [[4, 4], [100, 4]] {
-            let percent = measure_share_percent(role, run_blocks, [100, 4000]);
-            assert!(percent >= 45, "known issue understated-time-exceeds-share: {percent}%");
-        }
-    }
+fn declared_times_alone_do_not_keep_that_share() {
+    PLANTED_FAULT.set(Some(Fault::SharesIgnoreCorrections));
+    let percents = list_share_percents([4, 4], [100, 4000]);
+    println!("{percents:?}");
+    assert!(percents.iter().any(|&percent| percent < 30), "{percents:?}");
+}
+
+/// The liar hoards the second owner's jobs, and reports that they take for ever.
+#[test]
+fn a_lying_worker_takes_no_share_of_another_worker_from_an_owner() {
+    let mut registration = Registration::new(Role::Executor, 256, 256, 1);
+    (registration.owners, registration.corrections_ms) =
+        ([ACCOUNTS[1]].into(), [(1, i64::MAX)].into());
+    let lie = |chain: &mut TestChain| {
+        _ = chain.apply_action(SUBMITTER, Action::RegisterWorker(registration.clone()))
+    };
+    let worker = MeasuringWorker::new(EXECUTOR, Role::Executor, 4, [4, 4]);
+    let percent = worker.measure_share_percent(create_chain([4000; 2]), lie);
+    assert!((45..=55).contains(&percent), "{percent}%");
 }

@@ -7,7 +7,7 @@ use gerdt_client::{Verified, decode_rows, verify_evidence};
 use gerdt_types::storage::ResultEncoding;
 use gerdt_types::{
     Account, AccountId, Amount, KeyRange,
-    tables::{Accounts, Batches, Claims, Encodings, JobSpecs, Jobs, Penalties, Table, Workers},
+    tables::{Accounts, Batches, Claims, Encodings, JobSpecs, Jobs, Table},
 };
 use std::{collections::BTreeMap, time::Duration};
 
@@ -125,20 +125,6 @@ impl RecordingClient {
         Ok(Observation::Disputes(disputes.collect()))
     }
 
-    /// Records each lease penalty of `account`, whose workers are `nodes`.
-    pub async fn audit_penalties(&self, account: AccountId, nodes: &[usize]) {
-        let rows = loop {
-            if let Ok(rows) = self.client.scan_rows::<Penalties>(&account).await {
-                break rows.value;
-            }
-            tokio::time::sleep(AUDIT_INTERVAL).await;
-        };
-        for ((_, height, job), _) in rows.iter().filter(|row| row.1.expired_lease > Amount::ZERO) {
-            let penalty = Observation::LeasePenalty { nodes: nodes.into(), height: *height };
-            self.record_call(&format!("read the penalty for {job:?}"), async { Ok(penalty) }).await;
-        }
-    }
-
     /// Computes what B2, B4 and R4 owe `account`, whose workers are `nodes`. Every job of the run
     /// must be settled and its result stored.
     pub async fn read_statement(&self, account: AccountId, nodes: &[usize]) -> Result<Observation> {
@@ -183,9 +169,6 @@ impl RecordingClient {
                 }
             }
         }
-        let workers = client.scan_rows::<Workers>(&()).await?.value;
-        let own_workers = workers.iter().filter(|(_, worker)| worker.account == account);
-        statement.deposits = own_workers.map(|(_, worker)| worker.deposit).sum();
         statement.account = client.get_row::<Accounts>(&account).await?.value.unwrap_or_default();
         Ok(Observation::Statement(statement))
     }

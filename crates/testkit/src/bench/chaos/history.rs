@@ -142,11 +142,6 @@ pub enum Observation {
     RuleChange {
         is_approved: bool,
     },
-    /// An honest account, whose workers are `nodes`, paid for a lease.
-    LeasePenalty {
-        nodes: Vec<usize>,
-        height: Height,
-    },
     Download {
         batch: usize,
         job_index: usize,
@@ -256,7 +251,6 @@ pub struct ObservedStatement {
     pub account: Account,
     /// Its workers' indexes in the manifest.
     pub nodes: Vec<usize>,
-    pub deposits: Amount,
     /// Its execution fees, except for `overdue_uploads`, and its shares of slashed bonds.
     pub min_earnings: Amount,
     /// From the claim until the result was stored.
@@ -281,7 +275,6 @@ impl Observation {
             Self::LaneFlood { .. } => "full_lane",
             Self::Receipts { .. } => "receipts",
             Self::RuleChange { .. } => "rule_change",
-            Self::LeasePenalty { .. } => "lease_penalty",
             Self::Restart { .. } => "restart",
             Self::Chunk { job_ids, .. } if job_ids.is_empty() => "refused_chunk",
             Self::Chunk { .. } => "saved_chunk",

@@ -386,7 +386,6 @@ async fn complete_load(
     auditor.wait_for_height(final_height).await;
     for (account, indexes) in honest_workers {
         auditor.retry_call("read statement", || auditor.read_statement(account, &indexes)).await;
-        auditor.audit_penalties(account, &indexes).await;
     }
     join_tasks(&mut tasks).await?;
     Ok(())

@@ -6,6 +6,7 @@ use super::load::RecordingClient;
 use super::reads::format_url;
 use super::writes::get_saved_height;
 use anyhow::Result;
+use gerdt_types::Registration;
 use gerdt_types::api::{Admission, BINARY_CONTENT_TYPE, Submission, TRANSACTIONS_PATH};
 use gerdt_types::{
     Action, Amount, BatchSpec, Hash, Issuance, PROTOCOL_VERSION, PaymentDecision, Role, RuleChange,
@@ -24,12 +25,7 @@ const FLOOD_CHUNK_BYTES: usize = 120 << 10;
 
 impl RecordingClient {
     pub async fn submit_unauthorized_writes(self) -> Result<()> {
-        let registration = Action::RegisterWorker {
-            role: Role::Watcher,
-            slot_count: 1,
-            core_count: 1,
-            machine_version: 1,
-        };
+        let registration = Action::RegisterWorker(Registration::new(Role::Watcher, 1, 1, 1));
         self.apply_action(&self.signer, registration).await;
         while self.load.is_active() {
             let mut actions = self.list_unauthorized_actions();

@@ -167,7 +167,6 @@ fn create_statement(earnings: u64, bonded: u64, node_index: usize) -> Observatio
             ..Default::default()
         },
         nodes: vec![node_index],
-        deposits: Amount(1),
         min_earnings: Amount(3),
         overdue_uploads: std::iter::once(2..9).collect(),
     })
@@ -231,7 +230,7 @@ fn create_history(planted: &[Observation]) -> Vec<Event> {
         create_evidence(10, 5, None),
         create_evidence(11, 5, Some("late")),
         Funds(create_funds(2, 7)),
-        create_statement(3, 1, 8),
+        create_statement(3, 0, 8),
         ValidatorChange { change: Change::Add, is_approved: true },
         Chunk { number: 9, job_ids: create_job_ids(&[2, 3]) },
         Chunk { number: 9, job_ids: create_job_ids(&[]) },
@@ -304,9 +303,9 @@ fn each_planted_bug_fails_exactly_its_check() {
             Conservation,
             vec![Funds(ObservedFunds { unbalanced_accounts: vec![LIAR], ..Default::default() })],
         ),
-        (HonestFees, vec![create_statement(2, 1, 8)]),
-        (HonestFees, vec![create_statement(3, 1, 9)]),
-        (HonestBonds, vec![create_statement(3, 2, 8)]),
+        (HonestFees, vec![create_statement(2, 0, 8)]),
+        (HonestFees, vec![create_statement(3, 0, 9)]),
+        (HonestBonds, vec![create_statement(3, 1, 8)]),
         (ValidatorSets, vec![ValidatorChange { change: Change::Add, is_approved: false }]),
         (ValidatorSets, vec![Header(ObservedHeader { set_index: 1, ..create_header(7) })]),
         (Quorum, vec![Header(ObservedHeader { validator_count: 5, ..create_header(7) })]),
@@ -329,7 +328,13 @@ fn each_planted_bug_fails_exactly_its_check() {
             RuleChanges,
             vec![Claims { batch: 0, height: 8, claims: vec![create_claim(LIAR), other_bond] }],
         ),
-        (HonestPenalties, vec![LeasePenalty { nodes: vec![9], height: 6 }]),
+        (
+            HonestPenalties,
+            vec![Statement(ObservedStatement {
+                account: Account { penalties: Amount(1), ..Default::default() },
+                ..Default::default()
+            })],
+        ),
         (MonotonicHeights, vec![Header(create_header(5))]),
         (Durability, vec![create_claims(109, &[])]),
         (Retention, vec![create_claims(118, &[(LIAR, true), (HONEST, false)])]),
@@ -466,20 +471,6 @@ fn a_deadline_never_falls() {
     for (deadline_height, expected) in [(12, None), (11, Some(Check::Windows))] {
         let events = [(0, 0, create_window(12, 12)), (1, 1, create_window(deadline_height, 12))];
         assert_eq!(list_timed_failures(events), expected.as_slice());
-    }
-}
-
-#[test]
-fn only_an_outage_of_its_worker_excuses_a_lease_penalty() {
-    for (end_height, penalty_height, is_excused) in [(7, 20, true), (6, 20, false), (7, 22, false)]
-    {
-        let failures = list_timed_failures([
-            (1, 2, Header(create_header(5))),
-            (3, 4, Header(create_header(end_height))),
-            (2, 4, create_phase(FaultKind::Pause, [8])),
-            (5, 5, LeasePenalty { nodes: vec![8], height: penalty_height }),
-        ]);
-        assert_eq!(failures, (!is_excused).then_some(Check::HonestPenalties).as_slice());
     }
 }
 

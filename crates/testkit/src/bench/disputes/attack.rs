@@ -12,6 +12,7 @@ use futures::{FutureExt, StreamExt, stream};
 use gerdt_client::{BatchRequest, Signer, WriteOutcome};
 use gerdt_engine::Engine;
 use gerdt_jobs_file::JobList;
+use gerdt_types::Registration;
 use gerdt_types::{
     Action, Amount, BatchNumber, Height, Refusal, Role, SecretKey, TableRow, TraceReference,
     Transaction, limits::MAX_QUERY_RANGE_COUNT, tables::Traces,
@@ -161,12 +162,8 @@ async fn submit_batch(
     list: JobList,
 ) -> Result<BatchNumber> {
     let machine_version = gerdt_vm::MACHINE_VERSION;
-    let actions = vec![Action::RegisterWorker {
-        role: Role::Watcher,
-        slot_count: 1,
-        core_count: 1,
-        machine_version,
-    }];
+    let actions =
+        vec![Action::RegisterWorker(Registration::new(Role::Watcher, 1, 1, machine_version))];
     submit_actions(network, verifier, actions).await?;
     let request = BatchRequest {
         rates: Default::default(),

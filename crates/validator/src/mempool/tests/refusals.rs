@@ -114,21 +114,21 @@ fn the_refused_claims_of_an_accepted_block_stay_within_the_cost_limit() {
 }
 
 impl TestChain {
-    /// Leases 64 jobs and admits one decline of each, padded to 1,024 ids with `get_padding_id`.
-    /// The next block makes all declines invalid by height.
-    fn admit_last_declines(&self, get_padding_id: fn(JobId, u32) -> JobId) {
+    /// Leases 64 jobs and admits one return of each, padded with `get_padding_id`.
+    /// Returns a transaction that makes all of those invalid.
+    fn admit_returns(&self, get_padding_id: fn(JobId, u32) -> JobId) -> Transaction {
         const JOB_COUNT: u32 = 64;
         let [_, mut creation, mut addition, mut registration] =
             sign_lease_setup(&self.genesis).map(|transaction| transaction.body.action.clone());
         let (
             Action::CreateBatch(spec),
             Action::AddJobs { batch, jobs, .. },
-            Action::RegisterWorker { slot_count, core_count, .. },
+            Action::RegisterWorker(Registration { slot_count, core_count, .. }),
         ) = (&mut creation, &mut addition, &mut registration)
         else {
             panic!("sign_lease_setup returned other actions")
         };
-        (spec.name, spec.job_count) = ("declined".to_owned(), JOB_COUNT);
+        (spec.name, spec.job_count) = ("returned".to_owned(), JOB_COUNT);
         (spec.total_limit, *batch) = (Amount(JOB_COUNT.into()), 1);
         let create_job = |index: u32| JobSpec { name: index.to_string(), ..jobs[0].clone() };
         *jobs = (0..JOB_COUNT).map(create_job).collect();
@@ -136,19 +136,19 @@ impl TestChain {
         let sign = |(account_index, action)| sign_action(&self.genesis, account_index, 0, action);
         let actions = [(FLOOD_INDEX, registration), (0, creation), (0, addition)];
         self.execute_block(actions.map(sign).into());
-        for _ in 1..self.genesis.parameters.base_window_blocks {
-            self.execute_block(Vec::new());
-        }
         for id in (0..JOB_COUNT).map(|index| JobId { batch: 1, index }) {
-            let jobs = (1..1024).map(|index| get_padding_id(id, index)).chain([id]).collect();
-            let decline = sign((FLOOD_INDEX, Action::ReleaseSlots { jobs }));
-            assert_eq!(self.admit_transaction(&decline), Admission::Pending);
+            let padding =
+                (1..limits::MAX_LEASE_UPDATE_COUNT as u32).map(|index| get_padding_id(id, index));
+            let jobs = [id].into_iter().chain(padding).collect();
+            let action = Action::ReturnLeases { jobs, observed_height: Height::MAX };
+            assert_eq!(self.admit_transaction(&sign((FLOOD_INDEX, action))), Admission::Pending);
         }
+        sign((0, Action::AbortJobs { batch: 1, first_index: 0, job_count: JOB_COUNT }))
     }
 
-    /// Returns the work of a leader whose parent block is empty and not executed yet.
-    fn measure_selection_work_us(&self) -> u64 {
-        let ancestors = [self.create_block(Vec::new())];
+    /// Returns the work of a leader whose parent block holds `transaction` and is not executed yet.
+    fn measure_selection_work_us(&self, transaction: Transaction) -> u64 {
+        let ancestors = [self.create_block(vec![transaction])];
         let state = self.writer.executed_state.borrow();
         let state =
             RecordingState::new(self.writer.applier.compute_state(&state, &ancestors).unwrap());
@@ -159,26 +159,19 @@ impl TestChain {
 }
 
 #[test]
-fn invalid_declines_leave_with_the_block_that_invalidates_them() {
+fn invalid_returns_leave_with_the_block_that_invalidates_them() {
     let chain = TestChain::new();
-    chain.admit_last_declines(|_, index| JobId { batch: 9, index });
-    chain.execute_block(Vec::new());
+    let abort = chain.admit_returns(|_, index| JobId { batch: 9, index });
+    chain.execute_block(vec![abort]);
     assert_eq!(chain.get_transaction_counts(), [0; 4]);
 }
 
 #[test]
-fn the_check_of_a_decline_reads_a_repeated_job_once() {
-    let chain = TestChain::new();
-    chain.admit_last_declines(|id, _| id);
-    let work_us = chain.measure_selection_work_us();
-    assert!(work_us < 8_000, "the checks took {work_us} us");
-}
-
-#[test]
-#[should_panic(expected = "known issue invalid-releases-have-no-budget")]
-fn a_leader_bounds_its_refusals_of_declines() {
-    let chain = TestChain::new();
-    chain.admit_last_declines(|_, index| JobId { batch: 9, index });
-    let work_us = chain.measure_selection_work_us();
-    assert!(work_us < 40_000, "known issue invalid-releases-have-no-budget: {work_us} us");
+fn the_refusal_of_a_return_reads_only_its_first_job() {
+    let paddings: [fn(JobId, u32) -> JobId; 2] = [|id, _| id, |_, index| JobId { batch: 9, index }];
+    for get_padding_id in paddings {
+        let chain = TestChain::new();
+        let work_us = chain.measure_selection_work_us(chain.admit_returns(get_padding_id));
+        assert!(work_us < 2_000, "the checks took {work_us} us");
+    }
 }

@@ -172,20 +172,15 @@ impl Checker<'_> {
                 self.require_condition(Check::Conservation, event, is_conserved);
             } else if let Observation::Statement(statement) = reply {
                 let ObservedStatement { account, nodes, overdue_uploads, .. } = statement;
-                let is_refunded =
-                    account.slashed == Amount::ZERO && account.bonded == statement.deposits;
+                let is_refunded = account.slashed == Amount::ZERO && account.bonded == Amount::ZERO;
                 self.require_condition(Check::HonestBonds, event, is_refunded);
                 let is_paid = account.earnings >= statement.min_earnings
                     && overdue_uploads
                         .iter()
                         .all(|heights| self.count_faulty_blocks(nodes, heights).is_some());
                 self.require_condition(Check::HonestFees, event, is_paid);
-            } else if let Observation::LeasePenalty { nodes, height } = reply {
-                // A lease expires after 2 x `base_lease_blocks` or more, and is late after half (S3).
-                let base_blocks = self.rules.parameters.base_lease_blocks;
-                let heights = height.saturating_sub(4 * base_blocks)..*height;
-                let is_excused = self.count_faulty_blocks(nodes, &heights) >= Some(base_blocks / 2);
-                self.require_condition(Check::HonestPenalties, event, is_excused);
+                let is_unfined = account.penalties == Amount::ZERO;
+                self.require_condition(Check::HonestPenalties, event, is_unfined);
             }
         }
     }

@@ -1,0 +1,137 @@
+//! The order in which workers get leases, and the order of the owners on one worker.
+
+use super::{LeaseStage, RunLease, ShareId};
+use crate::ledger::{Ledger, Result, is_planted};
+use crate::schema::{RankedWorkers, ShareLoads};
+use crate::workers::WorkerEntry;
+use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::limits::MAX_SLOT_COUNT;
+use gerdt_types::{AccountId, Height, OwnerLoad, Role, WorkerId};
+
+/// The backlog per core up to which every worker gets a further lease.
+const MIN_PREFETCH_MS: u64 = 250;
+/// The owners whose loads a worker's row keeps. Further ones get leases in rotation.
+const MAX_OWNER_LOAD_COUNT: usize = 32;
+
+/// The declared time that a new job would wait for (0 with an idle core), the share of used cores,
+/// the age of the latest answer, and the height of the latest lease.
+pub type WorkerRank = (u64, u32, u64, Height);
+
+/// The rank of every worker without a free slot or beyond its prefetch window. One that claims a
+/// job and gets the next in the same block therefore keeps its row.
+pub const BUSY_RANK: WorkerRank = (u64::MAX, 0, 0, 0);
+
+/// The leases of one share that occupy a slot, and the sum of their expected times.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct ShareLoad {
+    pub lease_count: u64,
+    pub total_ms: u64,
+}
+
+/// The workers that serve the same shares.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum WorkerGroup {
+    /// The executors that list no owners.
+    DefaultExecutors,
+    /// The executors that list this owner.
+    ListingExecutors(AccountId),
+    Watchers(AccountId),
+}
+
+impl WorkerEntry {
+    pub fn list_groups(&self) -> Vec<WorkerGroup> {
+        let owners = self.state.owners.iter().copied();
+        match self.record.role {
+            Role::Watcher => vec![WorkerGroup::Watchers(self.record.account)],
+            Role::Executor if owners.len() == 0 => vec![WorkerGroup::DefaultExecutors],
+            Role::Executor => owners.map(WorkerGroup::ListingExecutors).collect(),
+        }
+    }
+
+    pub fn get_load(&self, owner: AccountId) -> OwnerLoad {
+        self.state.owner_loads.get(&owner).copied().unwrap_or_default()
+    }
+
+    /// The lowest owner gets the next lease. Idle cores are divided by number, because a false declared
+    /// time shows only after the job has run. An owner with over `min_count` leases in the whole pool
+    /// waits for one lease's time more, so that long jobs cannot take all workers at once.
+    pub(super) fn rank_owner(
+        &self,
+        owner: AccountId,
+        pool: ShareLoad,
+        min_count: u64,
+    ) -> (u32, u64) {
+        let OwnerLoad { lease_count, lead_ms } = self.get_load(owner);
+        let has_idle_core = self.record.used_slot_count < self.record.core_count;
+        let wait_ms =
+            if pool.lease_count > min_count { pool.total_ms / pool.lease_count } else { 0 };
+        let rank = (if has_idle_core { lease_count } else { 0 }, lead_ms.saturating_add(wait_ms));
+        if is_planted!(SharesIgnoreLoad) { (0, 0) } else { rank }
+    }
+
+    pub(super) fn record_answer(&mut self, held: RunLease, height: Height) {
+        self.state.answer_height = height;
+        self.state.has_failed &= held.stage == LeaseStage::Late;
+    }
+
+    pub fn update_load(&mut self, owner: AccountId, update: impl FnOnce(&mut OwnerLoad)) {
+        let loads = &mut self.state.owner_loads;
+        update(loads.entry(owner).or_default());
+        loads.retain(|_, load| *load != OwnerLoad::default());
+        if loads.len() > MAX_OWNER_LOAD_COUNT {
+            let smallest = loads.iter().map(|(owner, load)| (load.lead_ms, *owner)).min();
+            smallest.map(|(_, owner)| loads.remove(&owner));
+        }
+    }
+}
+
+impl Ledger<'_> {
+    /// Adds a lease of `load_ms` to the share `id`, or removes it if `sign` is -1.
+    pub(super) fn change_share_load(&mut self, id: ShareId, load_ms: u64, sign: i64) -> Result<()> {
+        let mut load = self.get_row::<ShareLoads>(&id)?.unwrap_or_default();
+        load.lease_count = load.lease_count.saturating_add_signed(sign);
+        load.total_ms = load.total_ms.saturating_add_signed(sign * load_ms as i64);
+        self.set_row::<ShareLoads>(&id, (load.lease_count > 0).then_some(&load));
+        Ok(())
+    }
+
+    /// Returns the rank of a worker that is neither suspended nor draining.
+    pub fn compute_worker_rank(&self, entry: &WorkerEntry) -> Option<WorkerRank> {
+        let WorkerEntry { record, state } = entry;
+        if record.is_suspended || record.slot_count == 0 {
+            return None;
+        }
+        let wait_ms = match record.used_slot_count {
+            count if count >= record.slot_count => return Some(BUSY_RANK),
+            count if count < record.core_count => 0,
+            // Its backlog may be far longer than declared, and would never leave a core idle.
+            _ if state.has_failed => return Some(BUSY_RANK),
+            _ => state.backlog_ms.div_ceil(record.core_count.into()),
+        };
+        if wait_ms > MIN_PREFETCH_MS + state.extra_prefetch_ms {
+            return Some(BUSY_RANK);
+        }
+        // Executors compete for fees, so all that have answered in one period rank equally.
+        let answer_rank = match record.role {
+            Role::Executor if state.has_failed => 0,
+            Role::Executor => 1 + state.answer_height / self.rules.verification_blocks,
+            Role::Watcher => state.answer_height,
+        };
+        let used_share = record.used_slot_count * MAX_SLOT_COUNT / record.core_count;
+        Some((wait_ms, used_share, !answer_rank, record.last_lease_height))
+    }
+
+    /// Moves the worker `id` from the rows of its old entry to those of its new one.
+    pub fn index_worker(&mut self, id: WorkerId, entries: [Option<&WorkerEntry>; 2]) {
+        let [old, new] =
+            entries.map(|entry| Some((self.compute_worker_rank(entry?)?, entry?.list_groups())));
+        if old != new {
+            for (rows, exists) in [(old, false), (new, true)] {
+                let Some((rank, groups)) = rows else { continue };
+                for group in groups {
+                    self.toggle_row::<RankedWorkers>(&(group, rank, id), exists);
+                }
+            }
+        }
+    }
+}

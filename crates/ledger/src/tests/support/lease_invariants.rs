@@ -1,0 +1,94 @@
+//! The scheduler's sums and indexes, checked against the jobs and workers.
+
+use super::*;
+use crate::ledger::Ledger;
+use crate::scheduler::{EXECUTOR_RUN, LeaseStage};
+use crate::schema::{JobQueues, RankedWorkers, ShareLoads, Shares};
+use std::collections::{BTreeMap, BTreeSet};
+
+impl TestChain {
+    /// Returns, by account, the bonds that executors' leases have locked.
+    pub fn sum_lease_bonds(&self) -> BTreeMap<AccountId, Amount> {
+        let mut sums = BTreeMap::new();
+        for (_, state) in self.list_job_states() {
+            for held in &state.schedule.runs[EXECUTOR_RUN].leases {
+                *sums.entry(held.lease.account).or_default() += state.terms.bond;
+            }
+        }
+        sums
+    }
+
+    pub fn assert_lease_invariants(&self, unsettled: &BTreeSet<JobId>) {
+        let mut outstanding_ms = BTreeMap::new();
+        let mut slots = BTreeMap::<WorkerId, Vec<(AccountId, u64, u64)>>::new();
+        let mut loads = BTreeMap::<_, (u64, u64)>::new();
+        let mut task_keys = BTreeSet::new();
+        for (id, state) in self.list_job_states() {
+            let schedule = &state.schedule;
+            if unsettled.contains(&id) {
+                *outstanding_ms.entry(schedule.owner).or_default() += state.admission.check_ms;
+            }
+            for (run_index, held) in schedule.list_leases() {
+                let Lease { worker, account, .. } = held.lease;
+                assert!(
+                    schedule.runs[run_index].is_needed
+                        && schedule.runs[run_index].leases.len() <= 4
+                );
+                assert!(task_keys.insert((worker, id, TaskKey::Execute)), "two leases of job {id}");
+                if run_index == EXECUTOR_RUN {
+                    assert!(!state.is_verifier(account), "a verifier executes job {id}");
+                    assert!(state.leader.is_none() && held.stage != LeaseStage::Executed);
+                }
+                if held.stage != LeaseStage::Executed {
+                    let slot = (schedule.owner, schedule.declared_ms, state.terms.run_steps);
+                    let load =
+                        loads.entry((schedule.runs[run_index].pool, schedule.owner)).or_default();
+                    *load = (load.0 + 1, load.1 + held.load_ms);
+                    slots.entry(worker).or_default().push(slot);
+                }
+            }
+        }
+        assert_eq!(self.list_rows::<OutstandingWork>(&()), Vec::from_iter(outstanding_ms));
+        let rows = self.list_rows::<ShareLoads>(&()).into_iter();
+        assert!(rows.map(|(id, load)| (id, (load.lease_count, load.total_ms))).eq(loads));
+        let keys = self.list_rows::<Tasks>(&()).into_iter().map(|(key, _)| key);
+        assert!(keys.filter(|key| key.2 == TaskKey::Execute).eq(task_keys));
+        for (id, state) in self.list_rows::<WorkerStates>(&()) {
+            let (record, slots) =
+                (self.get_row::<Workers>(&id), slots.remove(&id).unwrap_or_default());
+            assert_eq!(record.used_slot_count as usize, slots.len());
+            assert_eq!(state.backlog_ms, slots.iter().map(|slot| slot.1).sum::<u64>());
+            assert_eq!(record.backlog_steps, slots.iter().map(|slot| slot.2).sum::<u64>());
+            for (owner, load) in state.owner_loads {
+                assert!(
+                    load.lease_count as usize
+                        <= slots.iter().filter(|slot| slot.0 == owner).count()
+                );
+            }
+        }
+        assert!(slots.is_empty(), "unregistered workers occupy slots");
+        let shares =
+            Vec::from_iter(self.list_rows::<Shares>(&()).into_iter().map(|((_, id), _)| id));
+        let share_ids = BTreeSet::from_iter(&shares);
+        assert_eq!(share_ids.len(), shares.len(), "a share is in both tiers");
+        assert!(
+            self.list_rows::<JobQueues>(&()).iter().all(|(((id, _), _), _)| share_ids.contains(id))
+        );
+        self.assert_worker_ranks();
+    }
+
+    pub fn assert_worker_ranks(&self) {
+        let ledger = Ledger::new(&self.genesis, &self.state, self.height).unwrap();
+        let mut rank_rows = Vec::new();
+        for (id, _) in self.list_rows::<Workers>(&()) {
+            let worker = ledger.load_worker(id).unwrap().unwrap();
+            if let Some(rank) = ledger.compute_worker_rank(&worker) {
+                let keys = worker.list_groups().into_iter().map(|group| (group, rank, id));
+                rank_rows.extend(keys.map(|key| (RankedWorkers::encode_key(&key), Vec::new())));
+            }
+        }
+        rank_rows.sort();
+        let range = RankedWorkers::get_prefix_range(&());
+        assert_eq!(self.state.scan_bytes(&range, usize::MAX).unwrap(), rank_rows);
+    }
+}
