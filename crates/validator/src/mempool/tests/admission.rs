@@ -50,17 +50,17 @@ fn a_flood_on_one_job_makes_room_for_another() {
     let chain = TestChain::new().set_capacity(200_000);
     chain
         .execute_block((0..2).map(|job_index| chain.sign_claim(LEASE_HOLDER, job_index)).collect());
-    let admissions: Vec<_> =
-        (10..20).map(|index| chain.admit_transaction(&chain.sign_claim(index, 0))).collect();
+    // A client's excess would wait on disk instead.
+    let admit_copy = |claim| {
+        chain.get_mempool().admit_transactions(vec![claim], Origin::Peer).unwrap().remove(0)
+    };
+    let admissions = Vec::from_iter((10..20).map(|index| admit_copy(chain.sign_claim(index, 0))));
     assert_eq!(admissions[..5], vec![Admission::Pending; 5]);
     assert_eq!(admissions[5..], vec![Admission::Overloaded(Lane::Challenge); 5]);
 
     let challenge = chain.sign_claim(2, 1);
     assert_eq!(chain.admit_transaction(&challenge), Admission::Pending);
-    assert_eq!(
-        chain.admit_transaction(&chain.sign_claim(20, 0)),
-        Admission::Overloaded(Lane::Challenge)
-    );
+    assert_eq!(admit_copy(chain.sign_claim(20, 0)), Admission::Overloaded(Lane::Challenge));
     let selection = chain.select_transactions(&[]);
     assert_eq!((selection.transactions.len(), &selection.transactions[1]), (5, &challenge));
 }

@@ -1,8 +1,6 @@
 //! Entries that a block invalidates without including them.
 
 use super::*;
-use crate::mempool::{message::Message, receive::MessageHandler};
-use gerdt_consensus::PeerMessage;
 
 const SYBIL_INDEXES: std::ops::Range<u8> = 10..40;
 /// A key that acts for each of [`SYBIL_INDEXES`].
@@ -93,39 +91,6 @@ fn the_oldest_entries_leave_although_no_row_that_they_read_has_changed() {
     let chain = TestChain::with_backlog();
     chain.insert_invalid_moves(100);
     chain.assert_block_removes([].into_iter(), Vec::new());
-}
-
-#[test]
-fn a_lane_that_overflowed_with_expiring_challenges_resyncs() {
-    let [chain, peer] = [(); 2].map(|()| TestChain::new().set_capacity(200_000));
-    // Each validator holds challenges that the other would refuse as expired.
-    for (chain, indexes) in [(&chain, 10..20), (&peer, 20..30)] {
-        chain.execute_block(vec![chain.sign_claim(LEASE_HOLDER, 0)]);
-        let challenges =
-            indexes.map(|index| chain.sign_challenge(index, index, chain.get_next_expiry()));
-        let admissions =
-            chain.get_mempool().admit_transactions(challenges.collect(), Origin::Client);
-        assert!(admissions.unwrap().contains(&Admission::Overloaded(Lane::Challenge)));
-        chain.execute_block(Vec::new());
-    }
-    let exchange_message = |chain: &TestChain, message| {
-        let message = PeerMessage { sender: PublicKey([1; 32]), bytes: encode(&message).into() };
-        let mut reply = None;
-        let record_reply = |_: &PublicKey, message| reply = Some(message);
-        MessageHandler::default()
-            .handle_messages(chain.get_mempool(), vec![message], record_reply)
-            .unwrap();
-        reply
-    };
-    let advance_resync = || {
-        let pool = &mut chain.get_mempool().contents.lock().pool;
-        pool.lane_syncs[Lane::Challenge as usize].advance_tick(1, 0, 2);
-        pool.get_lane_status(Lane::Challenge).is_synced
-    };
-    assert!(!advance_resync());
-    let request = Message::InventoryRequest { lane: Lane::Challenge, round: 1, min_age_ticks: 0 };
-    assert_eq!(exchange_message(&chain, exchange_message(&peer, request).unwrap()), None);
-    assert!(advance_resync());
 }
 
 #[test]

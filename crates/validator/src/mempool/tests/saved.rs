@@ -1,4 +1,4 @@
-//! Challenges whose sender dies after their admission, on a chain of version 3.
+//! Challenges whose sender dies after their admission.
 
 use super::*;
 
@@ -42,7 +42,7 @@ fn an_admitted_challenge_survives_a_power_loss() {
 }
 
 #[test]
-fn an_evicted_challenge_keeps_the_bit_clear_until_it_is_included() {
+fn an_evicted_challenge_holds_the_watermark_until_it_is_included() {
     let chain = TestChain::with_claims(200_000);
     chain.execute_block((0..2).map(|job_index| chain.sign_claim(10, job_index)).collect());
     // The honest challenge is the newest on the flooded job, so one on another job evicts it.
@@ -52,11 +52,15 @@ fn an_evicted_challenge_keeps_the_bit_clear_until_it_is_included() {
         assert_eq!(chain.admit_transaction(&challenge), Admission::Pending);
     }
 
+    let get_end_height = || chain.compute_end_heights()[Lane::Dispute as usize];
+    let held_height = get_end_height();
     for has_capacity in [false, true] {
         chain.finish_resync();
-        let Selection { transactions, drained } = chain.select_transactions(&[]);
+        let transactions = chain.select_transactions(&[]).transactions;
         assert_eq!(transactions.contains(&honest_challenge), has_capacity);
-        assert_eq!(drained, [true, true, has_capacity, true]);
+        assert_eq!(get_end_height(), held_height);
         chain.execute_block(transactions);
     }
+    chain.finish_resync();
+    assert!(get_end_height() > held_height);
 }

@@ -24,7 +24,7 @@ impl TestChain {
         }
     }
 
-    fn compute_end_heights(&self) -> InclusionHeights {
+    pub fn compute_end_heights(&self) -> InclusionHeights {
         self.get_mempool().restore_challenges().unwrap();
         self.get_mempool().compute_end_heights(&self.get_mempool().contents.lock())
     }
