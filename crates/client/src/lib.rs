@@ -126,6 +126,8 @@ impl Client {
             retries_refused_reads,
             credential_signer,
         } = options;
+        gerdt_types::validate_live_version(genesis.protocol_version)
+            .map_err(|error| ClientError::InvalidConfig(error.to_string()))?;
         let current_format = AmountFormat::get_current();
         if genesis.get_amount_format() != Ok(current_format) {
             return Err(ClientError::InvalidConfig(format!(

@@ -15,15 +15,21 @@ const ARCHIVES: [&[u8]; 6] = [
 ];
 
 #[tokio::test]
-async fn a_validator_refuses_the_data_directory_of_a_release_and_changes_no_file() {
+async fn every_role_refuses_the_chain_of_a_release_and_changes_no_file() {
     for archive in ARCHIVES {
         let network = TestNetwork::unpack(archive).await;
-        let data_directory = network.get_file_path("nodes/validator-0/data");
-        let expected = read_files(&data_directory);
-        let arguments = "validator run --config nodes/validator-0/config.toml";
-        let message = network.run_failing_command(arguments).await;
-        assert!(message.contains("cannot migrate it to version 6"), "{message}");
-        assert!(read_files(&data_directory) == expected, "the validator changed its data_dir");
+        let nodes_directory = network.get_file_path("nodes");
+        let expected = read_files(&nodes_directory);
+        for arguments in [
+            "validator run --config nodes/validator-0/config.toml",
+            "executor run --config nodes/executor-1/config.toml",
+            "watcher run --config nodes/watcher-0/config.toml",
+            "batch report settled",
+        ] {
+            let message = network.run_failing_command(arguments).await;
+            assert!(message.contains("cannot migrate it to version 6"), "{arguments}: {message}");
+        }
+        assert!(read_files(&nodes_directory) == expected, "a node changed its files");
     }
 }
 
