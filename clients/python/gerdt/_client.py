@@ -101,7 +101,7 @@ class Client:
 
         Args:
             batch_id: The batch's name, unique for this account.
-            jobs: The path of a CSV file, or the jobs themselves.
+            jobs: The path of a CSV, `.xlsx` or Parquet file, or the jobs themselves.
             program: The RV64IM ELF file that every `ProgramJob` runs.
             data: Up to 256 MiB that every job of `program` can read.
             no_data: Run without `data` although `program` refers to a data file.
@@ -111,6 +111,11 @@ class Client:
                 NaN's sign.
             allow_late_close: Submit even if the batch's windows cannot close within a day.
             allow_zeroed_ids: Accept long numeric ids that end in zeros, as if they were rounded.
+            columns: The file's heading for each column. `job_id` and `input` can join several.
+            ignore_columns: Headings with no effect on a payout. `"*"` stands for all others.
+            step_limit: That of each job whose row has none.
+            expect_job_count: Refuse the jobs unless there are exactly this many.
+            expect_total_limit: Refuse the jobs unless their limits have exactly this sum.
             rate: Declare this speed in steps per second instead of measuring it.
             event: As in `declare_event`.
             retry_of: As in `declare_event`.

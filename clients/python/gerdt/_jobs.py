@@ -3,7 +3,7 @@
 import csv
 import io
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, fields
 from decimal import Decimal
 from pathlib import Path
@@ -55,6 +55,11 @@ class SubmitOptions(TypedDict, total=False):
     allow_failures: bool
     allow_late_close: bool
     allow_zeroed_ids: bool
+    columns: Mapping[str, str | Sequence[str]] | None
+    ignore_columns: Sequence[str]
+    step_limit: int | None
+    expect_job_count: int | None
+    expect_total_limit: Decimal | int | None
     rate: int | None
     event: str | None
     retry_of: str | None
@@ -63,9 +68,9 @@ class SubmitOptions(TypedDict, total=False):
 
 @dataclass(frozen=True)
 class JobTable:
-    """The input of the native parser. `file_name` is `None` if `csv` is generated."""
+    """The input of the native parser. `file_name` is `None` if `content` is generated."""
 
-    csv: bytes
+    content: bytes
     file_name: str | None
     program: bytes | None = None
     data: bytes | None = None
@@ -74,16 +79,51 @@ class JobTable:
     allow_failures: bool = False
     allow_late_close: bool = False
     allow_zeroed_ids: bool = False
+    columns: Mapping[str, str | Sequence[str]] | None = None
+    ignore_columns: Sequence[str] = ()
+    step_limit: int | None = None
+    expect_job_count: int | None = None
+    expect_total_limit: Decimal | int | None = None
     rate: int | None = None
     event: str | None = None
     retry_of: str | None = None
     machine_version: int | None = None
 
     def __post_init__(self) -> None:
-        for name, bit_count in [("rate", 64), ("machine_version", 32)]:
+        for name, bit_count in [
+            ("rate", 64),
+            ("step_limit", 64),
+            ("expect_job_count", 64),
+            ("machine_version", 32),
+        ]:
             value = getattr(self, name)
             if isinstance(value, int) and not 0 <= value < 1 << bit_count:
                 raise InvalidInputError(f"{name}: {value} is out of range")
+
+    @property
+    def column_mappings(self) -> list[tuple[str, str]]:
+        return [
+            (name, heading)
+            for name, headings in (self.columns or {}).items()
+            for heading in ([headings] if isinstance(headings, str) else headings)
+        ]
+
+    @property
+    def expect_total_text(self) -> str | None:
+        total = self.expect_total_limit
+        return None if total is None else format_amount("expect_total_limit", total)
+
+
+def format_amount(name: str, amount: object) -> str:
+    if isinstance(amount, bool) or not isinstance(amount, Decimal | int):
+        raise TypeError(f"{name} is a {type(amount).__name__}, expected Decimal or int")
+    if isinstance(amount, int):
+        return f"{amount:d}"
+    if abs(amount.adjusted()) > MAX_EXPONENT:
+        raise InvalidInputError(f"{name}: {amount} is out of range")
+    # The parser would reject "1.500" as a possible digit group.
+    units, _, fraction = f"{amount:f}".partition(".")
+    return f"{units}.{fraction:0<4}"
 
 
 def validate_event(event: str | None, retry_of: str | None) -> None:
@@ -96,6 +136,8 @@ def create_table(jobs: Jobs, options: SubmitOptions) -> JobTable:
     validate_event(options.get("event"), options.get("retry_of"))
     if data is not None and program is None:
         raise InvalidInputError("data requires program")
+    if options.get("step_limit") is not None and program is None:
+        raise InvalidInputError("step_limit requires program")
     if data is not None and options.get("no_data"):
         raise InvalidInputError("no_data excludes data")
     if isinstance(jobs, str | os.PathLike):
@@ -136,14 +178,10 @@ def format_cell(index: int, name: str, value: object) -> str:
             return f"hex:{content.hex()}"
         case "input", _:
             expected = "bytes"
-        case "limit", Decimal() as amount:
-            if abs(amount.adjusted()) > MAX_EXPONENT:
-                raise InvalidInputError(f"jobs[{index}].limit: {amount} is out of range")
-            # The parser would reject "1.500" as a possible digit group.
-            units, _, fraction = f"{amount:f}".partition(".")
-            return f"{units}.{fraction:0<4}"
+        case "limit", _:
+            return format_amount(f"jobs[{index}].limit", value)
         case _, int(number) if not isinstance(number, bool):
             return f"{number:d}"
         case _:
-            expected = "Decimal or int" if name == "limit" else "int"
+            expected = "int"
     raise TypeError(f"jobs[{index}].{name} is a {type(value).__name__}, expected {expected}")

@@ -6,8 +6,8 @@ use gerdt_client::{
     BatchPlan, BatchRequest, Client, ClientConfig, ClientError, EventDeclaration, Signer,
 };
 use gerdt_jobs_file::{
-    JobList, ProgramOptions, SampleOptions, TableError, choose_rates, read_chain_jobs,
-    validate_sample,
+    ColumnDeclarations, ColumnMapping, ControlTotals, JobList, JobsFileOptions, ProgramOptions,
+    SampleOptions, TableError, choose_rates, read_jobs_with_options, validate_sample,
 };
 use gerdt_payments::export_payments;
 use gerdt_types::{AmountFormat, BatchNumber, Genesis};
@@ -92,7 +92,7 @@ impl Context {
 /// The fields of `gerdt._jobs.JobTable`.
 #[derive(FromPyObject)]
 struct JobTable {
-    csv: Vec<u8>,
+    content: Vec<u8>,
     file_name: Option<String>,
     program: Option<Vec<u8>>,
     data: Option<Vec<u8>>,
@@ -101,6 +101,11 @@ struct JobTable {
     allow_failures: bool,
     allow_late_close: bool,
     allow_zeroed_ids: bool,
+    column_mappings: Vec<(String, String)>,
+    ignore_columns: Vec<String>,
+    step_limit: Option<u64>,
+    expect_job_count: Option<u64>,
+    expect_total_text: Option<String>,
     rate: Option<u64>,
     event: Option<String>,
     retry_of: Option<String>,
@@ -115,7 +120,22 @@ impl JobTable {
         let program = self.program.map(|elf| ProgramOptions::new(elf, commitment)).transpose();
         let program = program.map_err(|error| format!("program: {error}"))?;
         let has_program = program.is_some();
-        let list = read_chain_jobs(&self.csv[..], program, Some(genesis), self.allow_zeroed_ids);
+        let total_limit =
+            self.expect_total_text.as_deref().map(gerdt_jobs_file::parse_amount).transpose();
+        let total_limit = total_limit.map_err(|error| format!("expect_total_limit: {error}"))?;
+        let mappings =
+            self.column_mappings.into_iter().map(|(name, heading)| ColumnMapping { name, heading });
+        let options = JobsFileOptions {
+            allows_zeroed_ids: self.allow_zeroed_ids,
+            step_limit: self.step_limit,
+            declarations: ColumnDeclarations {
+                mappings: mappings.collect(),
+                ignored_headings: self.ignore_columns,
+            },
+            control_totals: ControlTotals { job_count: self.expect_job_count, total_limit },
+            ..JobsFileOptions::for_chain(genesis)
+        };
+        let list = read_jobs_with_options(&self.content[..], program, &options);
         let list = list.map_err(|error| match (self.file_name, error) {
             (Some(file_name), error) => format!("{file_name}: {error}"),
             (None, TableError::Cell { line, name, reason, .. }) => {

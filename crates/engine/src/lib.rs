@@ -52,7 +52,7 @@ mod snapshot_cache;
 mod translator;
 mod tree_level;
 mod undo_log;
-pub mod workloads;
+pub use gerdt_workloads as workloads;
 
 #[cfg(feature = "forgery")]
 pub use alteration::Alteration;

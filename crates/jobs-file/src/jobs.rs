@@ -1,35 +1,25 @@
-//! `jobs.csv`: one job per row.
+//! Jobs files: one job per row.
 
 use crate::{
-    damage::{InputStyle, NumberStyle, RoundedIds, find_rounded_ids, validate_id, validate_input},
-    number::{parse_amount, parse_integer, parse_point_amount},
-    table::{Schema, TableError, TableRow, read_table},
+    header::{ColumnDeclarations, NUMBER_COLUMNS, Schema},
+    locale::Locale,
+    reader::read_table,
+    record::{Cell, TableError, create_cell_error, format_value_error},
+    rounded_ids::{RoundedIds, find_rounded_ids},
+    row::TableRow,
+    totals::{ControlTotals, Totals},
+    values::{validate_id, validate_input_words},
 };
-use gerdt_engine::{
-    Engine, EngineError, LoadedProgram,
-    workloads::{Kernel, Workload},
-};
+use gerdt_engine::{Engine, EngineError, LoadedProgram};
 use gerdt_types::{
-    Amount, Genesis, Hash, JobSpec, hash_program,
+    Genesis, Hash, JobSpec, hash_program,
     limits::{MAX_BATCH_JOB_COUNT, MAX_STEP_LIMIT},
-    validate_csv_name, validate_name,
+    normalize_id, validate_csv_name, validate_name,
 };
 use gerdt_vm::{ConfigError, DataCommitment};
-use std::{collections::HashMap, ops::RangeInclusive, sync::Arc};
+use gerdt_workloads::{Kernel, Workload};
+use std::{collections::HashMap, error::Error, ops::RangeInclusive, sync::Arc};
 
-const WORKLOAD_SCHEMA: Schema = Schema {
-    required: &["job_id", "beneficiary", "limit"],
-    optional: &["steps", "seed", "kernel", "result_bytes"],
-    supplementary: &[],
-    currency: None,
-};
-const PROGRAM_SCHEMA: Schema = Schema {
-    required: &["job_id", "beneficiary", "limit", "step_limit"],
-    optional: &["input", "expected_steps", "memory_bytes"],
-    supplementary: &[],
-    currency: None,
-};
-const PROGRAM_NUMBER_COLUMNS: [&str; 4] = ["limit", "step_limit", "expected_steps", "memory_bytes"];
 const HEX_PREFIX: &str = "hex:";
 const PROGRAM_ADVICE: &str = "to run your own model, pass --program ELF (Python: program)";
 /// Leaves space for the slack between a workload's steps and its step limit.
@@ -57,6 +47,52 @@ impl ProgramOptions {
         let loaded = LoadedProgram::load(&elf, Engine::default())?;
         Ok(Self { hash: hash_program(&elf), loaded, elf, data })
     }
+
+    fn validate_limits(&self, row: &TableRow, job: &JobSpec) -> Result<(), TableError> {
+        job.to_machine_config().validate_limits(&self.loaded.get_commitment()).map_err(|error| {
+            let is_input = matches!(error, ConfigError::InputTooLarge(_));
+            row.create_cell_error(if is_input { "input" } else { "memory_bytes" }, error)
+        })
+    }
+}
+
+/// What the chain and the user state about a jobs file.
+#[derive(Clone, Debug, Default)]
+pub struct JobsFileOptions {
+    /// The ISO 4217 code of every `limit`, if it is known.
+    pub currency: Option<String>,
+    /// The chain pays real money, so a built-in workload runs only for a row that names its `kernel`.
+    pub is_production: bool,
+    /// Long ids that end in zeros are not rounded.
+    pub allows_zeroed_ids: bool,
+    /// That of each job whose row has none.
+    pub step_limit: Option<u64>,
+    pub declarations: ColumnDeclarations,
+    pub control_totals: ControlTotals,
+}
+
+impl JobsFileOptions {
+    pub fn for_chain(genesis: &Genesis) -> Self {
+        let currency = Some(genesis.currency.clone());
+        Self { currency, is_production: !genesis.is_test_network, ..Self::default() }
+    }
+
+    fn create_schema(&self, has_program: bool) -> Schema {
+        const COLUMNS: &[&str] = &["job_id", "beneficiary", "limit", "step_limit"];
+        let step_limit_index = if has_program && self.step_limit.is_none() { 4 } else { 3 };
+        let (required, supplementary) = COLUMNS.split_at(step_limit_index);
+        Schema {
+            required,
+            optional: match has_program {
+                true => &["input", "expected_steps", "memory_bytes"],
+                false => &["steps", "seed", "kernel", "result_bytes"],
+            },
+            supplementary: if has_program { supplementary } else { &[] },
+            aliases: &[],
+            currency: self.currency.as_deref().and_then(iso_currency::Currency::from_code),
+            declarations: self.declarations.clone(),
+        }
+    }
 }
 
 /// Reads jobs for `program`, or without one for the built-in workloads. Stops at the first bad row.
@@ -64,70 +100,177 @@ pub fn read_jobs(
     input: impl std::io::Read,
     program: Option<ProgramOptions>,
 ) -> Result<JobList, TableError> {
-    read_chain_jobs(input, program, None, false)
+    read_jobs_with_options(input, program, &JobsFileOptions::default())
 }
 
-/// Like [`read_jobs`], for submission to the chain of `genesis`. A production chain pays real
-/// money, so there a built-in workload runs only for a row that names its `kernel`.
-/// `allows_zeroed_ids` states that long ids which end in zeros are not rounded.
-pub fn read_chain_jobs(
+/// Like [`read_jobs`], with what the chain and the user state about the file.
+pub fn read_jobs_with_options(
     input: impl std::io::Read,
     program: Option<ProgramOptions>,
-    genesis: Option<&Genesis>,
-    allows_zeroed_ids: bool,
+    options: &JobsFileOptions,
 ) -> Result<JobList, TableError> {
-    let has_default_kernel = genesis.is_none_or(|genesis| genesis.is_test_network);
-    let mut schema = if program.is_some() { PROGRAM_SCHEMA } else { WORKLOAD_SCHEMA };
-    schema.currency =
-        genesis.and_then(|genesis| iso_currency::Currency::from_code(&genesis.currency));
-    let (mut jobs, mut lines_by_name) = (Vec::<JobSpec>::new(), HashMap::new());
-    let (mut style, mut text_inputs) = (NumberStyle::default(), Vec::new());
-    let mut input_style = InputStyle::default();
-    let result = read_table(input, &schema, |row| {
-        let job = parse_job(row, program.as_ref(), has_default_kernel)?;
-        if let Some(line) = lines_by_name.insert(job.name.clone(), row.line) {
-            let reason = format!("{:?} is a duplicate of line {line}", job.name);
-            return Err(row.create_cell_error("job_id", reason));
-        }
-        if jobs.len() == MAX_BATCH_JOB_COUNT as usize {
-            return Err(
-                row.create_row_error(format!("a batch has at most {MAX_BATCH_JOB_COUNT} jobs"))
-            );
-        }
-        if let Some(position) = row.find_position("input") {
-            for name in PROGRAM_NUMBER_COLUMNS {
-                style.record_number(row.get_text(name)?, row.separator);
-            }
-            let text = row.get_text("input")?;
-            if !text.starts_with(HEX_PREFIX) {
-                input_style.record_input(text);
-                text_inputs.push((jobs.len(), position));
-            }
-        }
-        jobs.push(job);
-        Ok(())
-    });
+    if options.step_limit.is_some_and(|limit| !(1..=MAX_STEP_LIMIT).contains(&limit)) {
+        return Err(TableError::File(format!("step_limit: expected 1 to {MAX_STEP_LIMIT}")));
+    }
+    let mut reader = JobReader::default();
+    let schema = options.create_schema(program.is_some());
+    let result = read_table(input, &schema, |row| reader.add_row(row, program.as_ref(), options));
     result.map_err(|error| match error {
         TableError::Header { line, reason } if program.is_none() => {
             TableError::Header { line, reason: format!("{reason}; {PROGRAM_ADVICE}") }
         }
         error => error,
     })?;
-    for (index, position) in text_inputs {
-        let text = String::from_utf8_lossy(&jobs[index].input);
-        validate_input(&text, style, input_style)
-            .map_err(|damage| position.create_value_error(&text, damage))?;
-    }
-    if !allows_zeroed_ids {
-        let get_line = |index: usize| lines_by_name[&jobs[index].name];
-        validate_long_ids("job_id", jobs.iter().map(|job| &*job.name), get_line)?;
-        validate_long_ids("beneficiary", jobs.iter().map(|job| &*job.beneficiary), get_line)?;
-    }
+    let jobs = reader.finish(options)?;
     let programs = match program {
         Some(program) => vec![program.elf],
-        None => gerdt_engine::workloads::list_programs(&jobs),
+        None => gerdt_workloads::list_programs(&jobs),
     };
     Ok(JobList { jobs, programs })
+}
+
+#[derive(Default)]
+struct JobReader {
+    jobs: Vec<JobSpec>,
+    lines: Vec<u64>,
+    /// The index of the first job with each normalized `job_id`, and `beneficiary`.
+    indices_by_id: [HashMap<String, usize>; 2],
+    totals: Totals,
+    locale: Locale,
+    /// The line, column index and text of each input that depends on the locale.
+    text_inputs: Vec<(u64, usize, String)>,
+}
+
+impl JobReader {
+    fn add_row(
+        &mut self,
+        row: &TableRow,
+        program: Option<&ProgramOptions>,
+        options: &JobsFileOptions,
+    ) -> Result<(), TableError> {
+        if self.totals.is_totals_row(row)? {
+            return Ok(());
+        }
+        if self.jobs.len() == MAX_BATCH_JOB_COUNT as usize {
+            return Err(
+                row.create_row_error(format!("a batch has at most {MAX_BATCH_JOB_COUNT} jobs"))
+            );
+        }
+        let (name, beneficiary) = (parse_id(row, "job_id")?, parse_id(row, "beneficiary")?);
+        let limit = row.require_value("limit", row.parse_amount("limit")?)?;
+        self.validate_distinct_ids(row, &name, &beneficiary)?;
+        self.totals.add_job(row, limit)?;
+        let job = match program {
+            None => parse_workload(row, options)?.create_job_spec(name, beneficiary, limit),
+            Some(program) => {
+                let step_limit = parse_in_range(row, "step_limit", 1..=MAX_STEP_LIMIT)?;
+                let step_limit =
+                    row.require_value("step_limit", step_limit.or(options.step_limit))?;
+                let expected_steps = parse_in_range(row, "expected_steps", 1..=step_limit)?;
+                let memory_bytes = row.parse_count("memory_bytes")?;
+                let job = JobSpec {
+                    name,
+                    beneficiary,
+                    limit,
+                    program: program.hash,
+                    expected_steps: expected_steps.unwrap_or(step_limit),
+                    step_limit,
+                    memory_bytes: memory_bytes.unwrap_or(program.loaded.get_default_memory_bytes()),
+                    input: self.parse_input(row)?,
+                    data: program.data,
+                };
+                program.validate_limits(row, &job).map(|()| job)?
+            }
+        };
+        self.jobs.push(job);
+        self.lines.push(row.record.line);
+        Ok(())
+    }
+
+    /// A beneficiary may have many jobs, but only one spelling.
+    fn validate_distinct_ids(
+        &mut self,
+        row: &TableRow,
+        name: &str,
+        beneficiary: &str,
+    ) -> Result<(), TableError> {
+        for (indices, (column, id)) in
+            self.indices_by_id.iter_mut().zip([("job_id", name), ("beneficiary", beneficiary)])
+        {
+            let index = *indices.entry(normalize_id(id)).or_insert(self.jobs.len());
+            let Some((job, line)) = self.jobs.get(index).zip(self.lines.get(index)) else {
+                continue;
+            };
+            let other = if column == "job_id" { &job.name } else { &job.beneficiary };
+            if other != id {
+                let [id, other] = [id, other].map(str::escape_default);
+                return Err(row.create_cell_error(
+                    column,
+                    format!("\"{id}\" looks the same as \"{other}\" in line {line}"),
+                ));
+            } else if column == "job_id" {
+                return Err(
+                    row.create_cell_error(column, format!("{id:?} is a duplicate of line {line}"))
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Joins the cells of `input` with spaces.
+    fn parse_input(&mut self, row: &TableRow) -> Result<Vec<u8>, TableError> {
+        self.locale.separator = row.record.separator;
+        let numbers = NUMBER_COLUMNS.iter().flat_map(|name| row.list_cells(name));
+        for (_, cell) in numbers.filter(|(_, cell)| !cell.is_number()) {
+            self.locale.record_number(&cell.get_text());
+        }
+        let is_joined = row.list_cells("input").count() > 1;
+        let parse_cell = |index, cell: &Cell| -> Result<Vec<u8>, Box<dyn Error>> {
+            let text = cell.get_text();
+            if is_joined && (text.contains(char::is_whitespace) || text.starts_with(HEX_PREFIX)) {
+                return Err(
+                    "a joined cell must be one word of text, or it would shift the next ones"
+                        .into(),
+                );
+            }
+            if let Some(digits) = text.strip_prefix(HEX_PREFIX) {
+                return Ok(hex::decode(digits)?);
+            }
+            // A stray quote would otherwise turn the rows up to the next one into this job's input.
+            if text.contains('\n') {
+                return Err(
+                    "the cell spans lines; close its quote, or write the bytes as hex:DIGITS"
+                        .into(),
+                );
+            }
+            validate_input_words(&text)?;
+            if !cell.is_number() {
+                self.locale.record_input(&text);
+                self.text_inputs.push((row.record.line, index, text.to_string()));
+            }
+            Ok(text.into_owned().into())
+        };
+        Ok(row.parse_cells("input", parse_cell)?.join(&b' '))
+    }
+
+    /// Applies the rules that need the whole file.
+    fn finish(self, options: &JobsFileOptions) -> Result<Vec<JobSpec>, TableError> {
+        for (line, index, text) in self.text_inputs {
+            (self.locale.validate_input(&text)).map_err(|error| {
+                create_cell_error(line, index, "input", format_value_error(&text, error))
+            })?;
+        }
+        if !options.allows_zeroed_ids {
+            validate_long_ids("job_id", self.jobs.iter().map(|job| &*job.name), &self.lines)?;
+            validate_long_ids(
+                "beneficiary",
+                self.jobs.iter().map(|job| &*job.beneficiary),
+                &self.lines,
+            )?;
+        }
+        self.totals.validate_control_totals(options.control_totals)?;
+        Ok(self.jobs)
+    }
 }
 
 /// Accepts only text that stays text in a terminal, an XML file and a spreadsheet.
@@ -136,15 +279,21 @@ pub fn parse_name(text: &str) -> Result<String, gerdt_types::Refusal> {
     validate_csv_name(text).map(|()| text.to_owned())
 }
 
-fn parse_id(text: &str) -> Result<String, Box<dyn std::error::Error>> {
-    validate_id(text)?;
-    Ok(parse_name(text)?)
+/// Joins the cells of the column `name` with slashes.
+fn parse_id(row: &TableRow, name: &str) -> Result<String, TableError> {
+    let parts =
+        row.parse_exact_cells(name, |text, _| validate_id(text).map(|()| text.to_owned()))?;
+    let id = row.require_value(name, (!parts.is_empty()).then(|| parts.join("/")))?;
+    if normalize_id(&id).is_empty() {
+        return Err(row.create_cell_error(name, "the value has only invisible characters"));
+    }
+    parse_name(&id).map_err(|error| row.create_cell_error(name, format_value_error(&id, error)))
 }
 
 fn validate_long_ids<'a>(
     name: &'static str,
     ids: impl Iterator<Item = &'a str>,
-    get_line: impl Fn(usize) -> u64,
+    lines: &[u64],
 ) -> Result<(), TableError> {
     let ids = Vec::from_iter(ids);
     let Some(RoundedIds { long_count, zeroed_count, first_index }) = find_rounded_ids(&ids) else {
@@ -155,85 +304,41 @@ fn validate_long_ids<'a>(
          15th digit, so a spreadsheet has probably rounded them; restore the digits from the \
          source, in a column formatted as text, or if they are right pass --allow-zeroed-ids \
          (Python: allow_zeroed_ids)",
-        ids[first_index],
-        get_line(first_index)
+        ids[first_index], lines[first_index]
     );
     Err(TableError::Column { name, reason })
 }
 
-fn parse_job(
-    row: &TableRow,
-    program: Option<&ProgramOptions>,
-    has_default_kernel: bool,
-) -> Result<JobSpec, TableError> {
-    let name = row.parse_required("job_id", parse_id)?;
-    let beneficiary = row.parse_required("beneficiary", parse_id)?;
-    let parse_limit = if row.separator == b',' { parse_point_amount } else { parse_amount };
-    let limit: Amount = row.parse_required("limit", parse_limit)?;
-    let Some(program) = program else {
-        return Ok(parse_workload(row, has_default_kernel)?.create_job_spec(
-            name,
-            beneficiary,
-            limit,
-        ));
-    };
-    let step_limit = row.parse_required("step_limit", parse_in_range(1..=MAX_STEP_LIMIT))?;
-    let expected_steps = row.parse_optional("expected_steps", parse_in_range(1..=step_limit))?;
-    let memory_bytes = row.parse_optional("memory_bytes", parse_integer)?;
-    let job = JobSpec {
-        name,
-        beneficiary,
-        limit,
-        program: program.hash,
-        expected_steps: expected_steps.unwrap_or(step_limit),
-        step_limit,
-        memory_bytes: memory_bytes.unwrap_or(program.loaded.get_default_memory_bytes()),
-        input: row.parse_optional("input", parse_input)?.unwrap_or_default(),
-        data: program.data,
-    };
-    match job.to_machine_config().validate_limits(&program.loaded.get_commitment()) {
-        Ok(()) => Ok(job),
-        Err(error @ ConfigError::InputTooLarge(_)) => Err(row.create_cell_error("input", error)),
-        Err(error) => Err(row.create_cell_error("memory_bytes", error)),
-    }
-}
-
-fn parse_workload(row: &TableRow, has_default_kernel: bool) -> Result<Workload, TableError> {
-    let parse_kernel = |text: &str| text.to_lowercase().parse::<Kernel>();
-    let steps = row.parse_optional("steps", parse_in_range(1..=MAX_WORKLOAD_STEPS))?;
-    let result_bytes =
-        row.parse_optional("result_bytes", parse_in_range(0..=gerdt_vm::MAX_RESULT_BYTES))?;
+fn parse_workload(row: &TableRow, options: &JobsFileOptions) -> Result<Workload, TableError> {
     let default = Workload::default();
-    let kernel = row.parse_optional("kernel", parse_kernel)?;
-    let kernel = kernel.or(has_default_kernel.then_some(default.kernel)).ok_or_else(|| {
-        row.create_row_error(format!(
+    let steps = parse_in_range(row, "steps", 1..=MAX_WORKLOAD_STEPS)?;
+    let result_bytes = parse_in_range(row, "result_bytes", 0..=gerdt_vm::MAX_RESULT_BYTES)?;
+    let kernel = row.parse_optional("kernel", |text| text.to_lowercase().parse::<Kernel>())?;
+    let kernel =
+        kernel.or((!options.is_production).then_some(default.kernel)).ok_or_else(|| {
+            row.create_row_error(format!(
             "no program is given, and a production chain runs a built-in test workload only for a \
              row that names its kernel; {PROGRAM_ADVICE}"
         ))
-    })?;
+        })?;
     Ok(Workload {
         kernel,
         steps: steps.unwrap_or(default.steps),
-        seed: row.parse_optional("seed", parse_integer)?.unwrap_or(default.seed),
+        seed: row.parse_count("seed")?.unwrap_or(default.seed),
         result_bytes: result_bytes.unwrap_or(default.result_bytes),
     })
 }
 
-fn parse_in_range(range: RangeInclusive<u64>) -> impl FnOnce(&str) -> Result<u64, String> {
-    move |text| match parse_integer(text) {
-        Ok(value) if range.contains(&value) => Ok(value),
-        Ok(_) => Err(format!("expected {} to {}", range.start(), range.end())),
-        Err(error) => Err(error.to_string()),
-    }
-}
-
-fn parse_input(text: &str) -> Result<Vec<u8>, String> {
-    match text.strip_prefix(HEX_PREFIX) {
-        Some(digits) => hex::decode(digits).map_err(|error| error.to_string()),
-        // A stray quote would otherwise turn the rows up to the next one into this job's input.
-        None if text.contains('\n') => {
-            Err("the cell spans lines; close its quote, or write the bytes as hex:DIGITS".into())
+fn parse_in_range(
+    row: &TableRow,
+    name: &str,
+    range: RangeInclusive<u64>,
+) -> Result<Option<u64>, TableError> {
+    match row.parse_count(name)? {
+        Some(count) if !range.contains(&count) => {
+            let reason = format!("expected {} to {}", range.start(), range.end());
+            Err(row.create_cell_error(name, format_value_error(&row.get_text(name), reason)))
         }
-        None => Ok(text.into()),
+        count => Ok(count),
     }
 }

@@ -1,15 +1,34 @@
 //! Jobs files and other tables that users save. See `docs/guides/batches.md`.
 
-mod damage;
+mod delimited;
+mod header;
 mod jobs;
+mod locale;
 mod nan_signs;
 mod number;
+mod parquet_file;
 mod rates;
+mod reader;
+mod record;
+mod rounded_ids;
+mod row;
 mod sample;
-mod table;
+mod shape;
+mod titles;
+mod totals;
+mod values;
+mod workbook;
 
-pub use damage::validate_value;
-pub use jobs::{JobList, ProgramOptions, parse_name, read_chain_jobs, read_jobs};
+pub use delimited::write_csv;
+pub use header::{ColumnDeclarations, ColumnMapping, Schema};
+pub use jobs::{
+    JobList, JobsFileOptions, ProgramOptions, parse_name, read_jobs, read_jobs_with_options,
+};
+pub use number::parse_amount;
 pub use rates::{ProgramSpeed, choose_rates, measure_programs};
+pub use reader::read_table;
+pub use record::TableError;
+pub use row::TableRow;
 pub use sample::{SampleError, SampleOptions, validate_sample};
-pub use table::{Schema, TableError, TableRow, read_table, write_csv};
+pub use totals::ControlTotals;
+pub use values::validate_value;

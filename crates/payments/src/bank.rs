@@ -5,15 +5,30 @@ use crate::{
     scheme::{MAX_NAME_LENGTH, convert_text},
 };
 use gerdt_client::files::FileError;
-use gerdt_jobs_file::{Schema, TableError, TableRow, parse_name, read_table, validate_value};
+use gerdt_jobs_file::{
+    ColumnDeclarations, Schema, TableError, TableRow, parse_name, read_table, validate_value,
+};
+use gerdt_types::{is_unprintable, limits::MAX_NAME_BYTES, normalize_id, validate_csv_name};
 use std::{collections::HashMap, fs::File, io::Read, path::Path};
 
 const SCHEMA: Schema = Schema {
     required: &["beneficiary", "name", "iban"],
     optional: &["bic"],
     supplementary: &["address_street", "address_postcode", "address_town", "address_country"],
+    aliases: &[
+        ("address_street", "street"),
+        ("address_postcode", "postcode"),
+        ("address_postcode", "postal_code"),
+        ("address_postcode", "zip"),
+        ("address_town", "town"),
+        ("address_town", "city"),
+        ("address_country", "country"),
+    ],
     currency: None,
+    declarations: ColumnDeclarations { mappings: Vec::new(), ignored_headings: Vec::new() },
 };
+/// Far above any legal name. A pain.001 file holds its first [`MAX_NAME_LENGTH`] characters.
+const MAX_TEXT_BYTES: usize = 1024;
 const MAX_POSTCODE_LENGTH: usize = 16;
 const MAX_TOWN_LENGTH: usize = 35;
 
@@ -62,7 +77,7 @@ impl Address {
     }
 }
 
-/// Bank accounts by beneficiary reference.
+/// Bank accounts by [`normalize_id`] of the beneficiary reference.
 #[derive(Clone, Debug)]
 pub struct BankDetails(pub(crate) HashMap<String, BankAccount>);
 
@@ -72,7 +87,7 @@ pub struct BankDetails(pub(crate) HashMap<String, BankAccount>);
 pub struct MissingAccount(pub String);
 
 impl BankDetails {
-    /// Reads the CSV file at `path`.
+    /// Reads the CSV, `.xlsx` or Parquet file at `path`.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let result = File::open(path).map_err(TableError::from).and_then(Self::from_csv);
         result.map_err(|error| FileError::new(path, error))
@@ -83,10 +98,11 @@ impl BankDetails {
         let mut accounts = HashMap::new();
         read_table(input, &SCHEMA, |row| {
             let reference = row.parse_required("beneficiary", parse_text)?;
-            match accounts.insert(reference.clone(), parse_account(row)?) {
-                Some(_) => {
-                    Err(row.create_cell_error("beneficiary", format!("{reference:?} occurs twice")))
-                }
+            match accounts.insert(normalize_id(&reference), parse_account(row)?) {
+                Some(_) => Err(row.create_cell_error(
+                    "beneficiary",
+                    format!("{reference:?}, or an id that looks the same, occurs twice"),
+                )),
                 None => Ok(()),
             }
         })?;
@@ -94,7 +110,7 @@ impl BankDetails {
     }
 
     pub fn get_account(&self, reference: &str) -> Result<&BankAccount, MissingAccount> {
-        self.0.get(reference).ok_or_else(|| MissingAccount(reference.to_owned()))
+        self.0.get(&normalize_id(reference)).ok_or_else(|| MissingAccount(reference.to_owned()))
     }
 }
 
@@ -115,7 +131,14 @@ pub(crate) fn parse_account(row: &TableRow) -> Result<BankAccount, TableError> {
 
 fn parse_text(text: &str) -> Result<String, Box<dyn std::error::Error>> {
     validate_value(text)?;
-    Ok(parse_name(text)?)
+    if text.len() > MAX_TEXT_BYTES || text.contains(is_unprintable) {
+        return Err(
+            format!("expected at most {MAX_TEXT_BYTES} bytes without control characters").into()
+        );
+    }
+    parse_name(text[..text.floor_char_boundary(MAX_NAME_BYTES)].trim_end())?;
+    validate_csv_name(text)?;
+    Ok(text.into())
 }
 
 fn parse_address(row: &TableRow) -> Result<Option<Address>, TableError> {
@@ -141,10 +164,14 @@ fn parse_country(text: &str) -> Result<String, &'static str> {
 }
 
 fn parse_bic(text: &str) -> Result<String, &'static str> {
-    let bytes = text.as_bytes();
-    let is_valid = matches!(bytes.len(), 8 | 11)
-        && bytes.iter().all(u8::is_ascii_alphanumeric)
-        && bytes[4..6].iter().all(u8::is_ascii_alphabetic);
+    const PLACEHOLDERS: [&str; 3] = ["NOTPROVIDED", "NOTAVAIL", "UNAVAILABLE"];
+    let bic = text.to_ascii_uppercase();
+    let is_valid = matches!(bic.len(), 8 | 11)
+        && bic.bytes().all(|byte| byte.is_ascii_alphanumeric())
+        && parse_country(&bic[4..6]).is_ok();
+    if PLACEHOLDERS.contains(&&*bic) {
+        return Err("it is a placeholder; leave the cell empty");
+    }
     let reason = "expected 8 or 11 letters and digits, with a country code as the 5th and 6th";
-    is_valid.then(|| text.to_ascii_uppercase()).ok_or(reason)
+    is_valid.then_some(bic).ok_or(reason)
 }

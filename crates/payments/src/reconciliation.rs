@@ -234,7 +234,7 @@ fn match_csv_rows(text: &str, matcher: &mut RunMatcher) -> Result<String, Mismat
         required: &CSV_COLUMNS,
         optional: &[],
         supplementary: &[NOTICE_COLUMN],
-        currency: None,
+        ..Schema::default()
     };
     read_table(text.as_bytes(), &schema, |row| {
         let has_account = row.parse_optional("iban", str::parse::<String>)?.is_some();

@@ -15,6 +15,9 @@ const SEPA_COUNTRIES: [&str; 42] = [
     "GR", "HR", "HU", "IE", "IS", "IT", "LI", "LT", "LU", "LV", "MC", "MD", "ME", "MK", "MT", "NL",
     "NO", "PL", "PT", "RO", "RS", "SE", "SI", "SK", "SM", "VA",
 ];
+/// Those of them outside the European Economic Area.
+const NON_EEA_COUNTRIES: [&str; 12] =
+    ["AD", "AL", "CH", "GB", "GI", "MC", "MD", "ME", "MK", "RS", "SM", "VA"];
 
 /// Why a bank would reject a transfer, and with it the whole file.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,6 +28,11 @@ pub enum SchemeViolation {
     QrIban,
     #[error("an account in {0} is outside SEPA, so it needs a bic")]
     MissingBic(String),
+    #[error(
+        "a transfer with an account in {0}, outside the EEA, needs the debtor's address; add \
+         address_town and address_country to the debtor's row"
+    )]
+    MissingDebtorAddress(String),
     #[error(
         "an account in {0} is outside SEPA, and one file cannot mix both kinds of transfer; \
          export it in a run of its own"
@@ -78,6 +86,20 @@ impl Transfer<'_> {
             return Err(SchemeViolation::MissingBic(country.to_owned()));
         }
         Ok(())
+    }
+
+    /// Banks must pass on the payer's address with a transfer that enters or leaves the EEA.
+    pub fn validate_debtor_address(&self) -> Result<(), SchemeViolation> {
+        let countries = [self.creditor, self.debtor].map(|account| account.iban.get_country());
+        let is_outside_eea = |country: &&str| {
+            !SEPA_COUNTRIES.contains(country) || NON_EEA_COUNTRIES.contains(country)
+        };
+        match countries.into_iter().find(is_outside_eea) {
+            Some(country) if self.debtor.address.is_none() && countries[0] != countries[1] => {
+                Err(SchemeViolation::MissingDebtorAddress(country.to_owned()))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Checks that the transfer does not force the SEPA transfers of its run onto a costlier route.

@@ -42,7 +42,7 @@ impl PaymentFile<'_> {
             if !is_recorded {
                 transfer.validate_route(has_sepa_transfers)?;
             }
-            Ok(())
+            Ok(transfer.validate_debtor_address()?)
         };
         let lines = Vec::from_iter(payments.iter().filter_map(|payment| {
             let (Payment { job_id, beneficiary, .. }, reason) =

@@ -8,7 +8,7 @@ use crate::json_file::{create_json, read_json};
 use crate::{context::Context, output::warn_without_quorum};
 use anyhow::{Context as _, Result, bail, ensure};
 use gerdt_client::{Client, Signer, decode_rows, files::read_key};
-use gerdt_jobs_file::measure_programs;
+use gerdt_jobs_file::{JobsFileOptions, measure_programs};
 use gerdt_types::tables::{ActiveParameters, DefaultOwners, ProgramCaps, RuleApprovals, Table};
 use gerdt_types::{AccountId, Action, ChainId, Hash, Height, Parameters, RuleChange};
 use serde::{Deserialize, Serialize};
@@ -129,7 +129,10 @@ impl Command {
             }
             Self::Approve { proposal, operator, sample } => {
                 let change = current.validate_proposal(&client, read_json(&proposal)?)?.change;
-                current.validate_caps(&change, &sample.measure_rates(&current.parameters)?)?;
+                current.validate_caps(
+                    &change,
+                    &sample.measure_rates(&client.get_genesis().currency, &current.parameters)?,
+                )?;
                 (operator, change)
             }
             Self::Withdraw(operator) => (operator, current.create_empty_change()),
@@ -143,13 +146,21 @@ impl Command {
 
 impl SampleArguments {
     /// Returns the rate of each program's slowest sampled job on this machine.
-    fn measure_rates(self, parameters: &Parameters) -> Result<BTreeMap<Hash, u64>> {
+    fn measure_rates(self, currency: &str, parameters: &Parameters) -> Result<BTreeMap<Hash, u64>> {
         let Self { jobs: Some(jobs_file), program, data, no_data } = self else {
             return Ok(BTreeMap::new());
         };
-        let (list, data) =
-            JobsFileArguments { jobs_file, program, data, no_data, allow_zeroed_ids: true }
-                .load_jobs(None, false)?;
+        let options = JobsFileOptions { currency: Some(currency.into()), ..Default::default() };
+        let arguments = JobsFileArguments {
+            jobs_file,
+            program,
+            data,
+            no_data,
+            allow_zeroed_ids: true,
+            ignored_columns: vec!["*".into()],
+            ..Default::default()
+        };
+        let (list, data) = arguments.load_jobs(options, false)?;
         let speeds = measure_programs(&list, data.as_ref(), parameters)?.into_iter();
         Ok(speeds.map(|(program, speed)| (program, speed.min_rate)).collect())
     }

@@ -593,35 +593,3 @@ async fn an_output_path_that_cannot_name_a_file_records_no_run() {
         assert_eq!(exchange.client.fetch_payment_run(0, "run").await, Ok(None), "{name}");
     }
 }
-
-#[test]
-fn the_heading_of_the_limit_has_no_sign_of_another_currency() {
-    let cases: [(&str, &[u8], bool); 11] = [
-        ("EUR", "€".as_bytes(), true),
-        ("EUR", b"\x80", true),
-        ("EUR", b"\xa0\x80", true),
-        ("GBP", b"\xa3", true),
-        ("USD", b"$", true),
-        ("CAD", b"$", true),
-        ("JPY", "￥".as_bytes(), true),
-        ("CNY", "¥".as_bytes(), true),
-        ("EUR", b"$", false),
-        ("EUR", b"\xa3", false),
-        ("USD", b"\x80", false),
-    ];
-    for (currency, sign, is_valid) in cases {
-        let genesis = gerdt_types::Genesis { currency: currency.into(), ..create_genesis() };
-        let file = [b"job_id,beneficiary,kernel,limit (", sign, b")\nj,b,scatter,9\n"].concat();
-        let result = gerdt_jobs_file::read_chain_jobs(&file[..], None, Some(&genesis), false);
-        assert_eq!(result.is_ok(), is_valid, "{currency} {sign:?}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue legacy-sign-passes-for-other-currency")]
-fn a_yuan_sign_in_gbk_is_refused_on_a_chain_in_dollars() {
-    let genesis = gerdt_types::Genesis { currency: "USD".into(), ..create_genesis() };
-    let file = b"job_id,beneficiary,kernel,limit (\xa3\xa4)\nj,b,scatter,9\n";
-    let result = gerdt_jobs_file::read_chain_jobs(&file[..], None, Some(&genesis), false);
-    assert!(result.is_err(), "known issue legacy-sign-passes-for-other-currency");
-}

@@ -2,4 +2,6 @@
 
 mod dialects;
 mod jobs;
+mod rules;
 mod sample;
+mod typed_files;

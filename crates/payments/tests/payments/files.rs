@@ -350,3 +350,68 @@ fn bank_details_with_an_unquoted_separator_in_a_name_are_refused() {
         assert_eq!(BankDetails::from_csv(text.as_bytes()).is_ok(), expected, "{cells}");
     }
 }
+
+#[test]
+fn a_transfer_that_leaves_the_eea_needs_the_address_of_the_debtor() {
+    let validate_run = |debtor_address: &str, creditor_iban: &str| {
+        let text = format!(
+            "beneficiary,name,iban,Town,Country\na,A,DE89370400440532013000,{debtor_address}\n\
+             b,B,{creditor_iban},,"
+        );
+        let (details, export) = (BankDetails::from_csv(text.as_bytes()).unwrap(), create_export(0));
+        let (bank_details, debtor) = (Some(&details), details.get_account("a").ok());
+        let file = PaymentFile {
+            export: &export,
+            bank_details,
+            debtor,
+            execution_date: None,
+            notice: None,
+        };
+        file.validate_payments(PaymentFormat::Pain001, true).map_err(|error| error.to_string())?;
+        Ok::<_, String>(
+            String::from_utf8(file.render_bytes(PaymentFormat::Pain001).unwrap()).unwrap(),
+        )
+    };
+    validate_run(",", "NL91ABNA0417164300").unwrap();
+    for iban in ["CH9300762011623852957", "GB82WEST12345698765432"] {
+        assert!(validate_run(",", iban).unwrap_err().contains("the debtor's address"));
+        assert!(validate_run("Köln,DE", iban).unwrap().contains("<TwnNm>Koln<"));
+    }
+}
+
+#[test]
+fn placeholders_are_no_bank_details() {
+    let read_cells = |name: &str, bic: &str, town: &str| {
+        let header = "beneficiary,iban,name,bic,town,country";
+        BankDetails::from_csv(
+            format!("{header}\na,NL91ABNA0417164300,{name},{bic},{town},NA").as_bytes(),
+        )
+    };
+    read_cells("Nan", "ABNANL2A", "Null").unwrap();
+    for text in ["nan", "None", "NULL", "N/A", "n/a", "<NA>", "TBD", "unknown", "?", "NOTPROVIDED"]
+    {
+        for result in
+            [read_cells(text, "", "T"), read_cells("N", text, "T"), read_cells("N", "", text)]
+        {
+            assert!(result.is_err(), "{text}");
+        }
+    }
+    assert!(read_cells("N", "XXXXXXXX", "T").is_err() && read_cells("N", "NOTAVAIL", "T").is_err());
+}
+
+#[test]
+fn a_name_may_be_longer_than_an_id() {
+    let name = "Сдружение на овощарите и лозарите от долното течение на река Марица и притоците ѝ";
+    assert!(name.len() > MAX_NAME_BYTES);
+    let read_name = |name: &str| {
+        BankDetails::from_csv(
+            format!("beneficiary,iban,name\n007,NL91ABNA0417164300,{name}").as_bytes(),
+        )
+    };
+    assert_eq!(read_name(name).unwrap().get_account("7").unwrap().name, name);
+    for name in
+        [format!("={name}"), format!("{name};=1"), format!("{name}\u{202e}x"), name.repeat(8)]
+    {
+        assert!(read_name(&name).is_err(), "{name}");
+    }
+}

@@ -18,8 +18,11 @@ use crate::{
 };
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{Client, files::read_file};
-use gerdt_jobs_file::{JobList, ProgramOptions, SampleOptions, read_chain_jobs, validate_sample};
-use gerdt_types::{BatchNumber, Genesis, limits::MAX_STEP_LIMIT};
+use gerdt_jobs_file::{
+    ColumnDeclarations, ColumnMapping, ControlTotals, JobList, JobsFileOptions, ProgramOptions,
+    SampleOptions, read_jobs_with_options, validate_sample,
+};
+use gerdt_types::{BatchNumber, limits::MAX_STEP_LIMIT};
 use gerdt_vm::{MAX_ELF_BYTES, SharedData};
 use std::{
     fs,
@@ -29,7 +32,7 @@ use std::{
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Put a CSV file of jobs on the ledger; safe to interrupt and repeat
+    /// Put a file of jobs on the ledger; safe to interrupt and repeat
     Submit(submit::Arguments),
     /// Release the escrow of a partly submitted batch; its submitted jobs still settle
     Cancel(BatchArgument),
@@ -77,10 +80,10 @@ impl BatchArgument {
     }
 }
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct JobsFileArguments {
-    /// The jobs: job_id,beneficiary,limit and optionally steps,seed,kernel,result_bytes
-    #[arg(value_name = "JOBS_CSV")]
+    /// The jobs, as CSV, .xlsx or Parquet: job_id,beneficiary,limit and optionally steps,seed,kernel,result_bytes
+    #[arg(value_name = "JOBS_FILE")]
     pub jobs_file: PathBuf,
     /// Run this RISC-V program; the columns are then job_id,beneficiary,limit,step_limit,input
     #[arg(long, value_name = "ELF")]
@@ -94,13 +97,28 @@ pub struct JobsFileArguments {
     /// Accept long numeric ids that end in zeros, as if a spreadsheet had rounded them
     #[arg(long)]
     pub allow_zeroed_ids: bool,
+    /// Read the column NAME from the file's column HEADING; repeat job_id or input to join columns
+    #[arg(long = "column", value_name = "NAME=HEADING")]
+    pub columns: Vec<ColumnMapping>,
+    /// State that this column has no effect on a payout; '*' states it for all other columns
+    #[arg(long = "ignore-column", value_name = "HEADING")]
+    pub ignored_columns: Vec<String>,
+    /// The step_limit of each job whose row has none, such as 5e9
+    #[arg(long, value_name = "STEPS", requires = "program", value_parser = parse_rate)]
+    pub step_limit: Option<u64>,
+    /// Refuse the file unless it has exactly this many jobs
+    #[arg(long, value_name = "COUNT")]
+    pub expect_job_count: Option<u64>,
+    /// Refuse the file unless its limits sum to exactly this amount
+    #[arg(long, value_name = "AMOUNT")]
+    pub expect_total_limit: Option<String>,
 }
 
 impl JobsFileArguments {
-    /// Reads the files and checks a sample of the jobs. `genesis` is absent for a local run.
+    /// Reads the files and checks a sample of the jobs. `options` holds what the chain states.
     pub fn load_jobs(
         &self,
-        genesis: Option<&Genesis>,
+        options: JobsFileOptions,
         allows_failures: bool,
     ) -> Result<(JobList, Option<Arc<SharedData>>)> {
         let data = self.data.as_deref().map(load_data_file).transpose()?;
@@ -110,9 +128,10 @@ impl JobsFileArguments {
             add_path_context(path, || Ok(ProgramOptions::new(elf, commitment)?))
         });
         let program = program.transpose()?;
+        let options = self.complete_options(options)?;
         let list = add_path_context(&self.jobs_file, || {
             let file = fs::File::open(&self.jobs_file)?;
-            let list = read_chain_jobs(file, program, genesis, self.allow_zeroed_ids)?;
+            let list = read_jobs_with_options(file, program, &options)?;
             ensure!(!list.jobs.is_empty(), "the file has a header but no jobs");
             Ok(list)
         })?;
@@ -123,9 +142,25 @@ impl JobsFileArguments {
         }
         Ok((list, data))
     }
+
+    fn complete_options(&self, options: JobsFileOptions) -> Result<JobsFileOptions> {
+        // The currency's decimals are unknown while the arguments are parsed.
+        let total_limit = self.expect_total_limit.as_deref().map(str::parse).transpose();
+        let total_limit = total_limit.context("invalid --expect-total-limit")?;
+        Ok(JobsFileOptions {
+            allows_zeroed_ids: self.allow_zeroed_ids,
+            step_limit: self.step_limit,
+            declarations: ColumnDeclarations {
+                mappings: self.columns.clone(),
+                ignored_headings: self.ignored_columns.clone(),
+            },
+            control_totals: ControlTotals { job_count: self.expect_job_count, total_limit },
+            ..options
+        })
+    }
 }
 
-/// Parses steps per second, such as `2500000000` or `2.5e9`.
+/// Parses steps, or steps per second, such as `2500000000` or `2.5e9`.
 pub fn parse_rate(text: &str) -> Result<u64> {
     let rate = text.parse::<f64>()?;
     ensure!((1.0..=MAX_STEP_LIMIT as f64).contains(&rate), "expected 1 to {MAX_STEP_LIMIT}");

@@ -4,6 +4,7 @@ use super::{JobsFileArguments, report::print_report};
 use crate::{context::Context, currency::CurrencyArgument, progress::Progress};
 use anyhow::Result;
 use gerdt_engine::Engine;
+use gerdt_jobs_file::JobsFileOptions;
 use gerdt_reference::execute_jobs_with_data;
 use gerdt_vm::{MACHINE_VERSION, MachineVersion};
 
@@ -24,8 +25,9 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self, context: &Context) -> Result<()> {
-        self.currency.initialize_format(context)?;
-        let (list, data) = self.input.load_jobs(None, true)?;
+        let currency = self.currency.initialize_format(context)?;
+        let options = JobsFileOptions { currency, ..JobsFileOptions::default() };
+        let (list, data) = self.input.load_jobs(options, true)?;
         let progress = Progress::new("jobs executed", list.jobs.len() as u64);
         let version = MachineVersion::for_batch(self.machine_version);
         let engine = self.engine.unwrap_or_default();

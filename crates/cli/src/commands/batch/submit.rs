@@ -9,7 +9,7 @@ use crate::{
 };
 use anyhow::{Result, bail};
 use gerdt_client::{BatchError, BatchRequest, Client, FundsEstimate, SubmittedBatch};
-use gerdt_jobs_file::{JobList, choose_rates};
+use gerdt_jobs_file::{JobList, JobsFileOptions, choose_rates};
 use gerdt_types::{AccountId, Amount, tables::Accounts};
 use gerdt_vm::MachineVersion;
 
@@ -47,7 +47,8 @@ impl Arguments {
         let config = context.load_client_config()?;
         let (client, signer) = (config.create_client()?, config.load_signer()?);
         let genesis = client.get_genesis();
-        let (list, data) = self.input.load_jobs(Some(genesis), self.allow_failures)?;
+        let (list, data) =
+            self.input.load_jobs(JobsFileOptions::for_chain(genesis), self.allow_failures)?;
         genesis.validate_minor_unit()?;
         let parameters = client.fetch_parameters().await?;
         let rates = choose_rates(&list, data.as_ref(), &parameters, self.rate)?;

@@ -1,0 +1,350 @@
+//! What each of a file's columns is: read, checked against the currency, or ignored.
+
+use crate::{
+    number::resembles_number,
+    record::{Record, TableError, create_cell_error, format_value_error},
+    values::define_pattern,
+};
+use iso_currency::Currency;
+use std::str::FromStr;
+
+/// The columns that hold numbers, which a scale in the heading would change.
+pub(crate) const NUMBER_COLUMNS: [&str; 7] =
+    ["limit", "step_limit", "expected_steps", "memory_bytes", "steps", "seed", "result_bytes"];
+const JOINABLE_COLUMNS: [&str; 2] = ["job_id", "input"];
+const IGNORE_ADVICE: &str = "name it with --column NAME=HEADING, or if it has no effect on a \
+    payout with --ignore-column HEADING (Python: columns, ignore_columns)";
+
+// Its last word shows that a column describes a row, whatever it holds.
+define_pattern!(
+    DESCRIPTIVE_HEADING,
+    r"(?ix)(?:.*[\W_])?(?:remark|note|comment|description|memo|author|name|id|no|nr|ref|reference|code
+      |date|year|zone|region|postcode|zip|address|street|city|town|country|phone|e-?mail|index
+      |(?:be|an)merkung(?:en)?|kommentare?|notiz(?:en)?|remarque|commentaire|observaciones|nota
+      |opmerking(?:en)?|uwagi|примечани[ея]|комментари[йи]|備考|备注)s?\W*
+      |(?:policy|claim|account)[\W_]?(?:number|no|id)|unnamed:\x200|__index_level_0__"
+);
+define_pattern!(
+    CURRENCY_HEADING,
+    r"(?i).*(?:currency|ccy|w(?:ä|ae|.)hrung|devise|valuta|moneda).*"
+);
+define_pattern!(
+    pub(crate) SCALE,
+    r"(?i)(?:.*[\W_])?(?:cents?|pence|percent|pct|thousands?|[mb]illions?|k|mn|mio|bn|tsd|t(?:eur|usd)|k(?:eur|usd)|000s?)(?:[\W_].*)?|.*[%％٪‰‱¢￠].*"
+);
+define_pattern!(CURRENCY_SIGN, r"[\p{Sc}--¤]");
+
+/// The columns of one kind of table.
+#[derive(Default)]
+pub struct Schema {
+    /// The first identifies a row, and the second names whom it is about.
+    pub required: &'static [&'static str],
+    pub optional: &'static [&'static str],
+    /// Optional columns without a default. Their absence does not make an unknown column an error.
+    pub supplementary: &'static [&'static str],
+    /// Further headings, each after the column that it names.
+    pub aliases: &'static [(&'static str, &'static str)],
+    /// The currency of `limit`. If it is unknown, headings may name any, and cells only EUR.
+    pub currency: Option<Currency>,
+    pub declarations: ColumnDeclarations,
+}
+
+/// What a user states about a file's own headings.
+#[derive(Clone, Debug, Default)]
+pub struct ColumnDeclarations {
+    /// Mappings with one name join their cells, in this order.
+    pub mappings: Vec<ColumnMapping>,
+    /// The headings of columns that have no effect on a payout. `*` stands for all others.
+    pub ignored_headings: Vec<String>,
+}
+
+/// Reads the column `name` from the file's column `heading`. Its text form is `NAME=HEADING`.
+#[derive(Clone, Debug)]
+pub struct ColumnMapping {
+    pub name: String,
+    pub heading: String,
+}
+
+impl FromStr for ColumnMapping {
+    type Err = &'static str;
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (name, heading) = text.split_once('=').ok_or("expected NAME=HEADING")?;
+        Ok(Self { name: name.trim().into(), heading: heading.trim().into() })
+    }
+}
+
+/// Compares regardless of letter case, spaces and punctuation. Other scripts count only if
+/// `expected` has them, so `beneficiary (имя)` is `beneficiary`.
+fn is_heading(heading: &str, expected: &str) -> bool {
+    let normalize_text = |text: &str| {
+        let letters = text.chars().filter(|letter| letter.is_alphanumeric());
+        let letters = letters.filter(|letter| letter.is_ascii() || !expected.is_ascii());
+        String::from_iter(letters).to_lowercase()
+    };
+    heading == expected
+        || !normalize_text(expected).is_empty()
+            && normalize_text(heading) == normalize_text(expected)
+}
+
+impl Schema {
+    fn list_names(&self) -> impl Iterator<Item = &'static str> + use<> {
+        self.required.iter().chain(self.optional).chain(self.supplementary).copied()
+    }
+
+    fn list_mapped_headings(&self, name: &str) -> Vec<&str> {
+        let mappings = self.declarations.mappings.iter().filter(|mapping| mapping.name == name);
+        mappings.map(|mapping| &*mapping.heading).collect()
+    }
+
+    pub(crate) fn validate_declarations(&self) -> Result<(), String> {
+        self.declarations.mappings.iter().try_for_each(|ColumnMapping { name, .. }| {
+            if !self.list_names().any(|known| known == name) {
+                Err(format!("--column {name:?}: expected {}", self.format_columns()))
+            } else if self.list_mapped_headings(name).len() > 1
+                && !JOINABLE_COLUMNS.contains(&&**name)
+            {
+                Err(format!("--column {name} occurs twice; only job_id and input join columns"))
+            } else {
+                Ok(())
+            }
+        })
+    }
+
+    fn is_declared_ignored(&self, heading: &str) -> bool {
+        self.declarations.ignored_headings.iter().any(|ignored| is_heading(heading, ignored))
+    }
+
+    /// Returns whether `heading` is the column `name`, in the absence of a mapping.
+    fn is_own_heading(&self, heading: &str, name: &str) -> bool {
+        let aliases = self.aliases.iter().filter(|alias| alias.0 == name).map(|alias| alias.1);
+        aliases.chain([name]).any(|own| is_heading(heading, own))
+            && !self.is_declared_ignored(heading)
+    }
+
+    pub(crate) fn is_header(&self, record: &Record) -> bool {
+        let mapped_headings = self.declarations.mappings.iter().map(|mapping| &*mapping.heading);
+        let mut known = Vec::from_iter(mapped_headings);
+        known.extend(self.list_names().map(|name| -> &str { name }));
+        let headings =
+            record.cells.iter().filter(|cell| !cell.is_empty()).map(|cell| cell.get_text());
+        headings.filter(|heading| known.iter().any(|known| is_heading(heading, known))).count() >= 2
+    }
+
+    fn format_columns(&self) -> String {
+        format!("{} and optionally {}", self.required.join(", "), self.optional.join(", "))
+    }
+
+    pub(crate) fn create_missing_header_error(&self) -> TableError {
+        TableError::MissingHeader(self.format_columns())
+    }
+
+    /// Refuses a heading that states a scale or another currency, such as `limit (千円)`.
+    fn validate_unit(&self, name: &str, heading: &[u8]) -> Result<(), String> {
+        let is_mapped = !self.list_mapped_headings(name).is_empty();
+        let has_scale = |text: &str| {
+            let is_other_script = |letter: char| !letter.is_ascii() && letter.is_alphanumeric();
+            SCALE.is_match(text) || (!is_mapped && text.contains(is_other_script))
+        };
+        let is_foreign = |text: &str| {
+            name == "limit"
+                && self.currency.is_some_and(|currency| names_other_currency(text, currency))
+        };
+        let readings = decode_heading(heading);
+        if readings.iter().any(|text| !has_scale(text) && !is_foreign(text)) {
+            return Ok(());
+        }
+        let unit = self
+            .currency
+            .filter(|_| name == "limit")
+            .map_or("whole units", |currency| currency.code());
+        Err(format!(
+            "the heading {:?} states a scale or another currency, or is not UTF-8; expected {name} in {unit}",
+            String::from_utf8_lossy(heading)
+        ))
+    }
+}
+
+/// Returns `heading` as UTF-8, or else each reading in a legacy encoding that adds at most one
+/// currency sign to ASCII text. Any other bytes can be a scale.
+fn decode_heading(heading: &[u8]) -> Vec<String> {
+    const LABELS: &str =
+        "cp1252 cp1251 cp1255 cp1258 windows-874 l9 mac sjis euc-jp gb18030 euc-kr big5";
+    if let Ok(text) = str::from_utf8(heading) {
+        return vec![text.into()];
+    }
+    let encodings =
+        LABELS.split(' ').filter_map(|label| encoding_rs::Encoding::for_label(label.as_bytes()));
+    let readings =
+        encodings.map(|encoding| encoding.decode_without_bom_handling(heading).0.into_owned());
+    // The library lacks the code pages of DOS.
+    let dos_reading = String::from_iter(heading.iter().map(|&byte| match byte {
+        0x9c => '£',
+        0x9d => '¥',
+        0xd5 => '€',
+        _ => byte.into(),
+    }));
+    Vec::from_iter(readings.chain([dos_reading]).filter(|text| {
+        let signs = text.replace(|letter: char| letter.is_ascii() || letter == '\u{a0}', "");
+        signs.is_empty() || CURRENCY_SIGN.is_match(&signs)
+    }))
+}
+
+/// Returns whether `text` has the sign, or as a word the ISO 4217 code, of another currency.
+pub(crate) fn names_other_currency(text: &str, currency: Currency) -> bool {
+    let text = text.replace('＄', "$").replace('￡', "£").replace('￥', "¥").replace('￦', "₩");
+    let mut signs =
+        text.matches(|sign: char| CURRENCY_SIGN.is_match(sign.encode_utf8(&mut [0; 4])));
+    // `ALL` is more often a word than the Albanian lek.
+    let words = text.split(|letter: char| !letter.is_alphabetic()).filter(|&word| word != "ALL");
+    signs.any(|sign| !currency.symbol().symbol.contains(sign))
+        || words.filter_map(Currency::from_code).any(|code| code != currency)
+}
+
+/// What becomes of a column's cells.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    Read,
+    /// They must name the currency of `limit`.
+    Currency,
+    /// They are ignored unless they could change an amount.
+    Unknown,
+    Ignored,
+    /// The column has no heading, so they must be empty.
+    Unnamed,
+}
+
+pub(crate) struct Header<'a> {
+    pub schema: &'a Schema,
+    record: &'a Record,
+    pub roles: Vec<Role>,
+    /// The name and index of each column that is read.
+    columns: Vec<(&'static str, usize)>,
+}
+
+impl<'a> Header<'a> {
+    pub fn parse(schema: &'a Schema, record: &'a Record) -> Result<Self, String> {
+        let headings = Vec::from_iter(record.cells.iter().map(|cell| cell.get_text()));
+        let mut columns = Vec::new();
+        for name in schema.list_names() {
+            let mapped_headings = schema.list_mapped_headings(name);
+            let is_required = schema.required.contains(&name) || !mapped_headings.is_empty();
+            let searches = mapped_headings
+                .iter()
+                .copied()
+                .map(Some)
+                .chain(mapped_headings.is_empty().then_some(None));
+            for mapped in searches {
+                let is_match = |&index: &usize| match mapped {
+                    Some(mapped) => is_heading(&headings[index], mapped),
+                    None => {
+                        (decode_heading(&record.cells[index].bytes).iter().map(|text| text.trim()))
+                            .chain([&*headings[index]])
+                            .any(|heading| schema.is_own_heading(heading, name))
+                    }
+                };
+                let label = mapped.unwrap_or(name).escape_debug();
+                match Vec::from_iter((0..headings.len()).filter(is_match))[..] {
+                    [index] => columns.push((name, index)),
+                    [] if !is_required => {}
+                    [] => {
+                        return Err(format!(
+                            "missing column {label}; expected {}",
+                            schema.format_columns()
+                        ));
+                    }
+                    _ => return Err(format!("column {label} occurs twice")),
+                }
+            }
+        }
+        for &(name, index) in columns.iter().filter(|(name, _)| NUMBER_COLUMNS.contains(name)) {
+            schema.validate_unit(name, &record.cells[index].bytes)?;
+        }
+        let mut header = Self { schema, record, roles: Vec::new(), columns };
+        let roles =
+            headings.iter().enumerate().map(|(index, text)| header.choose_role(index, text));
+        header.roles = Result::from_iter(roles)?;
+        Ok(header)
+    }
+
+    fn choose_role(&self, index: usize, heading: &str) -> Result<Role, String> {
+        let schema = self.schema;
+        let has_limit = schema.required.contains(&"limit");
+        Ok(match heading {
+            _ if self.columns.iter().any(|column| column.1 == index) => Role::Read,
+            // pandas and R write the row index there, and no shifted value can reach it.
+            "" if index == 0 => Role::Ignored,
+            "" => Role::Unnamed,
+            _ if schema.is_declared_ignored(heading) => Role::Ignored,
+            _ if has_limit && CURRENCY_HEADING.is_match(heading) => Role::Currency,
+            _ if schema.is_declared_ignored("*") || DESCRIPTIVE_HEADING.is_match(heading) => {
+                Role::Ignored
+            }
+            // It may be a misspelling of that column, which would silently get its default.
+            _ if schema.optional.iter().any(|name| self.list_indices(name).next().is_none()) => {
+                let advice = if has_limit { IGNORE_ADVICE } else { "rename or delete it" };
+                return Err(format!(
+                    "unknown column {heading:?}; expected {}; {advice}",
+                    schema.format_columns()
+                ));
+            }
+            _ if has_limit => Role::Unknown,
+            _ => Role::Ignored,
+        })
+    }
+
+    pub fn list_columns(&self) -> impl Iterator<Item = (&'static str, usize)> {
+        self.columns.iter().copied()
+    }
+
+    pub fn list_indices(&self, name: &str) -> impl Iterator<Item = usize> {
+        self.list_columns().filter(move |column| column.0 == name).map(|column| column.1)
+    }
+
+    /// Returns the number of cells up to the last heading.
+    pub fn count_named_cells(&self) -> usize {
+        self.roles.iter().rposition(|&role| role != Role::Unnamed).map_or(0, |index| index + 1)
+    }
+
+    /// Refuses a value that is not read but could change an amount.
+    pub fn validate_other_cells(&self, record: &Record) -> Result<(), TableError> {
+        let currency = self.schema.currency.unwrap_or(Currency::EUR);
+        for (index, cell) in record.cells.iter().enumerate().filter(|(_, cell)| !cell.is_empty()) {
+            let text = cell.get_text();
+            let reason = match self.roles.get(index).unwrap_or(&Role::Unnamed) {
+                Role::Unnamed => {
+                    let reason = format!(
+                        "a value has no heading, in column {}; quote values that contain the separator",
+                        index + 1
+                    );
+                    return Err(TableError::Row { line: record.line, reason });
+                }
+                Role::Currency
+                    if !text.eq_ignore_ascii_case(currency.code())
+                        && text != currency.symbol().symbol =>
+                {
+                    format!("expected {}, the currency of every limit and payout", currency.code())
+                }
+                Role::Unknown if could_change_amount(&text, currency) => {
+                    format!(
+                        "the column is unknown, and the value could change an amount; {IGNORE_ADVICE}"
+                    )
+                }
+                _ => continue,
+            };
+            let heading = format!("{:.60}", self.record.cells[index].get_text());
+            return Err(create_cell_error(
+                record.line,
+                index,
+                &heading,
+                format_value_error(&text, reason),
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// Returns whether `text` is a number, or at most two words with a scale or another currency.
+fn could_change_amount(text: &str, currency: Currency) -> bool {
+    let is_unit = || SCALE.is_match(text) || names_other_currency(text, currency);
+    resembles_number(text) || (text.split_whitespace().count() <= 2 && is_unit())
+}

@@ -1,0 +1,124 @@
+//! The cells of a table in any format, and the position of an error.
+
+use std::{borrow::Cow, fmt::Display, io};
+
+/// The limit on a file, and on its content after decompression.
+pub const MAX_TABLE_BYTES: u64 = 1 << 30;
+/// The header must be among this many records.
+pub(crate) const HEADER_SEARCH_COUNT: usize = 1000;
+/// A spreadsheet keeps this many digits of a number, and so does every 64-bit float.
+pub(crate) const FLOAT_DIGIT_COUNT: usize = 15;
+
+/// A table was rejected. Lines and columns count from 1.
+#[derive(Debug, thiserror::Error)]
+pub enum TableError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("{0}")]
+    File(String),
+    #[error("the content exceeds the limit of {MAX_TABLE_BYTES} bytes")]
+    TooLarge,
+    #[error("no header row; expected the columns {0}")]
+    MissingHeader(String),
+    #[error("line {line}: {reason}")]
+    Header { line: u64, reason: String },
+    #[error("column {name}: {reason}")]
+    Column { name: &'static str, reason: String },
+    #[error("line {line}: {reason}")]
+    Row { line: u64, reason: String },
+    #[error("line {line}, column {column} ({name}): {reason}")]
+    Cell { line: u64, column: usize, name: String, reason: String },
+}
+
+impl TableError {
+    pub(crate) fn from_format(format: &str, error: impl Display) -> Self {
+        Self::File(format!("invalid {format}: {}", gerdt_types::escape_text(&error.to_string())))
+    }
+}
+
+/// What a file states about a cell beside its text.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum CellKind {
+    #[default]
+    Text,
+    QuotedText,
+    /// An integer or a decimal, written without digit groups.
+    Exact,
+    /// Like `Exact`, but only its first [`FLOAT_DIGIT_COUNT`] digits are reliable.
+    Float,
+    /// Like `Float`, but too short for an amount or an id.
+    ShortFloat,
+    /// No column can hold the value, for this reason.
+    Unusable(&'static str),
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Cell {
+    pub bytes: Vec<u8>,
+    pub kind: CellKind,
+}
+
+impl Cell {
+    pub fn new(text: impl Display, kind: CellKind) -> Self {
+        Self { bytes: text.to_string().into_bytes(), kind }
+    }
+
+    /// Returns the text without outer whitespace, with U+FFFD for bytes of another encoding.
+    pub fn get_text(&self) -> Cow<'_, str> {
+        match String::from_utf8_lossy(&self.bytes) {
+            Cow::Borrowed(text) => text.trim().into(),
+            Cow::Owned(text) => text.trim().to_owned().into(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.get_text().is_empty() && !matches!(self.kind, CellKind::Unusable(_))
+    }
+
+    pub fn is_number(&self) -> bool {
+        matches!(self.kind, CellKind::Exact | CellKind::Float | CellKind::ShortFloat)
+    }
+
+    /// Returns the text of an id or a quantity, without the noise of a float.
+    pub fn get_exact_text(&self) -> Result<Cow<'_, str>, &'static str> {
+        let text = self.get_text();
+        match (self.kind, text.parse::<f64>()) {
+            (CellKind::ShortFloat, _) => Err("a float of 32 bits or fewer has lost digits"),
+            (CellKind::Float, Ok(value)) if value.abs() >= 10f64.powi(FLOAT_DIGIT_COUNT as i32) => {
+                Err("a floating-point cell has rounded it to 15 digits; store the source's as text")
+            }
+            (CellKind::Float, Ok(value)) => Ok(round_float(value).to_string().into()),
+            _ => Ok(text),
+        }
+    }
+}
+
+/// Returns the number that a spreadsheet shows for `value`, such as 0.3 for 0.1 + 0.2.
+pub(crate) fn round_float(value: f64) -> f64 {
+    format!("{value:.*e}", FLOAT_DIGIT_COUNT - 1).parse().unwrap_or(value)
+}
+
+/// The cells of one line, which may be a title, the header or a row.
+pub(crate) struct Record {
+    pub line: u64,
+    pub cells: Vec<Cell>,
+    /// Absent in a format with typed cells.
+    pub separator: Option<u8>,
+    /// The file ends in the last cell, without a line ending.
+    pub is_unterminated: bool,
+}
+
+pub(crate) fn format_value_error(text: &str, reason: impl Display) -> String {
+    format!("{:?}: {reason}", format!("{text:.60}"))
+}
+
+pub(crate) fn create_cell_error(
+    line: u64,
+    index: usize,
+    name: &str,
+    reason: impl Display,
+) -> TableError {
+    // A heading, or a parser's message, may quote the file without escaping it.
+    let [name, reason] = [name, &reason.to_string()].map(gerdt_types::escape_text);
+    TableError::Cell { line, column: index + 1, name, reason }
+}

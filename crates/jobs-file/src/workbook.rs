@@ -1,0 +1,174 @@
+//! `.xlsx` workbooks. The table is in the one visible sheet that has a header.
+
+use crate::{
+    header::{Schema, names_other_currency},
+    record::{
+        Cell, CellKind, HEADER_SEARCH_COUNT, MAX_TABLE_BYTES, Record, TableError, round_float,
+    },
+};
+use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx};
+use std::{
+    collections::HashSet,
+    io::{self, Cursor, Read},
+};
+
+/// The format's own limit.
+const MAX_COLUMN_COUNT: u32 = 16_384;
+/// The library fills in the formats below this id, whose currency is that of the reader's locale.
+const FIRST_CUSTOM_FORMAT_ID: u32 = 164;
+const MAX_SHEET_COUNT: usize = 256;
+
+pub(crate) struct Workbook<'a>(Xlsx<Cursor<&'a [u8]>>);
+
+fn convert_error(error: impl std::fmt::Display) -> TableError {
+    TableError::from_format(".xlsx workbook", error)
+}
+
+impl<'a> Workbook<'a> {
+    pub fn open(bytes: &'a [u8]) -> Result<Self, TableError> {
+        validate_archive_size(bytes)?;
+        Xlsx::new(Cursor::new(bytes)).map(Self).map_err(convert_error)
+    }
+
+    /// Returns the name of the sheet with the table.
+    pub fn find_sheet(&mut self, schema: &Schema) -> Result<String, TableError> {
+        let mut sheets = self.0.sheets_metadata().to_vec();
+        if sheets.len() > MAX_SHEET_COUNT {
+            return Err(convert_error(format!("it has more than {MAX_SHEET_COUNT} sheets")));
+        }
+        sheets.retain(|sheet| {
+            sheet.typ == SheetType::WorkSheet && sheet.visible == SheetVisible::Visible
+        });
+        let mut names = Vec::new();
+        for sheet in sheets {
+            for record in self.list_records(&sheet.name, HashSet::new())?.take(HEADER_SEARCH_COUNT)
+            {
+                if schema.is_header(&record?) {
+                    names.push(sheet.name.clone());
+                    break;
+                }
+            }
+        }
+        if let [first, second, ..] = &names[..] {
+            return Err(TableError::File(format!(
+                "the sheets {first:?} and {second:?} both have a header; delete or hide one"
+            )));
+        }
+        names.pop().ok_or_else(|| schema.create_missing_header_error())
+    }
+
+    /// Returns the positions of the cells whose number format shows another currency.
+    pub fn find_foreign_cells(
+        &mut self,
+        sheet: &str,
+        schema: &Schema,
+    ) -> Result<HashSet<(u32, u32)>, TableError> {
+        let mut reader = self.0.worksheet_cells_reader(sheet).map_err(convert_error)?;
+        let foreign_flags = Vec::from_iter(reader.styles().iter().map(|style| {
+            let format = style
+                .number_format
+                .as_ref()
+                .filter(|format| format.format_id >= Some(FIRST_CUSTOM_FORMAT_ID));
+            // `[$€-407]` is the sign `€` in a locale.
+            format.zip(schema.currency).is_some_and(|(format, currency)| {
+                names_other_currency(&format.format_code.replace("[$", "["), currency)
+            })
+        }));
+        let mut positions = HashSet::new();
+        if foreign_flags.contains(&true) {
+            while let Some((row, column, style_id)) =
+                reader.next_style_id().map_err(convert_error)?
+            {
+                positions.extend(foreign_flags[style_id].then_some((row, column)));
+            }
+        }
+        Ok(positions)
+    }
+
+    pub fn list_records(
+        &mut self,
+        sheet: &str,
+        foreign_cells: HashSet<(u32, u32)>,
+    ) -> Result<impl Iterator<Item = Result<Record, TableError>>, TableError> {
+        let mut reader = self.0.worksheet_cells_reader(sheet).map_err(convert_error)?;
+        let mut pending: Option<Record> = None;
+        let mut is_finished = false;
+        let mut read_record = move || {
+            while !is_finished {
+                let Some(source) = reader.next_cell_with_formula().map_err(convert_error)? else {
+                    is_finished = true;
+                    break;
+                };
+                let (line, column) = (u64::from(source.pos.0) + 1, source.pos.1);
+                let mut cell = convert_cell(source.value, source.formula.is_some());
+                if cell.is_number() && foreign_cells.contains(&source.pos) {
+                    cell.kind = CellKind::Unusable(
+                        "the cell's format shows another currency than the chain's",
+                    );
+                }
+                if cell.is_empty() {
+                    continue;
+                }
+                let finished = pending.take_if(|record| record.line < line);
+                let record = pending.get_or_insert(Record {
+                    line,
+                    cells: Vec::new(),
+                    separator: None,
+                    is_unterminated: false,
+                });
+                if record.line != line
+                    || !(record.cells.len() as u32..MAX_COLUMN_COUNT).contains(&column)
+                {
+                    return Err(convert_error(format!("a cell of row {line} is out of order")));
+                }
+                record.cells.resize_with(column as usize, Cell::default);
+                record.cells.push(cell);
+                if finished.is_some() {
+                    return Ok(finished);
+                }
+            }
+            Ok(pending.take())
+        };
+        Ok(std::iter::from_fn(move || read_record().transpose()))
+    }
+}
+
+/// Decompresses every member, because the sizes that an archive states can be false.
+fn validate_archive_size(bytes: &[u8]) -> Result<(), TableError> {
+    let mut archive = zip::ZipArchive::new(Cursor::new(bytes)).map_err(convert_error)?;
+    let mut remaining_bytes = MAX_TABLE_BYTES;
+    for index in 0..archive.len() {
+        let mut member = archive.by_index(index).map_err(convert_error)?.take(remaining_bytes + 1);
+        let byte_count = io::copy(&mut member, &mut io::sink()).map_err(convert_error)?;
+        remaining_bytes = remaining_bytes.checked_sub(byte_count).ok_or(TableError::TooLarge)?;
+    }
+    Ok(())
+}
+
+fn convert_cell(value: DataRef, has_formula: bool) -> Cell {
+    const DATE: CellKind = CellKind::Unusable(
+        "the cell is a date or a time, which a spreadsheet also makes of a number or an id; store it as text",
+    );
+    match value {
+        DataRef::String(text) => Cell::new(text, CellKind::Text),
+        DataRef::SharedString(text) => Cell::new(text, CellKind::Text),
+        DataRef::Int(number) => Cell::new(number, CellKind::Exact),
+        DataRef::Float(number) => Cell::new(round_float(number), CellKind::Float),
+        DataRef::Bool(flag) => Cell::new(if flag { "TRUE" } else { "FALSE" }, CellKind::Text),
+        DataRef::DateTime(date) => {
+            let (year, month, day, ..) = date.to_ymd_hms_milli();
+            Cell::new(format!("{year}-{month:02}-{day:02}"), DATE)
+        }
+        DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => Cell::new(text, DATE),
+        DataRef::Error(error) => {
+            Cell::new(error, CellKind::Unusable("the cell is a spreadsheet's error value"))
+        }
+        DataRef::Empty if has_formula => Cell::new(
+            "",
+            CellKind::Unusable(
+                "the formula has no saved result; open the workbook in a spreadsheet and save it",
+            ),
+        ),
+        DataRef::Empty => Cell::default(),
+    }
+}

@@ -1,0 +1,305 @@
+//! The rules for ids, other columns, totals, missing values and personal data.
+
+use gerdt_jobs_file::{
+    ColumnDeclarations, ControlTotals, JobsFileOptions, ProgramOptions, read_jobs_with_options,
+};
+use gerdt_types::{Amount, JobSpec};
+use gerdt_workloads::Kernel;
+
+const HEADER: &str = "job_id,beneficiary,limit,step_limit,input";
+
+pub fn create_options(currency: &str, mappings: &[&str], ignored: &[&str]) -> JobsFileOptions {
+    let declarations = ColumnDeclarations {
+        mappings: mappings.iter().map(|text| text.parse().unwrap()).collect(),
+        ignored_headings: ignored.iter().map(|&text| text.into()).collect(),
+    };
+    JobsFileOptions { currency: Some(currency.into()), declarations, ..Default::default() }
+}
+
+pub fn read_file(
+    file: impl AsRef<[u8]>,
+    options: &JobsFileOptions,
+) -> Result<Vec<JobSpec>, String> {
+    let program = ProgramOptions::new(Kernel::Montecarlo.get_elf().to_vec(), None).unwrap();
+    let list = read_jobs_with_options(file.as_ref(), Some(program), options);
+    list.map(|list| list.jobs).map_err(|error| error.to_string())
+}
+
+fn read_rows(rows: &str) -> Result<Vec<JobSpec>, String> {
+    read_file(format!("{HEADER}\n{rows}"), &create_options("EUR", &[], &[]))
+}
+
+#[track_caller]
+pub fn assert_refused(result: Result<Vec<JobSpec>, String>, expected: &str) {
+    assert!(
+        result.as_ref().is_err_and(|error| error.contains(expected)),
+        "{result:?} lacks {expected:?}"
+    );
+}
+
+#[test]
+fn no_two_ids_of_a_file_look_the_same() {
+    for [first, second] in [
+        ["0012345", "12345"],
+        ["1001", "1001.0"],
+        ["P-1", "\u{420}\u{2011}1"],
+        ["ab", "a\u{200b}b"],
+    ] {
+        assert_refused(read_rows(&format!("{first},p,9,9,5\n{second},p,9,9,5")), "(job_id): \"");
+        assert_refused(
+            read_rows(&format!("a1,{first},9,9,5\na2,{second},9,9,5")),
+            "looks the same",
+        );
+    }
+    assert_refused(read_rows("\u{200b},p,9,9,5"), "only invisible characters");
+    let jobs = read_rows("007,p,9,9,5\n1.1,p,9,9,5\n1.10,P,9,9,5").unwrap();
+    assert_eq!(Vec::from_iter(jobs.iter().map(|job| &*job.name)), ["007", "1.1", "1.10"]);
+}
+
+#[test]
+fn a_column_that_could_change_an_amount_is_honoured_or_refused() {
+    let read_column = |heading: &str, cell: &str, ignored: &[&str]| {
+        let text =
+            format!("{HEADER},expected_steps,memory_bytes,{heading}\nj,p,80000,9,5,,,{cell}");
+        read_file(text, &create_options("EUR", &[], ignored))
+    };
+    let expected = read_rows("j,p,80000,9,5");
+    for (heading, cell) in [
+        ("currency", "EUR"),
+        ("Ccy", "eur"),
+        ("Währung", "€"),
+        ("currency", ""),
+        ("Adjuster", "Meier"),
+        ("Postal code", "50667"),
+        ("Remarks", "2 calls"),
+        ("PolicyNumber", "17"),
+    ] {
+        assert_eq!(read_column(heading, cell, &[]), expected, "{heading}");
+    }
+    for (heading, cell) in [
+        ("currency", "JPY"),
+        ("Currency code", "yen"),
+        ("para", "JPY"),
+        ("sign", "$"),
+        ("deductible", "500"),
+        ("Selbstbehalt", "€ 500"),
+        ("share", "50%"),
+        ("unit", "thousands"),
+    ] {
+        assert_refused(read_column(heading, cell, &[]), &format!("line 2, column 8 ({heading})"));
+        assert_eq!(read_column(heading, cell, &[heading]), expected, "{heading}");
+    }
+    assert_refused(read_column("currency", "JPY", &["*"]), "expected EUR");
+}
+
+#[test]
+fn remarks_and_a_row_index_are_ignored_but_a_misspelled_column_is_not() {
+    let options = create_options("EUR", &[], &[]);
+    for heading in ["", "\"\"", "Unnamed: 0", "Remarks", "internal_notes", "Bemerkung"] {
+        assert_eq!(
+            read_file(format!("{heading},{HEADER}\n0,j,p,9,9,5"), &options),
+            read_rows("j,p,9,9,5")
+        );
+    }
+    assert_refused(
+        read_file(format!("{HEADER},memory_byte\nj,p,9,9,5,"), &options),
+        "unknown column",
+    );
+    assert_refused(read_rows("j,p,9,9,5,x"), "a value has no heading, in column 6");
+}
+
+#[test]
+fn the_heading_of_the_limit_has_no_sign_of_another_currency() {
+    let accepts_sign = |currency, sign: &[u8]| {
+        let file = [b"job_id,beneficiary,step_limit,limit (", sign, b")\nj,b,9,9\n"].concat();
+        read_file(file, &create_options(currency, &[], &[])).is_ok()
+    };
+    for (sign, expected_codes) in [
+        ("€".as_bytes(), "EUR"),
+        ("￥".as_bytes(), "CNY JPY"),
+        (b"$", "CAD USD"),
+        (b"\x80", "EUR"),
+        (b"\xa0\x80", "EUR"),
+        (b"\xa3", "GBP"),
+        // Code page 949, GB 18030, and the code pages 950, 437 and 1258.
+        (b"\xa2\xe6", "EUR"),
+        (b"\xa2\xe3", "EUR"),
+        (b"\xa3\xe1", "EUR"),
+        (b"\x9d", "CNY JPY"),
+        (b"\xfe", "VND"),
+        // The same bytes are valid in two encodings: GBK and EUC-KR; ISO 8859-15 and Windows-1255.
+        (b"\xa3\xa4", "CAD CNY JPY USD"),
+        (b"\xa4", "EUR ILS"),
+    ] {
+        for code in ["CAD", "CNY", "EUR", "GBP", "ILS", "JPY", "USD", "VND"] {
+            assert_eq!(accepts_sign(code, sign), expected_codes.contains(code), "{sign:x?} {code}");
+        }
+    }
+}
+
+#[test]
+fn a_totals_row_is_no_job() {
+    let rows = "j1,p1,1000.00,9,5\nj2,p2,1000.50,9,5\n";
+    for total in [
+        "Total,2,2000.50,18,",
+        "Grand Total,,2000.50,,",
+        ",Summe:,2000.50,,",
+        "Yhteensä,,2000.50,,",
+        ",,2000.50,,",
+    ] {
+        assert_eq!(read_rows(&format!("{rows}{total}")), read_rows(rows), "{total}");
+    }
+    for total in [
+        "Total,2,3000.50,18,",
+        "Total,3,2000.50,18,",
+        "Subtotal,1,1000.50,9,",
+        "TOTAL,all,2000.50,18,",
+        "Yhteensä,2,2000.50,18,",
+    ] {
+        assert_refused(read_rows(&format!("{rows}{total}")), "line 4: the row looks like a total");
+    }
+    for job in [
+        "j3,2,2000.50,9,5",
+        "Cologne,Total,2000.50,9,5",
+        "total-loss-3,p3,2000.50,9,5",
+        "Bonn,2,7.00,9,5",
+    ] {
+        assert_eq!(read_rows(&format!("{rows}{job}")).map(|jobs| jobs.len()), Ok(3), "{job}");
+    }
+}
+
+#[test]
+fn control_totals_refuse_every_cut_that_changes_a_limit_or_drops_a_job() {
+    let text =
+        "job_id,beneficiary,step_limit,limit\nj1,p,9,900.00\nj2,p,9,250000.50\nj3,p,9,250000.25\n";
+    let control_totals =
+        ControlTotals { job_count: Some(3), total_limit: Some(Amount(50_090_075)) };
+    let options = JobsFileOptions { control_totals, ..Default::default() };
+    assert_eq!(read_file(text, &options).map(|jobs| jobs.len()), Ok(3));
+    for length in 0..text.len() - 1 {
+        assert!(read_file(&text[..length], &options).is_err(), "{length}");
+    }
+    let cut_at = |suffix: &str| &text[..text.find(suffix).unwrap()];
+    assert_refused(read_file(cut_at("j3"), &options), "has 2 jobs, but --expect-job-count");
+    assert_refused(
+        read_file(cut_at("5\n"), &options),
+        "sum to 500900.70, but --expect-total-limit",
+    );
+    assert_refused(
+        read_file(cut_at("0000.25"), &Default::default()),
+        "may be cut inside this cell",
+    );
+    // Without control totals, these bytes are also a whole file.
+    assert_eq!(read_file(cut_at("0000.50"), &Default::default()).unwrap()[1].limit, Amount(2500));
+}
+
+#[test]
+fn no_marker_of_a_missing_value_is_an_id_or_reaches_a_model() {
+    for marker in [
+        "nan", "NaN", "-nan", "inf", "-Inf", "Infinity", "NA", "<NA>", "N/A", "#N/A", "None",
+        "null", "NULL", "\\N", "1.#INF",
+    ] {
+        assert_refused(read_rows(&format!("j,{marker},9,9,5")), "(beneficiary)");
+        for input in ["@", "3.2 @ 50", "level=@", "\"[1, @]\""] {
+            assert_refused(
+                read_rows(&format!("j,p,9,9,{}", input.replace('@', marker))),
+                "(input)",
+            );
+        }
+    }
+    for input in ["Nan", "iNF", "-", "?", "TBD"] {
+        assert_refused(read_rows(&format!("j,p,9,9,{input}")), "marks a missing value");
+    }
+    for input in
+        ["Nan river 3.2", "model.inf", "infill=3", "mode=none", "NA-17", "a - b", "hex:6e616e"]
+    {
+        read_rows(&format!("j,Nan,9,9,{input}")).expect(input);
+    }
+}
+
+#[test]
+fn no_iban_or_email_address_reaches_the_ledger() {
+    for text in [
+        "DE89370400440532013000",
+        "nl91abna0417164300",
+        "GB82 WEST 1234 5698 7654 32",
+        "pay-BE68539007547034 EUR",
+        "jo@example.org",
+    ] {
+        for row in ["@,p,9,9,5", "j,@,9,9,5", "j,p,9,9,@"] {
+            assert_refused(read_rows(&row.replace('@', text)), "every party can read the ledger");
+        }
+    }
+    for text in ["DE88370400440532013000", "rhine@3.2", "site@2027.csv"] {
+        read_rows(&format!("{text},{text},9,9,{text}")).expect(text);
+    }
+}
+
+#[test]
+fn utf16_is_read_with_or_without_a_byte_order_mark_unless_it_is_invalid() {
+    for prefix in ["", "\u{feff}"] {
+        for encode_unit in [u16::to_le_bytes, u16::to_be_bytes] {
+            let mut units = Vec::from_iter(format!("{prefix}{HEADER}\r\nj,p,9,9,ü").encode_utf16());
+            let encode_units =
+                |units: &[u16]| Vec::from_iter(units.iter().copied().flat_map(encode_unit));
+            let bytes = encode_units(&units);
+            assert_eq!(read_file(&bytes, &Default::default()), read_rows("j,p,9,9,ü"));
+            assert_refused(
+                read_file(&bytes[..bytes.len() - 1], &Default::default()),
+                "invalid UTF-16",
+            );
+            units.extend([0xd800, 0x31]);
+            assert_refused(read_file(encode_units(&units), &Default::default()), "invalid UTF-16");
+        }
+    }
+}
+
+#[test]
+fn declared_headings_map_and_join_the_columns_of_a_location_file() {
+    let text = "AccNumber,LocNumber,Latitude,Longitude,BuildingTIV,LocCurrency,LocDed1Building\n\
+                A1,1,50.937,-6.96,250000,EUR,500\nA2,1,51.2,7,900.5,EUR,0\n";
+    let read_locations = |text: &str, extra_mappings: &[&str], ignored: &[&str]| {
+        let mappings = [
+            "job_id=AccNumber",
+            "job_id=locnumber",
+            "beneficiary=AccNumber",
+            "limit=BuildingTIV",
+            "input=Longitude",
+            "input=Latitude",
+            "input=BuildingTIV",
+        ];
+        let options = create_options("EUR", &[&mappings, extra_mappings].concat(), ignored);
+        read_file(text, &JobsFileOptions { step_limit: Some(9), ..options })
+    };
+    let expected = read_rows("A1/1,A1,250000,9,-6.96 50.937 250000\nA2/1,A2,900.5,9,7 51.2 900.5");
+    assert_eq!(read_locations(text, &[], &["*"]), Ok(expected.unwrap()));
+    assert_refused(read_locations(text, &[], &[]), "unknown column \"LocDed1Building\"");
+    for (old, new, expected) in [
+        ("7,900.5,EUR", "7,900.5,GBP", "line 3, column 6 (LocCurrency)"),
+        ("51.2", "", "line 3, column 3 (input): a value is required"),
+        ("51.2", "nan", "line 3, column 3 (input)"),
+        ("51.2", "\"51,2\"", "decimal comma"),
+        ("51.2", "51 N", "must be one word"),
+        ("Latitude", "Lat", "missing column Latitude"),
+        ("BuildingTIV", "BuildingTIV (£)", "another currency"),
+    ] {
+        assert_refused(read_locations(&text.replace(old, new), &[], &["*"]), expected);
+    }
+    assert_refused(read_locations(text, &["limit=Latitude"], &["*"]), "limit occurs twice");
+    assert_refused(
+        read_locations(text, &["steps=Latitude"], &["*"]),
+        "--column \"steps\": expected",
+    );
+    for (heading, is_valid) in [
+        ("TIV (EUR)", true),
+        ("保険金額", true),
+        ("TIV (JPY)", false),
+        ("TIV (000s)", false),
+        ("TIV in millions", false),
+    ] {
+        let options = create_options("EUR", &[&format!("limit={heading}")], &[]);
+        let result =
+            read_file(format!("job_id,beneficiary,step_limit,{heading}\nj,p,9,9"), &options);
+        assert_eq!(result.is_ok(), is_valid, "{heading}");
+    }
+}
