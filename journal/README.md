@@ -49,6 +49,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [One payment per job across batches](duplicate-payments.md)
 - [Which payouts are valid](payout-validity.md)
 - [Absent and rewritten inputs](absent-inputs.md)
+- [Rules for jobs files](jobs-file-rules.md)
 - [Payment files that a bank executes](bank-files.md)
 - [Minor units of a currency](currencies.md)
 - [Evidence bundles and the dashboard](audit.md)

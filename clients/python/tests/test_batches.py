@@ -178,3 +178,18 @@ def test_clients_of_different_currencies_share_a_process(client, tmp_path):
             client.submit_batch("euros", jobs)
     finally:
         network.run_command("devnet", "down", "--dir", tmp_path)
+
+
+def test_declared_headings_and_control_totals_are_checked(client, tmp_path):
+    path = tmp_path / "locations.csv"
+    path.write_text("Account,Location,TIV,Floors\nA,1,1.50,2\nA,2,2.25,3\n")
+    options = {
+        "columns": {"job_id": ["Account", "Location"], "beneficiary": "Account", "limit": "TIV"},
+        "ignore_columns": ["Floors"],
+        "expect_job_count": 2,
+        "expect_total_limit": Decimal("3.750"),
+    }
+    assert client.plan_batch("locations", path, **options).job_count == 2
+    for name, value in [("expect_job_count", 3), ("expect_total_limit", 4), ("ignore_columns", [])]:
+        with pytest.raises(errors.InvalidInputError, match=name):
+            client.plan_batch("locations", path, **{**options, name: value})

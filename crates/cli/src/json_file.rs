@@ -3,14 +3,14 @@
 use crate::commands::batch::add_path_context;
 use anyhow::{Result, ensure};
 use gerdt_client::files::get_parent_directory;
-use gerdt_client::files::{MAX_JSON_BYTES, read_file};
+use gerdt_client::files::{MAX_JSON_BYTES, read_text};
 use gerdt_store::DiskFile;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{fs, io::Write, path::Path};
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let bytes = read_file(path, MAX_JSON_BYTES)?;
-    add_path_context(path, || Ok(serde_json::from_slice(&bytes)?))
+    let text = read_text(path, MAX_JSON_BYTES)?;
+    add_path_context(path, || Ok(serde_json::from_str(&text)?))
 }
 
 /// Creates `path`. It accepts an existing file only if that has the same content.
@@ -20,7 +20,7 @@ pub fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
         if path.is_file() {
             // The page cache may hold content whose sync failed in an earlier attempt.
             fs::File::open(path)?.sync_and_evict()?;
-            let is_equal = read_file(path, MAX_JSON_BYTES)? == text.as_bytes();
+            let is_equal = read_text(path, MAX_JSON_BYTES)? == text;
             ensure!(is_equal, "the file exists with other content");
         } else {
             let mut file = fs::File::create_new(path)?;

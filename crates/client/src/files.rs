@@ -123,9 +123,9 @@ fn read_secret(path: &Path, prefix: &str) -> Result<[u8; 32], FileError> {
 }
 
 fn is_key_file(path: &Path) -> bool {
-    let prefix_bytes = CONSENSUS_SECRET_PREFIX.len() as u64;
-    let start = File::open(path).and_then(|file| io::read_to_string(file.take(prefix_bytes)));
-    start.is_ok_and(|start| start.starts_with(SECRET_PREFIX) || start == CONSENSUS_SECRET_PREFIX)
+    let prefixes = [SECRET_PREFIX, CONSENSUS_SECRET_PREFIX];
+    read_text(path, MAX_CONFIG_BYTES)
+        .is_ok_and(|text| prefixes.iter().any(|prefix| text.trim_start().starts_with(prefix)))
 }
 
 fn write_secret(path: &Path, prefix: &str, secret: &[u8; 32]) -> Result<(), FileError> {
@@ -216,9 +216,15 @@ pub fn read_file(path: &Path, max_bytes: u64) -> Result<Vec<u8>, FileError> {
     read_bytes().map_err(|error: io::Error| FileError::new(path, error))
 }
 
-/// Like [`read_file`], for UTF-8 text.
+/// Like [`read_file`], for text as editors save it: UTF-8, or UTF-16 with a byte order mark, with
+/// any line ending.
 pub fn read_text(path: &Path, max_bytes: u64) -> Result<String, FileError> {
-    String::from_utf8(read_file(path, max_bytes)?).map_err(|error| FileError::new(path, error))
+    let bytes = read_file(path, max_bytes)?;
+    let (text, _, is_invalid) = encoding_rs::UTF_8.decode(&bytes);
+    if is_invalid || text.contains('\0') {
+        return Err(FileError::new(path, "invalid encoding; save the file as UTF-8"));
+    }
+    Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
 }
 
 #[cfg(test)]
@@ -250,6 +256,28 @@ mod tests {
         fs::write(&path, "genesis = 'genesis.json'\nverifier = []").unwrap();
         let error = load_config::<ClientConfig>(&path).unwrap_err();
         assert!(error.reason.contains("unknown field `verifier`"), "{error}");
+    }
+
+    #[test]
+    fn config_and_key_files_are_read_as_other_editors_save_them() {
+        let file = NamedTempFile::new().unwrap();
+        let encoders: [fn(&str) -> Vec<u8>; 4] = [
+            |text| text.replace('\n', "\r").into(),
+            |text| format!("\u{feff}{text}").replace('\n', "\r\n").into(),
+            |text| format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect(),
+            |text| format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_be_bytes).collect(),
+        ];
+        for encode_text in encoders {
+            fs::write(&file, encode_text("# Köln\ngenesis = '/köln.json'\n")).unwrap();
+            let config: ClientConfig = load_config(file.path()).unwrap();
+            assert_eq!(config.genesis, Path::new("/köln.json"));
+            fs::write(&file, encode_text(&format!("{SECRET_PREFIX}{}\n", "ab".repeat(32))))
+                .unwrap();
+            assert_eq!(read_key(file.path()).unwrap().to_seed(), [0xab; 32]);
+            assert!(is_key_file(file.path()));
+        }
+        fs::write(&file, b"genesis = 'k\xf6ln.json'").unwrap();
+        assert!(load_config::<ClientConfig>(file.path()).unwrap_err().reason.contains("as UTF-8"));
     }
 
     #[test]

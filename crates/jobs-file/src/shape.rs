@@ -102,9 +102,12 @@ fn find_split(row: &TableRow) -> Option<(Split, &'static str)> {
 
 fn classify_pair(row: &TableRow, name: &str, index: usize) -> Option<Split> {
     let [cell, next_cell] = [index, index + 1].map(|index| &row.record.cells[index]);
-    let [text, next_text] = [cell, next_cell].map(Cell::get_text);
-    // It may be a no-break space in a legacy encoding.
-    let next_text = next_text.trim_start_matches(char::REPLACEMENT_CHARACTER);
+    // A unit or a no-break space may be in a legacy encoding, of which this is the most common.
+    let texts = [cell, next_cell].map(|cell| match str::from_utf8(&cell.bytes) {
+        Ok(text) => text.into(),
+        Err(_) => encoding_rs::WINDOWS_1252.decode_without_bom_handling(&cell.bytes).0,
+    });
+    let [text, next_text] = texts.each_ref().map(|text| text.trim());
     let is_closed = |cell: &Cell| cell.is_empty() || cell.kind == CellKind::QuotedText;
     if is_closed(cell)
         || is_closed(next_cell)
@@ -153,7 +156,7 @@ fn is_split_amount(pair: &str, is_next_ignored: bool) -> bool {
     // `1,2345 Mio` is an amount, but `250000,5%` has a rate and `750,5611 MN Eindhoven` a postcode.
     let is_scale =
         SCALE.is_match(unit) && unit.split(' ').all(|word| word.len() <= 4 || SCALE.is_match(word));
-    let is_rate = unit.starts_with(['%', '‰']);
+    let is_rate = matches!(unit, "%" | "‰");
     if (integer.len() <= 2 && !unit.is_empty() && !resembles_number(unit)) || (is_scale && !is_rate)
     {
         return true;

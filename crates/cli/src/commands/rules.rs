@@ -170,7 +170,9 @@ impl ProposeArguments {
     fn create_proposal(self, client: &Client, current: &Rules) -> Result<Proposal> {
         let mut change = current.create_change(&self.parameters)?;
         change.program_caps.extend(self.remove_cap.iter().map(|&program| (program, None)));
-        for (program, rate) in self.sample.measure_rates(&current.parameters)? {
+        for (program, rate) in
+            self.sample.measure_rates(&client.get_genesis().currency, &current.parameters)?
+        {
             let cap = self.cap.unwrap_or((PROPOSED_CAP_SHARE * rate as f64).ceil() as u64);
             let is_new = change.program_caps.insert(program, Some(cap)).is_none();
             ensure!(is_new, "the cap of program {program} is both set and removed");

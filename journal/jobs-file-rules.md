@@ -1,0 +1,43 @@
+# Rules for jobs files
+
+## The problem
+
+The reader had 1,410 lines of patterns, most added for one file that a tester had found. They knew Dutch postcodes and UUIDs,
+and missed ordinary mistakes: 80,000 in a column `currency` of JPY was paid as EUR, `Total,2,2000.00` became a job, the input `nan`
+settled at 0.00, and a retry with `12345` for `0012345` paid twice. Seven known issues asked for still more patterns.
+
+## Damaged files with the bytes of valid ones
+
+No reader can refuse the left file and accept the right one. Tests build such pairs, and assert that their bytes are equal or accepted.
+
+| Bytes | Damaged | Valid |
+|---|---|---|
+| `j2,p,9,25` at the end | `250000.50`, cut | A limit of 25 without a line ending |
+| `Acme,Ltd,` under `beneficiary,notes,` | An unquoted name | `Acme`, the remark `Ltd`, an empty column |
+| `1234,5678,` under `limit,notes,` | Four decimals | A limit and a postcode |
+| `5000,4 Dam,` under `limit,notes,` | 5000.4 with a unit | A limit and an address. This one is refused, and quotes resolve it |
+| `Cologne,Meier,2027` above the header | A job without `step_limit` | A title |
+| The input `12 500` in every row | Grouped digits | Two numbers |
+| `limit (` A3 A4 `)` on a chain in USD | `￥` in GBK | `＄` in EUC-KR |
+
+So the manual states this once, and offers two declarations in place of guesses: control totals, and formats with typed cells.
+
+## Options
+
+| Question | Tried or considered | Chosen |
+|---|---|---|
+| Equal ids | Unicode's whole confusable skeleton merges `l` with `1` and `O` with `0`, and so refuses base-62 counters. Case folding merges case-sensitive keys. Dropping all trailing zeros merges `1.1` and `1.10` | The skeleton for non-ASCII characters only, and whole numbers by value |
+| Other columns | A list of dangerous headings misses `Selbstbehalt`. Refusing all unknown columns refuses every remark | By content: a number, scale or currency needs a descriptive heading or `--ignore-column`. A numeric `rate` or `premium` was ignored, and now needs that flag |
+| Totals row | Skipping by the label alone drops a job. Skipping by the sum alone drops `c,2,200` after two jobs of 100 | Skip only if label, count and sum agree; refuse the doubtful rest |
+| Split amounts | Patterns for postcodes, UUIDs, rates and number lists | The number parser decides whether two cells are one amount, so `250000,042` is two cells in EUR and ambiguous in KWD |
+| Split text | Judging each row alone | A writer appends separators to all rows or none, so one row without a split acquits the file |
+| Signs in headings | A table of 22 byte sequences | Decoding with `encoding_rs`, which also covers Big5 |
+| Archive bombs | The sizes that a ZIP file states can be false | Decompress once into a counter, up to 1 GiB. Cells count toward the same limit, which bounds shared strings and run lengths |
+
+## Wrong guesses and costs
+
+- That half the code would do. Every simpler rule for titles, splits or dates in inputs either refused a file that the old tests accept or
+  passed one that they refuse. The CSV rules shrank little, and the new rules and formats added more than that.
+- One old refusal is gone: `Flood,Rhine,2027` above the header is now a title even if a job is called `Storm`.
+- The Parquet library panics on some damaged pages (seed 1991 of the fuzz test). Python and tests catch that. The release build aborts
+  with the library's message, before it has spent anything. It also trusts a page's own size, up to 2 GiB.
