@@ -267,6 +267,26 @@ async fn a_closed_pipe_is_not_an_error() {
 }
 
 #[tokio::test]
+async fn declared_headings_control_totals_and_the_currency_are_checked() {
+    let directory = tempfile::tempdir().unwrap();
+    let text = "Site,beneficiary,TIV,steps,Currency,Floors\nj,p,80000,9,JPY,2\n";
+    fs::write(directory.path().join("jobs.csv"), text).unwrap();
+    let command = "batch run-local jobs.csv --column job_id=Site --column limit=TIV \
+        --ignore-column Floors --currency JPY --expect-job-count 1 --expect-total-limit 80000";
+    assert!(run_command(directory.path(), command).await.contains("\nj,p,final,"));
+    for (old, new, expected) in [
+        ("JPY", "EUR", "(Currency): \"JPY\": expected EUR"),
+        ("count 1", "count 2", "--expect-job-count"),
+        ("80000", "80001", "--expect-total-limit"),
+    ] {
+        let mut command = create_command(directory.path(), &command.replace(old, new));
+        let output = command.output().await.unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && stderr.contains(expected), "{stderr}");
+    }
+}
+
+#[tokio::test]
 async fn the_command_reference_is_current() {
     let repository = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let is_current = run_command(&repository, "help-markdown").await
