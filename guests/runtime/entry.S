@@ -1,9 +1,11 @@
-/* An ecall of the program continues at the second instruction, and the machine starts at the third. */
+/* An ecall of the program continues at the second instruction, and the machine starts at the fourth,
+ * by which a commitment shows its version. */
     .section .text.entry, "ax"
     .globl _start
 _start:
     ebreak
     j system_call
+    ebreak
 
     /* prepare_process() fills the top page of the stack, so its own frame lies below. */
     li sp, 0x7c000000 - 4096

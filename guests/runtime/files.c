@@ -1,5 +1,5 @@
-/* The files of a job. Opening any other fails the job: a program that carried on without its file could compute a
- * different number than it does natively. */
+/* The files of a job. Looking for any other fails the job unless it is declared optional: a program that carried on
+ * without its file could compute another number than with it. */
 #include "runtime.h"
 
 #include <asm/ioctls.h>
@@ -41,6 +41,15 @@ static const char *strip_prefix(const char *text, const char *prefix) {
     return text;
 }
 
+static bool is_declared(enum path_kind kind, const char *name) {
+    for (const char *entry = DECLARATIONS->paths, *remainder; *entry;) {
+        if (*entry++ == kind && (remainder = strip_prefix(name, entry)) && !*remainder)
+            return true;
+        while (*entry++) {}
+    }
+    return false;
+}
+
 static void write_standard_error(const void *buffer, size_t byte_count) {
     for (size_t index = 0; index < byte_count; index++)
         STANDARD_ERROR_RING[GERDT_OUTPUT->standard_error_length++ % STANDARD_ERROR_BYTES] = ((const uint8_t *)buffer)[index];
@@ -61,6 +70,14 @@ static enum file follow_descriptor(unsigned descriptor) {
     return open_file ? open_file->file : ABSENT;
 }
 
+static enum file find_data_file(void) {
+    if (GERDT_INPUT->data_length)
+        return DATA;
+    if (!is_declared(OPTIONAL_PATH, "data"))
+        fail_job(MISSING_DATA_FILE, 0);
+    return ABSENT;
+}
+
 /* The working directory is the root, and no descriptor is a directory. */
 static enum file resolve_path(int directory, const char *path) {
     if (!*path)
@@ -73,7 +90,7 @@ static enum file resolve_path(int directory, const char *path) {
         name = remainder;
     for (enum file file = 0; file < ABSENT; file++)
         if ((remainder = strip_prefix(name, names[file])) && !*remainder)
-            return file <= STANDARD_ERROR ? follow_descriptor(file) : file;
+            return file <= STANDARD_ERROR ? follow_descriptor(file) : file == DATA ? find_data_file() : file;
     /* freopen(NULL, ...) opens the first of these. */
     if (((remainder = strip_prefix(name, "proc/self/fd/")) || (remainder = strip_prefix(name, "dev/fd/"))) && *remainder) {
         unsigned descriptor = 0;
@@ -83,6 +100,8 @@ static enum file resolve_path(int directory, const char *path) {
     }
     /* Language runtimes probe these, and have defaults. */
     if (strip_prefix(path, "/proc/") || strip_prefix(path, "/sys/") || strip_prefix(path, "/etc/localtime"))
+        return ABSENT;
+    if (is_declared(OPTIONAL_PATH, name))
         return ABSENT;
     print_text("gerdt: a job has no file named ");
     print_text(path);
@@ -160,10 +179,11 @@ long open_file(int directory, const char *path, int flags) {
     enum file file = resolve_path(directory, path);
     if (flags & (O_DIRECTORY | O_PATH) || (flags & O_ACCMODE) == O_ACCMODE)
         fail_job(UNSUPPORTED_ARGUMENTS, __NR_openat);
+    /* Linux would create the file. */
+    if (file == ABSENT && flags & O_CREAT && *path)
+        fail_job(READ_ONLY_FILE, 0);
     if (file == ABSENT || (file == PAYOUT && !has_payout_file && !(flags & O_CREAT)))
         return -ENOENT;
-    if (file == DATA && GERDT_INPUT->data_length == 0)
-        fail_job(MISSING_DATA_FILE, 0);
     if (flags & O_CREAT && flags & O_EXCL && (file != PAYOUT || has_payout_file))
         return -EEXIST;
     has_payout_file |= file == PAYOUT;
@@ -237,6 +257,25 @@ long seek_file(unsigned descriptor, long offset, int origin) {
         fail_job(UNSUPPORTED_ARGUMENTS, __NR_lseek);
     offset += origin == SEEK_CUR ? open_file->offset : origin == SEEK_END ? get_content(open_file->file).length : 0;
     return offset < 0 ? -EINVAL : (long)(open_file->offset = offset);
+}
+
+static bool has_unexpected_end(enum file file) { return file == DATA && !is_declared(READ_TO_END_PATH, "data"); }
+
+/* Whether a library asks for `byte_count` bytes to fill its buffer, whatever the program needs. These are the sizes of
+ * glibc, of libstdc++, of Rust and formatted Fortran, and of unformatted Fortran. */
+static bool is_buffer_size(size_t byte_count) {
+    return byte_count == PAGE_BYTES || byte_count == 8191 || byte_count == 8192 || byte_count == 128 << 10;
+}
+
+/* Fails the job if a read of `byte_count` bytes would meet the end of a file that may be truncated. A library whose
+ * buffer is too short for the program reads again, and then gets nothing. */
+void validate_read(unsigned descriptor, size_t byte_count, const size_t *offset) {
+    struct open_file *open_file = get_open_file(descriptor);
+    if (!open_file || (long)byte_count <= 0 || (offset && (long)*offset < 0))
+        return;
+    size_t start = offset ? *offset : open_file->offset, length = GERDT_INPUT->data_length;
+    if (start + (is_buffer_size(byte_count) ? 1 : byte_count) > length && has_unexpected_end(open_file->file))
+        fail_job(END_OF_FILE, length);
 }
 
 long read_file(unsigned descriptor, void *buffer, size_t byte_count, size_t *offset) {
@@ -314,7 +353,7 @@ long describe_descriptor(unsigned descriptor, struct stat *status) {
 
 long describe_path(int directory, const char *path, struct stat *status) {
     enum file file = resolve_path(directory, path);
-    bool is_absent = file == ABSENT || (file == DATA && !GERDT_INPUT->data_length) || (file == PAYOUT && !has_payout_file);
+    bool is_absent = file == ABSENT || (file == PAYOUT && !has_payout_file);
     return is_absent ? -ENOENT : describe_file(file, status);
 }
 
@@ -330,6 +369,9 @@ const uint8_t *get_mapped_bytes(unsigned descriptor, size_t offset, size_t byte_
     size_t page_end = (content.length + PAGE_BYTES - 1) & -PAGE_BYTES;
     if (end > page_end && (is_copied || file != DATA || end > GERDT_MAX_DATA_BYTES))
         fail_read(file, page_end);
+    /* No trap guards the rest of the last page. A program that rounds the file's length up to it expects no more. */
+    if (end > content.length && end != page_end && has_unexpected_end(file))
+        fail_job(END_OF_FILE, content.length);
     return content.bytes + offset;
 }
 
@@ -342,10 +384,13 @@ void divert_standard_output(void) {
     GERDT_OUTPUT->is_standard_output_diverted = true;
 }
 
-void apply_payout_file(void) {
+/* The payout file overrides gerdt_set_payout(), and either overrides the default. */
+void finish_payout(void) {
     for (size_t index = 0; index < payout_length; index++)
         if (!payout_text[index])
             fail_job(PAYOUT_NOT_A_NUMBER, 0);
     if (has_payout_file)
         GERDT_OUTPUT->payout = parse_payout(payout_text);
+    if (GERDT_OUTPUT->payout == NO_PAYOUT && (GERDT_OUTPUT->payout = DECLARATIONS->default_payout) == NO_PAYOUT)
+        fail_job(MISSING_PAYOUT, 0);
 }

@@ -1,4 +1,4 @@
-/* The runtime of machine version 3: it starts a static Linux program and handles its system calls.
+/* The runtime of machine version 4: it starts a static Linux program and handles its system calls.
  *
  * It runs inside the guest, so one system call is many ordinary steps, each with a small witness. The loader copies it
  * into every program image, so any change to the compiled bytes is a new machine version. */
@@ -29,7 +29,26 @@ enum failure_reason {
     PAYOUT_ROUNDED,
     ABSENT_INPUT,
     ABSENT_DATA,
+    MISSING_PAYOUT,
+    END_OF_FILE,
 };
+
+/* The payout until the program sets one. gerdt.h sets no other negative value than GERDT_INVALID_PAYOUT. */
+#define NO_PAYOUT (INT64_MIN + 1)
+
+enum path_kind { OPTIONAL_PATH = 1, READ_TO_END_PATH };
+
+/* Written by the loader; see crates/vm/src/model.rs. */
+struct declarations {
+    /* NO_PAYOUT if there is none. */
+    int64_t default_payout;
+    /* Only the step function reads it. */
+    bool handles_nans;
+    /* Each entry is a path_kind and a zero-terminated path. A zero follows the last. */
+    char paths[];
+};
+
+#define DECLARATIONS ((const struct declarations *)0xf3e0)
 
 /* system_calls.c */
 _Noreturn void fail_job(enum failure_reason reason, uint32_t detail);
@@ -58,12 +77,13 @@ long seek_file(unsigned descriptor, long offset, int origin);
 /* These use and advance the file's own offset if `offset` is NULL. */
 long read_file(unsigned descriptor, void *buffer, size_t byte_count, size_t *offset);
 long write_file(unsigned descriptor, const void *buffer, size_t byte_count, size_t *offset);
+void validate_read(unsigned descriptor, size_t byte_count, const size_t *offset);
 long truncate_file(unsigned descriptor, size_t length);
 long describe_descriptor(unsigned descriptor, struct stat *status);
 long describe_path(int directory, const char *path, struct stat *status);
 const uint8_t *get_mapped_bytes(unsigned descriptor, size_t offset, size_t byte_count, bool is_copied);
 void divert_standard_output(void);
-void apply_payout_file(void);
+void finish_payout(void);
 
 /* payout.c */
 int64_t parse_payout(const char *text);

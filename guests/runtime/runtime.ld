@@ -1,6 +1,6 @@
-/* The code ends before the loader's copy of the program headers. The variables follow the ring of standard error. */
+/* The code ends before the model's declarations. The variables follow the ring of standard error. */
 MEMORY {
-    code : ORIGIN = 0xc000, LENGTH = 0xf7e0 - 0xc000
+    code : ORIGIN = 0xc000, LENGTH = 0xf3e0 - 0xc000
     variables : ORIGIN = 0x7e020000, LENGTH = 128K
 }
 

@@ -41,5 +41,6 @@ struct initial_registers prepare_process(void) {
     copy_bytes(stack, words, sizeof words);
     initialize_heap(program->image_end);
     open_standard_streams();
+    GERDT_OUTPUT->payout = NO_PAYOUT;
     return (struct initial_registers){stack, program->entry};
 }

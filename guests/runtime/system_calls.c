@@ -57,9 +57,12 @@ static long transfer_vectors(bool is_write, unsigned descriptor, const struct io
         return total_bytes;
     if (vector_count > UIO_MAXIOV)
         return -EINVAL;
+    size_t requested_bytes = 0;
     for (size_t index = 0; index < vector_count; index++)
-        if ((long)vectors[index].iov_len < 0)
+        if ((long)vectors[index].iov_len < 0 || (long)(requested_bytes += vectors[index].iov_len) < 0)
             return -EINVAL;
+    if (!is_write)
+        validate_read(descriptor, requested_bytes, NULL);
     for (; vector_count--; vectors++) {
         long byte_count = is_write ? write_file(descriptor, vectors->iov_base, vectors->iov_len, NULL)
                                    : read_file(descriptor, vectors->iov_base, vectors->iov_len, NULL);
@@ -112,7 +115,7 @@ long handle_system_call(long number, const long *arguments) {
     case __NR_exit:
     case __NR_exit_group:
         if ((int)first == 0)
-            apply_payout_file();
+            finish_payout();
         tag_exact_payout();
         exit_machine((int)first);
 
@@ -122,9 +125,9 @@ long handle_system_call(long number, const long *arguments) {
     case __NR_dup3: return replace_descriptor(first, second, third);
     case __NR_fcntl: return control_file(first, second, third);
     case __NR_lseek: return seek_file(first, second, third);
-    case __NR_read: return read_file(first, (void *)second, third, NULL);
+    case __NR_read: validate_read(first, third, NULL); return read_file(first, (void *)second, third, NULL);
     case __NR_write: return write_file(first, (const void *)second, third, NULL);
-    case __NR_pread64: return read_file(first, (void *)second, third, &offset);
+    case __NR_pread64: validate_read(first, third, &offset); return read_file(first, (void *)second, third, &offset);
     case __NR_pwrite64: return write_file(first, (const void *)second, third, &offset);
     case __NR_readv:
     case __NR_writev: return transfer_vectors(number == __NR_writev, first, (const struct iovec *)second, third);

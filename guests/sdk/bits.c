@@ -1,4 +1,4 @@
-/* RV64IM cannot count zeros, so gcc calls these functions. libgcc's versions search byte by byte, in
+/* RV64GC cannot count zeros, so gcc calls these functions. libgcc's versions search byte by byte, in
  * loops whose exits the host mispredicts. */
 #include <stdint.h>
 

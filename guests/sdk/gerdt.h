@@ -14,7 +14,7 @@ extern "C" {
 /* Once a model uses the result buffer, its standard output goes to standard error instead of into the result. */
 #ifdef __riscv
 static inline void gerdt_divert_standard_output(void) {
-    if (GERDT_MACHINE_VERSION > 1 && !GERDT_OUTPUT->is_standard_output_diverted)
+    if (!GERDT_OUTPUT->is_standard_output_diverted)
         __asm__ volatile("li a7, %0\necall" : : "i"(GERDT_DIVERT_STANDARD_OUTPUT) : "a0", "a7", "memory");
 }
 #else
@@ -27,7 +27,7 @@ static inline const void *gerdt_get_input(void) { return GERDT_INPUT->bytes; }
 /* Returns the input's length in bytes. */
 static inline size_t gerdt_get_input_length(void) { return GERDT_INPUT->input_length; }
 
-/* Returns the batch's read-only data file. A read past its end fails the job; see docs/guides/own-model.md. */
+/* Returns the batch's read-only data file. A read past its last page fails the job; see docs/guides/own-model.md. */
 static inline const void *gerdt_get_data(void) { return GERDT_DATA; }
 
 /* Returns the data file's length in bytes, or 0 if the batch has none. */

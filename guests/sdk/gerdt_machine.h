@@ -4,17 +4,8 @@
 
 #include <stdint.h>
 
-#if defined(__riscv) && !defined(__linux__)
-#define GERDT_MACHINE_VERSION 1
-#define GERDT_RESULT_ADDRESS 0x48000000
-#define GERDT_MAX_RESULT_BYTES (4u << 20)
-#else
-/* Version 3 runs the same programs. */
-#define GERDT_MACHINE_VERSION 2
 #define GERDT_RESULT_ADDRESS 0x7c000000
 #define GERDT_MAX_RESULT_BYTES (32u << 20)
-#endif
-
 #define GERDT_INPUT_ADDRESS 0x50000000
 #define GERDT_DATA_ADDRESS 0x60000000
 #define GERDT_MAX_INPUT_BYTES (64u << 10)

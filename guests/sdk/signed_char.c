@@ -1,4 +1,4 @@
-/* Debian's libraries have an unsigned char, and a model has a signed one. assembler/rewrite.awk converts it in direct
+/* Debian's libraries have an unsigned char, and a model has a signed one. wrap_chars.sh converts it in direct
  * calls. These functions replace those that a model reaches otherwise. */
 #include <ctype.h>
 #include <limits.h>

@@ -3,7 +3,6 @@
 import json
 import math
 import os
-import warnings
 from collections.abc import Sequence
 from datetime import date
 from decimal import Decimal
@@ -102,13 +101,13 @@ class Client:
         Args:
             batch_id: The batch's name, unique for this account.
             jobs: The path of a CSV, `.xlsx` or Parquet file, or the jobs themselves.
-            program: The RV64IM ELF file that every `ProgramJob` runs.
+            program: The RV64GC ELF file that every `ProgramJob` runs.
             data: Up to 256 MiB that every job of `program` can read.
             no_data: Run without `data` although `program` refers to a data file.
             no_verifier: Name no verifier. A wrong result then becomes final unless some watcher
                 challenges it.
-            allow_failures: Submit even if every sampled job fails, or a payout depends on a
-                NaN's sign.
+            allow_failures: Submit even if every sampled job fails, or one fails for lack of a
+                declaration.
             allow_late_close: Submit even if the batch's windows cannot close within a day.
             allow_zeroed_ids: Accept long numeric ids that end in zeros, as if they were rounded.
             columns: The file's heading for each column. `job_id` and `input` can join several.
@@ -119,17 +118,15 @@ class Client:
             rate: Declare this speed in steps per second instead of measuring it.
             event: As in `declare_event`.
             retry_of: As in `declare_event`.
-            machine_version: 2 or 3, for an RV64GC `program`. The default is the chain's latest.
+            data_sha256: The provider's digest of `data`, in hexadecimal.
+            no_data_digest: Submit `data` to a production chain without its digest.
+            default_payout: Declare what a job pays if it sets no payout, instead of failing.
+            handles_nans: Declare that `program` may compute, compare and convert NaNs.
+            optional_paths: Declare the files that `program` may look for although they are absent.
+            read_to_end: `["data"]` declares that `program` expects to meet the end of `data`.
         """
         reply = self._native.submit_batch(batch_id, create_table(jobs, options))
-        batch = create_record(SubmittedBatch, decode_json(reply))
-        if batch.machine_version == 2 and options.get("machine_version") is None:
-            warnings.warn(
-                f"batch {batch_id!r} has machine_version 2, on which a model can pay another "
-                "amount than with `gerdt batch run-local`",
-                stacklevel=2,
-            )
-        return batch
+        return create_record(SubmittedBatch, decode_json(reply))
 
     def list_batches(self) -> Rows[BatchRow]:
         """Return the owner's batches, oldest first."""

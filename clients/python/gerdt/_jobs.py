@@ -63,7 +63,12 @@ class SubmitOptions(TypedDict, total=False):
     rate: int | None
     event: str | None
     retry_of: str | None
-    machine_version: int | None
+    data_sha256: str | None
+    no_data_digest: bool
+    default_payout: Decimal | int | None
+    handles_nans: bool
+    optional_paths: Sequence[str]
+    read_to_end: Sequence[str]
 
 
 @dataclass(frozen=True)
@@ -87,18 +92,25 @@ class JobTable:
     rate: int | None = None
     event: str | None = None
     retry_of: str | None = None
-    machine_version: int | None = None
+    data_sha256: str | None = None
+    no_data_digest: bool = False
+    default_payout: Decimal | int | None = None
+    handles_nans: bool = False
+    optional_paths: Sequence[str] = ()
+    read_to_end: Sequence[str] = ()
 
     def __post_init__(self) -> None:
-        for name, bit_count in [
-            ("rate", 64),
-            ("step_limit", 64),
-            ("expect_job_count", 64),
-            ("machine_version", 32),
-        ]:
+        for name in ["rate", "step_limit", "expect_job_count"]:
             value = getattr(self, name)
-            if isinstance(value, int) and not 0 <= value < 1 << bit_count:
+            if isinstance(value, int) and not 0 <= value < 1 << 64:
                 raise InvalidInputError(f"{name}: {value} is out of range")
+        if set(self.read_to_end) - {"data"}:
+            raise InvalidInputError(f"read_to_end is {self.read_to_end!r}, expected ['data']")
+
+    @property
+    def default_payout_text(self) -> str | None:
+        payout = self.default_payout
+        return None if payout is None else format_amount("default_payout", payout)
 
     @property
     def column_mappings(self) -> list[tuple[str, str]]:
@@ -138,6 +150,8 @@ def create_table(jobs: Jobs, options: SubmitOptions) -> JobTable:
         raise InvalidInputError("data requires program")
     if options.get("step_limit") is not None and program is None:
         raise InvalidInputError("step_limit requires program")
+    if data is None and options.get("data_sha256") is not None:
+        raise InvalidInputError("data_sha256 requires data")
     if data is not None and options.get("no_data"):
         raise InvalidInputError("no_data excludes data")
     if isinstance(jobs, str | os.PathLike):

@@ -7,11 +7,12 @@ use gerdt_client::{
 };
 use gerdt_jobs_file::{
     ColumnDeclarations, ColumnMapping, ControlTotals, JobList, JobsFileOptions, ProgramOptions,
-    SampleOptions, TableError, choose_rates, read_jobs_with_options, validate_sample,
+    TableError, read_jobs_with_options,
 };
 use gerdt_payments::export_payments;
+use gerdt_sample::{build_model, choose_rates, validate_digest, validate_sample};
 use gerdt_types::{AmountFormat, BatchNumber, Genesis};
-use gerdt_vm::SharedData;
+use gerdt_vm::{DATA_PATH, Declarations, SharedData};
 use pyo3::prelude::*;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 use tokio::time::timeout;
@@ -47,7 +48,7 @@ impl Context {
         table: JobTable,
     ) -> Result<(Signer, BatchRequest, Option<Arc<SharedData>>), Error> {
         let (client, config) = (self.client.clone(), self.config.clone());
-        let JobTable { rate, no_verifier, machine_version, .. } = table;
+        let JobTable { rate, no_verifier, .. } = table;
         let event = EventDeclaration::from_options(table.event.clone(), table.retry_of.clone());
         let load_inputs = move || {
             let signer = config.load_signer()?;
@@ -62,8 +63,7 @@ impl Context {
             let rates = choose_rates(&list, data.as_ref(), &parameters, rate);
             let rates = rates.map_err(Error::new::<InvalidInputError>)?;
             let JobList { jobs, programs } = list;
-            let request =
-                BatchRequest { name, jobs, programs, verifiers, rates, event, machine_version };
+            let request = BatchRequest { name, jobs, programs, verifiers, rates, event };
             Ok((signer, request, data))
         };
         run_computation(create_request).await
@@ -109,15 +109,42 @@ struct JobTable {
     rate: Option<u64>,
     event: Option<String>,
     retry_of: Option<String>,
-    machine_version: Option<u32>,
+    data_sha256: Option<String>,
+    no_data_digest: bool,
+    default_payout_text: Option<String>,
+    handles_nans: bool,
+    optional_paths: Vec<String>,
+    read_to_end: Vec<String>,
 }
 
 impl JobTable {
+    fn create_declarations(&self) -> Result<Declarations, String> {
+        let payout =
+            self.default_payout_text.as_deref().map(gerdt_jobs_file::parse_amount).transpose();
+        let payout = payout.map_err(|error| format!("default_payout: {error}"))?;
+        let optional_paths = self.optional_paths.iter().cloned();
+        Ok(Declarations {
+            default_payout: payout.map(|amount| amount.0),
+            handles_nans: self.handles_nans,
+            optional_paths: optional_paths.chain(self.no_data.then(|| DATA_PATH.into())).collect(),
+            read_to_end_paths: self.read_to_end.iter().cloned().collect(),
+        })
+    }
+
     fn parse_jobs(self, genesis: &Genesis) -> Result<(JobList, Option<Arc<SharedData>>), String> {
+        let declarations = self.create_declarations()?;
+        let digest = self.data_sha256.as_deref().map(str::parse).transpose();
+        let digest = digest.map_err(|error| format!("data_sha256: {error}"))?;
         let data = self.data.map(SharedData::new).transpose();
         let data = data.map_err(|error| format!("data: {error}"))?.map(Arc::new);
+        if let Some(data) = &data {
+            validate_digest(data, digest, self.no_data_digest, Some(genesis))
+                .map_err(|error| format!("data: {error}"))?;
+        }
+        let model = self.program.map(|elf| build_model(&elf, declarations, data.as_deref()));
+        let model = model.transpose().map_err(|error| format!("program: {error}"))?;
         let commitment = data.as_deref().map(SharedData::get_commitment);
-        let program = self.program.map(|elf| ProgramOptions::new(elf, commitment)).transpose();
+        let program = model.map(|model| ProgramOptions::new(model, commitment)).transpose();
         let program = program.map_err(|error| format!("program: {error}"))?;
         let has_program = program.is_some();
         let total_limit =
@@ -144,11 +171,8 @@ impl JobTable {
             (None, error) => format!("jobs: {error}"),
         })?;
         if has_program && !list.jobs.is_empty() {
-            let options = SampleOptions {
-                allows_absent_data: self.no_data,
-                allows_failures: self.allow_failures,
-            };
-            validate_sample(&list, data.as_ref(), options).map_err(|error| error.to_string())?;
+            validate_sample(&list, data.as_ref(), self.allow_failures)
+                .map_err(|error| error.to_string())?;
         }
         Ok((list, data))
     }

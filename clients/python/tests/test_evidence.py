@@ -28,7 +28,7 @@ def test_bundle_proves_the_report_and_the_payment_run(bundle, client, devnet):
 
 def test_bundle_names_and_checks_the_model(bundle, devnet):
     genesis_path, paths = devnet.directory / "genesis.json", [devnet.directory / "payments.csv"]
-    program = (REPOSITORY / "guests/elf/stencil.elf").read_bytes()
+    program = (REPOSITORY / "guests/elf/stencil.v2.elf").read_bytes()
     evidence = verify_evidence(bundle, genesis_path, program=program, payment_paths=paths)
     assert [(model.data, model.job_count) for model in evidence.models] == [(None, 3)]
     assert (evidence.reconciled_run_ids, evidence.unchecked_account_run_ids) == (["run"], [])

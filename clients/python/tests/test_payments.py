@@ -148,9 +148,10 @@ def test_invalid_or_conflicting_option_has_its_error_class(client, tmp_path):
     for submit_jobs in [client.plan_batch, client.submit_batch]:
         with pytest.raises(errors.RefusedError, match="rate 1000000"):
             submit_jobs("options", jobs, rate=2_000_000)
-    for name in ["rate", "machine_version"]:
-        with pytest.raises(errors.InvalidInputError, match=name):
-            client.plan_batch("options", jobs, **{name: -1})
+    with pytest.raises(errors.InvalidInputError, match="rate"):
+        client.plan_batch("options", jobs, rate=-1)
+    with pytest.raises(errors.InvalidInputError, match="default_payout"):
+        client.plan_batch("options", jobs, default_payout=-1)
     with pytest.raises(errors.InvalidInputError):
         client.declare_event("options", event="flood\n")
     with pytest.raises(errors.InvalidInputError):

@@ -5,7 +5,7 @@ use futures::{StreamExt, stream};
 use gerdt_types::{
     Action, Hash, Refusal, hash_program,
     limits::MAX_QUERY_RANGE_COUNT,
-    tables::{Machine3Programs, ProgramChunks, Programs},
+    tables::{ProgramChunks, Programs},
 };
 use tokio::time::{Duration, Instant, sleep_until};
 
@@ -43,29 +43,6 @@ impl Client {
             return Err(BatchError::UnknownProgram(program));
         }
         Ok(program)
-    }
-
-    /// Prepares the stored RV64GC `program` for batches of machine version 3, unless it is prepared.
-    pub async fn prepare_program(&self, signer: &Signer, program: Hash) -> Result<(), BatchError> {
-        let is_prepared = async || {
-            self.get_row::<Machine3Programs>(&program).await.map(|row| row.value.is_some())
-        };
-        if is_prepared().await? {
-            return Ok(());
-        }
-        let record = self.get_row::<Programs>(&program).await?.value;
-        let length_bytes = record.ok_or(BatchError::UnknownProgram(program))?.length_bytes;
-        // The ledger reads the stored chunks. This one only declares the size that it pays for.
-        let chunk_count = length_bytes.div_ceil(CHUNK_BYTES as u32);
-        let bytes = vec![0; CHUNK_BYTES.min(length_bytes as usize)];
-        let action = Action::UploadProgram { program, chunk_index: 0, chunk_count, bytes };
-        let result = self.submit_chunks(signer, vec![action], |_| {}).await;
-        // Another account may have prepared it meanwhile.
-        if !is_prepared().await? {
-            result?;
-            return Err(BatchError::UnknownProgram(program));
-        }
-        Ok(())
     }
 
     /// Returns the ELF file whose hash is `program`.

@@ -27,10 +27,18 @@ pub enum EngineError {
         "the translator needs Linux on an x86-64 processor with BMI2 and FMA; use the interpreter"
     )]
     UnsupportedHost,
-    #[error(
-        "cannot map memory (a running job reserves 4 GiB of address space; check ulimit -v): {0}"
-    )]
+    #[error("{}: {}", describe_mapping_error(.0), .0)]
     Mapping(#[from] std::io::Error),
+}
+
+fn describe_mapping_error(error: &std::io::Error) -> &'static str {
+    match error.kind() {
+        std::io::ErrorKind::PermissionDenied => {
+            "the host denies the translator executable memory; turn off MemoryDenyWriteExecute or \
+             the like, or use the engine `interpreter`"
+        }
+        _ => "cannot map memory (a running job reserves 4 GiB of address space; check ulimit -v)",
+    }
 }
 
 impl EngineError {

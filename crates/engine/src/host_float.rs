@@ -58,12 +58,13 @@ macro_rules! define_fast_path {
 define_fast_path!(compute_single: Format::Single, f32, f64);
 define_fast_path!(compute_double: Format::Double, f64, f32);
 
-/// Returns the destination register's value and updates `fcsr`, unless the rounding mode is illegal.
+/// Returns the destination register's value and updates `fcsr`, unless the instruction traps.
 #[inline(always)]
 pub(crate) fn execute_float(
     instruction: &FloatInstruction,
     registers: [u64; 3],
     fcsr: &mut u8,
+    checks_nans: bool,
 ) -> Option<u64> {
     let (FloatInstruction { operation, format, .. }, rounding) =
         (*instruction, instruction.get_rounding(*fcsr)?);
@@ -74,6 +75,9 @@ pub(crate) fn execute_float(
     };
     fast_value.or_else(|| {
         let (value, flags) = operation.compute_value(format, registers, rounding);
+        if checks_nans && instruction.needs_nan_declaration(registers, flags) {
+            return None;
+        }
         *fcsr |= flags;
         Some(value)
     })

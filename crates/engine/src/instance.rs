@@ -22,7 +22,7 @@ const MIN_TRANSLATED_STEPS: u64 = 1 << 17;
 #[must_use]
 pub(crate) enum RunEnd {
     Completed,
-    /// The guest traps on a memory access shortly after `safe_step`, and its state is lost.
+    /// The guest traps on a memory access or on arithmetic shortly after `safe_step`, and its state is lost.
     #[cfg_attr(not(all(target_arch = "x86_64", target_os = "linux")), expect(dead_code))]
     MemoryFault {
         safe_step: u64,

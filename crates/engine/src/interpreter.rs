@@ -8,7 +8,7 @@ use std::sync::Arc;
 use gerdt_vm::float::NAN_BOX;
 use gerdt_vm::instruction::register::F0;
 use gerdt_vm::instruction::{Condition, Operation, Register};
-use gerdt_vm::{Cpu, Instruction, Status, execute_step};
+use gerdt_vm::{Cpu, Instruction, Status, execute_step, raises_invalid_flag};
 
 use crate::host_float::execute_float;
 use crate::listing::{Listing, get_target_index};
@@ -88,7 +88,12 @@ macro_rules! define_opcodes {
             let address = u64::from(left.wrapping_add(immediate) as u32);
             let mut next_index = index + 1;
             registers[instruction.rd as usize] = match instruction.opcode {
-                $(Opcode::$operation => Operation::$operation.compute_value(left, get_right()),)*
+                $(Opcode::$operation => {
+                    if Operation::$operation.find_invalid_division(left, get_right()).is_some() && listing.checks_divisions {
+                        return None;
+                    }
+                    Operation::$operation.compute_value(left, get_right())
+                })*
                 $(Opcode::$immediate => Operation::$base.compute_value(left, immediate),)*
                 $(Opcode::$condition => {
                     if Condition::$condition.is_met(left, get_right()) {
@@ -111,7 +116,7 @@ macro_rules! define_opcodes {
                     let target_index = listing.find_index(left.wrapping_add(immediate) & !1)?;
                     listing.get_pc(std::mem::replace(&mut next_index, target_index))
                 }
-                Opcode::Extension => execute_extension(&listing.instructions[index], registers, cpu, memory)?,
+                Opcode::Extension => execute_extension(&listing.instructions[index], listing.checks_nans, registers, cpu, memory)?,
                 Opcode::Fallback => return None,
             };
             Some(next_index)
@@ -133,6 +138,7 @@ define_opcodes! {
 #[inline(never)]
 fn execute_extension(
     instruction: &Instruction,
+    checks_nans: bool,
     registers: &[u64; 256],
     cpu: &mut Cpu,
     memory: &mut GuestMemory,
@@ -143,10 +149,15 @@ fn execute_extension(
             instruction,
             instruction.sources.map(read_register),
             &mut cpu.get_extension().fcsr,
+            checks_nans,
         ),
-        Instruction::Csr(instruction) => Some(
-            instruction.update_fcsr(&mut cpu.get_extension().fcsr, read_register(instruction.rs1)),
-        ),
+        Instruction::Csr(instruction) => {
+            let fcsr = &mut cpu.get_extension().fcsr;
+            let mut next_fcsr = *fcsr;
+            let value = instruction.update_fcsr(&mut next_fcsr, read_register(instruction.rs1));
+            (!checks_nans || !raises_invalid_flag(*fcsr, next_fcsr)).then(|| *fcsr = next_fcsr)?;
+            Some(value)
+        }
         Instruction::Atomic { operation, byte_count, rs1, rs2, .. } => {
             operation.execute_access(byte_count, [rs1, rs2].map(read_register), cpu, memory).ok()
         }

@@ -13,13 +13,22 @@ pub(crate) struct Listing {
     addresses: Vec<u32>,
     /// By offset from the first address, in units of 2 bytes. `u32::MAX` inside an instruction.
     indices: Vec<u32>,
+    /// See [`Program::checks_divisions`].
+    pub checks_divisions: bool,
+    /// See [`Program::checks_nans`].
+    pub checks_nans: bool,
 }
 
 impl Listing {
     pub fn new(program: &Program) -> Self {
         let version = program.get_commitment().get_machine_version();
-        let mut listing =
-            Self { instructions: Vec::new(), addresses: Vec::new(), indices: Vec::new() };
+        let mut listing = Self {
+            instructions: Vec::new(),
+            addresses: Vec::new(),
+            indices: Vec::new(),
+            checks_divisions: program.checks_divisions(),
+            checks_nans: program.checks_nans(),
+        };
         let mut pc = version.get_code_start();
         let fetch_encoding = |pc| {
             let length = version.get_instruction_length(program.read_code(pc, 2)? as u32);

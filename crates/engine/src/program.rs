@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::{fmt, io};
 
-use gerdt_vm::layout::{MAX_MEMORY_BYTES, PAGE_BYTES};
 use gerdt_vm::{MachineVersion, Program, ProgramCommitment, SharedData};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -94,8 +93,6 @@ impl LoadedProgram {
 
     /// Returns the `memory_bytes` of a job that names none: static data plus 64 MiB of heap and stack.
     pub fn get_default_memory_bytes(&self) -> u64 {
-        const DYNAMIC_BYTES: u64 = 64 << 20;
-        let static_bytes = self.get_commitment().static_bytes.next_multiple_of(PAGE_BYTES);
-        (static_bytes + DYNAMIC_BYTES).min(MAX_MEMORY_BYTES)
+        self.get_commitment().get_default_memory_bytes()
     }
 }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use gerdt_types::{Hash, hash_value};
-use gerdt_vm::MachineVersion;
 
 use crate::workloads::{Kernel, Workload};
 use crate::{
@@ -11,7 +10,7 @@ use crate::{
 };
 
 /// The digest of the correct traces.
-const EXPECTED_DIGEST: &str = "64d1c25dc59a942ab8a3f6202945a6b46a1b8e3a28418820d3e13b3f3bfe7507";
+const EXPECTED_DIGEST: &str = "6abb370fb0617d9481e658913980f0a337293eef83bc4e3d9cd8c86400c38ecb";
 
 /// Runs known jobs on `engine` and compares their traces with the recorded ones.
 ///
@@ -23,8 +22,7 @@ pub fn run_self_test(engine: Engine) -> Result<(), EngineError> {
     for kernel in Kernel::ALL {
         let config = Workload { kernel, steps: 160_000, seed: 1, result_bytes: 5_000 }
             .create_machine_config();
-        let program =
-            LoadedProgram::load_for_version(kernel.get_elf(), MachineVersion::V2, engine)?;
+        let program = LoadedProgram::load(kernel.get_elf(), engine)?;
         let job = JobDefinition { program, config, data: None, stride: 140_001 };
         traces.push(
             Execution::new(job, cache.clone())?.compute_trace(&Cancellation::default())?.trace,

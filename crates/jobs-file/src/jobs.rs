@@ -10,7 +10,6 @@ use crate::{
     totals::{ControlTotals, Totals},
     values::{validate_id, validate_input_words},
 };
-use gerdt_engine::{Engine, EngineError, LoadedProgram};
 use gerdt_types::{
     Genesis, Hash, JobSpec, hash_program,
     limits::{MAX_BATCH_JOB_COUNT, MAX_STEP_LIMIT},
@@ -18,7 +17,7 @@ use gerdt_types::{
 };
 use gerdt_vm::{ConfigError, DataCommitment};
 use gerdt_workloads::{Kernel, Workload};
-use std::{collections::HashMap, error::Error, ops::RangeInclusive, sync::Arc};
+use std::{collections::HashMap, error::Error, ops::RangeInclusive};
 
 const HEX_PREFIX: &str = "hex:";
 const PROGRAM_ADVICE: &str = "to run your own model, pass --program ELF (Python: program)";
@@ -29,7 +28,7 @@ const MAX_WORKLOAD_STEPS: u64 = MAX_STEP_LIMIT / 2;
 pub struct ProgramOptions {
     elf: Vec<u8>,
     hash: Hash,
-    loaded: Arc<LoadedProgram>,
+    commitment: gerdt_vm::ProgramCommitment,
     data: Option<DataCommitment>,
 }
 
@@ -43,13 +42,13 @@ pub struct JobList {
 
 impl ProgramOptions {
     /// Validates `elf`. `data` pins the read-only file that all jobs share.
-    pub fn new(elf: Vec<u8>, data: Option<DataCommitment>) -> Result<Self, EngineError> {
-        let loaded = LoadedProgram::load(&elf, Engine::default())?;
-        Ok(Self { hash: hash_program(&elf), loaded, elf, data })
+    pub fn new(elf: Vec<u8>, data: Option<DataCommitment>) -> Result<Self, gerdt_vm::ElfError> {
+        let commitment = gerdt_vm::Program::from_elf(&elf)?.get_commitment();
+        Ok(Self { hash: hash_program(&elf), commitment, elf, data })
     }
 
     fn validate_limits(&self, row: &TableRow, job: &JobSpec) -> Result<(), TableError> {
-        job.to_machine_config().validate_limits(&self.loaded.get_commitment()).map_err(|error| {
+        job.to_machine_config().validate_limits(&self.commitment).map_err(|error| {
             let is_input = matches!(error, ConfigError::InputTooLarge(_));
             row.create_cell_error(if is_input { "input" } else { "memory_bytes" }, error)
         })
@@ -175,7 +174,8 @@ impl JobReader {
                     program: program.hash,
                     expected_steps: expected_steps.unwrap_or(step_limit),
                     step_limit,
-                    memory_bytes: memory_bytes.unwrap_or(program.loaded.get_default_memory_bytes()),
+                    memory_bytes: memory_bytes
+                        .unwrap_or(program.commitment.get_default_memory_bytes()),
                     input: self.parse_input(row)?,
                     data: program.data,
                 };

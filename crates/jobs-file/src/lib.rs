@@ -4,15 +4,12 @@ mod delimited;
 mod header;
 mod jobs;
 mod locale;
-mod nan_signs;
 mod number;
 mod parquet_file;
-mod rates;
 mod reader;
 mod record;
 mod rounded_ids;
 mod row;
-mod sample;
 mod shape;
 mod titles;
 mod totals;
@@ -25,10 +22,8 @@ pub use jobs::{
     JobList, JobsFileOptions, ProgramOptions, parse_name, read_jobs, read_jobs_with_options,
 };
 pub use number::parse_amount;
-pub use rates::{ProgramSpeed, choose_rates, measure_programs};
 pub use reader::read_table;
 pub use record::TableError;
 pub use row::TableRow;
-pub use sample::{SampleError, SampleOptions, validate_sample};
 pub use totals::ControlTotals;
 pub use values::validate_value;

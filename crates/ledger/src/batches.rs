@@ -46,7 +46,7 @@ impl Ledger<'_> {
         validate_range("the number of rates", rates.len() as u64, 0..=MAX_RULE_ENTRY_COUNT as u64)?;
         validate_rates(rates.values())?;
         validate_name("batch name", &spec.name)?;
-        self.validate_machine_version(spec.machine_version)?;
+        self.validate_batch_version(spec.machine_version)?;
         validate_range("job_count", spec.job_count.into(), 1..=MAX_BATCH_JOB_COUNT.into())?;
         let name_key = (owner, hash_name(&spec.name));
         if let Some(number) = self.get_row::<BatchNames>(&name_key)? {

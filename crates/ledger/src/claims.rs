@@ -91,12 +91,6 @@ impl Ledger<'_> {
         let may_claim =
             job.state.schedule.is_claimable || job.is_run_owner(Pool::Executors, account);
         require_condition(may_claim, Refusal::NotLeaseHolder)?;
-        // A certificate refutes every trace of another machine version, so this comes first.
-        if let TraceReference::Full(trace) = reference
-            && self.is_outdated_trace(id, trace)?
-        {
-            return self.plan_outdated_claim(account, id, trace);
-        }
         if !job.state.certificates.is_empty()
             && let Some(trace) = &trace
             && let Some(segment_index) = job.state.find_refuted_segment(&TraceHashes::new(trace))

@@ -7,7 +7,7 @@
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Plan, PlanResult, is_planted, require_condition};
 use gerdt_types::limits::{EXTENSION_WINDOW_FACTOR, MAX_EXTENSION_COUNT};
-use gerdt_types::{AccountId, Height, JobId, Lane, Refusal, Trace, hash_value, validate_range};
+use gerdt_types::{AccountId, Height, JobId, Lane, Refusal, hash_value, validate_range};
 
 impl Ledger<'_> {
     /// Every change of a deadline leaves at least `base_window_blocks`, so a sender whose
@@ -28,30 +28,6 @@ impl Ledger<'_> {
         validate_range("deadline_height", deadline_height, current_height..=current_height)?;
         let extension_count = job.state.admission.extension_count + 1;
         Ok(self.plan_extensions_up_to(account, job, extension_count))
-    }
-
-    /// Handles the claim of a watcher of release 0.4.0 on a job of machine version 3, which it has
-    /// run on version 2 (C11). Its hashes always differ from the right ones, so a bond would be lost.
-    /// If its outcome differs too, it buys the remaining extensions, and with them the replay.
-    pub fn plan_outdated_claim(
-        &self,
-        account: AccountId,
-        id: JobId,
-        trace: &Trace,
-    ) -> PlanResult<'static> {
-        let job = self.load_unsettled_job(id)?;
-        let get_output = |trace: &Trace| {
-            let outcome = trace.terminal_state.get_outcome().ok()?;
-            Some((outcome.get_payout().ok(), outcome.result_root, outcome.result_bytes))
-        };
-        let is_challenge = match job.state.get_leading_digest() {
-            Some(digest) => get_output(&self.get_trace(id, digest)?) != get_output(trace),
-            None => false,
-        };
-        let reason = "it is not of machine version 3, on which the job runs; upgrade gerdt".into();
-        require_condition(is_challenge, Refusal::InvalidTrace { reason })?;
-        require_condition(!job.state.awaits_replay(), Refusal::Duplicate)?;
-        Ok(self.plan_extensions_up_to(account, job, MAX_EXTENSION_COUNT))
     }
 
     /// Charges `account` for the extensions of `job` up to number `extension_count`.

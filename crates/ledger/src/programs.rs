@@ -4,13 +4,12 @@ use crate::ledger::{Ledger, Plan, PlanResult, Result, get_key_range, require_con
 use crate::schema::{UploadTimers, Uploads};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::{MAX_ELF_BYTES, MAX_PROGRAM_CHUNK_COUNT};
-use gerdt_types::tables::{Batches, JobSpecs, Machine3Programs, ProgramChunks, Programs, Table};
+use gerdt_types::tables::{Batches, ProgramChunks, Programs, RetiredCommitments, Table};
 use gerdt_types::{
-    AccountId, Hash, Height, JobId, ProgramRecord, Refusal, StateRead, TableRead, Trace,
-    TransactionBody, compute_max_program_bytes, compute_upload_work_bytes, hash_program,
-    hash_value, validate_range,
+    AccountId, Hash, Height, JobId, ProgramRecord, Refusal, StateRead, TableRead, TransactionBody,
+    compute_upload_work_bytes, hash_program, hash_value, validate_range,
 };
-use gerdt_vm::{MachineVersion, ProgramCommitment};
+use gerdt_vm::{MACHINE_VERSION, MachineVersion, ProgramCommitment};
 use std::collections::BTreeMap;
 
 /// Abandoned uploads, of up to 4 MiB each, that are deleted in one block.
@@ -26,11 +25,6 @@ pub struct Upload {
 }
 
 impl Ledger<'_> {
-    /// Returns the latest machine version that the chain admits.
-    pub fn get_machine_version(&self) -> MachineVersion {
-        MachineVersion::LATEST
-    }
-
     /// Returns the commitment with which a batch of `machine_version` runs `program`, if it can.
     pub fn find_commitment(
         &self,
@@ -38,10 +32,10 @@ impl Ledger<'_> {
         machine_version: u32,
     ) -> Result<Option<ProgramCommitment>> {
         let commitment = self.get_row::<Programs>(program)?.map(|record| record.commitment);
-        let program_version = commitment.map(|commitment| commitment.get_machine_version());
-        match (program_version, MachineVersion::for_batch(machine_version)) {
-            (Some(MachineVersion::V2), MachineVersion::V3) => {
-                self.get_row::<Machine3Programs>(program)
+        match commitment.map(|commitment| commitment.get_machine_version()) {
+            // The runtime is part of the image, so each machine version has another commitment.
+            Some(MachineVersion::LATEST) if machine_version < MACHINE_VERSION => {
+                self.get_row::<RetiredCommitments>(&(*program, machine_version))
             }
             _ => Ok(commitment),
         }
@@ -54,23 +48,17 @@ impl Ledger<'_> {
         Ok(commitment.expect("the program was validated when the job was added"))
     }
 
-    /// Returns whether the job `id` runs on machine version 3, and `trace` is of an earlier one (C3).
-    pub fn is_outdated_trace(&self, id: JobId, trace: &Trace) -> Result<bool> {
-        if trace.terminal_state.has_version_3_tag() {
-            return Ok(false);
-        }
-        let batch = self.get_row::<Batches>(&id.batch)?;
-        if batch.is_none_or(|batch| batch.spec.machine_version < MachineVersion::V3 as u32) {
-            return Ok(false);
-        }
-        let Some(spec) = self.get_row::<JobSpecs>(&id)? else { return Ok(false) };
-        Ok(self.get_job_commitment(id, &spec.program)?.get_machine_version() == MachineVersion::V3)
+    /// Checks the latest machine version that a worker runs.
+    pub fn validate_machine_version(&self, actual: u32) -> Result<(), Refusal> {
+        let refusal = Refusal::WrongMachineVersion { expected: MACHINE_VERSION, actual };
+        require_condition((1..=MACHINE_VERSION).contains(&actual), refusal)
     }
 
-    pub fn validate_machine_version(&self, actual: u32) -> Result<(), Refusal> {
-        let expected = self.get_machine_version() as u32;
-        let refusal = Refusal::WrongMachineVersion { expected, actual };
-        require_condition((1..=expected).contains(&actual), refusal)
+    /// Checks the machine version of a new batch. Version 1 has no runtime, so its programs can be
+    /// short enough for tests that play every dispute. No command submits one.
+    pub fn validate_batch_version(&self, actual: u32) -> Result<(), Refusal> {
+        let refusal = Refusal::WrongMachineVersion { expected: MACHINE_VERSION, actual };
+        require_condition(matches!(actual, 1 | MACHINE_VERSION), refusal)
     }
 
     pub fn plan_upload<'t>(
@@ -84,9 +72,7 @@ impl Ledger<'_> {
     ) -> PlanResult<'t> {
         validate_range("chunk_count", chunk_count.into(), 1..=MAX_PROGRAM_CHUNK_COUNT.into())?;
         validate_range("chunk_index", chunk_index.into(), 0..=u64::from(chunk_count) - 1)?;
-        if let Some(record) = self.get_row::<Programs>(&program)? {
-            return self.plan_preparation(program, record, chunk_count, bytes.len());
-        }
+        require_condition(!self.has_row::<Programs>(&program)?, Refusal::Duplicate)?;
         let uploader = body.get_account();
         let mut upload = self.get_row::<Uploads>(&(program, uploader))?.unwrap_or_default();
         upload.chunk_lengths.insert(chunk_index, bytes.len() as u64);
@@ -117,37 +103,6 @@ impl Ledger<'_> {
         Ok(Plan { work_bytes, conflict_key: Some(hash_value("chunk slot", &chunk_key)), ..plan })
     }
 
-    /// A repeated chunk prepares a stored program for machine version 3. The runtime is part of the
-    /// image, so that version has another commitment, for whose hashing the chunk pays (B3).
-    fn plan_preparation<'t>(
-        &self,
-        program: Hash,
-        record: ProgramRecord,
-        chunk_count: u32,
-        chunk_bytes: usize,
-    ) -> PlanResult<'t> {
-        let is_needed =
-            self.find_commitment(&program, self.get_machine_version() as u32)?.is_none();
-        let is_covered =
-            compute_max_program_bytes(chunk_count, chunk_bytes) >= record.length_bytes.into();
-        require_condition(is_needed && is_covered, Refusal::Duplicate)?;
-        let plan = Plan::new(move |ledger| {
-            let rows =
-                ledger.state.scan_rows::<ProgramChunks>(&(program, record.uploader), usize::MAX)?;
-            let elf = Vec::from_iter(rows.into_iter().map(|(_, bytes)| bytes)).concat();
-            let commitment = gerdt_vm::Program::compute_commitment(&elf, MachineVersion::V3)
-                .expect("versions 2 and 3 load the same files");
-            ledger.put_row::<Machine3Programs>(&program, &commitment);
-            Ok(())
-        });
-        let work_bytes = compute_upload_work_bytes(chunk_count, chunk_bytes);
-        Ok(Plan {
-            work_bytes,
-            conflict_key: Some(hash_value("preparation slot", &program)),
-            ..plan
-        })
-    }
-
     /// Deletes the chunks of programs that their uploader has abandoned (T7).
     pub fn expire_program_uploads(&mut self) -> Result<()> {
         let range = get_key_range::<UploadTimers>(&(), &self.height);
@@ -169,8 +124,7 @@ impl Ledger<'_> {
     ) -> Result<Result<(), String>> {
         let rows = self.state.scan_rows::<ProgramChunks>(&(program, uploader), usize::MAX)?;
         let (keys, chunks): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
-        let max_version = self.get_machine_version().min(MachineVersion::V2);
-        let record = parse_program(program, uploader, &chunks.concat(), max_version);
+        let record = parse_program(program, uploader, &chunks.concat());
         match &record {
             Ok(record) => self.put_row::<Programs>(&program, record),
             Err(_) => keys.iter().for_each(|key| self.delete_row::<ProgramChunks>(key)),
@@ -179,23 +133,12 @@ impl Ledger<'_> {
     }
 }
 
-fn parse_program(
-    expected: Hash,
-    uploader: AccountId,
-    elf: &[u8],
-    max_version: MachineVersion,
-) -> Result<ProgramRecord, String> {
+fn parse_program(expected: Hash, uploader: AccountId, elf: &[u8]) -> Result<ProgramRecord, String> {
     let actual = hash_program(elf);
     if actual != expected {
         return Err(format!("its hash is {actual}, expected {expected}"));
     }
-    let commitment =
-        gerdt_vm::Program::compute_commitment(elf, max_version).map_err(
-            |error| match max_version {
-                // The reason is part of a receipt, and so of the state.
-                MachineVersion::V1 => error.format_for_version_1(),
-                _ => error.to_string(),
-            },
-        )?;
+    let commitment = gerdt_vm::Program::compute_commitment(elf, MachineVersion::LATEST)
+        .map_err(|error| error.to_string())?;
     Ok(ProgramRecord { uploader, length_bytes: elf.len() as u32, commitment })
 }

@@ -155,6 +155,11 @@ pub fn store_payout(source: Register) -> Vec<u32> {
     vec![lui(T6, (PAYOUT_ADDRESS >> 12) as u32), sd(source, T6, 0)]
 }
 
+/// As [`store_payout`], for a program of [`build_extended_elf`].
+pub fn store_extended_payout(source: Register) -> Vec<u32> {
+    vec![lui(T6, (crate::layout::v2::PAYOUT_ADDRESS >> 12) as u32), sd(source, T6, 0)]
+}
+
 /// Returns 3 instructions that exit with `exit_code`. Code 0 halts and any other traps.
 pub fn exit_program(exit_code: i32) -> Vec<u32> {
     vec![addi(A0, ZERO, exit_code), addi(A7, ZERO, EXIT_SYSCALL as i32), ecall()]
@@ -196,7 +201,7 @@ pub fn build_elf(code: &[u32], data: &[u8]) -> Vec<u8> {
     elf
 }
 
-/// As [`build_elf`], but for machine version 2. A word of `code` may hold two compressed instructions.
+/// As [`build_elf`], but for machine version 2 and later. A word of `code` may hold two compressed instructions.
 pub fn build_extended_elf(code: &[u32], data: &[u8]) -> Vec<u8> {
     const FLAGS_OFFSET: usize = 48;
     let mut elf = build_elf(code, data);

@@ -138,9 +138,10 @@ impl InitialState {
         match program.get_machine_version() {
             MachineVersion::V1 => cpu.registers[SP as usize] = ram_end,
             MachineVersion::V2 => cpu.extension = Some(Extension::default()),
-            MachineVersion::V3 => {
+            version @ (MachineVersion::V3 | MachineVersion::V4) => {
                 let file_ends = Some(config.compute_file_ends());
-                cpu.extension = Some(Extension { file_ends, ..Extension::default() });
+                let is_version_4 = version == MachineVersion::V4;
+                cpu.extension = Some(Extension { file_ends, is_version_4, ..Extension::default() });
             }
         }
 

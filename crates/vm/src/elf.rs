@@ -9,8 +9,8 @@ use elf::{
     segment::ProgramHeader,
 };
 
-use crate::MachineVersion;
 use crate::layout::{MAX_ELF_BYTES, MAX_IMAGE_END, PAGE_BYTES, PROGRAM_BASE};
+use crate::{DeclarationError, MachineVersion};
 
 const COMPILER_FLAGS: &str = "-march=rv64gc -static";
 pub(crate) const MAX_PROGRAM_HEADER_COUNT: usize = 32;
@@ -58,6 +58,12 @@ pub enum ElfError {
         "entry point {address:#x} is not a {alignment}-byte-aligned address in an executable segment"
     )]
     InvalidEntry { address: u64, alignment: u64 },
+    #[error(transparent)]
+    Declarations(#[from] DeclarationError),
+    #[error(
+        "program is RV64IM, which only machine version 1 runs; rebuild it with gerdt-cc, or with {COMPILER_FLAGS} for Linux"
+    )]
+    RetiredMachine,
 }
 
 impl ElfError {
@@ -135,7 +141,7 @@ pub(crate) fn parse_executable(
     Ok(Executable { version, program_headers, segments, entry, code_end, image_end })
 }
 
-fn validate_size(byte_count: usize) -> Result<(), ElfError> {
+pub(crate) fn validate_size(byte_count: usize) -> Result<(), ElfError> {
     if byte_count as u64 > MAX_ELF_BYTES {
         Err(ElfError::TooLarge(byte_count as u64))
     } else {

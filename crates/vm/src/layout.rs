@@ -59,7 +59,7 @@ pub mod v1 {
     pub const OUTPUT_END: u64 = PAYOUT_ADDRESS + super::PAGE_BYTES;
 }
 
-/// The addresses of machine versions 2 and 3.
+/// The addresses of machine version 2 and later.
 pub mod v2 {
     /// Start of the runtime's code, and the initial pc.
     pub const RUNTIME_BASE: u64 = 0xc000;
@@ -86,6 +86,16 @@ pub mod v2 {
 pub mod v3 {
     /// The initial pc.
     pub const ENTRY: u64 = super::v2::RUNTIME_BASE + 8;
+}
+
+/// The addresses in which machine version 4 differs from version 3.
+pub mod v4 {
+    /// The initial pc.
+    pub const ENTRY: u64 = super::v2::RUNTIME_BASE + 12;
+    /// Address of the model's declarations, and end of the runtime's code.
+    pub const DECLARATIONS_ADDRESS: u64 = 0xf3e0;
+    /// Address of the byte that is not zero if the model handles NaNs.
+    pub const HANDLES_NANS_ADDRESS: u64 = DECLARATIONS_ADDRESS + 8;
 }
 
 const _: () = assert!(PROGRAM_BASE + MAX_ELF_BYTES + MAX_MEMORY_BYTES < v1::RESULT_BASE);

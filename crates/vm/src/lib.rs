@@ -34,10 +34,12 @@ pub mod layout;
 mod machine;
 mod memory;
 pub mod merkle;
+mod model;
 mod output;
 mod payout;
 mod program;
 mod proof;
+mod rules;
 mod runtime;
 mod state;
 mod step;
@@ -59,11 +61,13 @@ pub use layout::{
 };
 pub use machine::Machine;
 pub use merkle::MemoryTree;
+pub use model::{DATA_PATH, DeclarationError, Declarations};
 pub use output::{compute_result_root, compute_state_hash, create_terminal_state, read_result};
 pub use payout::{Failure, MAX_PAYOUT};
 pub use program::{Program, ProgramCommitment};
 pub use proof::LeafProof;
-pub use runtime::{AbsentBytes, read_standard_error};
+pub use rules::raises_invalid_flag;
+pub use runtime::{AbsentBytes, Violation, read_standard_error};
 pub use state::{
     Cpu, Extension, FileEnds, Outcome, OutcomeError, Status, TerminalState, Trap,
     VERSION_3_HASH_TAG,

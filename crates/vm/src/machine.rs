@@ -41,31 +41,12 @@ impl Machine {
     }
 
     /// Like [`Self::run_steps`], and passes the address of every load to `on_load`.
-    ///
-    /// Returns the bits that `fcsr` had after any step, because a program can clear its exception flags.
-    pub fn observe_loads(&mut self, step_count: u64, on_load: impl FnMut(u64)) -> u8 {
-        let mut memory = ObservedMemory { memory: &mut self.memory, on_load };
-        let mut fcsr_bits = 0;
-        for _ in 0..step_count {
-            if self.cpu.status != Status::Running {
-                break;
-            }
-            crate::execute_step(&mut self.cpu, &mut memory);
-            fcsr_bits |= self.cpu.extension.as_ref().map_or(0, |extension| extension.fcsr);
-        }
-        self.memory.update_hashes();
-        fcsr_bits
-    }
-
-    /// Like [`Self::run_steps`], but `before_step` may change the registers, so the states need not be those of the job.
-    pub fn run_modified_steps(&mut self, step_count: u64, mut before_step: impl FnMut(&mut Cpu)) {
-        for _ in 0..step_count {
-            if self.cpu.status != Status::Running {
-                break;
-            }
-            before_step(&mut self.cpu);
-            run_steps(&mut self.cpu, &mut self.memory, 1);
-        }
+    pub fn observe_loads(&mut self, step_count: u64, on_load: impl FnMut(u64)) {
+        run_steps(
+            &mut self.cpu,
+            &mut ObservedMemory { memory: &mut self.memory, on_load },
+            step_count,
+        );
         self.memory.update_hashes();
     }
 

@@ -82,7 +82,7 @@ impl<F: FnMut(u64) -> LeafProof> PartialMemory<F> {
             }
         };
         let mut machine_hash = cpu.compute_hash(&self.root);
-        if version >= MachineVersion::V3 {
+        if version == MachineVersion::V3 {
             machine_hash.0[28..].copy_from_slice(&VERSION_3_HASH_TAG);
         }
         Some(TerminalState {

@@ -5,17 +5,23 @@ use std::{collections::BTreeMap, fmt};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::elf::{ElfError, MAX_PROGRAM_HEADER_COUNT, PROGRAM_HEADER_BYTES, parse_executable};
-use crate::layout::{MAX_ELF_BYTES, MAX_IMAGE_END, PAGE_BYTES, PROGRAM_BASE, v2, v3};
+use crate::elf::{
+    ElfError, MAX_PROGRAM_HEADER_COUNT, PROGRAM_HEADER_BYTES, parse_executable, validate_size,
+};
+use crate::layout::{
+    MAX_ELF_BYTES, MAX_IMAGE_END, MAX_MEMORY_BYTES, PAGE_BYTES, PROGRAM_BASE, v2, v3, v4,
+};
 use crate::merkle::{MemoryTree, NodeCache, Page, ZERO_PAGE, ZeroMemory};
 use crate::step::split_access;
-use crate::{Hash, MachineVersion};
+use crate::{Declarations, Hash, MachineVersion};
 
-/// The code that starts a program and handles its system calls. Release 0.4.0 has the source of version 2's.
+/// The code that starts a program and handles its system calls. Releases 0.4.0 and 0.5.0 have the
+/// sources of those of versions 2 and 3.
 const VERSION_2_RUNTIME: &[u8] = include_bytes!("runtime_v2.bin");
-const VERSION_3_RUNTIME: &[u8] = include_bytes!("runtime.bin");
+const VERSION_3_RUNTIME: &[u8] = include_bytes!("runtime_v3.bin");
+const VERSION_4_RUNTIME: &[u8] = include_bytes!("runtime.bin");
 const _: () =
-    assert!(v2::RUNTIME_BASE + VERSION_3_RUNTIME.len() as u64 <= v2::PROGRAM_HEADERS_ADDRESS);
+    assert!(v2::RUNTIME_BASE + VERSION_4_RUNTIME.len() as u64 <= v4::DECLARATIONS_ADDRESS);
 
 /// What the ledger needs of a program to derive c_0 (C3).
 #[derive(
@@ -43,13 +49,20 @@ pub struct ProgramCommitment {
 }
 
 impl ProgramCommitment {
-    /// Versions 2 and 3 start at different addresses of their runtimes, below [`PROGRAM_BASE`].
+    /// From version 2 on, machines start at different addresses of their runtimes, below [`PROGRAM_BASE`].
     pub fn get_machine_version(&self) -> MachineVersion {
         match self.entry {
             v3::ENTRY => MachineVersion::V3,
+            v4::ENTRY => MachineVersion::V4,
             PROGRAM_BASE.. => MachineVersion::V1,
             _ => MachineVersion::V2,
         }
+    }
+
+    /// Returns the `memory_bytes` of a job that names none: static data plus 64 MiB of heap.
+    pub fn get_default_memory_bytes(&self) -> u64 {
+        const DYNAMIC_BYTES: u64 = 64 << 20;
+        (self.static_bytes.next_multiple_of(PAGE_BYTES) + DYNAMIC_BYTES).min(MAX_MEMORY_BYTES)
     }
 }
 
@@ -69,6 +82,7 @@ impl Program {
     }
 
     /// Loads an untrusted static ELF executable: for version 1 if it is RV64IM, otherwise for `max_version`.
+    /// From version 4 on, [`Declarations`] may precede it.
     pub fn load_for_version(elf: &[u8], max_version: MachineVersion) -> Result<Self, ElfError> {
         let mut program = Self::load_image(elf, max_version)?;
         let code_start = program.commitment.get_machine_version().get_code_start();
@@ -100,7 +114,15 @@ impl Program {
 
     /// Returns the program without its `code`.
     fn load_image(elf: &[u8], max_version: MachineVersion) -> Result<Self, ElfError> {
+        validate_size(elf.len())?;
+        let (declarations, elf) = match max_version >= MachineVersion::V4 {
+            true => Declarations::decode_model(elf)?,
+            false => (Declarations::default(), elf),
+        };
         let executable = parse_executable(elf, max_version)?;
+        if executable.version == MachineVersion::V1 && declarations != Declarations::default() {
+            return Err(ElfError::RetiredMachine);
+        }
         let mut pages = BTreeMap::new();
         let mut write_bytes = |address, bytes: &[u8]| {
             for (page_index, offset, range) in split_access(address, bytes.len(), PAGE_BYTES) {
@@ -112,6 +134,10 @@ impl Program {
         let mut entry = executable.entry;
         if executable.version > MachineVersion::V1 {
             let (runtime, runtime_entry) = match executable.version {
+                MachineVersion::V4 => {
+                    write_bytes(v4::DECLARATIONS_ADDRESS, &declarations.encode_image()?);
+                    (VERSION_4_RUNTIME, v4::ENTRY)
+                }
                 MachineVersion::V3 => (VERSION_3_RUNTIME, v3::ENTRY),
                 _ => (VERSION_2_RUNTIME, v2::RUNTIME_BASE),
             };
@@ -136,6 +162,17 @@ impl Program {
     /// Returns the commitment from which c_0 follows.
     pub fn get_commitment(&self) -> ProgramCommitment {
         self.commitment
+    }
+
+    /// Whether an invalid division fails the job.
+    pub fn checks_divisions(&self) -> bool {
+        self.commitment.get_machine_version() >= MachineVersion::V4
+    }
+
+    /// Whether an instruction that needs [`Declarations::handles_nans`] fails the job.
+    pub fn checks_nans(&self) -> bool {
+        self.commitment.get_machine_version() >= MachineVersion::V4
+            && self.read_code(v4::HANDLES_NANS_ADDRESS, 1) == Some(0)
     }
 
     /// Reads 1 to 8 bytes at `address`, zero-extended, if all lie in the code range, which is immutable.

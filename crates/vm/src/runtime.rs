@@ -1,4 +1,4 @@
-//! What the host reads from the runtime of machine versions 2 and 3, whose source is in `guests/runtime`.
+//! What the host reads from the runtime of machine version 2 and later, whose source is in `guests/runtime`.
 
 use syscalls::riscv64::Sysno;
 
@@ -13,8 +13,74 @@ const STANDARD_ERROR_BYTES: u64 = 64 << 10;
 
 const ABSENT_INPUT: u64 = 9;
 const ABSENT_DATA: u64 = 10;
+const UNKNOWN_FILE: u64 = 2;
+const MISSING_DATA_FILE: u64 = 3;
+const NO_PAYOUT: u64 = 11;
+const END_OF_FILE: u64 = 12;
+/// Only the step function raises these.
+const DIVISION_BY_ZERO: u64 = 13;
+const DIVISION_OVERFLOW: u64 = 14;
+const NAN: u64 = 15;
 
-/// A read past the end of a job's file, which fails the job in machine version 3.
+/// A broken rule of machine version 4. Its message names the declaration that lifts the rule, if any.
+///
+/// It is a [`Trap::Runtime`] even if the step function raises it, so that outcomes keep their encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    #[error("the model sets no payout; if that is right for some jobs, declare --default-payout")]
+    NoPayout,
+    #[error(
+        "the model looks for a file other than data and payout_minor_units; if it can do without, declare --optional-path"
+    )]
+    AbsentPath,
+    #[error(
+        "the model looks for the file data, but the job has none; pass --data, or declare --no-data"
+    )]
+    AbsentDataFile,
+    #[error(
+        "the model reads or maps past the end of the data file at offset {offset}, so the file may be truncated; \
+         if it is whole and the model expects its end, declare --read-to-end data"
+    )]
+    EndOfFile { offset: u32 },
+    #[error("integer division by zero")]
+    DivisionByZero,
+    #[error("integer division of the smallest number by -1")]
+    DivisionOverflow,
+    #[error(
+        "the model computes or uses a NaN, or converts an infinity; if it expects that, declare --handles-nans"
+    )]
+    Nan,
+}
+
+impl Violation {
+    pub fn from_trap(trap: Trap) -> Option<Self> {
+        let Trap::Runtime(code) = trap else { return None };
+        Some(match code >> 32 {
+            NO_PAYOUT => Self::NoPayout,
+            UNKNOWN_FILE => Self::AbsentPath,
+            MISSING_DATA_FILE => Self::AbsentDataFile,
+            END_OF_FILE => Self::EndOfFile { offset: code as u32 },
+            DIVISION_BY_ZERO => Self::DivisionByZero,
+            DIVISION_OVERFLOW => Self::DivisionOverflow,
+            NAN => Self::Nan,
+            _ => return None,
+        })
+    }
+
+    pub fn to_trap(self) -> Trap {
+        Trap::Runtime(match self {
+            Self::NoPayout => NO_PAYOUT << 32,
+            Self::AbsentPath => UNKNOWN_FILE << 32,
+            Self::AbsentDataFile => MISSING_DATA_FILE << 32,
+            Self::EndOfFile { offset } => END_OF_FILE << 32 | u64::from(offset),
+            Self::DivisionByZero => DIVISION_BY_ZERO << 32,
+            Self::DivisionOverflow => DIVISION_OVERFLOW << 32,
+            Self::Nan => NAN << 32,
+        })
+    }
+}
+
+/// A read past the end of a job's file, which fails the job from machine version 3 on.
 ///
 /// It is a [`Trap::Runtime`] even if the step function raises it, so that every release can decode the outcome.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,14 +124,15 @@ impl AbsentBytes {
 
 /// Describes the `code` of a [`Trap::Runtime`]: a `failure_reason` of `runtime.h` above a 32-bit detail.
 pub(crate) fn describe_failure(code: u64) -> String {
+    if let Some(violation) = Violation::from_trap(Trap::Runtime(code)) {
+        return violation.to_string();
+    }
     let detail = code as u32;
     let call_name =
         Sysno::new(detail as usize).map_or(detail.to_string(), |call| call.name().into());
     match (code >> 32, detail) {
         (0, _) => format!("unsupported system call {call_name}"),
         (1, _) => format!("unsupported arguments to system call {call_name}"),
-        (2, _) => "access to a file other than data and payout_minor_units".into(),
-        (3, _) => "the program opens the file data, but the job has none; pass --data".into(),
         (4, _) => "write to standard input or to the file data".into(),
         (5, _) => format!("out of memory for a further {detail} MiB; raise memory_bytes"),
         (6, 6) => "aborted (signal 6)".into(),

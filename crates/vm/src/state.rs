@@ -18,9 +18,10 @@ use crate::layout::{
 
 const MACHINE_KEY: DomainKey = create_domain_key("gerdt machine 1 state");
 const TERMINAL_KEY: DomainKey = create_domain_key("gerdt machine 1 terminal");
-/// These precede the encoding of a [`Cpu`] with an [`Extension`]. No [`Status`] starts with either.
+/// These precede the encoding of a [`Cpu`] with an [`Extension`]. No [`Status`] starts with one.
 const VERSION_2_MARKER: u8 = 0x82;
 const VERSION_3_MARKER: u8 = 0x83;
+const VERSION_4_MARKER: u8 = 0x84;
 /// Ends the `machine_hash` of a terminal state of version 3.
 pub const VERSION_3_HASH_TAG: [u8; 4] = *b"GDT3";
 
@@ -49,9 +50,7 @@ pub enum Trap {
     LoadFault,
     #[error("store to an unwritable address")]
     StoreFault,
-    #[error(
-        "ebreak instruction: a check failed, such as for a division by zero or a NaN converted to an integer"
-    )]
+    #[error("ebreak instruction: a check of the program has failed")]
     Breakpoint,
     #[error("ecall with a7 other than 93 (exit)")]
     UnsupportedSyscall,
@@ -65,7 +64,7 @@ pub enum Trap {
     ExitCode(i64),
     #[error("stack exceeds {} bytes", v2::RESULT_BASE - v2::STACK_BASE)]
     StackOverflow,
-    /// The runtime has failed the job with this code, or the job has loaded absent bytes.
+    /// The runtime has failed the job with this code, or the job has committed a [`crate::Violation`].
     #[error("{}", crate::runtime::describe_failure(*.0))]
     Runtime(u64),
 }
@@ -138,10 +137,14 @@ pub struct Extension {
     pub reservation: u64,
     /// Where `mret` continues.
     pub return_pc: u64,
-    /// Present exactly in machine version 3. [`Cpu`] encodes it.
+    /// Present from machine version 3 on. [`Cpu`] encodes it.
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file_ends: Option<FileEnds>,
+    /// Ignored without `file_ends`. [`Cpu`] encodes it in its marker.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_version_4: bool,
 }
 
 /// The addresses at which the readable pages of the input and of the data file end.
@@ -194,7 +197,9 @@ impl BorshSerialize for Cpu {
                 borsh::to_writer(writer, &(VERSION_2_MARKER, fields, extension))
             }
             Some(extension @ Extension { file_ends: Some(file_ends), .. }) => {
-                borsh::to_writer(writer, &(VERSION_3_MARKER, fields, extension, file_ends))
+                let marker =
+                    if extension.is_version_4 { VERSION_4_MARKER } else { VERSION_3_MARKER };
+                borsh::to_writer(writer, &(marker, fields, extension, file_ends))
             }
         }
     }
@@ -203,14 +208,17 @@ impl BorshSerialize for Cpu {
 impl BorshDeserialize for Cpu {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let first_byte = [u8::deserialize_reader(reader)?];
-        let has_extension = matches!(first_byte, [VERSION_2_MARKER | VERSION_3_MARKER]);
+        let has_extension = matches!(first_byte, [VERSION_2_MARKER..=VERSION_4_MARKER]);
         let reader = &mut first_byte[usize::from(has_extension)..].chain(reader);
         let (status, step_count, pc, registers, step_limit, code_end, ram_end) =
             BorshDeserialize::deserialize_reader(reader)?;
         let mut extension =
             has_extension.then(|| Extension::deserialize_reader(reader)).transpose()?;
-        if let (Some(extension), [VERSION_3_MARKER]) = (&mut extension, first_byte) {
+        if let (Some(extension), [VERSION_3_MARKER | VERSION_4_MARKER]) =
+            (&mut extension, first_byte)
+        {
             extension.file_ends = Some(FileEnds::deserialize_reader(reader)?);
+            extension.is_version_4 = first_byte == [VERSION_4_MARKER];
         }
         Ok(Self { status, step_count, pc, registers, step_limit, code_end, ram_end, extension })
     }
@@ -222,7 +230,8 @@ impl Cpu {
         match &self.extension {
             None => MachineVersion::V1,
             Some(Extension { file_ends: None, .. }) => MachineVersion::V2,
-            Some(_) => MachineVersion::V3,
+            Some(Extension { is_version_4: false, .. }) => MachineVersion::V3,
+            Some(_) => MachineVersion::V4,
         }
     }
 

@@ -10,8 +10,9 @@ use crate::instruction::{
     AtomicOperation, Condition, Csr, CsrInstruction, CsrOperation, FloatInstruction, Instruction,
     Operation, Register,
 };
-use crate::layout::{INPUT_BASE, PROGRAM_BASE, v2};
-use crate::{AbsentBytes, Cpu, Extension, MachineVersion, Status, Trap};
+use crate::layout::{INPUT_BASE, PROGRAM_BASE, v2, v4};
+use crate::rules::raises_invalid_flag;
+use crate::{AbsentBytes, Cpu, Extension, MachineVersion, Status, Trap, Violation};
 
 /// The value of `a7` with which `ecall` exits, as on Linux.
 pub const EXIT_SYSCALL: u64 = 93;
@@ -118,6 +119,9 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
                     fetch_encoding(cpu, memory, address).ok()
                 });
             trap_unless(!is_overflow, Trap::StackOverflow)?;
+            if let Some(violation) = operation.find_invalid_division(left, right) {
+                trap_unless(version < MachineVersion::V4, violation.to_trap())?;
+            }
             cpu.set_register(rd, operation.compute_value(left, right));
         }
         Instruction::AdjustStack { operation, rd, rs1, rs2 } => {
@@ -131,6 +135,9 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
                 instruction.get_rounding(*fcsr).ok_or(Status::Trapped(Trap::IllegalInstruction))?;
             let (value, flags) =
                 instruction.operation.compute_value(instruction.format, operands, rounding);
+            if instruction.needs_nan_declaration(operands, flags) {
+                validate_nan_declaration(version, memory)?;
+            }
             *fcsr |= flags;
             cpu.set_register(instruction.rd, value);
         }
@@ -141,7 +148,12 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
         }
         Instruction::Csr(instruction) => {
             let operand = cpu.get_register(instruction.rs1);
-            let value = instruction.update_fcsr(&mut cpu.get_extension().fcsr, operand);
+            let mut fcsr = cpu.get_extension().fcsr;
+            let value = instruction.update_fcsr(&mut fcsr, operand);
+            if raises_invalid_flag(cpu.get_extension().fcsr, fcsr) {
+                validate_nan_declaration(version, memory)?;
+            }
+            cpu.get_extension().fcsr = fcsr;
             cpu.set_register(instruction.rd, value);
         }
         Instruction::Fence => {}
@@ -197,11 +209,21 @@ fn validate_store(cpu: &Cpu, address: u64, byte_count: u8) -> Result<(), Status>
     Err(Status::Trapped(if is_overflow { Trap::StackOverflow } else { Trap::StoreFault }))
 }
 
+/// The declaration is in the program's image, so only the witness of a step with a NaN needs its leaf.
+#[cold]
+fn validate_nan_declaration(
+    version: MachineVersion,
+    memory: &mut impl Memory,
+) -> Result<(), Status> {
+    let is_allowed = version < MachineVersion::V4 || memory.load(v4::HANDLES_NANS_ADDRESS, 1) != 0;
+    trap_unless(is_allowed, Violation::Nan.to_trap())
+}
+
 fn validate_exit(cpu: &Cpu, memory: &mut impl Memory) -> Result<(), Status> {
     let (version, code) = (cpu.get_version(), cpu.get_register(A0));
     let other_call_trap = match version {
         MachineVersion::V1 => Trap::UnsupportedSyscall,
-        MachineVersion::V2 | MachineVersion::V3 => Trap::Runtime(code),
+        _ => Trap::Runtime(code),
     };
     trap_unless(cpu.get_register(A7) == EXIT_SYSCALL, other_call_trap)?;
     trap_unless(code == 0, Trap::ExitCode(code as i64))?;
@@ -359,7 +381,7 @@ impl Operation {
             .then_some(value)
     }
 
-    /// Computes the destination register's value. Division by zero and overflow follow the ISA and never trap.
+    /// Computes the destination register's value. Division by zero and overflow follow the ISA.
     #[inline(always)]
     pub fn compute_value(self, left: u64, right: u64) -> u64 {
         let (signed_left, signed_right) = (left as i64, right as i64);

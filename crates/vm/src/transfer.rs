@@ -44,7 +44,7 @@ pub const fn compute_max_state_bytes(version: MachineVersion, memory_bytes: u64)
     let max_cpu_bytes = match version {
         MachineVersion::V1 => 306,
         MachineVersion::V2 => 580,
-        MachineVersion::V3 => 596,
+        MachineVersion::V3 | MachineVersion::V4 => 596,
     };
     let fixed_range = version.get_fixed_writable_range();
     let leaf_count = memory_bytes / LEAF_BYTES + (fixed_range.end - fixed_range.start) / LEAF_BYTES;

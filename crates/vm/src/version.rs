@@ -16,22 +16,28 @@ pub enum MachineVersion {
     V2 = 2,
     /// The programs of version 2, with a runtime closer to Linux. A load of absent bytes traps.
     V3 = 3,
+    /// Fails a job on an invalid division, and on whatever its [`crate::Declarations`] do not allow.
+    V4 = 4,
 }
 
 impl MachineVersion {
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
 
     /// Returns the version on which a batch with this `machine_version` runs its RV64GC programs.
     /// Its RV64IM programs always run on version 1.
     pub const fn for_batch(machine_version: u32) -> Self {
-        if machine_version < Self::V3 as u32 { Self::V2 } else { Self::V3 }
+        match machine_version {
+            ..3 => Self::V2,
+            3 => Self::V3,
+            4.. => Self::V4,
+        }
     }
 
     /// Returns the lowest readable and executable address.
     pub const fn get_code_start(self) -> u64 {
         match self {
             Self::V1 => PROGRAM_BASE,
-            Self::V2 | Self::V3 => v2::RUNTIME_BASE,
+            _ => v2::RUNTIME_BASE,
         }
     }
 
@@ -39,7 +45,7 @@ impl MachineVersion {
     pub const fn get_instruction_alignment(self) -> u64 {
         match self {
             Self::V1 => 4,
-            Self::V2 | Self::V3 => 2,
+            _ => 2,
         }
     }
 
@@ -47,7 +53,7 @@ impl MachineVersion {
     pub const fn get_fixed_writable_range(self) -> Range<u64> {
         match self {
             Self::V1 => v1::RESULT_BASE..v1::OUTPUT_END,
-            Self::V2 | Self::V3 => v2::STACK_BASE..v2::OUTPUT_END,
+            _ => v2::STACK_BASE..v2::OUTPUT_END,
         }
     }
 
@@ -55,14 +61,14 @@ impl MachineVersion {
     pub const fn get_result_base(self) -> u64 {
         match self {
             Self::V1 => v1::RESULT_BASE,
-            Self::V2 | Self::V3 => v2::RESULT_BASE,
+            _ => v2::RESULT_BASE,
         }
     }
 
     pub const fn get_max_result_bytes(self) -> u64 {
         match self {
             Self::V1 => v1::MAX_RESULT_BYTES,
-            Self::V2 | Self::V3 => v2::MAX_RESULT_BYTES,
+            _ => v2::MAX_RESULT_BYTES,
         }
     }
 

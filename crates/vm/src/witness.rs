@@ -18,7 +18,7 @@ pub const MAX_WITNESS_BYTES: u64 = 4624;
 const fn get_max_proof_count(version: MachineVersion) -> usize {
     match version {
         MachineVersion::V1 => 3,
-        MachineVersion::V2 | MachineVersion::V3 => 4,
+        _ => 4,
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use gerdt_types::{Amount, Hash, JobSpec, hash_program};
 use gerdt_vm::MachineConfig;
-use gerdt_vm::layout::{MAX_RESULT_BYTES, v1};
+use gerdt_vm::layout::MAX_RESULT_BYTES;
 use serde::{Deserialize, Serialize};
 
 /// The default of [`Workload::steps`].
@@ -30,7 +30,7 @@ pub enum Kernel {
     Montecarlo,
     /// Random writes over 16 MiB.
     Scatter,
-    /// Floating-point shallow water on 8 MiB, for machine version 2.
+    /// Floating-point shallow water on 8 MiB.
     Inundation,
 }
 
@@ -39,30 +39,21 @@ serde_plain::derive_fromstr_from_deserialize!(Kernel);
 
 /// A committed ELF file of a kernel.
 struct Build {
-    kernel: Kernel,
     elf: &'static [u8],
     hash: Hash,
     /// The measured mean cost of one iteration.
     iteration_steps: u64,
 }
 
-/// By ascending machine version.
-static BUILDS: LazyLock<[Build; 7]> = LazyLock::new(|| {
-    let files: [(Kernel, &[u8], u64); 7] = [
-        (Kernel::Stencil, include_bytes!("../../../guests/elf/stencil.elf"), 48_940),
-        (Kernel::Montecarlo, include_bytes!("../../../guests/elf/montecarlo.elf"), 1_947),
-        (Kernel::Scatter, include_bytes!("../../../guests/elf/scatter.elf"), 17),
-        (Kernel::Stencil, include_bytes!("../../../guests/elf/stencil.v2.elf"), 53_003),
-        (Kernel::Montecarlo, include_bytes!("../../../guests/elf/montecarlo.v2.elf"), 2_080),
-        (Kernel::Scatter, include_bytes!("../../../guests/elf/scatter.v2.elf"), 17),
-        (Kernel::Inundation, include_bytes!("../../../guests/elf/inundation.elf"), 42_396),
+/// In the order of [`Kernel::ALL`].
+static BUILDS: LazyLock<[Build; 4]> = LazyLock::new(|| {
+    let files: [(&[u8], u64); 4] = [
+        (include_bytes!("../../../guests/elf/stencil.v2.elf"), 53_003),
+        (include_bytes!("../../../guests/elf/montecarlo.v2.elf"), 2_080),
+        (include_bytes!("../../../guests/elf/scatter.v2.elf"), 17),
+        (include_bytes!("../../../guests/elf/inundation.elf"), 42_396),
     ];
-    files.map(|(kernel, elf, iteration_steps)| Build {
-        kernel,
-        elf,
-        hash: hash_program(elf),
-        iteration_steps,
-    })
+    files.map(|(elf, iteration_steps)| Build { elf, hash: hash_program(elf), iteration_steps })
 });
 
 /// Returns the built-in ELF files that any of `jobs` runs.
@@ -74,25 +65,21 @@ pub fn list_programs(jobs: &[JobSpec]) -> Vec<Vec<u8>> {
 impl Kernel {
     /// Every kernel.
     pub const ALL: [Self; 4] = [Self::Stencil, Self::Montecarlo, Self::Scatter, Self::Inundation];
-    /// The kernels for machine version 1, which every protocol version runs.
+    /// The kernels without floating point.
     pub const INTEGER: [Self; 3] = [Self::Stencil, Self::Montecarlo, Self::Scatter];
 
-    /// Returns the kernel's ELF file for the first machine version that runs it.
+    /// Returns the kernel's ELF file.
     pub fn get_elf(self) -> &'static [u8] {
-        self.find_build(0).elf
+        self.get_build().elf
     }
 
     /// Returns the hash by which a job names [`Self::get_elf`].
     pub fn get_program_hash(self) -> Hash {
-        self.find_build(0).hash
+        self.get_build().hash
     }
 
-    /// Returns the first build whose machine holds `result_bytes`, or else the latest.
-    fn find_build(self, result_bytes: u64) -> &'static Build {
-        let mut builds = BUILDS.iter().filter(|build| build.kernel == self);
-        let build =
-            if result_bytes <= v1::MAX_RESULT_BYTES { builds.next() } else { builds.next_back() };
-        build.expect("every kernel has a build")
+    fn get_build(self) -> &'static Build {
+        &BUILDS[self as usize]
     }
 
     fn get_memory_bytes(self) -> u64 {
@@ -129,14 +116,14 @@ impl Default for Workload {
 }
 
 impl Workload {
-    /// Returns the ELF file that the job runs. A result above 4 MiB needs machine version 2.
+    /// Returns the ELF file that the job runs.
     pub fn get_elf(&self) -> &'static [u8] {
-        self.kernel.find_build(self.result_bytes).elf
+        self.kernel.get_build().elf
     }
 
     /// Creates the job that runs this workload and pays `beneficiary` at most `limit`.
     pub fn create_job_spec(&self, name: String, beneficiary: String, limit: Amount) -> JobSpec {
-        let Build { hash, iteration_steps, .. } = *self.kernel.find_build(self.result_bytes);
+        let Build { hash, iteration_steps, .. } = *self.kernel.get_build();
         let output_steps =
             self.result_bytes.min(MAX_RESULT_BYTES).div_ceil(8) * STEPS_PER_RESULT_WORD;
         let expected_steps = self.steps.max(output_steps + iteration_steps);

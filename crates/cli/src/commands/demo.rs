@@ -77,7 +77,6 @@ async fn settle_batch(client: &Client, submitter: &Signer) -> Result<BatchNumber
         jobs: list.jobs,
         programs: list.programs,
         verifiers: vec![submitter.get_account()],
-        machine_version: None,
     };
     let number = client.submit_batch(submitter, &request, drop).await?.number;
     let progress = Progress::new("jobs settled", JOB_COUNT.into());

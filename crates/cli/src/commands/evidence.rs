@@ -1,7 +1,7 @@
 //! `gerdt evidence`. Only `export` uses the network or a configuration.
 
 use super::batch::{BatchArgument, add_path_context, print_report};
-use super::vm::load_data_file;
+use super::model::load_data_file;
 use crate::context::{Context, block_on};
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{

@@ -15,6 +15,7 @@ mod genesis;
 mod help_markdown;
 mod job;
 mod key;
+mod model;
 mod monitor;
 mod payment;
 mod result;

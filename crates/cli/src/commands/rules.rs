@@ -2,13 +2,15 @@
 
 use super::batch::{JobsFileArguments, parse_rate};
 use super::genesis::{list_parameters, set_parameter};
+use super::model::ModelArguments;
 use super::validator_set::{OperatorArgument, group_approvals, write_approvals};
 use super::{SAVED_APPROVAL_CONTEXT, SAVED_WITHDRAWAL_CONTEXT};
 use crate::json_file::{create_json, read_json};
 use crate::{context::Context, output::warn_without_quorum};
 use anyhow::{Context as _, Result, bail, ensure};
 use gerdt_client::{Client, Signer, decode_rows, files::read_key};
-use gerdt_jobs_file::{JobsFileOptions, measure_programs};
+use gerdt_jobs_file::JobsFileOptions;
+use gerdt_sample::measure_programs;
 use gerdt_types::tables::{ActiveParameters, DefaultOwners, ProgramCaps, RuleApprovals, Table};
 use gerdt_types::{AccountId, Action, ChainId, Hash, Height, Parameters, RuleChange};
 use serde::{Deserialize, Serialize};
@@ -53,12 +55,8 @@ pub struct SampleArguments {
     /// The program of --jobs
     #[arg(long, value_name = "ELF", requires = "jobs")]
     program: Option<PathBuf>,
-    /// The data file of --jobs
-    #[arg(long, value_name = "FILE", requires = "program")]
-    data: Option<PathBuf>,
-    /// Run without a data file although the program refers to one
-    #[arg(long, requires = "program", conflicts_with = "data")]
-    no_data: bool,
+    #[command(flatten)]
+    model: ModelArguments,
 }
 
 #[derive(clap::Args)]
@@ -147,20 +145,19 @@ impl Command {
 impl SampleArguments {
     /// Returns the rate of each program's slowest sampled job on this machine.
     fn measure_rates(self, currency: &str, parameters: &Parameters) -> Result<BTreeMap<Hash, u64>> {
-        let Self { jobs: Some(jobs_file), program, data, no_data } = self else {
+        let Self { jobs: Some(jobs_file), program, model } = self else {
             return Ok(BTreeMap::new());
         };
         let options = JobsFileOptions { currency: Some(currency.into()), ..Default::default() };
         let arguments = JobsFileArguments {
             jobs_file,
             program,
-            data,
-            no_data,
+            model,
             allow_zeroed_ids: true,
             ignored_columns: vec!["*".into()],
             ..Default::default()
         };
-        let (list, data) = arguments.load_jobs(options, false)?;
+        let (list, data) = arguments.load_jobs(options, None, false)?;
         let speeds = measure_programs(&list, data.as_ref(), parameters)?.into_iter();
         Ok(speeds.map(|(program, speed)| (program, speed.min_rate)).collect())
     }

@@ -1,22 +1,16 @@
 //! `gerdt vm run`
 
+use super::model::ModelArguments;
 use crate::{context::Context, currency::CurrencyArgument, output};
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use gerdt_client::files::{AtomicFile, read_file};
 use gerdt_engine::{
     Cancellation, Engine, Execution, JobDefinition, JobOutput, LoadedProgram, SnapshotCache,
 };
 use gerdt_types::{Amount, Hash};
-use gerdt_vm::{
-    DEFAULT_STRIDE, MAX_DATA_BYTES, MAX_ELF_BYTES, MAX_INPUT_BYTES, MachineConfig, SharedData,
-    Status, Trap, compute_stride,
-};
+use gerdt_vm::{DEFAULT_STRIDE, MAX_INPUT_BYTES, MachineConfig, Status, Trap, compute_stride};
 use serde::Serialize;
-use std::{
-    io::Write as _,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{io::Write as _, path::PathBuf};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -37,9 +31,8 @@ pub struct Arguments {
     /// The job's input as a file
     #[arg(long, value_name = "FILE")]
     input_file: Option<PathBuf>,
-    /// The shared read-only data file
-    #[arg(long, value_name = "FILE")]
-    data: Option<PathBuf>,
+    #[command(flatten)]
+    model: ModelArguments,
     /// Stop with status step_limit after this many steps
     #[arg(long, value_name = "STEPS", default_value_t = 100_000_000_000)]
     step_limit: u64,
@@ -102,13 +95,13 @@ impl Arguments {
     }
 
     fn load_job(&self) -> Result<JobDefinition> {
-        let program = LoadedProgram::load(&read_file(&self.program, MAX_ELF_BYTES)?, self.engine)
-            .with_context(|| format!("cannot load {}", self.program.display()))?;
+        let data = self.model.load_data(None)?;
+        let model = self.model.load_model(&self.program, data.as_deref())?;
+        let program = LoadedProgram::load(&model, self.engine)?;
         let input = match &self.input_file {
             Some(path) => read_file(path, MAX_INPUT_BYTES)?,
             None => self.input.clone().unwrap_or_default().into_bytes(),
         };
-        let data = self.data.as_deref().map(load_data_file).transpose()?;
         let config = MachineConfig {
             step_limit: self.step_limit,
             memory_bytes: self.memory_bytes.unwrap_or(program.get_default_memory_bytes()),
@@ -122,9 +115,4 @@ impl Arguments {
             stride: compute_stride(self.step_limit, DEFAULT_STRIDE),
         })
     }
-}
-
-/// Reads and hashes the shared data file at `path`.
-pub(super) fn load_data_file(path: &Path) -> Result<Arc<SharedData>> {
-    Ok(SharedData::new(read_file(path, MAX_DATA_BYTES)?)?.into())
 }

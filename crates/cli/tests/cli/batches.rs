@@ -14,9 +14,10 @@ use std::fs;
 #[tokio::test]
 async fn a_users_program_settles_with_capped_and_failed_jobs() {
     let network = TestNetwork::start(DevnetOptions::default()).await;
-    let code = [vec![addi(A1, ZERO, 1234)], store_payout(A1), exit_program(0)].concat();
-    fs::write(network.get_file_path("model.elf"), build_elf(&code, &[1; 200_000])).unwrap();
-    let text = "job_id,beneficiary,limit,step_limit,input\nfull,a,50,100,x\ncapped,a,5,100,\nshort,a,50,2,\n";
+    let code = [vec![addi(A1, ZERO, 1234)], store_extended_payout(A1), exit_program(0)].concat();
+    fs::write(network.get_file_path("model.elf"), build_extended_elf(&code, &[1; 200_000]))
+        .unwrap();
+    let text = "job_id,beneficiary,limit,step_limit,input\nfull,a,50,10000,x\ncapped,a,5,10000,\nshort,a,50,2,\n";
     fs::write(network.get_file_path("jobs.csv"), text).unwrap();
     let command = "batch submit jobs.csv --batch-id night --program model.elf";
     tokio::join!(network.run_command(command), network.run_command(command));
@@ -54,8 +55,8 @@ async fn negative_invalid_and_capped_payouts_are_reported() {
     let network = TestNetwork::start(DevnetOptions::default()).await;
     // Pays the input's first 8 bytes unchecked, as the SDK of release 0.3.0 does.
     let address = load_immediate(A1, gerdt_vm::layout::INPUT_BASE);
-    let code = [address, vec![ld(A1, A1, 0)], store_payout(A1), exit_program(0)].concat();
-    fs::write(network.get_file_path("model.elf"), build_elf(&code, &[])).unwrap();
+    let code = [address, vec![ld(A1, A1, 0)], store_extended_payout(A1), exit_program(0)].concat();
+    fs::write(network.get_file_path("model.elf"), build_extended_elf(&code, &[])).unwrap();
     let invalid = "payout is NaN or infinite or has overflowed (bits 0x7fffffffffffffff)";
     let cases = [
         (500, (JobStatus::Final, Amount(500), false, None)),
@@ -65,7 +66,7 @@ async fn negative_invalid_and_capped_payouts_are_reported() {
     ];
     let mut text = "job_id,beneficiary,limit,step_limit,input\n".to_owned();
     for (index, (payout, _)) in cases.iter().enumerate() {
-        text += &format!("job-{index},a,5,100,hex:{:016x}\n", payout.swap_bytes());
+        text += &format!("job-{index},a,5,10000,hex:{:016x}\n", payout.swap_bytes());
     }
     fs::write(network.get_file_path("jobs.csv"), text).unwrap();
     network.run_command("batch submit jobs.csv --batch-id night --program model.elf").await;
@@ -93,7 +94,7 @@ async fn negative_invalid_and_capped_payouts_are_reported() {
 }
 
 #[tokio::test]
-async fn both_machine_versions_and_a_large_result_settle_in_one_batch() {
+async fn several_kernels_and_a_large_result_settle_in_one_batch() {
     let network = TestNetwork::start(DevnetOptions::default()).await;
     let text = "job_id,beneficiary,limit,steps,kernel,result_bytes\nsmall,a,500000,1000000,stencil,9\n\
         large,a,500000,1000000,stencil,33554432\nfloat,a,500000,1000000,inundation,9\n";
@@ -213,40 +214,65 @@ async fn a_dry_run_spends_nothing_and_states_what_the_submission_costs() {
     assert!(network.run_command(&format!("{command} --dry-run")).await.contains("exists"));
 }
 
-/// Only version 3 pays `i32::MAX`. The sample refuses a read of absent input on both.
 #[tokio::test]
-async fn run_local_reproduces_a_batch_of_either_machine_version() {
+async fn a_declaration_reaches_the_workers_and_the_evidence() {
     let network = TestNetwork::start(DevnetOptions::default()).await;
-    let write_model = |load_offset: u64| {
-        let code = [
-            load_immediate(T0, gerdt_vm::layout::INPUT_BASE + load_offset),
-            vec![ld(T1, T0, 0)],
-            load_immediate(T0, gerdt_vm::layout::v2::PAYOUT_ADDRESS),
-            load_immediate(T1, i32::MAX as u64),
-            vec![sd(T1, T0, 0)],
-            exit_program(0),
-        ];
-        let elf = build_extended_elf(&code.concat(), &[]);
-        fs::write(network.get_file_path("model.elf"), elf).unwrap();
-    };
+    // fdiv.d ft0, ft0, ft0
+    let code = [vec![0x1a00_7053], exit_program(0)].concat();
+    fs::write(network.get_file_path("model.elf"), build_extended_elf(&code, &[])).unwrap();
+    let text = "job_id,beneficiary,limit,step_limit,input\na,b,5,1e6,x\n";
+    fs::write(network.get_file_path("jobs.csv"), text).unwrap();
+    let mut arguments = "jobs.csv --program model.elf".to_owned();
+    for (flag, value) in [("--handles-nans", ""), ("--default-payout", " 1.25")] {
+        let error = network
+            .run_failing_command(&format!("batch submit {arguments} --batch-id night"))
+            .await;
+        assert!(error.contains(&format!("declare {flag}")), "{error}");
+        arguments += &format!(" {flag}{value}");
+    }
+    network.run_command(&format!("batch submit {arguments} --batch-id night")).await;
+    network.run_command("batch wait night").await;
     let fetch_outcome = async |arguments: &str| {
         let row = network.run_json::<Vec<ReportRow>>(arguments).await.remove(0);
         (row.payout, row.status, row.step_count, row.result_root)
     };
-    write_model(0);
-    let text = "job_id,beneficiary,limit,step_limit,input\na,b,5,1e6,x\n";
-    fs::write(network.get_file_path("jobs.csv"), text).unwrap();
-    for (batch_id, option, payout) in [("new", "", 500), ("old", " --machine-version 2", 0)] {
-        let arguments = format!("jobs.csv --program model.elf{option}");
-        network.run_command(&format!("batch submit {arguments} --batch-id {batch_id}")).await;
-        network.create_command(&format!("batch wait {batch_id}")).output().await.unwrap();
-        let expected = fetch_outcome(&format!("batch report {batch_id}")).await;
-        assert_eq!(expected.0, Some(Amount(payout)));
-        assert_eq!(fetch_outcome(&format!("batch run-local {arguments}")).await, expected);
-    }
-    write_model(8192);
-    let command = "batch run-local jobs.csv --program model.elf --machine-version 2";
-    assert!(network.run_failing_command(command).await.contains("8192"));
+    let expected = fetch_outcome("batch report night").await;
+    assert_eq!((expected.0, expected.1), (Some(Amount(125)), JobStatus::Final));
+    assert_eq!(fetch_outcome(&format!("batch run-local {arguments}")).await, expected);
+    network.run_command("evidence export night --output night.bin").await;
+    network
+        .run_command("evidence verify night.bin --genesis genesis.json --program model.elf")
+        .await;
+    network.run_command("evidence rerun night.bin a --genesis genesis.json").await;
+}
+
+#[tokio::test]
+async fn a_data_file_must_have_its_providers_digest_on_a_production_chain() {
+    const DIGEST: &str = "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad";
+    let network = TestNetwork::start(DevnetOptions::default()).await;
+    let write_file =
+        |name: &str, bytes: &[u8]| fs::write(network.get_file_path(name), bytes).unwrap();
+    let code = [store_extended_payout(ZERO), exit_program(0)].concat();
+    write_file("model.elf", &build_extended_elf(&code, &[]));
+    write_file("jobs.csv", b"job_id,beneficiary,limit,step_limit,input\na,b,5,1e6,x\n");
+    let command = "batch submit jobs.csv --batch-id a --program model.elf --data grid --dry-run";
+    write_file("grid", b"ab");
+    network.run_command(command).await;
+    let error = network.run_failing_command(&format!("{command} --data-sha256 {DIGEST}")).await;
+    assert!(error.contains("truncated"), "{error}");
+    write_file("SHA256SUMS", format!("{DIGEST}  grid\n").as_bytes());
+    let error = network.run_failing_command(&format!("{command} --no-data-digest")).await;
+    assert!(error.contains("truncated"), "{error}");
+    write_file("grid", b"abc");
+    network.run_command(command).await;
+
+    let path = network.get_file_path("genesis.json");
+    let genesis = Genesis { is_test_network: false, ..load_genesis(&path).unwrap() };
+    let data = gerdt_vm::SharedData::new(b"abc".into()).unwrap();
+    let validate =
+        |digest, is_waived| gerdt_sample::validate_digest(&data, digest, is_waived, Some(&genesis));
+    assert_eq!(validate(None, false), Err(gerdt_sample::DigestError::Missing));
+    assert_eq!([validate(None, true), validate(DIGEST.parse().ok(), false)], [Ok(()), Ok(())]);
 }
 
 #[tokio::test]

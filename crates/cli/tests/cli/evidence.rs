@@ -3,7 +3,9 @@
 use crate::disputes::create_network;
 use gerdt_testkit::adversary::WorkerBehavior;
 use gerdt_types::Parameters;
-use gerdt_vm::assembler::{A1, ZERO, addi, build_elf, exit_program, store_payout};
+use gerdt_vm::assembler::{
+    A1, ZERO, addi, build_extended_elf, exit_program, store_extended_payout,
+};
 use serde_json::Value;
 use std::fs;
 
@@ -15,10 +17,10 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
     let mut network = create_network(parameters, &[WorkerBehavior::create_liar(1)]).await;
     network.devnet.start_network().await.unwrap();
     network.submit_jobs("night", 2, 2_000_000).await;
-    let code = [vec![addi(A1, ZERO, 42)], store_payout(A1), exit_program(0)].concat();
-    let jobs = "job_id,beneficiary,limit,step_limit\nfull,a,1,100\ncapped,b,0.30,100\nfails,c,1,2\nsecond,b,0.01,100\n";
+    let code = [vec![addi(A1, ZERO, 42)], store_extended_payout(A1), exit_program(0)].concat();
+    let jobs = "job_id,beneficiary,limit,step_limit\nfull,a,1,10000\ncapped,b,0.30,10000\nfails,c,1,2\nsecond,b,0.01,10000\n";
     for (name, bytes) in
-        [("elf", build_elf(&code, &[])), ("data", vec![7; 5000]), ("own.csv", jobs.into())]
+        [("elf", build_extended_elf(&code, &[])), ("data", vec![7; 5000]), ("own.csv", jobs.into())]
     {
         fs::write(network.get_file_path(name), bytes).unwrap();
     }
@@ -74,7 +76,7 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
         network.run_command(&add_genesis(arguments)).await;
     }
     let text = network.run_command(&add_genesis("verify own.bin --program elf --data data")).await;
-    let program = gerdt_types::hash_program(&build_elf(&code, &[]));
+    let program = gerdt_types::hash_program(&build_extended_elf(&code, &[]));
     let data = gerdt_vm::SharedData::new(vec![7; 5000]).unwrap().get_commitment().root;
     let expected =
         format!("4 job(s) with program {program} and data {data} (5000 bytes); both match");

@@ -56,7 +56,7 @@ async fn settle_model(network: &mut TestNetwork, elf: &[u8], job_count: u32) {
     network.run_command("batch wait night").await;
     assert_eq!(
         network.devnet.create_client().unwrap().fetch_batch(0).await.unwrap().spec.machine_version,
-        3
+        gerdt_vm::MACHINE_VERSION
     );
 }
 

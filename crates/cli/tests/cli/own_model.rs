@@ -31,7 +31,7 @@ async fn a_model_in_each_language_settles_beside_a_liar() {
         let submission = format!("batch submit jobs.csv --batch-id {language} --program gauge.elf");
         let error = network.run_failing_command(&submission).await;
         assert!(error.contains("--data"), "{error}");
-        network.run_command(&format!("{submission} --data sites.txt")).await;
+        network.run_command(&format!("{submission} --data sites.txt --allow-failures")).await;
     }
     let mut eliminated_count = 0;
     for (language, _) in languages {

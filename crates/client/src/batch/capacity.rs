@@ -22,8 +22,6 @@ pub(super) struct VerifierCapacity {
 /// The executors that may run an owner's jobs.
 pub(super) struct ExecutorCapacity {
     pub core_count: u64,
-    /// The latest among them, suspended ones included.
-    pub max_machine_version: Option<u32>,
     /// Whether the executors that list no owners serve it (S6).
     pub is_default_owner: bool,
     pub accounts: BTreeSet<AccountId>,
@@ -65,9 +63,9 @@ impl VerifierCapacity {
 }
 
 impl Client {
-    /// Returns the first machine version that runs all programs of `request`. It skips a missing or
+    /// Returns the machine version of a new batch of `request`. It skips a missing or
     /// invalid program, which the submission refuses later.
-    pub(super) async fn fetch_min_machine_version(
+    pub(super) async fn fetch_machine_version(
         &self,
         request: &BatchRequest,
     ) -> Result<u32, ClientError> {
@@ -76,7 +74,7 @@ impl Client {
         let commitments = hashes.into_iter().zip(records.value).filter_map(|(hash, record)| {
             record.map(|record| record.commitment).or_else(|| {
                 let elf = request.programs.iter().find(|elf| hash_program(elf) == hash)?;
-                Program::compute_commitment(elf, MachineVersion::V2).ok()
+                Program::compute_commitment(elf, MachineVersion::LATEST).ok()
             })
         });
         let versions = commitments.map(|commitment| commitment.get_machine_version());
@@ -149,7 +147,6 @@ impl Client {
         Ok(ExecutorCapacity {
             accounts: workers.iter().map(|(worker, _)| worker.account).collect(),
             core_count: count_cores(&workers, Role::Executor, machine_version),
-            max_machine_version: find_max_version(&workers, Role::Executor),
             is_default_owner,
         })
     }

@@ -6,7 +6,6 @@ mod capacity;
 mod funds;
 mod job;
 mod list;
-mod machine_version;
 mod order;
 mod outcomes;
 mod plan;

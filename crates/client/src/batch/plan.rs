@@ -201,7 +201,7 @@ impl Client {
         request: &BatchRequest,
         data: Option<&SharedData>,
     ) -> Result<Option<BatchPlan>, BatchError> {
-        let machine_version = self.choose_machine_version(request).await?;
+        let machine_version = self.fetch_machine_version(request).await?;
         let estimate_funds = self.validate_submission(account, request, data);
         self.project_jobs(account, request, machine_version, estimate_funds).await
     }

@@ -1,6 +1,5 @@
 //! Batch submission. Each step starts from the ledger's state, so an interrupted submission resumes.
 
-use super::machine_version::VERSION_3;
 use super::order::{list_missing_ranges, plan_index_ranges};
 use super::{BatchError, FundsEstimate, validate_complete};
 use crate::{Client, EventDeclaration, Signer};
@@ -31,7 +30,7 @@ const SUSPENSION_POLL_BLOCKS: u64 = 4;
 pub struct BatchRequest {
     pub name: String,
     pub jobs: Vec<JobSpec>,
-    /// The ELF files that the jobs name. Those already on the ledger may be omitted.
+    /// The models that the jobs name: ELF files, with their owner's declarations if any. Those already on the ledger may be omitted.
     pub programs: Vec<Vec<u8>>,
     /// The accounts that check every job (C6). With none, only a replay verifies a job.
     pub verifiers: Vec<AccountId>,
@@ -39,8 +38,6 @@ pub struct BatchRequest {
     pub rates: BTreeMap<Hash, u64>,
     /// Needed if the account has paid jobs with the same id and beneficiary, but other content.
     pub event: Option<EventDeclaration>,
-    /// For RV64GC programs: 2 or 3. The default is the latest that the chain admits.
-    pub machine_version: Option<u32>,
 }
 
 /// A batch whose jobs are all in final blocks.
@@ -144,7 +141,7 @@ impl Client {
         mut on_progress: impl FnMut(u32),
     ) -> Result<SubmittedBatch, BatchError> {
         let batch = self.fetch_batch(number).await?;
-        self.validate_existing_batch(number, &batch, request, &spec).await?;
+        self.validate_existing_batch(number, &batch, &spec).await?;
         if let Some(declaration) = &request.event {
             self.declare_submitted_event(signer, number, declaration).await?;
         }
@@ -197,11 +194,8 @@ impl Client {
         (self.get_genesis().validate_minor_unit())
             .map_err(|error| BatchError::InvalidBatch(error.to_string()))?;
         let (genesis, accepted_estimate) = (self.get_genesis(), OnceLock::new());
-        let machine_version = self.choose_machine_version(request).await?;
+        let machine_version = self.fetch_machine_version(request).await?;
         let validate_state = || async {
-            if machine_version == VERSION_3 && request.machine_version.is_none() {
-                self.validate_upgraded_workers(account, &spec.verifiers).await?;
-            }
             let consents = Vec::from_iter(spec.verifiers.iter().map(|&id| (id, account)));
             let (capacities, consents, estimate) = tokio::try_join!(
                 self.fetch_verifier_capacities(&spec.verifiers, machine_version),
@@ -247,13 +241,8 @@ impl Client {
             }
             number => {
                 let number = number?;
-                self.validate_existing_batch(
-                    number,
-                    &self.fetch_batch(number).await?,
-                    request,
-                    spec,
-                )
-                .await?;
+                self.validate_existing_batch(number, &self.fetch_batch(number).await?, spec)
+                    .await?;
                 if let Some(declaration) = &request.event {
                     self.find_undeclared_event(account, number, declaration).await?;
                 }
@@ -267,18 +256,13 @@ impl Client {
         &self,
         number: BatchNumber,
         batch: &Batch,
-        request: &BatchRequest,
         spec: &BatchSpec,
     ) -> Result<(), BatchError> {
         // A cancellation reduces `job_count` to `added_count`, which can be 0.
         if batch.added_count > 0 || batch.spec.job_count == 0 {
             self.validate_not_withdrawn(number).await?;
         }
-        validate_same_spec(batch, spec)?;
-        let saved = batch.spec.machine_version;
-        // The option does not apply to programs of version 1.
-        let requested = request.machine_version.filter(|_| saved > MachineVersion::V1 as u32);
-        validate_same_option(request, "machine version", saved.into(), requested.map(u64::from))
+        validate_same_spec(batch, spec)
     }
 
     /// Checks that the existing batch of `request` has declared no other rate. Call it only for
@@ -296,7 +280,7 @@ impl Client {
             validate_complete(&batch).is_err().then(|| pricing.parameters.compute_default_rate());
         for (program, &requested) in &request.rates {
             if let Some(saved) = pricing.get_rates(program).declared.or(default_rate) {
-                validate_same_option(request, "rate", saved, Some(requested))?;
+                validate_same_rate(request, saved, requested)?;
             }
         }
         Ok(())
@@ -314,15 +298,7 @@ impl Client {
             return self.find_batch(signer.get_account(), &spec.name).await;
         }
         try_join_all(request.programs.iter().map(|elf| self.upload_program(signer, elf))).await?;
-        let extended_programs = self.validate_jobs(&request.jobs).await?;
-        let version = match extended_programs.is_empty() {
-            true => MachineVersion::V1 as u32,
-            false => self.choose_machine_version(request).await?,
-        };
-        if version == VERSION_3 {
-            try_join_all(extended_programs.iter().map(|&hash| self.prepare_program(signer, hash)))
-                .await?;
-        }
+        let version = self.validate_jobs(&request.jobs).await?;
         let new_spec = BatchSpec { machine_version: version, ..spec.clone() };
         let action = match !request.rates.is_empty() {
             true => Action::CreateRatedBatch { spec: new_spec, rates: request.rates.clone() },
@@ -336,23 +312,21 @@ impl Client {
         })
     }
 
-    /// Returns the programs of `jobs` that machine version 1 cannot run.
-    async fn validate_jobs(&self, jobs: &[JobSpec]) -> Result<Vec<Hash>, BatchError> {
-        let mut extended_programs = Vec::new();
+    /// Returns the machine version of the stored programs of `jobs`.
+    async fn validate_jobs(&self, jobs: &[JobSpec]) -> Result<u32, BatchError> {
+        let mut version = MachineVersion::V1;
         let programs = Vec::from_iter(jobs.iter().map(|job| job.program).collect::<HashSet<_>>());
         let records = self.get_rows::<Programs>(&programs).await?.value;
         for (program, record) in programs.into_iter().zip(records) {
             let record = record.ok_or(BatchError::UnknownProgram(program))?;
-            if record.commitment.get_machine_version() > MachineVersion::V1 {
-                extended_programs.push(program);
-            }
+            version = version.max(record.commitment.get_machine_version());
             for job in jobs.iter().filter(|job| job.program == program) {
                 job.to_machine_config().validate_limits(&record.commitment).map_err(|error| {
                     BatchError::InvalidBatch(format!("job {:?}: {error}", job.name))
                 })?;
             }
         }
-        Ok(extended_programs)
+        Ok(version as u32)
     }
 
     /// Returns, for each job index of `batch`, whether the ledger has that job.
@@ -399,15 +373,15 @@ fn is_refused(error: &BatchError) -> bool {
     matches!(error, BatchError::Write(error) if error.get_refusal().is_some())
 }
 
-fn validate_same_option(
+fn validate_same_rate(
     request: &BatchRequest,
-    option: &'static str,
     saved: u64,
-    requested: Option<u64>,
+    requested: u64,
 ) -> Result<(), BatchError> {
-    requested.filter(|&value| value != saved).map_or(Ok(()), |requested| {
-        Err(BatchError::OptionConflict { name: request.name.clone(), option, saved, requested })
-    })
+    if saved == requested {
+        return Ok(());
+    }
+    Err(BatchError::OptionConflict { name: request.name.clone(), option: "rate", saved, requested })
 }
 
 fn validate_same_spec(batch: &Batch, spec: &BatchSpec) -> Result<(), BatchError> {

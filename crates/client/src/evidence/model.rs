@@ -1,10 +1,10 @@
 //! The programs and data files that a batch ran.
 
 use crate::batch::is_placeholder;
-use gerdt_types::{Hash, JobSpec};
-use gerdt_vm::DataCommitment;
+use gerdt_types::{Hash, JobSpec, hash_program};
+use gerdt_vm::{DataCommitment, Declarations};
 use serde::Serialize;
-use std::fmt;
+use std::{collections::HashMap, fmt};
 
 /// A program with its data file, and the number of jobs that run them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -26,7 +26,7 @@ pub struct ModelMismatch {
 impl ModelSummary {
     /// Returns the distinct models of `jobs`, in order of first use.
     pub fn list_models<'a>(jobs: impl IntoIterator<Item = &'a JobSpec>) -> Vec<Self> {
-        let (mut models, mut indexes) = (Vec::new(), std::collections::HashMap::new());
+        let (mut models, mut indexes) = (Vec::new(), HashMap::new());
         for &JobSpec { program, data, .. } in jobs {
             let index = *indexes.entry((program, data)).or_insert_with(|| {
                 models.push(Self { program, data, job_count: 0 });
@@ -46,16 +46,23 @@ impl fmt::Display for ModelSummary {
 }
 
 impl super::BatchEvidence {
-    /// Checks that every job ran `program` and had `data`, as far as they are given. The
-    /// placeholders of a cancellation have no data file, and cannot pay.
+    /// Checks that every job ran the ELF file with the hash `program`, under any declarations, and had
+    /// `data`, as far as they are given. The placeholders of a cancellation have no data file, and cannot pay.
     pub fn validate_model(
         &self,
         program: Option<Hash>,
         data: Option<DataCommitment>,
     ) -> Result<(), ModelMismatch> {
+        let hash_elf = |model: &Vec<u8>| {
+            hash_program(Declarations::decode_model(model).map_or(model, |(_, elf)| elf))
+        };
+        let elf_hashes: HashMap<_, _> =
+            self.programs.iter().map(|(hash, model)| (*hash, hash_elf(model))).collect();
         for (job, _) in self.jobs.iter().filter(|(job, _)| !is_placeholder(job)) {
             let (actual, expected) = match program {
-                Some(hash) if hash != job.program => {
+                Some(hash)
+                    if hash != job.program && elf_hashes.get(&job.program) != Some(&hash) =>
+                {
                     (format!("program {}", job.program), format!("program {hash}"))
                 }
                 _ if data.is_some() && data != job.data => {

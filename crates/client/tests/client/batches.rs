@@ -28,7 +28,6 @@ pub fn create_request(job_count: u32) -> BatchRequest {
         jobs: jobs.collect(),
         programs: vec![elf],
         verifiers: vec![],
-        machine_version: None,
     }
 }
 

@@ -11,7 +11,6 @@ mod fuzzing;
 mod height_file;
 mod heights;
 mod late_close;
-mod machine_version;
 mod mock;
 mod payments;
 mod proofs;

@@ -23,7 +23,11 @@ async fn workers_of_an_earlier_machine_version_count_only_for_the_programs_that_
     request.programs = vec![build_extended_elf(&exit_program(0), &[7; 100])];
     request.jobs[0].program = hash_program(&request.programs[0]);
     let balance = network.get_balance(verifier);
-    let expected = Err(BatchError::OutdatedWatchers { verifier, actual: 1, required: 3 });
+    let expected = Err(BatchError::OutdatedWatchers {
+        verifier,
+        actual: 1,
+        required: gerdt_vm::MACHINE_VERSION,
+    });
     assert_eq!(client.submit_batch(&owner, &request, drop).await, expected);
     assert_eq!(network.get_balance(verifier), balance);
 

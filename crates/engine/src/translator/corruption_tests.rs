@@ -3,7 +3,6 @@
 //! Code that the proof accepts then runs, so this also compares the proof's model of x86-64 with the processor.
 
 #[path = "../../tests/engine/generator/mod.rs"]
-#[expect(dead_code, reason = "the integration tests use more of it")]
 mod generator;
 
 use std::cell::RefCell;
@@ -78,6 +77,11 @@ fn corrupted_translations_change_no_result() {
 #[test]
 fn corrupted_floating_point_translations_change_no_result() {
     corrupt_programs(generator::floats::generate_float_program);
+}
+
+#[test]
+fn corrupted_translations_of_checked_arithmetic_change_no_result() {
+    corrupt_programs(generator::valid::generate_valid_program);
 }
 
 /// `GERDT_SEEDS=START..END` replaces the seeds.

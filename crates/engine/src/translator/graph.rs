@@ -76,6 +76,7 @@ pub struct Node {
 
 struct GraphBuilder<'a> {
     code: &'a [Instruction],
+    checks_nans: bool,
     profile: &'a Profile,
     inliner: Inliner<'a>,
     is_jump_target: Vec<bool>,
@@ -97,9 +98,15 @@ struct GraphBuilder<'a> {
 }
 
 /// Returns the nodes. Each is reachable from a [`Boundary::Function`].
-pub fn build_graph(code: &[Instruction], profile: &Profile, tier: Tier) -> Vec<Node> {
+pub fn build_graph(
+    code: &[Instruction],
+    checks_nans: bool,
+    profile: &Profile,
+    tier: Tier,
+) -> Vec<Node> {
     let mut builder = GraphBuilder {
         code,
+        checks_nans,
         profile,
         inliner: Inliner::new(code, profile, tier),
         is_jump_target: vec![false; code.len()],
@@ -272,7 +279,9 @@ impl GraphBuilder<'_> {
                 vec![self.create_edge(context, index + 1, untaken_count * share)],
             );
         }
-        if let Some(diamond) = find_diamond(self.code, self.profile, index, offset) {
+        if let Some(diamond) =
+            find_diamond(self.code, self.checks_nans, self.profile, index, offset)
+        {
             diamond.arms.iter().flatten().for_each(|&index| self.is_covered[index] = true);
             let join = self.create_edge(
                 context,

@@ -6,7 +6,6 @@
 use gerdt_vm::Instruction;
 use gerdt_vm::float::FloatOperation::{CopyNegatedSign, CopySign, FromBits, ToBits, XorSign};
 use gerdt_vm::instruction::FloatInstruction;
-use gerdt_vm::instruction::Operation::*;
 
 use super::profile::Profile;
 use crate::listing::get_target_index;
@@ -26,6 +25,7 @@ pub struct Diamond {
 /// Returns the diamond of the branch by `offset` at `index`, if conditional moves are probably faster.
 pub fn find_diamond(
     code: &[Instruction],
+    checks_nans: bool,
     profile: &Profile,
     index: usize,
     offset: i32,
@@ -35,8 +35,8 @@ pub fn find_diamond(
     if minority_share < MIN_SHARE_PER_STEP || profile.isolated_indices.contains(&index) {
         return None;
     }
-    let mut arms =
-        [get_target_index(index, offset), index + 1].map(|start| trace_arm(code, profile, start));
+    let mut arms = [get_target_index(index, offset), index + 1]
+        .map(|start| trace_arm(code, checks_nans, profile, start));
     let join_index = *arms[0].iter().find(|index| arms[1].contains(index))?;
     for arm in &mut arms {
         arm.truncate(arm.iter().position(|&index| index == join_index)?);
@@ -48,13 +48,16 @@ pub fn find_diamond(
 }
 
 /// Returns the path from `start_index`. All its instructions but the last are cheap and have no effect.
-fn trace_arm(code: &[Instruction], profile: &Profile, start_index: usize) -> Vec<usize> {
+fn trace_arm(
+    code: &[Instruction],
+    checks_nans: bool,
+    profile: &Profile,
+    start_index: usize,
+) -> Vec<usize> {
     let get_successor =
         |&index: &usize| match code.get(index).filter(|_| profile.get_count(index) > 0.0)? {
-            Instruction::Op {
-                operation: Div | Divu | Rem | Remu | Divw | Divuw | Remw | Remuw,
-                ..
-            } => None,
+            Instruction::Op { operation, .. } if operation.is_division() => None,
+            Instruction::Float(instruction) if checks_nans && instruction.copies_sign() => None,
             Instruction::Op { .. } | Instruction::OpImm { .. } | Instruction::Lui { .. } => {
                 Some(index + 1)
             }

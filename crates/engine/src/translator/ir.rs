@@ -102,6 +102,8 @@ pub enum Expression {
         left: Value,
         right: Value,
         expected_divisor: Option<i32>,
+        /// Whether it is a division that faults if it is invalid, instead of giving RISC-V's result.
+        can_fault: bool,
     },
     Extract {
         source: Value,
@@ -249,6 +251,8 @@ pub struct Block {
 /// An unreachable tree has no blocks.
 #[derive(Debug, Default)]
 pub struct Tree {
+    /// Whether each instruction that needs a declaration of NaNs must raise the invalid flag of the host.
+    pub checks_nans: bool,
     pub expressions: Vec<Expression>,
     pub known_bits: Vec<KnownBits>,
     /// By value: a cheaper one with the same lower half, other than the source of an extension.
@@ -335,8 +339,8 @@ impl Expression {
         operands.into_iter().flatten()
     }
 
-    /// Whether it must run in its position even if its value is unused. A load can fault, and a
-    /// floating-point operation raises flags.
+    /// Whether it must run in its position even if its value is unused. A load or a division can fault,
+    /// and a floating-point operation raises flags.
     pub fn has_effect(self) -> bool {
         match self {
             Self::Load { .. } | Self::Store { .. } | Self::Charge { .. } => true,
@@ -344,6 +348,7 @@ impl Expression {
             | Self::ReadFlags
             | Self::WriteFlags(_)
             | Self::ExchangeReservation(_) => true,
+            Self::Wide { can_fault, .. } => can_fault,
             Self::Float { instruction, .. } => instruction.operation != FloatOperation::Classify,
             _ => false,
         }

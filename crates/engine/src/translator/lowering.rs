@@ -47,6 +47,7 @@ pub fn lower_tree(inputs: &Lowering, tree_index: usize, signature: &Signature) -
     let root = &inputs.partition.roots[tree_index];
     let node = &inputs.nodes[root.node_index];
     let mut builder = Builder::default();
+    builder.tree.checks_nans = inputs.code.listing.checks_nans;
     builder.tree.blocks.push(Block { weight: root.weight, ..Block::default() });
     let path = Path { registers: add_parameters(&mut builder, signature), step_count: 0 };
     let mut lowering = TreeLowering { inputs, builder, path };
@@ -300,14 +301,11 @@ impl TreeLowering<'_> {
             }
             Instruction::Op { operation, rd, rs1, rs2 } => {
                 let operands = [rs1, rs2].map(|register| self.read_register(register));
-                (
-                    rd,
-                    self.builder.add_operation(
-                        operation,
-                        operands,
-                        self.inputs.profile.predict_divisor(index),
-                    ),
-                )
+                let divisor = self.inputs.profile.predict_divisor(index);
+                match self.inputs.code.listing.checks_divisions {
+                    true => (rd, self.builder.add_checked_operation(operation, operands, divisor)),
+                    false => (rd, self.builder.add_operation(operation, operands, divisor)),
+                }
             }
             Instruction::AdjustStack { operation, rd, rs1, rs2 } => {
                 (rd, self.lower_stack_adjustment(operation, [rs1, rs2]))

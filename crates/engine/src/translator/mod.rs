@@ -61,7 +61,7 @@ use std::io;
 use std::sync::Arc;
 
 use gerdt_vm::instruction::register::RA;
-use gerdt_vm::{AbsentBytes, Cpu, Instruction, Program, Status, Trap};
+use gerdt_vm::{AbsentBytes, Cpu, Instruction, Program, Status, Trap, Violation};
 use parking_lot::Mutex;
 
 use self::equivalence::Rejection;
@@ -191,8 +191,8 @@ impl Translator {
             }
             let exit_step = run.exit_step;
             interpreter.run_steps(cpu, sandbox.memory, end_step - cpu.step_count);
-            // Liveness assumes that memory accesses succeed and that the rounding mode is valid,
-            // so such a trap can expose a dead register.
+            // Liveness assumes that memory accesses and arithmetic succeed, so such a trap can expose
+            // a dead register.
             let is_unforeseen = match cpu.status {
                 Status::Trapped(
                     Trap::LoadFault
@@ -200,7 +200,14 @@ impl Translator {
                     | Trap::StackOverflow
                     | Trap::IllegalInstruction,
                 ) => true,
-                Status::Trapped(trap) => AbsentBytes::from_trap(trap).is_some(),
+                Status::Trapped(trap) => {
+                    use Violation::{DivisionByZero, DivisionOverflow, Nan};
+                    AbsentBytes::from_trap(trap).is_some()
+                        || matches!(
+                            Violation::from_trap(trap),
+                            Some(DivisionByZero | DivisionOverflow | Nan)
+                        )
+                }
                 _ => false,
             };
             Ok(match is_unforeseen && cpu.step_count - exit_step <= CONVERGENCE_STEPS {

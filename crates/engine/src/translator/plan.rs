@@ -35,7 +35,7 @@ pub struct TranslationPlan<'a> {
 
 impl<'a> TranslationPlan<'a> {
     pub fn new(code: &'a Code, profile: &Profile, tier: Tier) -> Self {
-        let mut nodes = build_graph(&code.instructions, profile, tier);
+        let mut nodes = build_graph(&code.instructions, code.listing.checks_nans, profile, tier);
         if tier == Tier::Optimized {
             (0..duplication::ROUND_COUNT)
                 .for_each(|_| duplication::duplicate_tails(&mut nodes, profile));

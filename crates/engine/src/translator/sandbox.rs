@@ -3,7 +3,7 @@
 //! While a [`Sandbox`] exists, the guest's whole address space is read-only. The first store to each
 //! writable region raises `SIGSEGV`, and the handler records the region and unprotects it.
 //! Any other fault in translated code is a guest trap, and the handler redirects it to the fault exit.
-//! The handler also passes `SIGFPE` to [`resolve_exception`].
+//! So is the exception of an invalid division. The handler passes any other `SIGFPE` to [`resolve_exception`].
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
@@ -31,6 +31,8 @@ const MAX_ISOLATED_REGION_COUNT: usize = 8192;
 const REGION_COUNT: usize = OUTPUT_END.div_ceil(MIN_REGION_BYTES) as usize;
 const READ_WRITE: MprotectFlags = MprotectFlags::READ.union(MprotectFlags::WRITE);
 const ARCH_SET_GS: c_int = 0x1001;
+/// The `si_code` of both a division by zero and an overflow of the quotient.
+const FPE_INTDIV: c_int = 1;
 
 static ISOLATED_REGION_COUNT: AtomicUsize = AtomicUsize::new(0);
 
@@ -183,9 +185,13 @@ impl HandlerState {
         {
             return self.unprotect_region(range, address / self.region_bytes);
         }
+        address < RESERVED_BYTES && self.leave_translated_code(instruction_pointer)
+    }
+
+    /// Continues at the fault exit if translated code has faulted, and returns whether it has.
+    fn leave_translated_code(&self, instruction_pointer: &mut i64) -> bool {
         let code_addresses = self.code_start.load(Relaxed)..self.code_end.load(Relaxed);
-        let is_guest_trap =
-            address < RESERVED_BYTES && code_addresses.contains(&(*instruction_pointer as usize));
+        let is_guest_trap = code_addresses.contains(&(*instruction_pointer as usize));
         if is_guest_trap {
             *instruction_pointer = self.fault_exit_address.load(Relaxed) as i64;
         }
@@ -198,6 +204,9 @@ unsafe extern "C" fn handle_fault(signal: c_int, info: *mut libc::siginfo_t, con
     unsafe {
         let context = &mut (*context.cast::<libc::ucontext_t>()).uc_mcontext;
         let is_resolved = ACTIVE_STATE.get().as_ref().is_some_and(|state| match signal {
+            libc::SIGFPE if (*info).si_code == FPE_INTDIV => {
+                state.leave_translated_code(&mut context.gregs[libc::REG_RIP as usize])
+            }
             libc::SIGFPE => {
                 let base_pointer = ptr::with_exposed_provenance_mut(
                     context.gregs[libc::REG_RBP as usize] as usize,

@@ -31,8 +31,8 @@ impl BlockEmitter<'_> {
             Expression::Binary { operator, width, left, right } => {
                 self.emit_binary(operator, width, left, right)
             }
-            Expression::Wide { operation, left, right, expected_divisor } => {
-                self.emit_wide(operation, left, right, expected_divisor)
+            Expression::Wide { operation, left, right, expected_divisor, can_fault } => {
+                self.emit_wide(operation, left, right, expected_divisor, can_fault)
             }
             Expression::Extract { source, byte_offset, byte_count, is_signed } => {
                 let mut source = self.prepare_location(source);

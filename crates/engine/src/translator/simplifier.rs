@@ -97,8 +97,41 @@ impl Builder {
             Xor => self.add_bitwise(Operator::Xor, operands),
             Slt => self.add_flag(Condition::Lt, left, right),
             Sltu => self.add_flag(Condition::Ltu, left, right),
-            _ => self.add_value(Expression::Wide { operation, left, right, expected_divisor }),
+            _ => self.add_value(Expression::Wide {
+                operation,
+                left,
+                right,
+                expected_divisor,
+                can_fault: false,
+            }),
         };
+        self.add_extension(value, width, true)
+    }
+
+    /// Like [`Self::add_operation`], but an invalid division faults.
+    pub fn add_checked_operation(
+        &mut self,
+        operation: Operation,
+        operands: [Value; 2],
+        expected_divisor: Option<i32>,
+    ) -> Value {
+        let can_fault = match operands.map(|value| self.tree.get_constant(value)) {
+            [Some(left), Some(right)] => operation.find_invalid_division(left, right).is_some(),
+            [_, Some(right)] => operation.is_unsafe_divisor(right),
+            _ => operation.is_division(),
+        };
+        if !can_fault {
+            return self.add_operation(operation, operands, expected_divisor);
+        }
+        let width = get_width(operation);
+        let [left, right] = operands.map(|value| self.tree.narrow_value(value, width));
+        let value = self.add_value(Expression::Wide {
+            operation,
+            left,
+            right,
+            expected_divisor,
+            can_fault,
+        });
         self.add_extension(value, width, true)
     }
 

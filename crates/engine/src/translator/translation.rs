@@ -8,7 +8,9 @@ use gerdt_vm::{Cpu, Extension};
 
 use super::emitter::{MachineCode, emit_program};
 use super::equivalence::{Contract, Rejection, list_rejections};
-use super::float::environment::{call_trampoline, load_environment, store_environment};
+use super::float::environment::{
+    call_trampoline, has_trapped, load_environment, store_environment,
+};
 use super::frame::{
     ENTRY_ADDRESS, EXIT_SOURCE, Frame, FrameLayout, SAVED_BUDGET, locate_initial_value, locate_slot,
 };
@@ -134,7 +136,9 @@ impl Activation {
             .listing
             .find_index(cpu.pc)
             .and_then(|index| translation.find_entry_point(index, &registers));
-        let (Some(entry), Some(())) = (entry, store_environment(frame, extension)) else {
+        let (Some(entry), Some(())) =
+            (entry, store_environment(frame, extension, &translation.listing))
+        else {
             return RunEnd::Completed;
         };
         for register in list_bits(translation.register_mask | 1 << PC) {
@@ -154,6 +158,9 @@ impl Activation {
             call_trampoline(trampoline, frame, &translation.listing)
         };
         let step_count = budget as i64 - *frame.get_word(SAVED_BUDGET) as i64;
+        if has_trapped(frame, &translation.listing) {
+            return RunEnd::MemoryFault { safe_step: cpu.step_count };
+        }
         if is_fault {
             return RunEnd::MemoryFault { safe_step: cpu.step_count + step_count.max(0) as u64 };
         }
@@ -163,7 +170,7 @@ impl Activation {
         {
             *value = *frame.get_word(locate_slot(register));
         }
-        load_environment(frame, extension);
+        load_environment(frame, extension, &translation.listing);
         cpu.pc = *frame.get_word(locate_slot(PC)) & !1;
         cpu.step_count += step_count as u64;
         RunEnd::Completed

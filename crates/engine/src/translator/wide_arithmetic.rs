@@ -29,6 +29,7 @@ impl BlockEmitter<'_> {
         left: Value,
         right: Value,
         expected_divisor: Option<i32>,
+        can_fault: bool,
     ) -> HostRegister {
         if operation == Mulhu {
             return self.emit_unsigned_high_product(left, right);
@@ -59,7 +60,7 @@ impl BlockEmitter<'_> {
             dividend: left,
             divisor: right,
         };
-        let cases = division.emit_cases(expected_divisor);
+        let cases = division.emit_cases(expected_divisor, can_fault);
         let size_bytes = cases.get_size_bytes();
         assembler.add_hint(Hint::Division(DivisionHint {
             operation,
@@ -84,10 +85,11 @@ impl BlockEmitter<'_> {
 }
 
 impl Division {
-    fn emit_cases(&self, expected_divisor: Option<i32>) -> Assembler {
+    fn emit_cases(&self, expected_divisor: Option<i32>, can_fault: bool) -> Assembler {
         let mut code = self.emit_general_case();
         // x86 raises an exception for a divisor of 0, and for -1 with the smallest signed dividend.
-        for special_divisor in -i32::from(self.is_signed)..=0 {
+        // That is the fault of a checked division.
+        for special_divisor in (-i32::from(self.is_signed)..=0).filter(|_| !can_fault) {
             let other_cases = std::mem::take(&mut code);
             code.emit_arithmetic(
                 Arithmetic::Cmp,

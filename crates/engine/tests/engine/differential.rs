@@ -18,7 +18,8 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::generator::{MEMORY_BYTES, RAM_BASE, generate_code, generate_drifting_code};
 use crate::support::{
-    FLOOD_ELF, assert_no_rejection, create_execution, create_job, create_reference, load_program,
+    VERSION_1_FLOOD_ELF, assert_no_rejection, create_execution, create_job, create_reference,
+    load_program,
 };
 
 /// Runs of this length use translated code.
@@ -113,7 +114,7 @@ fn random_instruction_words_agree() {
 fn mutated_compiler_output_agrees() {
     const CODE_OFFSETS: Range<usize> = 0x1000..0x9000;
     for_each_seed(100, |rng| {
-        let mut elf = FLOOD_ELF.to_vec();
+        let mut elf = VERSION_1_FLOOD_ELF.to_vec();
         for _ in 0..rng.random_range(0..20) {
             elf[rng.random_range(CODE_OFFSETS)] ^= 1 << rng.random_range(0..8);
         }
@@ -333,7 +334,7 @@ fn late_memory_fault_resumes_from_a_snapshot() {
 #[cfg(target_os = "linux")]
 fn no_mapping_is_writable_and_executable() {
     // Code is mapped only after it has run, and stays while `job` lives.
-    let [job, _] = create_jobs(FLOOD_ELF, 1_000_000);
+    let [job, _] = create_jobs(VERSION_1_FLOOD_ELF, 1_000_000);
     compute_output(job.clone());
     assert!(!std::fs::read_to_string("/proc/self/maps").unwrap().contains(" rwx"));
 }

@@ -78,7 +78,7 @@ fn replay_checks_the_state_before_running() {
 
 #[test]
 fn cancellation_stops_a_long_job_within_the_cache_limit() {
-    const CAPACITY_BYTES: u64 = 200 << 10;
+    const CAPACITY_BYTES: u64 = 400 << 10;
     let workload = Workload { kernel: Kernel::Montecarlo, steps: 1 << 34, ..Workload::default() };
     let cache = Arc::new(SnapshotCache::new(CAPACITY_BYTES));
     let execution = Execution::new(create_job(workload, 1 << 25), cache.clone()).unwrap();

@@ -123,6 +123,7 @@ fn random_compressed_and_overlapping_instructions_agree() {
             use gerdt_vm::Instruction::{Branch, Lui, Op, OpImm};
             match gerdt_vm::MachineVersion::V2.decode_instruction(bits) {
                 Branch { offset, .. } => bits & 3 != 3 && (2..64).contains(&offset),
+                Op { operation, .. } if operation.is_division() => false,
                 instruction => matches!(instruction, Op { .. } | OpImm { .. } | Lui { .. }),
             }
         };

@@ -40,7 +40,7 @@ fn latest_game_keeps_its_snapshot_in_a_full_cache() {
     const STRIDE: u64 = 1 << 22;
     let workload =
         Workload { kernel: Kernel::Montecarlo, steps: 64 * STRIDE, seed: 3, result_bytes: 9 };
-    let cache = SnapshotCache::new(600 << 10);
+    let cache = SnapshotCache::new(1500 << 10);
     let execution = Execution::new(create_job(workload, STRIDE), cache.into()).unwrap();
     execution.compute_trace(&Cancellation::default()).unwrap();
     // The trace's snapshots are many segments apart, so each saves more steps than a game's.

@@ -3,7 +3,7 @@
 //! ```sh
 //! GERDT_SEEDS=0..10000 cargo test -p gerdt-engine corrupted   # flip more bits of machine code
 //! GERDT_PROGRAMS=/tmp/programs/tuning cargo test -p gerdt-engine compiled_programs
-//! cargo test -p gerdt-engine --test engine -- --ignored stock_programs guests native_outcomes
+//! cargo test -p gerdt-engine --test engine -- --ignored stock_programs guests model_rules
 //! ```
 //!
 //! `guests/third_party/build.sh` writes those programs.
@@ -26,9 +26,11 @@ mod games;
 mod generator;
 mod guests;
 mod host_state;
-mod native_outcomes;
+mod model_rules;
+mod sdk;
 mod stack_frames;
 mod stock_programs;
 mod support;
 mod translation;
+mod violations;
 mod workloads;

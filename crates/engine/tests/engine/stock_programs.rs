@@ -1,14 +1,19 @@
-//! Ordinary Linux programs on the runtime of machine version 2.
+//! Ordinary Linux programs on the runtime.
 
 use std::fs::{self, File};
 use std::process::Command;
 
 use gerdt_engine::{Engine, JobOutput};
+use gerdt_vm::Declarations;
 
 use crate::guests::{GUESTS_DIRECTORY, build_file, compile_guest, compile_native, run_guest};
 
+/// Runs `elf` as a model that may set no payout, and may read `data` to its end.
 fn run_program(elf: &[u8], input: &str, data: &[u8]) -> JobOutput {
-    run_guest(elf, Engine::default(), input.as_bytes(), data)
+    let read_to_end_paths = ["data".into()].into();
+    let declarations =
+        Declarations { default_payout: Some(0), read_to_end_paths, ..Declarations::default() };
+    run_guest(&declarations.encode_model(elf), Engine::default(), input.as_bytes(), data)
 }
 
 fn get_payout(output: &JobOutput) -> Result<u64, String> {
@@ -102,8 +107,8 @@ fn anything_unsupported_fails_the_job_by_name() {
         ("thread", "unsupported system call clone"),
         ("pipe", "unsupported system call pipe2"),
         ("lock", "unsupported arguments to system call fcntl"),
-        ("optional_file", "access to a file other than data"),
-        ("data_prefix", "access to a file other than data"),
+        ("optional_file", "the model looks for a file other than data"),
+        ("data_prefix", "the model looks for a file other than data"),
         ("write_data", "write to standard input or to the file data"),
         ("release_file_copy", "unsupported arguments to system call madvise"),
         ("release_shared", "unsupported arguments to system call madvise"),
@@ -112,7 +117,7 @@ fn anything_unsupported_fails_the_job_by_name() {
         ("copy_past_data", "read at offset 4096, past the end of the data file"),
         ("read_past_data", "read at offset 4097, past the end of the data file"),
         ("", "the program reads its input, which is empty"),
-        ("pay_invalid", "payout is NaN or infinite or has overflowed"),
+        ("pay_invalid", "the model computes or uses a NaN"),
         ("large_allocation", "out of memory for a further 100 MiB"),
         ("small_allocations", "out of memory for a further 1 MiB"),
         ("large_result", "result length exceeds"),
@@ -123,7 +128,7 @@ fn anything_unsupported_fails_the_job_by_name() {
         let failure = get_payout(&run_program(&elf, case, b"x")).unwrap_err();
         assert!(failure.starts_with(expected), "{case}: {failure}");
     }
-    assert!(get_payout(&run_program(&elf, "read_data", &[])).unwrap_err().ends_with("pass --data"));
+    assert!(get_payout(&run_program(&elf, "read_data", &[])).unwrap_err().contains("pass --data"));
     let trapping_elf =
         compile_guest("gerdt-fortran", &["-ffpe-trap=invalid", "examples/gauge.f90"]);
     let output = run_program(&trapping_elf, "1 1 1", b"1\n");

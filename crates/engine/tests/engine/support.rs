@@ -5,6 +5,8 @@ use gerdt_engine::*;
 use gerdt_vm::Machine;
 
 pub const FLOOD_ELF: &[u8] = include_bytes!("../../../../guests/elf/flood.elf");
+/// The same model for machine version 1.
+pub const VERSION_1_FLOOD_ELF: &[u8] = include_bytes!("../../../../guests/elf/flood.v1.elf");
 
 pub fn create_job(workload: Workload, stride: u64) -> JobDefinition {
     let program = LoadedProgram::load(workload.get_elf(), Engine::default()).unwrap();

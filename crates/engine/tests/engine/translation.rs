@@ -60,6 +60,7 @@ fn compiled_programs_agree() {
     paths.retain(|path| {
         path.extension() == Some("elf".as_ref())
             && !path.ends_with("flood.elf")
+            && !path.ends_with("flood.v1.elf")
             && !path.ends_with("terrain.elf")
     });
     assert!(!paths.is_empty());

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use gerdt_engine::workloads::{DEFAULT_RESULT_BYTES, Kernel, Workload};
+use gerdt_engine::{Cancellation, Engine, JobDefinition, LoadedProgram};
 use gerdt_vm::layout::{MAX_RESULT_BYTES, v1};
-use gerdt_vm::{Status, Trap, compute_result_root};
+use gerdt_vm::{MachineVersion, Status, Trap, compute_result_root};
 
-use crate::support::run_workload;
+use crate::support::{create_execution, run_workload};
 
 #[test]
 fn step_count_is_within_one_percent_of_the_request() {
@@ -70,4 +71,28 @@ fn unknown_kernel_error_lists_the_kernels() {
     assert_eq!("scatter".parse::<Kernel>().unwrap(), Kernel::Scatter);
     let message = "flood".parse::<Kernel>().unwrap_err().to_string();
     assert!(message.contains("`flood`") && message.contains("`montecarlo`"), "{message}");
+}
+
+/// The digest is that of the self-test of release 0.5.0.
+#[test]
+fn stored_jobs_of_versions_1_and_2_keep_their_traces() {
+    let files: [(&[u8], u64); 4] = [
+        (include_bytes!("../../../../guests/elf/stencil.elf"), 48_940),
+        (include_bytes!("../../../../guests/elf/montecarlo.elf"), 1_947),
+        (include_bytes!("../../../../guests/elf/scatter.elf"), 17),
+        (Kernel::Inundation.get_elf(), 42_396),
+    ];
+    let traces = Kernel::ALL.into_iter().zip(files).map(|(kernel, (elf, iteration_steps))| {
+        let mut config = Workload { kernel, steps: 160_000, seed: 1, result_bytes: 5_000 }
+            .create_machine_config();
+        config.input[..8].copy_from_slice(&(156_250 / iteration_steps).to_le_bytes());
+        let program =
+            LoadedProgram::load_for_version(elf, MachineVersion::V2, Engine::default()).unwrap();
+        let job = JobDefinition { program, config, data: None, stride: 140_001 };
+        create_execution(&job).compute_trace(&Cancellation::default()).unwrap().trace
+    });
+    assert_eq!(
+        gerdt_types::hash_value("self-test", &Vec::from_iter(traces)).to_string(),
+        "64d1c25dc59a942ab8a3f6202945a6b46a1b8e3a28418820d3e13b3f3bfe7507"
+    );
 }

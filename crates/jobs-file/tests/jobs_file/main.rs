@@ -3,5 +3,4 @@
 mod dialects;
 mod jobs;
 mod rules;
-mod sample;
 mod typed_files;

@@ -17,7 +17,7 @@ mod games;
 mod job_sets;
 mod lane_prices;
 mod lease_failures;
-mod machine_2;
+mod machines;
 mod model;
 mod night;
 mod overlay;

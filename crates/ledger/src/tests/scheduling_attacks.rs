@@ -269,11 +269,11 @@ fn add_old_workers(chain: &mut TestChain, account: AccountId, role: Role, worker
 }
 
 fn register_current_worker(chain: &mut TestChain, account: AccountId, role: Role) {
-    let action = Action::RegisterWorker(Registration::new(role, 16, 16, 2));
+    let action = Action::RegisterWorker(Registration::new(role, 16, 16, gerdt_vm::MACHINE_VERSION));
     chain.apply_action(account, action);
 }
 
-/// Submits 8 jobs of machine version 2 as the batch `batch`.
+/// Submits 8 jobs of the latest machine version as the batch `batch`.
 fn submit_current_batch(
     chain: &mut TestChain,
     (owner, batch): (AccountId, BatchNumber),
@@ -282,7 +282,10 @@ fn submit_current_batch(
 ) {
     let jobs = create_night(program, 8);
     let name = format!("night-{batch}");
-    let spec = BatchSpec { machine_version: 2, ..create_batch_spec(&name, &jobs, &[verifier]) };
+    let spec = BatchSpec {
+        machine_version: gerdt_vm::MACHINE_VERSION,
+        ..create_batch_spec(&name, &jobs, &[verifier])
+    };
     let authorization = Action::AuthorizeSubmitter { submitter: owner, is_authorized: true };
     chain.apply_action(verifier, authorization);
     chain.apply_action(owner, Action::CreateBatch(spec));
@@ -296,7 +299,10 @@ fn add_sybil_owners(chain: &mut TestChain, program: Hash, owner_count: usize) {
         chain.state.insert(Accounts::encode_key(&owner), encode(&account));
         let spec = JobSpec { limit: Amount::ZERO, ..create_job_spec(0, program, 1000) };
         let jobs = vec![spec];
-        let spec = BatchSpec { machine_version: 2, ..create_batch_spec("b", &jobs, &[OUTSIDER]) };
+        let spec = BatchSpec {
+            machine_version: gerdt_vm::MACHINE_VERSION,
+            ..create_batch_spec("b", &jobs, &[OUTSIDER])
+        };
         let batch = chain.get_row::<ChainStates>(&()).batch_count;
         let authorization = Action::AuthorizeSubmitter { submitter: owner, is_authorized: true };
         chain.apply_action(OUTSIDER, authorization);

@@ -96,14 +96,13 @@ impl BenchNetwork {
         let parameters = &self.client.get_genesis().parameters;
         let name = format!("bench-{:016x}", rand::random::<u64>());
         let request = BatchRequest {
-            rates: gerdt_jobs_file::choose_rates(&list, None, parameters, None)?,
+            rates: gerdt_sample::choose_rates(&list, None, parameters, None)?,
             // Every batch has the same job ids.
             event: choose_event(&self.client, &name).await?,
             name,
             jobs: list.jobs,
             programs: list.programs,
             verifiers: vec![self.submitter.get_account()],
-            machine_version: None,
         };
         self.submit_batch(&request).await
     }

@@ -184,7 +184,7 @@ fn measure_limits(options: &NightOptions, list: &JobList) -> Result<(u64, BTreeM
     if options.network.network.is_some() {
         return Ok((watch_cores, BTreeMap::new()));
     }
-    let speeds = gerdt_jobs_file::measure_programs(list, None, &Parameters::default())?;
+    let speeds = gerdt_sample::measure_programs(list, None, &Parameters::default())?;
     Ok((
         watch_cores,
         speeds.into_iter().map(|(program, speed)| (program, speed.min_rate)).collect(),

@@ -216,8 +216,9 @@ define_tables! {
     /// Since version 5, the height of the latest rule change that can delay the windows of a program's
     /// jobs, or of [`crate::late_close::ALL_PROGRAMS`] (C6).
     RuleChangeHeights = 92: Hash => Height;
-    /// The commitment for machine version 3 of each RV64GC program that is prepared for it (C1).
-    Machine3Programs = 120: Hash => gerdt_vm::ProgramCommitment;
+    /// By program and `machine_version`, the commitment with which a stored batch of version 2 or 3
+    /// runs it. Only the migration writes these rows.
+    RetiredCommitments = 121: (Hash, u32) => gerdt_vm::ProgramCommitment;
     /// The part of its slashed bonds and penalties that each account has not paid yet (S8).
     Debts = 127: AccountId => Amount;
 }

@@ -145,7 +145,7 @@ pub enum Instruction {
         rs1: Register,
         rs2: Register,
     },
-    /// `add sp, sp, rs2` or `sub sp, sp, rs2` in machine version 3, where they trap on a stack overflow.
+    /// `add sp, sp, rs2` or `sub sp, sp, rs2` from machine version 3 on, where they trap on a stack overflow.
     /// An engine also uses it for each instruction that satisfies [`MachineVersion::is_stack_allocation`].
     AdjustStack {
         operation: Operation,
@@ -183,12 +183,8 @@ impl MachineVersion {
     pub fn decode_instruction(self, bits: u32) -> Instruction {
         let instruction = match self {
             Self::V1 => decode_legal_instruction(bits),
-            Self::V2 | Self::V3 if self.get_instruction_length(bits) == 2 => {
-                compressed::decode_compressed(bits)
-            }
-            Self::V2 | Self::V3 => {
-                decode_legal_instruction(bits).or_else(|| extensions::decode_extension(bits))
-            }
+            _ if self.get_instruction_length(bits) == 2 => compressed::decode_compressed(bits),
+            _ => decode_legal_instruction(bits).or_else(|| extensions::decode_extension(bits)),
         };
         match instruction {
             Some(Instruction::Op {

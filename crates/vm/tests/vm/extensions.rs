@@ -108,7 +108,16 @@ impl CaseProgram {
     }
 
     fn create_machine(&self) -> Machine {
-        load_machine(&self.elf, &MachineConfig { memory_bytes: 8 << 20, ..create_config() })
+        // With these declarations, the machine has the semantics of RISC-V.
+        let declarations = gerdt_vm::Declarations {
+            handles_nans: true,
+            default_payout: Some(0),
+            ..Default::default()
+        };
+        load_machine(
+            &declarations.encode_model(&self.elf),
+            &MachineConfig { memory_bytes: 8 << 20, ..create_config() },
+        )
     }
 
     fn run_on_machine(&self) -> Vec<u8> {

@@ -47,7 +47,9 @@ fn generate_cpu(rng: &mut ChaCha8Rng) -> Cpu {
     let (reservation, return_pc) = (generate_value(), generate_value());
     let file_ends = FileEnds { input_end: generate_value(), data_end: generate_value() };
     let (fcsr, file_ends) = (rng.random(), rng.random_bool(0.5).then_some(file_ends));
-    let extension = Extension { float_registers, fcsr, reservation, return_pc, file_ends };
+    let is_version_4 = file_ends.is_some() && rng.random();
+    let extension =
+        Extension { float_registers, fcsr, reservation, return_pc, file_ends, is_version_4 };
     let extension = rng.random_bool(0.5).then_some(extension);
     Cpu {
         status: Status::Running,

@@ -124,7 +124,7 @@ fn an_unsupported_extension_is_refused_with_the_compiler_flags() {
 }
 
 #[test]
-fn an_extension_selects_version_2_and_keeps_its_refusal_in_version_1() {
+fn an_extension_selects_the_latest_version_and_keeps_its_refusal_in_version_1() {
     let plain_elf = build_elf_with_isa("rv64i2p1_m2p0");
     let get_version = |elf| Program::from_elf(elf).unwrap().get_commitment().get_machine_version();
     assert_eq!(get_version(&plain_elf), MachineVersion::V1);
@@ -133,7 +133,7 @@ fn an_extension_selects_version_2_and_keeps_its_refusal_in_version_1() {
         (patch_elf(plain_elf.clone(), &[(FLAGS, 4, 4)]), "d"),
         (build_elf_with_isa("rv64i2p1_m2p0_a2p1_f2p2"), "a"),
     ] {
-        assert_eq!(get_version(elf), MachineVersion::V3);
+        assert_eq!(get_version(elf), MachineVersion::LATEST);
         let commitment = Program::compute_commitment(elf, MachineVersion::V2).unwrap();
         assert_eq!(commitment.get_machine_version(), MachineVersion::V2);
         let error = Program::compute_commitment(elf, MachineVersion::V1).unwrap_err();

@@ -16,4 +16,5 @@ mod toolchain;
 mod transfer;
 mod version_2;
 mod version_3;
+mod version_4;
 mod witness;

@@ -13,12 +13,14 @@ use gerdt_vm::{
 
 use crate::fixtures::{
     MEMORY_BYTES, RAM_START, check_all_steps, check_step, create_config, create_machine,
-    load_machine, store_constant,
+    store_constant,
 };
 
 /// Returns a machine whose runtime has just jumped to `code`.
 fn start_machine(code: &[u32]) -> Machine {
-    let mut machine = load_machine(&build_extended_elf(code, &[]), &create_config());
+    let program =
+        gerdt_vm::Program::load_for_version(&build_extended_elf(code, &[]), MachineVersion::V3);
+    let mut machine = Machine::new(program.unwrap().into(), &create_config(), None).unwrap();
     while machine.get_cpu().pc != PROGRAM_BASE {
         machine.run_steps(1);
     }

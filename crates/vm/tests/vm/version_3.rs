@@ -83,27 +83,24 @@ fn an_exported_state_fits_only_a_job_with_its_version_and_file_ends() {
     ));
 }
 
-/// The digest is that of `gerdt vm run guests/elf/inundation.elf --input x --step-limit 5000` in release 0.4.0.
+/// The digests are those of `gerdt vm run guests/elf/inundation.elf --input x --step-limit 5000` in
+/// releases 0.4.0 and 0.5.0.
 #[test]
-fn version_2_keeps_its_hashes() {
-    let elf = include_bytes!("../../../../guests/elf/inundation.elf");
-    let program = Program::load_for_version(elf, MachineVersion::V2).unwrap();
-    let memory_bytes = program.get_commitment().static_bytes.next_multiple_of(4096) + (64 << 20);
-    let config = MachineConfig { step_limit: 5000, memory_bytes, input: b"x".into(), data: None };
-    let mut machine = Machine::new(program.into(), &config, None).unwrap();
-    machine.run_until(u64::MAX);
-    assert_eq!(
-        machine.compute_hash().to_string(),
-        "06a14b525a0fe6259ba2d6ddea8b606ba474c1bae2c40510d61f6168083a075e"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue zeros-outside-sample")]
-fn a_load_of_absent_bytes_in_the_last_page_of_the_data_file_traps() {
-    let code = [load_immediate(A0, DATA_BASE + 2000), vec![ld(A1, A0, 0)]].concat();
-    let status = check_all_steps(&mut create_job(MachineVersion::V3, &code, 1, 1000)).status;
-    assert_ne!(status, Status::Halted, "known issue zeros-outside-sample");
+fn versions_2_and_3_keep_their_hashes() {
+    for (version, expected) in [
+        (MachineVersion::V2, "06a14b525a0fe6259ba2d6ddea8b606ba474c1bae2c40510d61f6168083a075e"),
+        (MachineVersion::V3, "f88bc6b1cc67f7d53664ba3441a4323dd110fdac0a2ac0d4743167a9e00ad337"),
+    ] {
+        let elf = include_bytes!("../../../../guests/elf/inundation.elf");
+        let program = Program::load_for_version(elf, version).unwrap();
+        let memory_bytes =
+            program.get_commitment().static_bytes.next_multiple_of(4096) + (64 << 20);
+        let config =
+            MachineConfig { step_limit: 5000, memory_bytes, input: b"x".into(), data: None };
+        let mut machine = Machine::new(program.into(), &config, None).unwrap();
+        machine.run_until(u64::MAX);
+        assert_eq!(machine.compute_hash().to_string(), expected);
+    }
 }
 
 #[test]

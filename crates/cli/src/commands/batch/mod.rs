@@ -11,19 +11,20 @@ mod wait;
 
 pub use report::print_report;
 
-use super::vm::load_data_file;
+use super::model::ModelArguments;
 use crate::{
     context::{Context, block_on},
     output::print_message,
 };
 use anyhow::{Context as _, Result, ensure};
-use gerdt_client::{Client, files::read_file};
+use gerdt_client::Client;
 use gerdt_jobs_file::{
     ColumnDeclarations, ColumnMapping, ControlTotals, JobList, JobsFileOptions, ProgramOptions,
-    SampleOptions, read_jobs_with_options, validate_sample,
+    read_jobs_with_options,
 };
-use gerdt_types::{BatchNumber, limits::MAX_STEP_LIMIT};
-use gerdt_vm::{MAX_ELF_BYTES, SharedData};
+use gerdt_sample::validate_sample;
+use gerdt_types::{BatchNumber, Genesis, limits::MAX_STEP_LIMIT};
+use gerdt_vm::SharedData;
 use std::{
     fs,
     path::{Path, PathBuf},
@@ -88,12 +89,8 @@ pub struct JobsFileArguments {
     /// Run this RISC-V program; the columns are then job_id,beneficiary,limit,step_limit,input
     #[arg(long, value_name = "ELF")]
     pub program: Option<PathBuf>,
-    /// A read-only file of up to 256 MiB that every job of the program can read
-    #[arg(long, value_name = "FILE", requires = "program")]
-    pub data: Option<PathBuf>,
-    /// Run without a data file although the program refers to one
-    #[arg(long, requires = "program", conflicts_with = "data")]
-    pub no_data: bool,
+    #[command(flatten)]
+    pub model: ModelArguments,
     /// Accept long numeric ids that end in zeros, as if a spreadsheet had rounded them
     #[arg(long)]
     pub allow_zeroed_ids: bool,
@@ -115,16 +112,18 @@ pub struct JobsFileArguments {
 }
 
 impl JobsFileArguments {
-    /// Reads the files and checks a sample of the jobs. `options` holds what the chain states.
+    /// Reads the files and checks a sample of the jobs. `options` holds what the chain states, and
+    /// `genesis` is absent unless the jobs are for submission.
     pub fn load_jobs(
         &self,
         options: JobsFileOptions,
+        genesis: Option<&Genesis>,
         allows_failures: bool,
     ) -> Result<(JobList, Option<Arc<SharedData>>)> {
-        let data = self.data.as_deref().map(load_data_file).transpose()?;
+        let data = self.model.load_data(genesis)?;
         let commitment = data.as_ref().map(|data| data.get_commitment());
         let program = self.program.as_deref().map(|path| {
-            let elf = read_file(path, MAX_ELF_BYTES)?;
+            let elf = self.model.load_model(path, data.as_deref())?;
             add_path_context(path, || Ok(ProgramOptions::new(elf, commitment)?))
         });
         let program = program.transpose()?;
@@ -135,9 +134,8 @@ impl JobsFileArguments {
             ensure!(!list.jobs.is_empty(), "the file has a header but no jobs");
             Ok(list)
         })?;
-        let options = SampleOptions { allows_absent_data: self.no_data, allows_failures };
         match self.program {
-            Some(_) => validate_sample(&list, data.as_ref(), options)?,
+            Some(_) => validate_sample(&list, data.as_ref(), allows_failures)?,
             None => print_message("no --program: these jobs run built-in test workloads"),
         }
         Ok((list, data))

@@ -1,11 +1,8 @@
 //! The text form of a batch's plan.
 
 use gerdt_client::{BatchPlan, Bottleneck, FundsEstimate, PlannedRate};
-use gerdt_vm::MachineVersion;
 use jiff::{SignedDuration, Timestamp};
 use std::io::{self, Write};
-
-pub const VERSION_2_WARNING: &str = "warning: on machine version 2 a model can pay another amount than with `batch run-local`, for example if it reopens stdin or reads past its data file";
 
 pub fn write_plan(output: &mut dyn Write, plan: &BatchPlan, currency: &str) -> io::Result<()> {
     let FundsEstimate { total_limit, total_fees, max_bond, total_bond, .. } = plan.funds;
@@ -41,9 +38,6 @@ pub fn write_plan(output: &mut dyn Write, plan: &BatchPlan, currency: &str) -> i
     writeln!(output, ", limited by {cause}")?;
     if plan.late_close.is_some() {
         writeln!(output, "warning: a close over a day away needs --allow-late-close")?;
-    }
-    if plan.machine_version == MachineVersion::V2 as u32 {
-        writeln!(output, "{VERSION_2_WARNING}")?;
     }
     if plan.executor_core_count == 0 {
         writeln!(

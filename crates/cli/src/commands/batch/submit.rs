@@ -1,17 +1,14 @@
 //! `gerdt batch submit`
 
-use super::{
-    JobsFileArguments, parse_rate,
-    plan::{VERSION_2_WARNING, write_plan},
-};
+use super::{JobsFileArguments, parse_rate, plan::write_plan};
 use crate::{
     commands::payment::EventArguments, context::Context, output::print_message, progress::Progress,
 };
 use anyhow::{Result, bail};
 use gerdt_client::{BatchError, BatchRequest, Client, FundsEstimate, SubmittedBatch};
-use gerdt_jobs_file::{JobList, JobsFileOptions, choose_rates};
+use gerdt_jobs_file::{JobList, JobsFileOptions};
+use gerdt_sample::choose_rates;
 use gerdt_types::{AccountId, Amount, tables::Accounts};
-use gerdt_vm::MachineVersion;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -31,15 +28,12 @@ pub struct Arguments {
     /// Declare this speed instead of measuring it; use it if the workers are slower than this machine
     #[arg(long, value_name = "STEPS_PER_SECOND", value_parser = parse_rate)]
     rate: Option<u64>,
-    /// Submit even if every sampled job fails, or a payout depends on a NaN's sign
+    /// Submit even if every sampled job fails, or one fails for lack of a declaration
     #[arg(long)]
     allow_failures: bool,
     /// Submit even if the batch's windows cannot close within a day
     #[arg(long)]
     allow_late_close: bool,
-    /// Run RV64GC programs on this machine version, 2 or 3, instead of the chain's latest; workers of release 0.4.0 need 2
-    #[arg(long, value_name = "VERSION")]
-    machine_version: Option<u32>,
 }
 
 impl Arguments {
@@ -47,8 +41,11 @@ impl Arguments {
         let config = context.load_client_config()?;
         let (client, signer) = (config.create_client()?, config.load_signer()?);
         let genesis = client.get_genesis();
-        let (list, data) =
-            self.input.load_jobs(JobsFileOptions::for_chain(genesis), self.allow_failures)?;
+        let (list, data) = self.input.load_jobs(
+            JobsFileOptions::for_chain(genesis),
+            Some(genesis),
+            self.allow_failures,
+        )?;
         genesis.validate_minor_unit()?;
         let parameters = client.fetch_parameters().await?;
         let rates = choose_rates(&list, data.as_ref(), &parameters, self.rate)?;
@@ -56,15 +53,7 @@ impl Arguments {
             if self.no_verifier { Vec::new() } else { config.resolve_verifiers(&signer) };
         let JobList { jobs, programs } = list;
         let event = self.event.into_declaration();
-        let request = BatchRequest {
-            name: self.batch_id,
-            jobs,
-            programs,
-            verifiers,
-            rates,
-            event,
-            machine_version: self.machine_version,
-        };
+        let request = BatchRequest { name: self.batch_id, jobs, programs, verifiers, rates, event };
         let account = signer.get_account();
         let plan = match client.plan_batch(account, &request, data.as_deref()).await {
             Err(error @ BatchError::NoWatcher(_)) => {
@@ -101,7 +90,6 @@ impl Arguments {
         } else if !self.allow_late_close {
             client.validate_resumed_close(account, &request).await?;
         }
-        let is_repeat = plan.is_none();
         let low_funds =
             plan.map(|plan| plan.funds).filter(|funds| funds.available < funds.max_required);
         if let Some(data) = data {
@@ -117,9 +105,6 @@ impl Arguments {
                 progress.set_count(count.into())
             });
         let batch = result.await?;
-        if is_repeat && batch.machine_version == MachineVersion::V2 as u32 {
-            print_message(VERSION_2_WARNING);
-        }
         if let Some(FundsEstimate { bond, .. }) = low_funds {
             warn_without_bond(&client, account, bond).await;
         }

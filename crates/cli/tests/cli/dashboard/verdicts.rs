@@ -69,7 +69,7 @@ async fn missing_funds_of_an_overdue_verifier_block_a_batch() {
     let (client, owner) =
         (network.devnet.create_client().unwrap(), network.devnet.load_submitter().unwrap());
     let role = Role::Watcher;
-    let action = Action::RegisterWorker(Registration::new(role, 1, 1, 3));
+    let action = Action::RegisterWorker(Registration::new(role, 1, 1, gerdt_vm::MACHINE_VERSION));
     client.submit_action(&owner, action).await.unwrap();
     network.submit_jobs("night", 1, 100_000).await;
     let account = client.get_row::<Accounts>(&owner.get_account()).await.unwrap().value.unwrap();
@@ -102,7 +102,10 @@ async fn missing_funds_block_a_batch() {
     transfer_funds(executor.get_account(), Amount::from_units(50)).await;
     for (signer, role) in [(&owner, Role::Watcher), (&executor, Role::Executor)] {
         client
-            .submit_action(signer, Action::RegisterWorker(Registration::new(role, 1, 1, 3)))
+            .submit_action(
+                signer,
+                Action::RegisterWorker(Registration::new(role, 1, 1, gerdt_vm::MACHINE_VERSION)),
+            )
             .await
             .unwrap();
     }

@@ -5,7 +5,7 @@ use iced_x86::{Instruction, Mnemonic};
 
 use super::host::{Host, HostCode};
 use super::operations::get_operand_width;
-use super::terms::{Bit, TRUE, Terms, Word, ZERO, invert_bit};
+use super::terms::{Atom, Bit, TRUE, Terms, Word, ZERO, invert_bit};
 use super::{Proof, require};
 use crate::translator::x86::{Location, RAX, RDX};
 
@@ -25,6 +25,32 @@ fn is_remainder(operation: Operation) -> bool {
 }
 
 impl Terms {
+    /// Identifies the operands on which `operation` faults, unless they show that it is no invalid division.
+    pub fn find_fault_cause(
+        &mut self,
+        operation: Operation,
+        left: Word,
+        right: Word,
+    ) -> Option<Bit> {
+        let operation = match operation {
+            Div | Rem => Div,
+            Divu | Remu => Divu,
+            Divw | Remw => Divw,
+            Divuw | Remuw => Divuw,
+            _ => return None,
+        };
+        let [left, right] =
+            [left, right].map(|word| self.truncate_word(word, get_operand_width(operation)));
+        let can_fault = match (left, right) {
+            (Word::Constant(left), Word::Constant(right)) => {
+                operation.find_invalid_division(left, right).is_some()
+            }
+            (_, Word::Constant(right)) => operation.is_unsafe_divisor(right),
+            _ => true,
+        };
+        can_fault.then(|| self.intern_atom(Atom::Operation(operation as u8, left, right)))
+    }
+
     /// Returns the low [`get_operand_width`] bits of the division `operation`, for `2 <= divisor < 2^31`.
     pub fn divide_by_constant(
         &mut self,
@@ -111,6 +137,8 @@ struct Case {
     host: Host,
     /// The conditions under which the host takes this path.
     conditions: Vec<Bit>,
+    /// The [`Terms::find_fault_cause`] of each of its instructions that can raise an exception.
+    fault_causes: Vec<Bit>,
 }
 
 /// Proves `hint` on every path, and advances `host` past that code.
@@ -120,14 +148,17 @@ pub fn prove_division(
     code: &mut HostCode,
     terms: &mut Terms,
 ) -> Proof {
-    let is_division =
-        is_remainder(hint.operation) || matches!(hint.operation, Div | Divu | Divw | Divuw);
-    require(is_division, "a division hint names another operation")?;
+    require(hint.operation.is_division(), "a division hint names another operation")?;
     let (width, end_address) =
         (get_operand_width(hint.operation), host.address + hint.size_bytes as u64);
     let dividend = host.read_location(RAX.into(), code)?;
     let divisor = terms.truncate_word(host.read_location(hint.divisor, code)?, width);
-    let mut cases = vec![Case { host: host.clone(), conditions: vec![TRUE] }];
+    let cause = terms
+        .find_fault_cause(hint.operation, dividend, divisor)
+        .filter(|_| code.program.checks_divisions());
+    cause.into_iter().for_each(|cause| host.effects.raise_flags(cause));
+    let mut cases =
+        vec![Case { host: host.clone(), conditions: vec![TRUE], fault_causes: Vec::new() }];
     let result = terms.compute_low_bits(hint.operation, dividend, divisor);
     let undefined = terms.create_variable();
     let merged_result = terms.merge_words(result, undefined, width);
@@ -140,7 +171,16 @@ pub fn prove_division(
         while case.host.address != end_address {
             cases.extend(case.execute_instruction(code, terms)?);
         }
-        let expected = case.find_special_result(hint, [dividend, divisor], terms).unwrap_or(result);
+        let predicted = case.find_predicted_result(hint, [dividend, divisor], terms);
+        // A predicted divisor is at least 2, so neither side faults.
+        let expected_causes = cause.filter(|_| predicted.is_none());
+        require(
+            case.fault_causes == expected_causes.as_slice(),
+            "a division faults otherwise than the guest's",
+        )?;
+        let special =
+            case.find_special_result(hint, [dividend, divisor], terms).filter(|_| cause.is_none());
+        let expected = special.or(predicted).unwrap_or(result);
         let actual = case.host.read_location(RAX.into(), code)?;
         let is_equal = terms.truncate_word(actual, width) == terms.truncate_word(expected, width);
         finish_division(&mut case.host);
@@ -192,7 +232,7 @@ impl Case {
         known.map(|&bit| bit == is_equal)
     }
 
-    /// x86 divides like RISC-V, except that a divisor of 0 or a signed one of -1 can raise an exception.
+    /// x86 divides like RISC-V, except that an invalid division raises an exception.
     fn execute_division(
         &mut self,
         instruction: &Instruction,
@@ -220,10 +260,13 @@ impl Case {
             Some(terms.truncate_word(result, width))
         });
         self.host.flags = None;
-        require(cannot_raise && is_extended, "a division can raise an exception")
+        if !cannot_raise {
+            self.fault_causes.extend(terms.find_fault_cause(operations[0], low, divisor));
+        }
+        require(is_extended, "a division has a wrong upper half")
     }
 
-    /// Returns the result if this path determines the divisor.
+    /// Returns the result if the divisor is 0 or -1 on this path.
     fn find_special_result(
         &self,
         hint: DivisionHint,
@@ -234,13 +277,23 @@ impl Case {
         let mut has_divisor =
             |value| self.decide_equality(divisor, value, width, terms) == Some(true);
         match operation {
-            Rem | Remu | Remw | Remuw if has_divisor(0) => return Some(dividend),
-            _ if has_divisor(0) => return Some(Word::Constant(u64::MAX)),
-            Rem | Remw if has_divisor(-1) => return Some(ZERO),
-            Div if has_divisor(-1) => return Some(terms.apply_operation(Sub, ZERO, dividend)),
-            Divw if has_divisor(-1) => return Some(terms.apply_operation(Subw, ZERO, dividend)),
-            _ => {}
+            Rem | Remu | Remw | Remuw if has_divisor(0) => Some(dividend),
+            _ if has_divisor(0) => Some(Word::Constant(u64::MAX)),
+            Rem | Remw if has_divisor(-1) => Some(ZERO),
+            Div if has_divisor(-1) => Some(terms.apply_operation(Sub, ZERO, dividend)),
+            Divw if has_divisor(-1) => Some(terms.apply_operation(Subw, ZERO, dividend)),
+            _ => None,
         }
+    }
+
+    /// Returns the result if the divisor is the expected one on this path, and the dividend is not negative.
+    fn find_predicted_result(
+        &self,
+        hint: DivisionHint,
+        [dividend, divisor]: [Word; 2],
+        terms: &mut Terms,
+    ) -> Option<Word> {
+        let (operation, width) = (hint.operation, get_operand_width(hint.operation));
         // This is -1 for a negative dividend, and otherwise the divisor.
         let extended = terms.extend_sign(dividend, width);
         let sign = terms.apply_constant(Sra, extended, 63);

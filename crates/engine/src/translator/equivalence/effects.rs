@@ -35,6 +35,7 @@ pub struct Effects {
     /// The number of sequences of stores that no load or comparison interrupts.
     memory_version: u32,
     /// The operations that have raised their exception flags since the last write. Their order does not matter.
+    /// A division that can fault is one too: both sides must have executed it before they are compared.
     flag_causes: BTreeSet<Bit>,
     /// The status accesses since the last comparison, each with the causes before it if it accesses the flags.
     status_accesses: Vec<(StatusAccess, BTreeSet<Bit>)>,

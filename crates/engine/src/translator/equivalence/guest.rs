@@ -139,7 +139,16 @@ impl Guest {
             Instruction::Float(instruction) => {
                 require(instruction.sources.into_iter().all(is_held), MESSAGE)?;
                 let sources = instruction.sources.map(|source| self.read_register(source));
-                (instruction.rd, execute_float(instruction, sources, &mut self.effects, terms))
+                (
+                    instruction.rd,
+                    execute_float(
+                        instruction,
+                        sources,
+                        code.program.checks_nans(),
+                        &mut self.effects,
+                        terms,
+                    ),
+                )
             }
             Instruction::Csr(instruction) => {
                 let source = self.read_register(instruction.rs1);
@@ -169,10 +178,15 @@ impl Guest {
             Instruction::OpImm { operation, rd, rs1, immediate } => {
                 (rd, terms.apply_constant(operation, self.read_register(rs1), immediate as u64))
             }
-            Instruction::Op { operation, rd, rs1, rs2 } => (
-                rd,
-                terms.apply_operation(operation, self.read_register(rs1), self.read_register(rs2)),
-            ),
+            Instruction::Op { operation, rd, rs1, rs2 } => {
+                let (left, right) = (self.read_register(rs1), self.read_register(rs2));
+                if code.program.checks_divisions()
+                    && let Some(cause) = terms.find_fault_cause(operation, left, right)
+                {
+                    self.effects.raise_flags(cause);
+                }
+                (rd, terms.apply_operation(operation, left, right))
+            }
             // A load that faults exactly if the instruction traps stands for the trap.
             Instruction::AdjustStack { operation, rd, rs1, rs2 } => {
                 let (left, right) = (self.read_register(rs1), self.read_register(rs2));

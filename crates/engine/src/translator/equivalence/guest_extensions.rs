@@ -15,6 +15,7 @@ use super::{Proof, require};
 pub fn execute_float(
     instruction: FloatInstruction,
     sources: [Word; 3],
+    checks_nans: bool,
     effects: &mut Effects,
     terms: &mut Terms,
 ) -> Word {
@@ -26,6 +27,11 @@ pub fn execute_float(
         FloatOperation::Convert => terms.unbox_word(source, format.get_other()),
         _ => terms.unbox_word(source, format),
     });
+    if checks_nans && instruction.copies_sign() {
+        // This comparison raises the invalid flag, and so faults, exactly if the instruction traps.
+        let (operation, operands) = (FloatOperation::Lt, [operands[1]; 3]);
+        terms.apply_float(FloatTerm { operation, format, rounding, operands }, effects);
+    }
     let word = match operation {
         FloatOperation::FromBits => operands[0],
         FloatOperation::ToBits => terms.extend_sign(operands[0], count_bits(format)),

@@ -24,7 +24,7 @@ pub struct HostCode<'a> {
     /// The image at the address where it runs.
     bytes: &'a [u8],
     pub frame: &'a FrameLayout,
-    program: &'a Program,
+    pub program: &'a Program,
     /// The guest registers that the host holds.
     pub register_mask: RegisterMask,
     /// The instructions and table entries that all proofs together may still visit.

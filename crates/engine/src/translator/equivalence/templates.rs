@@ -303,7 +303,11 @@ impl Matcher<'_, '_> {
                     FloatOperation::Min => ([M::Vminss, M::Vminsd], M::Vorps),
                     _ => ([M::Vmaxss, M::Vmaxsd], M::Vandps),
                 };
-                self.expect(select_mnemonic(format, [M::Vucomiss, M::Vucomisd]), &[left, right])?;
+                let comparisons = match self.code.program.checks_nans() {
+                    true => [M::Vcomiss, M::Vcomisd],
+                    false => [M::Vucomiss, M::Vucomisd],
+                };
+                self.expect(select_mnemonic(format, comparisons), &[left, right])?;
                 let match_fast_path = |matcher: &mut Self| {
                     matcher
                         .expect(select_mnemonic(format, mnemonics), &[temporary, left, right])?;

@@ -4,13 +4,17 @@
 //! the flags around every square root's domain check. So the frame caches them. While that cache is valid,
 //! every exception whose flag is clear is unmasked. The first instruction that would change the flags then
 //! raises `SIGFPE`, and [`resolve_exception`] invalidates the cache and lets the instruction run masked.
+//!
+//! If a NaN fails the job, MXCSR's invalid flag means that the guest has trapped. Translated code runs on until
+//! its next exit, which discards the state, so the check costs no instruction. The guest's own invalid flag is
+//! then beside MXCSR in the frame, because only the routine can change it without a trap.
 
 use std::arch::{asm, naked_asm};
 use std::sync::LazyLock;
 
-use gerdt_vm::float::{FloatOperation, Format, Rounding};
+use gerdt_vm::float::{FloatOperation, Format, Rounding, flag};
 use gerdt_vm::instruction::Csr;
-use gerdt_vm::{Extension, Instruction};
+use gerdt_vm::{Extension, Instruction, raises_invalid_flag};
 
 use crate::listing::Listing;
 use crate::translator::frame::{
@@ -52,11 +56,45 @@ fn encode_mxcsr(flags: u8, rounding: Rounding, is_cached: bool) -> u64 {
     (bits | masks << MASK_SHIFT | u32::from(encode_rounding(rounding)) << ROUNDING_SHIFT).into()
 }
 
+/// The meaning of the frame's word [`MXCSR`]. Its upper half holds the flags that are not in the register.
+#[derive(Clone, Copy)]
+struct FloatStatus {
+    /// The guest's `fflags`.
+    flags: u8,
+    has_trapped: bool,
+}
+
+impl FloatStatus {
+    fn decode_word(word: u64, listing: &Listing) -> Self {
+        let flags = decode_flags(word);
+        let has_trapped = listing.checks_nans && flags & flag::INVALID != 0;
+        Self { flags: flags | (word >> 32) as u8, has_trapped }
+    }
+
+    fn encode_word(self, rounding: Rounding, is_cached: bool, listing: &Listing) -> u64 {
+        let is_separate = listing.checks_nans && !self.has_trapped;
+        let separate_flags = if is_separate { self.flags & flag::INVALID } else { 0 };
+        let trap_flag = if self.has_trapped { flag::INVALID } else { 0 };
+        encode_mxcsr(self.flags & !separate_flags | trap_flag, rounding, is_cached)
+            | u64::from(separate_flags) << 32
+    }
+}
+
+/// Whether the guest has trapped on a NaN since [`store_environment`].
+pub fn has_trapped(frame: &mut Frame, listing: &Listing) -> bool {
+    FloatStatus::decode_word(*frame.get_word(MXCSR), listing).has_trapped
+}
+
 /// Copies the state that is in no register to `frame`. Returns `None` if MXCSR cannot hold the rounding mode.
-pub fn store_environment(frame: &mut Frame, extension: &Extension) -> Option<()> {
+pub fn store_environment(
+    frame: &mut Frame,
+    extension: &Extension,
+    listing: &Listing,
+) -> Option<()> {
     let rounding = Rounding::from_bits(extension.fcsr >> Csr::Frm.get_mask().trailing_zeros())
         .filter(|&rounding| rounding != Rounding::NearestAway)?;
-    *frame.get_word(MXCSR) = encode_mxcsr(extension.fcsr, rounding, false);
+    let status = FloatStatus { flags: extension.fcsr, has_trapped: false };
+    *frame.get_word(MXCSR) = status.encode_word(rounding, false, listing);
     *frame.get_word(FLAGS) = INVALID_CACHE;
     *frame.get_word(ROUNDING) = rounding as u64;
     *frame.get_word(RESERVATION) = extension.reservation;
@@ -64,12 +102,13 @@ pub fn store_environment(frame: &mut Frame, extension: &Extension) -> Option<()>
 }
 
 /// Reverses [`store_environment`].
-pub fn load_environment(frame: &mut Frame, extension: &mut Extension) {
-    extension.fcsr = extension.fcsr & Csr::Frm.get_mask() | decode_flags(*frame.get_word(MXCSR));
+pub fn load_environment(frame: &mut Frame, extension: &mut Extension, listing: &Listing) {
+    let flags = FloatStatus::decode_word(*frame.get_word(MXCSR), listing).flags;
+    extension.fcsr = extension.fcsr & Csr::Frm.get_mask() | flags;
     extension.reservation = *frame.get_word(RESERVATION);
 }
 
-/// Calls `trampoline` with the guest's MXCSR, and returns whether a memory access faulted.
+/// Calls `trampoline` with the guest's MXCSR, and returns whether a memory access or a division faulted.
 ///
 /// # Safety
 /// `trampoline` is the entry of proven code, `frame` has its layout, and a sandbox is active.
@@ -149,13 +188,18 @@ unsafe extern "sysv64" fn call_routine() {
 unsafe extern "sysv64" fn execute_call(base_pointer: *mut u64) {
     // SAFETY: Translated code passes its frame, which has these fields, and waits for the return.
     let get_field = |field: Location| unsafe { &mut *base_pointer.byte_offset(get_offset(field)) };
-    let (mut flags, operands) =
-        (decode_flags(*get_field(MXCSR)), CALL_OPERANDS.map(|field| *get_field(field)));
+    // SAFETY: `call_trampoline` has stored a reference that outlives the run.
+    let listing: &Listing =
+        unsafe { &*std::ptr::with_exposed_provenance(*get_field(LISTING) as usize) };
+    let FloatStatus { mut flags, mut has_trapped } =
+        FloatStatus::decode_word(*get_field(MXCSR), listing);
+    let operands = CALL_OPERANDS.map(|field| *get_field(field));
     let host_rounding =
         Rounding::from_bits(*get_field(ROUNDING) as u8).expect("the entry checks the mode");
     match *get_field(CALL_SELECTOR) as i32 {
         READ_FLAGS_CALL => *get_field(CALL_OPERANDS[0]) = flags.into(),
         WRITE_FLAGS_CALL => {
+            has_trapped |= listing.checks_nans && raises_invalid_flag(flags, operands[0] as u8);
             flags = operands[0] as u8;
             // A program that clears flags is about to raise them again.
             if *get_field(FLAGS) <= MAX_FLAGS {
@@ -163,9 +207,6 @@ unsafe extern "sysv64" fn execute_call(base_pointer: *mut u64) {
             }
         }
         index => {
-            // SAFETY: `call_trampoline` has stored a reference that outlives the run.
-            let listing: &Listing =
-                unsafe { &*std::ptr::with_exposed_provenance(*get_field(LISTING) as usize) };
             let Instruction::Float(instruction) = listing.instructions[index as usize] else {
                 unreachable!("the proof checks the selector {index}");
             };
@@ -180,13 +221,16 @@ unsafe extern "sysv64" fn execute_call(base_pointer: *mut u64) {
                 registers,
                 instruction.rounding.unwrap_or(host_rounding),
             );
+            has_trapped |=
+                listing.checks_nans && instruction.needs_nan_declaration(registers, raised);
             (*get_field(CALL_OPERANDS[0]), flags) = (value, flags | raised);
         }
     }
     let countdown = get_field(FLAGS).saturating_sub(1);
     let is_cached = countdown <= MAX_FLAGS;
     *get_field(FLAGS) = if is_cached { flags.into() } else { countdown };
-    *get_field(MXCSR) = encode_mxcsr(flags, host_rounding, is_cached);
+    *get_field(MXCSR) =
+        FloatStatus { flags, has_trapped }.encode_word(host_rounding, is_cached, listing);
 }
 
 pub fn count_fraction_bits(format: Format) -> u8 {

@@ -137,6 +137,18 @@ impl Builder {
             | FloatOperation::CopyNegatedSign
             | FloatOperation::XorSign => {
                 let [left, right] = [0, 1].map(|index| self.add_unboxing(sources[index], format));
+                if self.tree.checks_nans && instruction.copies_sign() {
+                    let (sign, kind) =
+                        (self.tree.get_raw_value(right), ComparisonKind::Float(Predicate::Less));
+                    let comparison = Comparison {
+                        condition: Condition::Ne,
+                        width,
+                        left: sign,
+                        right: sign,
+                        kind,
+                    };
+                    self.add_value(Expression::RaiseFlags(comparison));
+                }
                 let value = self.add_sign_injection(operation, format, left, right);
                 return self.add_boxing(value, format);
             }

@@ -349,7 +349,13 @@ impl BlockEmitter<'_> {
                     FloatOperation::Min => (Scalar::Min, Bitwise::Or),
                     _ => (Scalar::Max, Bitwise::And),
                 };
-                self.assembler.emit_scalar_comparison(false, format, operands[0], operands[1]);
+                let is_signaling = self.tree.checks_nans;
+                self.assembler.emit_scalar_comparison(
+                    is_signaling,
+                    format,
+                    operands[0],
+                    operands[1],
+                );
                 fast_code.emit_scalar(kind, format, scratch, operands[0], operands[1]);
                 fast_code.emit_scalar(kind, format, result, operands[1], operands[0]);
                 fast_code.emit_bitwise(combination, result, result, scratch);

@@ -1,9 +1,10 @@
-//! Random programs of machine version 2.
+//! Random programs with floating point.
 
 use gerdt_fuzz::riscv::{
     convert_to_float_access, encode_csr, generate_float, list_atomic_words, list_csr_words,
     list_float_words,
 };
+use gerdt_vm::Declarations;
 use gerdt_vm::assembler::*;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -20,13 +21,15 @@ pub fn advance_cursor(stride_bytes: i32) -> Vec<u32> {
     vec![addi(S1, S1, stride_bytes), slli(A4, S1, shift), srli(A4, A4, shift), add(A4, A4, S0)]
 }
 
+/// Returns a model that handles NaNs.
 pub fn build_loop(mut body: Vec<u32>, table: impl Iterator<Item = u64>) -> Vec<u8> {
     body.push(jal(ZERO, -4 * body.len() as i32));
     let mut code = [load_immediate(S0, RAM_BASE), vec![addi(SP, SP, -16)], body].concat();
     code.resize(code.len().max((RAM_BASE - gerdt_vm::layout::PROGRAM_BASE) as usize / 4), 0);
     assert_eq!(get_data_address(code.len()), RAM_BASE);
     let table = table.take(TABLE_BYTES as usize / 8).flat_map(u64::to_le_bytes);
-    build_extended_elf(&code, &Vec::from_iter(table))
+    Declarations { handles_nans: true, ..Declarations::default() }
+        .encode_model(&build_extended_elf(&code, &Vec::from_iter(table)))
 }
 
 /// Returns a random program over a few registers, with forward branches and calls.

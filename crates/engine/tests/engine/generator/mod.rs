@@ -8,6 +8,7 @@ mod boundaries;
 pub mod floats;
 mod functions;
 mod idioms;
+pub mod valid;
 
 use gerdt_vm::assembler::*;
 use gerdt_vm::instruction::Register;

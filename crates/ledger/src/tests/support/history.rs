@@ -43,7 +43,7 @@ pub struct History {
 impl History {
     /// Executes the job on the reference machine.
     pub fn execute_job(elf: &[u8], spec: &JobSpec) -> Self {
-        Self::execute_on_version(elf, spec, gerdt_vm::MachineVersion::V2)
+        Self::execute_on_version(elf, spec, gerdt_vm::MachineVersion::LATEST)
     }
 
     pub fn execute_on_version(

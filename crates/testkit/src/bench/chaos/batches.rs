@@ -140,7 +140,6 @@ impl RecordingClient {
                 jobs: list.jobs,
                 programs: list.programs,
                 verifiers: vec![load.submitter.get_account()],
-                machine_version: None,
             };
             let batch = self.submit_request(&request, data.as_ref(), &rows).await;
             if !kind.select_sybils(0).is_empty() {

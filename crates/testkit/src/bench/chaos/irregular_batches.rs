@@ -49,7 +49,6 @@ impl RecordingClient {
                 jobs: list.jobs,
                 programs: list.programs,
                 verifiers: Vec::new(),
-                machine_version: None,
             };
             let batch = self.submit_request(&request, None, &rows).await;
 

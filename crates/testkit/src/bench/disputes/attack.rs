@@ -172,7 +172,6 @@ async fn submit_batch(
         jobs: list.jobs,
         programs: list.programs,
         verifiers: vec![verifier.get_account()],
-        machine_version: None,
     };
     submit_until_decided(&network.client, verifier, &request, network.timeout).await
 }

@@ -108,7 +108,6 @@ impl Load {
             jobs: self.list.jobs.clone(),
             programs: self.list.programs.clone(),
             verifiers: vec![self.signer.get_account()],
-            machine_version: None,
         };
         // The benchmark's own timeout ends the load.
         let number =

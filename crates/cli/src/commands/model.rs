@@ -1,0 +1,91 @@
+//! The arguments that go with a program: its data file, and its owner's declarations.
+
+use anyhow::{Context as _, Result};
+use gerdt_client::files::read_file;
+use gerdt_sample::{Sha256Digest, build_model, find_listed_digest, validate_digest};
+use gerdt_types::Genesis;
+use gerdt_vm::{DATA_PATH, Declarations, MAX_DATA_BYTES, MAX_ELF_BYTES, SharedData};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+/// The provider's list of digests, beside the data file.
+const LISTING_NAME: &str = "SHA256SUMS";
+const MAX_LISTING_BYTES: u64 = 64 << 20;
+
+/// The command must have an argument `program`.
+#[derive(clap::Args, Default)]
+pub struct ModelArguments {
+    /// A read-only file of up to 256 MiB that every job of the program can read as `data`
+    #[arg(long, value_name = "FILE", requires = "program")]
+    data: Option<PathBuf>,
+    /// The provider's digest of --data [default: that in a SHA256SUMS beside it]
+    #[arg(long, value_name = "HEX", requires = "data")]
+    data_sha256: Option<Sha256Digest>,
+    /// Submit --data to a production chain without its provider's digest
+    #[arg(long, requires = "data", conflicts_with = "data_sha256")]
+    no_data_digest: bool,
+    /// Run without a data file although the program refers to one
+    #[arg(long, requires = "program", conflicts_with = "data")]
+    no_data: bool,
+    /// Declare that a job which sets no payout pays this amount, instead of failing
+    #[arg(long, value_name = "AMOUNT", requires = "program")]
+    default_payout: Option<String>,
+    /// Declare that the program may compute, compare and convert NaNs
+    #[arg(long, requires = "program")]
+    handles_nans: bool,
+    /// Declare that the program may look for this file although it is absent; repeatable
+    #[arg(long = "optional-path", value_name = "PATH", requires = "program")]
+    optional_paths: Vec<String>,
+    /// Declare that the program expects to meet the end of this file, as is assumed for a text that ends with a line break
+    #[arg(long = "read-to-end", value_name = "PATH", requires = "program", value_parser = [DATA_PATH])]
+    read_to_end_paths: Vec<String>,
+}
+
+impl ModelArguments {
+    /// Reads the data file and checks its digest. `genesis` is absent for a local run.
+    pub fn load_data(&self, genesis: Option<&Genesis>) -> Result<Option<Arc<SharedData>>> {
+        let Some(path) = &self.data else { return Ok(None) };
+        let data = load_data_file(path)?;
+        let expected = match self.data_sha256 {
+            None => read_listed_digest(path)?,
+            digest => digest,
+        };
+        validate_digest(&data, expected, self.no_data_digest, genesis)
+            .with_context(|| path.display().to_string())?;
+        Ok(Some(data))
+    }
+
+    /// Returns the model of the ELF file at `path`. The process must have its amount format by now.
+    pub fn load_model(&self, path: &Path, data: Option<&SharedData>) -> Result<Vec<u8>> {
+        let default_payout =
+            self.default_payout.as_deref().map(gerdt_jobs_file::parse_amount).transpose();
+        let optional_paths = self.optional_paths.iter().cloned();
+        let declarations = Declarations {
+            default_payout: default_payout.context("--default-payout")?.map(|amount| amount.0),
+            handles_nans: self.handles_nans,
+            optional_paths: optional_paths.chain(self.no_data.then(|| DATA_PATH.into())).collect(),
+            read_to_end_paths: self.read_to_end_paths.iter().cloned().collect(),
+        };
+        build_model(&read_file(path, MAX_ELF_BYTES)?, declarations, data)
+            .with_context(|| format!("cannot load {}", path.display()))
+    }
+}
+
+/// Returns the digest of the file at `path` in the provider's list, if there is one that names it.
+fn read_listed_digest(path: &Path) -> Result<Option<Sha256Digest>> {
+    let listing_path = path.with_file_name(LISTING_NAME);
+    if !listing_path.exists() {
+        return Ok(None);
+    }
+    let listing = read_file(&listing_path, MAX_LISTING_BYTES)?;
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    find_listed_digest(&String::from_utf8_lossy(&listing), &name)
+        .with_context(|| listing_path.display().to_string())
+}
+
+/// Reads and hashes the shared data file at `path`.
+pub fn load_data_file(path: &Path) -> Result<Arc<SharedData>> {
+    Ok(SharedData::new(read_file(path, MAX_DATA_BYTES)?)?.into())
+}

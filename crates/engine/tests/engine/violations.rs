@@ -1,0 +1,139 @@
+//! Both engines against the reference on the arithmetic that fails a job in machine version 4.
+
+use gerdt_fuzz::riscv::{convert_to_float_access, encode_csr, generate_operands, list_float_words};
+use gerdt_vm::assembler::*;
+use gerdt_vm::float::Rounding;
+use gerdt_vm::{Declarations, Instruction, MachineVersion, Status, Violation};
+use rand::RngExt;
+
+use crate::differential::{compare_at_random_steps, compute_output, create_jobs, for_each_seed};
+use crate::generator::floats::{TABLE_BYTES, advance_cursor, build_loop};
+use crate::generator::valid::generate_valid_program;
+use crate::support::create_reference;
+
+const RECORD_COUNT: usize = TABLE_BYTES as usize / 32;
+/// The loop reads the table's last record only after this many bytes, by when it is translated.
+const FIRST_PASSES_BYTES: u64 = 1 << 19;
+
+/// Runs `body` on the operands in `a1` to `a3`, which are `valid` ones and finally `last`. Returns the status.
+fn compare_engines(body: &[u32], valid: impl Iterator<Item = [u64; 3]>, last: [u64; 3]) -> Status {
+    let loads = [ld(A1, A4, 0), ld(A2, A4, 8), ld(A3, A4, 16)];
+    // No branch may precede the last record, because an unseen edge would leave translated code.
+    let skip_last_record = [
+        vec![srli(T0, S1, FIRST_PASSES_BYTES.ilog2() as i32), sltiu(T0, T0, 1), slli(T0, T0, 5)],
+        vec![xori(T0, T0, -1), and(A4, A4, T0)],
+    ];
+    let code = [
+        advance_cursor(32),
+        skip_last_record.concat(),
+        loads.into(),
+        loads.map(convert_to_float_access).into(),
+        body.into(),
+    ];
+    let records = valid.take(RECORD_COUNT - 1).chain([last]);
+    let model = build_loop(
+        code.concat(),
+        records.flat_map(|[left, right, addend]| [left, right, addend, 0]),
+    );
+    let elf = Declarations::decode_model(&model).unwrap().1;
+    let jobs = create_jobs(elf, 600_000);
+    let mut reference = create_reference(elf, &jobs[0]);
+    reference.run_until(u64::MAX);
+    assert!(reference.get_cpu().step_count > FIRST_PASSES_BYTES / 32 * 15, "{body:x?}");
+    for job in jobs {
+        let actual = Some(compute_output(job).trace.terminal_state);
+        assert_eq!(actual, reference.get_terminal_state(), "{body:x?} {last:x?}");
+    }
+    reference.get_cpu().status
+}
+
+#[test]
+fn invalid_divisions_agree_after_translation() {
+    let (zero, overflow) = (Violation::DivisionByZero, Violation::DivisionOverflow);
+    for_each_seed(1, |rng| {
+        for (operations, last, violation) in [
+            (&[div, divu, rem, remu, divw, divuw, remw, remuw][..], [5, 0, 0], Some(zero)),
+            (&[divw, divuw, remw, remuw], [5, 1 << 32, 0], Some(zero)),
+            (&[div, rem], [1 << 63, u64::MAX, 0], Some(overflow)),
+            (&[divw, remw], [1 << 31, u64::MAX, 0], Some(overflow)),
+            (&[divu, remu, divw, remw], [1 << 63, u64::MAX, 0], None),
+        ] {
+            // The divisor is predictable, unpredictable or a constant, and the result is used or dead.
+            for (divide, variant) in
+                operations.iter().flat_map(|divide| (0..6).map(move |variant| (divide, variant)))
+            {
+                let has_constant_divisor = variant / 2 == 2 && last[1] == u64::MAX;
+                let body = [
+                    if has_constant_divisor { addi(A2, ZERO, -1) } else { addi(ZERO, ZERO, 0) },
+                    divide(A0, A1, A2),
+                    if variant % 2 == 0 { add(S2, S2, A0) } else { addi(A0, S2, 1) },
+                ];
+                let valid = std::iter::repeat_with(|| match variant / 2 {
+                    0 => [rng.random_range(0..1 << 30), 7, 0],
+                    _ => [rng.random::<u64>() | 1, rng.random::<u64>() | 1, 0],
+                });
+                let expected = violation
+                    .map_or(Status::StepLimit, |violation| Status::Trapped(violation.to_trap()));
+                assert_eq!(compare_engines(&body, valid, last), expected);
+            }
+        }
+    });
+}
+
+/// The valid operands include the conversions that set the invalid flag without a trap.
+#[test]
+fn every_instruction_agrees_on_a_late_nan() {
+    for_each_seed(1, |rng| {
+        let mut trap_count = 0;
+        for word in list_float_words() {
+            let Instruction::Float(instruction) = MachineVersion::V4.decode_instruction(word)
+            else {
+                continue;
+            };
+            let is_violation = |operands: &[u64; 3]| {
+                let rounding = instruction.rounding.unwrap_or(Rounding::NearestEven);
+                let (_, flags) =
+                    instruction.operation.compute_value(instruction.format, *operands, rounding);
+                instruction.needs_nan_declaration(*operands, flags)
+            };
+            let operands =
+                Vec::from_iter((0..8 * RECORD_COUNT).map(|_| generate_operands(rng, word)));
+            let violation = operands.iter().copied().find(is_violation);
+            // Some loops save and restore the flags, as gcc does around a quiet comparison.
+            let restore_flags =
+                if rng.random() { encode_csr(1, ZERO, 1, T1) } else { addi(ZERO, ZERO, 0) };
+            let body = [
+                encode_csr(2, T1, 1, ZERO),
+                word,
+                encode_csr(2, T0, 1, ZERO),
+                restore_flags,
+                add(S2, S2, T0),
+            ];
+            let valid = operands.iter().copied().filter(|operands| !is_violation(operands));
+            let expected =
+                violation.map_or(Status::StepLimit, |_| Status::Trapped(Violation::Nan.to_trap()));
+            assert_eq!(
+                compare_engines(&body, valid, violation.unwrap_or(operands[0])),
+                expected,
+                "{word:#x}"
+            );
+            trap_count += usize::from(violation.is_some());
+        }
+        assert!(2 * trap_count > list_float_words().len(), "{trap_count}");
+    });
+}
+
+#[test]
+fn raising_the_invalid_flag_agrees_after_translation() {
+    for funct3 in [1, 2] {
+        let valid = (0..).map(|index| [index / 300, 0, 0]);
+        let status =
+            compare_engines(&[encode_csr(funct3, A0, 1, A1), add(S2, S2, A0)], valid, [0x10, 0, 0]);
+        assert_eq!(status, Status::Trapped(Violation::Nan.to_trap()));
+    }
+}
+
+#[test]
+fn random_programs_with_checked_arithmetic_agree() {
+    for_each_seed(150, |rng| compare_at_random_steps(&generate_valid_program(rng), rng));
+}

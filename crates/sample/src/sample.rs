@@ -1,0 +1,244 @@
+//! Executes a few jobs of a batch, so that the owner learns why they would fail before anything is spent.
+//!
+//! It also sees what the machine cannot: a load from the rest of the data file's last page, and a
+//! model that takes an absent data file for an empty one. See `journal/absent-inputs.md`.
+
+use crate::rates::{MAX_RUN_TIME, execute_prefix, select_sample};
+use gerdt_engine::{Engine, EngineError, LoadedProgram};
+use gerdt_jobs_file::JobList;
+use gerdt_types::JobSpec;
+use gerdt_vm::{
+    AbsentBytes, DATA_PATH, Declarations, ElfError, Instruction, MAX_DATA_BYTES, Machine, Program,
+    SharedData, Status, Trap, Violation, decode_instruction,
+    layout::{DATA_BASE, DATA_LENGTH_ADDRESS, PROGRAM_BASE},
+    read_standard_error,
+};
+use rayon::prelude::*;
+use std::sync::Arc;
+
+/// Jobs that are sampled at even distances in the file.
+const SAMPLE_JOB_COUNT: usize = 8;
+/// Steps of each sampled job whose loads are observed, on the reference interpreter.
+const OBSERVED_STEP_COUNT: u64 = 1 << 25;
+/// String functions read whole words, up to the zero after a text file.
+const OVERREAD_BYTES: u64 = 64;
+/// The runtime writes this to standard error before the path.
+const ABSENT_PATH_PREFIX: &str = "gerdt: a job has no file named ";
+
+/// A sampled job shows that the batch has a wrong input.
+#[derive(Debug, thiserror::Error)]
+pub enum SampleError {
+    #[error(
+        "job {0:?} has no input, but the program reads one; fill the input column, or write hex:0a for an empty line"
+    )]
+    AbsentInput(String),
+    #[error("job {job_id:?} reads offset {offset} of its input, which has {length_bytes} bytes")]
+    ShortInput { job_id: String, offset: u32, length_bytes: usize },
+    #[error(
+        "the program uses a data file, but the batch has none or an empty one; pass --data FILE, or \
+         --no-data if the program needs none (Python: data, no_data)"
+    )]
+    AbsentData,
+    #[error(
+        "job {job_id:?} reads offset {offset} of the data file, which has {length_bytes} bytes; \
+         the file is truncated or belongs to another program. If the model expects the zero after a \
+         text, declare --read-to-end data (Python: read_to_end)"
+    )]
+    ShortData { job_id: String, offset: u64, length_bytes: u64 },
+    #[error(
+        "every sampled job fails; job {job_id:?}: {status}. Check its input and limits with \
+         `gerdt batch run-local`, or pass --allow-failures (Python: allow_failures)"
+    )]
+    Failures { job_id: String, status: Status },
+    #[error(
+        "job {job_id:?} fails: {violation}{}. Python has each declaration as an argument. To submit \
+         jobs that fail, pass --allow-failures (Python: allow_failures)",
+        path.as_ref().map_or(String::new(), |path| format!(" {path:?}"))
+    )]
+    Undeclared { job_id: String, violation: Violation, path: Option<String> },
+    #[error("cannot execute a sample of the jobs: {0}")]
+    Engine(#[from] EngineError),
+}
+
+impl From<ElfError> for SampleError {
+    fn from(error: ElfError) -> Self {
+        Self::Engine(error.into())
+    }
+}
+
+/// What the start of a job has done.
+#[derive(Default)]
+struct Observation {
+    has_data_length: bool,
+    max_data_offset: Option<u64>,
+    /// `None` while the job runs.
+    status: Option<Status>,
+    /// The file for which the runtime has failed the job.
+    absent_path: Option<String>,
+}
+
+impl Observation {
+    fn get_trap(&self) -> Option<Trap> {
+        let Some(Status::Trapped(trap)) = self.status else { return None };
+        Some(trap)
+    }
+}
+
+/// What every job of the sample shares.
+struct Sample<'a> {
+    program: Arc<Program>,
+    data: Option<&'a Arc<SharedData>>,
+    data_bytes: u64,
+    declarations: Declarations,
+    allows_failures: bool,
+}
+
+/// Checks a sample of `list`, whose jobs all run one model with `data`.
+///
+/// Unless the data file is declared optional, a model that refers to it needs one, or else must show
+/// that it has a fallback: it checks the length, reads no byte, and pays something.
+pub fn validate_sample(
+    list: &JobList,
+    data: Option<&Arc<SharedData>>,
+    allows_failures: bool,
+) -> Result<(), SampleError> {
+    let blank_job = list.jobs.iter().find(|job| job.input.is_empty());
+    let jobs = select_sample(&Vec::from_iter(&list.jobs), SAMPLE_JOB_COUNT, blank_job);
+    let model = &list.programs[0];
+    let program = Arc::new(Program::from_elf(model)?);
+    let (declarations, _) = Declarations::decode_model(model).map_err(ElfError::from)?;
+    let data_bytes = data.map_or(0, |data| data.get_commitment().length_bytes);
+    let sample = Sample { program, data, data_bytes, declarations, allows_failures };
+    let mut observations: Vec<_> =
+        jobs.par_iter().map(|job| sample.observe_job(job)).collect::<Result<_, _>>()?;
+    // The engine gets much further, perhaps to the exit. One job shows what the model lacks.
+    let running_jobs = jobs.iter().zip(&mut observations).filter(|(_, seen)| seen.status.is_none());
+    if let Some((job, observation)) = running_jobs.min_by_key(|(job, _)| job.get_run_steps())
+        && !allows_failures
+    {
+        let run = execute_prefix(
+            &LoadedProgram::load(model, Engine::default())?,
+            job,
+            data,
+            MAX_RUN_TIME,
+            1,
+        )?;
+        observation.status = run.has_ended.then_some(run.state.status);
+    }
+    for (job, observation) in jobs.iter().zip(&observations) {
+        sample.validate_reads(job, observation)?;
+        sample.validate_declarations(job, observation)?;
+    }
+    let lacks_data = match observations.iter().any(|observation| observation.has_data_length) {
+        _ if !sample.lacks_declared_data() => false,
+        true => !has_payout(&LoadedProgram::load(model, Engine::default())?, &jobs, data)?,
+        // The read may follow the observed steps, or be in a job outside the sample.
+        false => has_data_address(&sample.program),
+    };
+    if lacks_data {
+        return Err(SampleError::AbsentData);
+    }
+    // The failures of a batch that is no larger than the sample cost less than its refusal.
+    let may_fail = allows_failures || list.jobs.len() <= SAMPLE_JOB_COUNT;
+    let failures =
+        observations.iter().map(|seen| seen.status.filter(|status| *status != Status::Halted));
+    match failures.collect::<Option<Vec<_>>>() {
+        Some(failures) if !may_fail => {
+            Err(SampleError::Failures { job_id: jobs[0].name.clone(), status: failures[0] })
+        }
+        _ => Ok(()),
+    }
+}
+
+impl Sample<'_> {
+    fn lacks_declared_data(&self) -> bool {
+        self.data_bytes == 0 && !self.declarations.optional_paths.contains(DATA_PATH)
+    }
+
+    fn observe_job(&self, job: &JobSpec) -> Result<Observation, EngineError> {
+        const DATA_END: u64 = DATA_BASE + MAX_DATA_BYTES;
+        let mut machine =
+            Machine::new(self.program.clone(), &job.to_machine_config(), self.data.cloned())?;
+        let mut observation = Observation::default();
+        machine.observe_loads(OBSERVED_STEP_COUNT, |address| match address {
+            DATA_LENGTH_ADDRESS => observation.has_data_length = true,
+            DATA_BASE..DATA_END => {
+                observation.max_data_offset =
+                    observation.max_data_offset.max(Some(address - DATA_BASE));
+            }
+            _ => {}
+        });
+        observation.status =
+            Some(machine.get_cpu().status).filter(|status| *status != Status::Running);
+        if observation.get_trap() == Some(Violation::AbsentPath.to_trap()) {
+            let log = read_standard_error(machine.get_cpu(), machine.get_memory());
+            let log = String::from_utf8_lossy(&log);
+            observation.absent_path =
+                log.rsplit_once(ABSENT_PATH_PREFIX).map(|(_, path)| path.trim_end().into());
+        }
+        Ok(observation)
+    }
+
+    /// Refuses a job that reads bytes which its input or the data file lacks.
+    fn validate_reads(&self, job: &JobSpec, observation: &Observation) -> Result<(), SampleError> {
+        let (job_id, trap) = (job.name.clone(), observation.get_trap());
+        let expects_end = self.declarations.read_to_end_paths.contains(DATA_PATH);
+        let first_absent_offset = self.data_bytes + if expects_end { OVERREAD_BYTES } else { 0 };
+        let data_offset = match trap.and_then(AbsentBytes::from_trap) {
+            Some(AbsentBytes::Input { .. }) if job.input.is_empty() => {
+                return Err(SampleError::AbsentInput(job_id));
+            }
+            Some(AbsentBytes::Input { offset }) => {
+                return Err(SampleError::ShortInput {
+                    job_id,
+                    offset,
+                    length_bytes: job.input.len(),
+                });
+            }
+            Some(AbsentBytes::Data { offset }) => Some(offset.into()),
+            None if trap == Some(Violation::AbsentDataFile.to_trap()) => Some(0),
+            None => observation.max_data_offset.filter(|offset| *offset >= first_absent_offset),
+        };
+        match (data_offset, self.data_bytes) {
+            (Some(_), 0) if self.lacks_declared_data() => Err(SampleError::AbsentData),
+            (Some(offset), length_bytes @ 1..) => {
+                Err(SampleError::ShortData { job_id, offset, length_bytes })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Refuses a job that a declaration would save. One such job stands for the many outside the sample.
+    fn validate_declarations(
+        &self,
+        job: &JobSpec,
+        observation: &Observation,
+    ) -> Result<(), SampleError> {
+        match observation.get_trap().and_then(Violation::from_trap) {
+            None | Some(Violation::DivisionByZero | Violation::DivisionOverflow) => Ok(()),
+            Some(_) if self.allows_failures => Ok(()),
+            Some(violation) => {
+                let (job_id, path) = (job.name.clone(), observation.absent_path.clone());
+                Err(SampleError::Undeclared { job_id, violation, path })
+            }
+        }
+    }
+}
+
+/// Whether the code has the instruction into which gcc and clang compile `gerdt_get_data()`.
+fn has_data_address(program: &Program) -> bool {
+    let addresses = (PROGRAM_BASE..program.get_commitment().code_end).step_by(2);
+    addresses.filter_map(|address| program.read_code(address, 4)).any(|word| {
+        matches!(decode_instruction(word as u32), Instruction::Lui { immediate, .. } if immediate as u64 == DATA_BASE)
+    })
+}
+
+fn has_payout(
+    program: &Arc<LoadedProgram>,
+    jobs: &[&JobSpec],
+    data: Option<&Arc<SharedData>>,
+) -> Result<bool, EngineError> {
+    let runs = jobs.par_iter().map(|job| execute_prefix(program, job, data, MAX_RUN_TIME, 1));
+    let runs = runs.collect::<Result<Vec<_>, _>>()?;
+    Ok(runs.iter().any(|run| run.state.status == Status::Halted && run.state.payout > 0))
+}

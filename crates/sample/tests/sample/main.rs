@@ -1,0 +1,4 @@
+//! Tests of the checks that precede a submission.
+
+mod digest;
+mod sample;

@@ -1,0 +1,70 @@
+# Machine version 4: rules in the machine instead of the compiler
+
+## The problem
+
+Release 0.5.0 kept invalid arithmetic and truncated files from paying with a gcc plugin and an assembly rewriter. They guessed what a programmer meant,
+failed a valid SWMM run, needed over 92 GiB for one file of SFINCS, and did nothing for Rust or a stock compiler. A model that set no payout settled at 0.00.
+
+## Where declarations live
+
+A program on the ledger is a model: a manifest, then the ELF file. Workers, replays and evidence fetch it by hash, as before. The manifest is a prefix, not a
+trailer, because no stored ELF file can start with it, while any could end like one. The loader copies it into the image, where the runtime reads it.
+The step function loads the one byte for NaNs only on the step that has one, so the registers and the witness did not grow. Paths are sets, and
+`data` is only one path, so a directory tree needs no new kind of declaration. Arguments belong to the job; an environment, outputs and a payout routine go into the manifest.
+
+The cost: a declaration changes the program's hash, so a model with a text data file is uploaded again, and has no approved rate cap.
+
+## NaNs
+
+| Option | Why not |
+|---|---|
+| Trap only on converting a NaN | Misses Fortran's `max`, `copysign` and `signbit`, which failed before, and `x > 0 ? x : 0` |
+| The invalid flag at the exit | A conversion of a large finite number sets it, which SWMM does harmlessly. A program can clear it. A NaN from a file passes `fmax` without it |
+| Trap on using a NaN, not on creating one | The host's flag cannot tell the two apart, so every comparison would need a branch. A computed NaN's bits would still differ from x86-64's |
+| **Trap on whatever raises the flag, except a finite conversion; also on `fmin`, `fmax` and copied signs** | Chosen |
+
+Translated code pays almost nothing. The host's invalid flag means "trapped", and is read at the next exit, which discards the state as after a memory fault.
+Conversions out of range already took the slow routine, which keeps the guest's own flag in the frame. `fmin` and `fmax` use a signaling comparison instead of
+a quiet one. Only `copysign` has one more instruction, and is no longer if-converted.
+
+128-bit numbers are software, which reports through `fflags`, so setting the flag with a CSR instruction traps too. We guessed that nothing else would meet that
+rule. Fortran's IEEE modules do: they clear and raise the flags again, so after a finite conversion out of range such a model needs the declaration.
+Telling the two apart needs one more bit of state.
+
+A NaN that is computed and discarded now needs the declaration, where the plugin tried to prove it unused, and failed on stores and `pack`.
+
+## Divisions
+
+A load that stands for the trap, as for frames, would add about nine instructions. Instead the translator drops the two tests of the divisor that RISC-V's
+results needed, and lets x86 raise its exception, which has exactly the rule's cases. The checker treats a division that can fault like an operation
+that raises flags: both sides must have executed it. Its first version rejected a constant divisor of -1, for which it still expected RISC-V's result.
+
+## The end of a file
+
+Failing only a read that gets nothing would have let a discarded short `read` pay, which failed before. Failing every short read fails `fread`, whose buffer
+is longer than most files' ends. So a short read fails unless it has one of the four sizes of library buffers. That is a guess, but only in the lenient direction
+of the simpler rule. A mapping that is longer than the file fails at once, which covers writable ones.
+
+A text is assumed to be read to its end only if it ends with a line break. Without that, the grid of the bytes 100 to 124 that paid 130,000.00 for 6,000.00
+counted as a text, and so did nearly every truncated text.
+
+**Not achieved:** a load from the rest of the last page, through `gerdt_get_data` or a mapping of the actual length, gives zero. The plugin checked those loads
+with 4 instructions each. The engine has only page protection: a signal per load from the last page would make a small table 1,000 times slower, and a view of the
+file that ends on a page boundary would give `mmap` an unaligned address. The sample now refuses such a load at the exact byte, and a production chain needs the digest.
+Binaries of the old SDK keep their own checks.
+
+## Checks that were dropped
+
+| Check | Reason |
+|---|---|
+| The order of arguments, `ilogb` of 0, the draws of `ranlux` | The languages leave them open. Right now means RISC-V Linux, not x86-64 |
+| A finite number beyond its integer type | It failed SWMM. A saturated payout still fails |
+| `signbit` of a NaN from a file | It is integer code |
+| The sample's second run with negative NaNs | No NaN is computed unless it is declared |
+
+`-fsigned-char` breaks calls into libstdc++, which the rewriter fixed at each call. The linker's `--wrap` now does it for the same functions.
+
+## RV64IM
+
+Machine 4 could have had a second layout for programs of machine 1. Instead the commands refuse them, and the built-in workloads use their RV64GC builds.
+The ledger still admits them, because the tests that play every dispute need programs of a few steps, and the runtime's start takes hundreds.
