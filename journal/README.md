@@ -51,6 +51,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [Machine version 4: rules in the machine instead of the compiler](machine-4.md)
 - [Absent and rewritten inputs](absent-inputs.md)
 - [Rules for jobs files](jobs-file-rules.md)
+- [The payment log](payment-log.md)
 - [Payment files that a bank executes](bank-files.md)
 - [Minor units of a currency](currencies.md)
 - [Evidence bundles and the dashboard](audit.md)

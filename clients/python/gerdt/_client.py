@@ -38,6 +38,10 @@ AMOUNT_FIELDS = (
     "total_limit",
     "total_payout",
     "unexported_payout",
+    "instructed",
+    "due",
+    "recoverable",
+    "recoverable_total",
     "total_fees",
     "max_bond",
     "total_bond",
@@ -118,6 +122,7 @@ class Client:
             rate: Declare this speed in steps per second instead of measuring it.
             event: As in `declare_event`.
             retry_of: As in `declare_event`.
+            corrects: As in `declare_event`.
             data_sha256: The provider's digest of `data`, in hexadecimal.
             no_data_digest: Submit `data` to a production chain without its digest.
             default_payout: Declare what a job pays if it sets no payout, instead of failing.
@@ -200,8 +205,7 @@ class Client:
             execution_date: For `pain001`. The default is the UTC date of the run.
             payout_unit: What the program's payout counts, on a chain of release 0.3.0 in a
                 currency without two decimals.
-            replace_payout_unit: Replace the `payout_unit` of this run and the batch's next ones.
-                Use it only if this run's file was not sent.
+            replace_payout_unit: Let a new run have another `payout_unit` than the previous one.
             dry_run: Make every check and write a preview, but record no run.
         """
         request = {
@@ -218,8 +222,8 @@ class Client:
         }
         reply = self._native.export_payments(json.dumps(request, default=os.fspath))
         summary = decode_json(reply)
-        for reason in filter(None, [summary["ambiguity"], summary["hold_reason"]]):
-            warnings.warn(reason, stacklevel=2)
+        if summary["ambiguity"]:
+            warnings.warn(summary["ambiguity"], stacklevel=2)
         return create_record(ExportSummary, summary)
 
     def declare_event(
@@ -228,25 +232,26 @@ class Client:
         *,
         event: str | None = None,
         retry_of: str | None = None,
+        corrects: str | None = None,
         distinct_from: Sequence[str] = (),
     ) -> int:
         """State what a batch that reuses paid job ids is, and return the height that shows it.
 
         Args:
             batch_id: The batch, as named at submission.
-            event: The event that the batch pays for. A job id and beneficiary are paid once per
-                event.
+            event: The event that the batch pays for. A job id is paid once per event.
             retry_of: The batch that this one repeats. What that one or a retry of it has paid
                 is not paid again.
+            corrects: The batch whose payouts this one replaces. Its runs pay the differences.
             distinct_from: Batches that are other events than this batch and its retries. A
                 declaration that needs them is refused with their ids.
         """
-        validate_event(event, retry_of)
-        return self._native.declare_event(batch_id, event, retry_of, distinct_from)
+        validate_event(event, retry_of, corrects)
+        return self._native.declare_event(batch_id, event, retry_of, corrects, distinct_from)
 
     def hold_payments(self, batch_id: str, job_ids: Sequence[str]) -> DecisionSummary:
         """Keep payments out of future runs. The jobs need not be final yet."""
-        return self._decide_payments(batch_id, job_ids, "hold")
+        return self._decide_payments(batch_id, select_ids(job_ids), "hold")
 
     def release_payments(
         self,
@@ -266,30 +271,42 @@ class Client:
         """
         decision = "release_unverified" if unverified else "release"
         return self._decide_payments(
-            batch_id, job_ids, f"{decision}_duplicate" if duplicate else decision
+            batch_id, select_ids(job_ids), f"{decision}_duplicate" if duplicate else decision
         )
 
     def release_all_duplicates(self, batch_id: str) -> DecisionSummary:
         """Let the next run pay again every job in the state `duplicate`."""
-        return create_record(
-            DecisionSummary, decode_json(self._native.release_all_duplicates(batch_id))
-        )
+        return self._decide_payments(batch_id, {"state": "duplicate"}, "release_unverified_duplicate")
+
+    def release_all_ambiguous(self, batch_id: str) -> DecisionSummary:
+        """Let the next run pay in full every job in the state `ambiguous`."""
+        return self._decide_payments(batch_id, {"state": "ambiguous"}, "release_unverified_duplicate")
+
+    def hold_all_ambiguous(self, batch_id: str) -> DecisionSummary:
+        """Keep every job in the state `ambiguous` out of future runs."""
+        return self._decide_payments(batch_id, {"state": "ambiguous"}, "hold")
 
     def release_all_unverified(self, batch_id: str) -> DecisionSummary:
         """Release every final, unverified job that is not held. Those without a payout close."""
-        return create_record(
-            DecisionSummary, decode_json(self._native.release_all_unverified(batch_id))
-        )
+        return self._decide_payments(batch_id, {"state": "unverified"}, "release_unverified")
 
-    def _decide_payments(
-        self, batch_id: str, job_ids: Sequence[str], decision: str
-    ) -> DecisionSummary:
-        reply = self._native.decide_payments(batch_id, job_ids, json.dumps(decision))
+    def release_all_finished(self, batch_id: str) -> DecisionSummary:
+        """Release every job that only the abort of its batch holds."""
+        return self._decide_payments(batch_id, "finished", "release")
+
+    def _decide_payments(self, batch_id: str, selection: object, decision: str) -> DecisionSummary:
+        reply = self._native.decide_payments(batch_id, json.dumps(selection), json.dumps(decision))
         return create_record(DecisionSummary, decode_json(reply))
 
     def export_evidence(self, batch_id: str) -> bytes:
         """Return the evidence bundle of a settled batch, for `verify_evidence`."""
         return self._native.export_evidence(batch_id)
+
+
+def select_ids(job_ids: Sequence[str]) -> dict[str, list[str]]:
+    if isinstance(job_ids, str):
+        raise TypeError("job_ids is a str, expected a sequence of job ids")
+    return {"ids": list(job_ids)}
 
 
 def verify_evidence(
@@ -298,18 +315,21 @@ def verify_evidence(
     *,
     payment_paths: Sequence[FilePath] = (),
     bank_details_path: FilePath | None = None,
+    debtor: str | None = None,
     program: bytes | None = None,
     data: bytes | None = None,
 ) -> Evidence:
     """Verify `bundle` offline against the genesis, or raise `VerificationError`.
 
     Any account's batch on the chain has a valid bundle, so check the `owner` and `batch_id`.
-    Each of `payment_paths` must be the file of a different run, with the accounts of
-    `bank_details_path` if that is given. Every job must have run `program` and had `data`, if
-    they are given.
+    Each of `payment_paths` must be the file of a different run, with the accounts that the run
+    has recorded, and with those of `bank_details_path` and its row `debtor` if they are given.
+    Every job must have run `program` and had `data`, if they are given.
     """
+    if debtor is not None and bank_details_path is None:
+        raise InvalidInputError("debtor requires bank_details_path")
     reply = _native.verify_evidence(
-        bundle, Path(genesis_path), payment_paths, bank_details_path, program, data
+        bundle, Path(genesis_path), payment_paths, (bank_details_path, debtor), program, data
     )
     summary, reconciliation, rows = decode_json(reply)
     summary |= reconciliation

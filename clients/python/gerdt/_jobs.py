@@ -63,6 +63,7 @@ class SubmitOptions(TypedDict, total=False):
     rate: int | None
     event: str | None
     retry_of: str | None
+    corrects: str | None
     data_sha256: str | None
     no_data_digest: bool
     default_payout: Decimal | int | None
@@ -92,6 +93,7 @@ class JobTable:
     rate: int | None = None
     event: str | None = None
     retry_of: str | None = None
+    corrects: str | None = None
     data_sha256: str | None = None
     no_data_digest: bool = False
     default_payout: Decimal | int | None = None
@@ -138,14 +140,16 @@ def format_amount(name: str, amount: object) -> str:
     return f"{units}.{fraction:0<4}"
 
 
-def validate_event(event: str | None, retry_of: str | None) -> None:
+def validate_event(event: str | None, retry_of: str | None, corrects: str | None) -> None:
     if event is not None and retry_of is not None:
         raise InvalidInputError("retry_of excludes event")
+    if corrects is not None and (event, retry_of) != (None, None):
+        raise InvalidInputError("corrects excludes event and retry_of")
 
 
 def create_table(jobs: Jobs, options: SubmitOptions) -> JobTable:
     program, data = options.get("program"), options.get("data")
-    validate_event(options.get("event"), options.get("retry_of"))
+    validate_event(options.get("event"), options.get("retry_of"), options.get("corrects"))
     if data is not None and program is None:
         raise InvalidInputError("data requires program")
     if options.get("step_limit") is not None and program is None:

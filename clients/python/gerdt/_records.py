@@ -17,6 +17,8 @@ PaymentState = Literal[
     "failed",
     "duplicate",
     "aborted",
+    "superseded",
+    "overpaid",
 ]
 Record = TypeVar("Record")
 
@@ -162,7 +164,9 @@ class CancelledBatch:
 class Payment:
     """The payment of one job. `payout` is 0 while the job is unsettled.
 
-    `paid_in_batch` names the batch that has paid a `duplicate` or `ambiguous` job.
+    `paid_in_batch` names the other batch whose payment or correction is the reason for `state`.
+    Runs of this batch have paid `instructed`, and the next one pays `due`. `recoverable` is what
+    the event has paid beyond what the job is owed.
     """
 
     job_id: str
@@ -172,6 +176,9 @@ class Payment:
     run_id: str | None
     payment_id: str
     paid_in_batch: str | None
+    instructed: Decimal
+    due: Decimal
+    recoverable: Decimal
 
 
 @dataclass(frozen=True, slots=True)
@@ -217,6 +224,10 @@ class ExportSummary:
     submission_state: Literal["complete", "partial", "cancelled", "aborted"]
     aborted_count: int
     unexported_count: int
+    superseded_count: int
+    recoverable_count: int
+    recoverable_total: Decimal
+    is_file_written: bool
 
 
 @dataclass(frozen=True, slots=True)
@@ -242,9 +253,8 @@ class Evidence:
     """What a bundle proves about the batch that `owner` submitted as `batch_id`.
 
     `fraud_count` counts jobs with an eliminated claim. `runs` is complete up to `height`, and
-    `unexported_payout` is the part of `total_payout` that none of them covers. A run whose
-    payment file names accounts is in `reconciled_run_ids` only if bank details were given, and
-    otherwise in `unchecked_account_run_ids`.
+    `unexported_payout` is the part of `total_payout` that none of them covers.
+    `unchecked_account_run_ids` is always empty, because unchecked accounts are an error.
     """
 
     chain_id: str

@@ -4,12 +4,12 @@ use crate::error::{Error, InvalidInputError, WaitTimeoutError};
 use crate::runtime::{Runtime, load_amount_format, run_computation};
 use gerdt_client::{
     BatchPlan, BatchRequest, Client, ClientConfig, ClientError, EventDeclaration, Signer,
+    export_payments,
 };
 use gerdt_jobs_file::{
     ColumnDeclarations, ColumnMapping, ControlTotals, JobList, JobsFileOptions, ProgramOptions,
     TableError, read_jobs_with_options,
 };
-use gerdt_payments::export_payments;
 use gerdt_sample::{build_model, choose_rates, validate_digest, validate_sample};
 use gerdt_types::{AmountFormat, BatchNumber, Genesis};
 use gerdt_vm::{DATA_PATH, Declarations, SharedData};
@@ -49,7 +49,11 @@ impl Context {
     ) -> Result<(Signer, BatchRequest, Option<Arc<SharedData>>), Error> {
         let (client, config) = (self.client.clone(), self.config.clone());
         let JobTable { rate, no_verifier, .. } = table;
-        let event = EventDeclaration::from_options(table.event.clone(), table.retry_of.clone());
+        let event = EventDeclaration::from_options(
+            table.event.clone(),
+            table.retry_of.clone(),
+            table.corrects.clone(),
+        );
         let load_inputs = move || {
             let signer = config.load_signer()?;
             let jobs = table.parse_jobs(client.get_genesis());
@@ -109,6 +113,7 @@ struct JobTable {
     rate: Option<u64>,
     event: Option<String>,
     retry_of: Option<String>,
+    corrects: Option<String>,
     data_sha256: Option<String>,
     no_data_digest: bool,
     default_payout_text: Option<String>,
@@ -321,13 +326,14 @@ impl NativeClient {
         &self,
         py: Python<'_>,
         batch_id: String,
-        job_ids: Vec<String>,
+        selection_json: &str,
         decision_json: &str,
     ) -> PyResult<String> {
         let (context, decision) = (self.context.clone(), decode_argument(decision_json)?);
+        let selection = decode_argument(selection_json)?;
         self.runtime.run_future(py, async move {
             let (signer, number) = context.prepare_write(&batch_id).await?;
-            let summary = context.client.decide_payments(&signer, number, &job_ids, decision);
+            let summary = context.client.decide_payments(&signer, number, &selection, decision);
             Ok(encode_json(&summary.await?))
         })
     }
@@ -338,33 +344,17 @@ impl NativeClient {
         batch_id: String,
         event: Option<String>,
         retry_of: Option<String>,
+        corrects: Option<String>,
         distinct_from: Vec<String>,
     ) -> PyResult<u64> {
         let context = self.context.clone();
-        let declaration = EventDeclaration::from_options(event, retry_of)
-            .ok_or_else(|| Error::new::<InvalidInputError>("expected event or retry_of"))?;
+        let declaration =
+            EventDeclaration::from_options(event, retry_of, corrects).ok_or_else(|| {
+                Error::new::<InvalidInputError>("expected event, retry_of or corrects")
+            })?;
         self.runtime.run_future(py, async move {
             let (signer, number) = context.prepare_write(&batch_id).await?;
-            Ok(context
-                .client
-                .declare_distinct_event(&signer, number, &declaration, &distinct_from)
-                .await?)
-        })
-    }
-
-    fn release_all_unverified(&self, py: Python<'_>, batch_id: String) -> PyResult<String> {
-        let context = self.context.clone();
-        self.runtime.run_future(py, async move {
-            let (signer, number) = context.prepare_write(&batch_id).await?;
-            Ok(encode_json(&context.client.release_all_unverified(&signer, number).await?))
-        })
-    }
-
-    fn release_all_duplicates(&self, py: Python<'_>, batch_id: String) -> PyResult<String> {
-        let context = self.context.clone();
-        self.runtime.run_future(py, async move {
-            let (signer, number) = context.prepare_write(&batch_id).await?;
-            Ok(encode_json(&context.client.release_all_duplicates(&signer, number).await?))
+            Ok(context.client.declare_event(&signer, number, &declaration, &distinct_from).await?)
         })
     }
 
@@ -372,7 +362,7 @@ impl NativeClient {
         let context = self.context.clone();
         self.runtime.run_future(py, async move {
             let owner = context.config.resolve_batch_owner()?;
-            Ok(context.client.export_evidence(owner, &batch_id).await?)
+            Ok(gerdt_evidence::export_evidence(&context.client, owner, &batch_id).await?)
         })
     }
 

@@ -1,7 +1,7 @@
 //! Maps the client's errors to the exception classes of `gerdt.errors`.
 
-use gerdt_client::{BatchError, ClientError, EvidenceError, TransferError, WriteError};
-use gerdt_payments::ExportError;
+use gerdt_client::{BatchError, ClientError, ExportError, PaymentError, TransferError, WriteError};
+use gerdt_evidence::EvidenceError;
 use pyo3::{PyErr, PyTypeInfo, import_exception};
 use std::fmt::Display;
 
@@ -55,14 +55,23 @@ impl From<BatchError> for Error {
         match error {
             Read(error) => error.into(),
             Write(error) => error.into(),
-            InvalidProgram(_) | InvalidBatch(_) => Self::new::<InvalidInputError>(error),
+            InvalidProgram(_)
+            | InvalidBatch(_)
+            | Payment(
+                PaymentError::FormerEventName(_)
+                | PaymentError::EmptyOriginal(_)
+                | PaymentError::ForeignJobs { .. },
+            ) => Self::new::<InvalidInputError>(error),
             UnknownProgram(_) | UnknownBatch { .. } | UnknownJob(_) => {
                 Self::new::<NotFoundError>(error)
             }
             ProgramHashMismatch { .. } => Self::new::<VerificationError>(error),
             MissingResults { .. } => Self::new::<UnavailableError>(error),
-            Incomplete { .. } | UnfinishedExport { .. } => Self::new::<NotReadyError>(error),
-            DeclarationSaved(ref cause) if matches!(**cause, AmbiguousJobs { .. }) => {
+            Incomplete { .. }
+            | Payment(PaymentError::AbortedBatch(_) | PaymentError::Contention(_)) => {
+                Self::new::<NotReadyError>(error)
+            }
+            DeclarationSaved(ref cause) if matches!(**cause, Payment(_)) => {
                 Self::new::<NotReadyError>(error)
             }
             DeclarationSaved(_)
@@ -72,12 +81,8 @@ impl From<BatchError> for Error {
             } => Self::new::<UnknownOutcomeError>(error),
             ReadAfterWrite { .. } => Self::new::<ConfigError>(error),
             Conflict { .. }
-            | EventConflict(_)
-            | UnconfirmedSeparation { .. }
             | OptionConflict { .. }
             | Withdrawn { .. }
-            | AmbiguousJobs { .. }
-            | UnsupportedEvent
             | LateClose(_)
             | ResumedLateClose { .. }
             | NoWatcher(_)
@@ -87,7 +92,7 @@ impl From<BatchError> for Error {
             | UnfundedVerifier { .. }
             | InsufficientFunds { .. }
             | FundsExhausted { .. }
-            | PaymentExported(_) => Self::new::<RefusedError>(error),
+            | Payment(_) => Self::new::<RefusedError>(error),
         }
     }
 }
@@ -131,10 +136,8 @@ impl From<ExportError> for Error {
             | RejectedPayments(_)
             | Unit(_)
             | PastDate { .. } => Self::new::<InvalidInputError>(error),
-            NoPayableJob | OnlyCopies(_) => Self::new::<NotReadyError>(error),
-            EmptyRun(_)
-            | HeldRun { .. }
-            | Unconfirmed(BatchError::Write(WriteError::Refused(_))) => {
+            NoPayableJob => Self::new::<NotReadyError>(error),
+            EmptyRun(_) | Unconfirmed(BatchError::Write(WriteError::Refused(_))) => {
                 Self::new::<RefusedError>(error)
             }
             Batch(_) | Unrecorded(_) | Unconfirmed(_) | Unwritten(_) => {

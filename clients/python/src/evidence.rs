@@ -3,8 +3,8 @@
 use crate::client::encode_json;
 use crate::error::{ConfigError, Error, InvalidInputError, VerificationError};
 use crate::runtime::{Runtime, load_amount_format};
-use gerdt_client::files::load_genesis;
-use gerdt_payments::{BankDetails, reconcile_payments};
+use gerdt_client::files::{load_bank_details, load_genesis};
+use gerdt_evidence::PaymentChecks;
 use gerdt_types::hash_program;
 use gerdt_vm::SharedData;
 use pyo3::prelude::*;
@@ -17,19 +17,26 @@ pub fn verify_evidence(
     bundle: Vec<u8>,
     genesis_path: PathBuf,
     payment_paths: Vec<PathBuf>,
-    bank_details_path: Option<PathBuf>,
+    accounts: (Option<PathBuf>, Option<String>),
     program: Option<Vec<u8>>,
     data: Option<Vec<u8>>,
 ) -> PyResult<String> {
+    let (bank_details_path, debtor) = accounts;
     let format = load_amount_format(&genesis_path).map_err(Error::new::<ConfigError>)?;
     Runtime::new(format)?.run_future(py, async move {
         let genesis = load_genesis(&genesis_path).map_err(Error::new::<ConfigError>)?;
-        let evidence = gerdt_client::verify_evidence(&bundle, &genesis)
+        let evidence = gerdt_evidence::verify_evidence(&bundle, &genesis)
             .map_err(Error::new::<VerificationError>)?;
-        let bank_details = bank_details_path.as_deref().map(BankDetails::load).transpose();
-        let bank_details = bank_details.map_err(Error::new::<InvalidInputError>)?;
-        let reconciliation = reconcile_payments(&payment_paths, &evidence, bank_details.as_ref())
-            .map_err(Error::new::<VerificationError>)?;
+        // An unreadable input is not a failed verification.
+        bank_details_path
+            .as_deref()
+            .map(load_bank_details)
+            .transpose()
+            .map_err(Error::new::<InvalidInputError>)?;
+        let checks =
+            PaymentChecks { paths: payment_paths, bank_details_path, debtor, conversion: None };
+        let reconciliation =
+            evidence.reconcile_files(&checks).map_err(Error::new::<VerificationError>)?;
         let data =
             data.map(SharedData::new).transpose().map_err(Error::new::<InvalidInputError>)?;
         let data = data.map(|data| data.get_commitment());

@@ -100,7 +100,7 @@ def test_unverified_payment_needs_an_explicit_release(client):
 def test_job_that_another_batch_has_paid_needs_an_explicit_release(client, tmp_path):
     job_ids = settle_batch(client, "first")
     client.export_payments("first", "a", tmp_path / "first")
-    assert settle_batch(client, "second", job_prefix="first") == job_ids
+    assert settle_batch(client, "second", job_prefix="first", retry_of="first") == job_ids
     run = client.export_payments("second", "a", tmp_path / "a")
     assert (run.payment_count, run.duplicate_count, run.failed_count) == (0, len(job_ids), 0)
     assert {row.paid_in_batch for row in client.fetch_payments("second") if row.payout} == {"first"}
@@ -126,12 +126,19 @@ def test_changed_job_needs_an_event(client, tmp_path):
     with pytest.raises(errors.RefusedError, match='batch "january" has paid'):
         client.export_payments("february", "a", tmp_path / "february")
     assert list_job_ids(client, "february", "ambiguous") == ["reused"]
-    with pytest.raises(errors.RefusedError, match=r'same jobs as \["january"\]'):
-        client.declare_event("february", event="february")
-    client.declare_event("february", event="february", distinct_from=["january"])
+    client.declare_event("february", event="february")
     assert list_job_ids(client, "february", "payable") == ["reused"]
-    client.declare_event("february", retry_of="january")
-    assert client.export_payments("february", "a", tmp_path / "february").duplicate_count == 1
+    with pytest.raises(errors.NotReadyError, match="another input"):
+        client.declare_event("february", retry_of="january")
+    assert client.hold_all_ambiguous("february").payment_count == 1
+    client.release_payments("february", ["reused"])
+    client.declare_event("february", corrects="january")
+    run = client.export_payments("february", "a", tmp_path / "february")
+    old, new = (client.fetch_payments(name)[0].payout for name in ["january", "february"])
+    assert (run.total, run.recoverable_total) == (max(new - old, 0), max(old - new, 0))
+    with pytest.raises(errors.RefusedError, match=r'\["january"\] would stay'):
+        client.declare_event("february", event="april")
+    client.declare_event("february", event="april", distinct_from=["january"])
 
 
 def test_complete_batch_has_no_job_to_cancel(client):

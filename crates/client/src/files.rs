@@ -93,6 +93,12 @@ pub fn write_genesis(path: &Path, genesis: &Genesis) -> Result<(), FileError> {
     fs::write(path, text + "\n").map_err(|error| FileError::new(path, error))
 }
 
+/// Reads the bank details at `path`.
+pub fn load_bank_details(path: &Path) -> Result<gerdt_payments::BankDetails, FileError> {
+    let file = fs::File::open(path).map_err(|error| FileError::new(path, error))?;
+    gerdt_payments::BankDetails::from_csv(file).map_err(|error| FileError::new(path, error))
+}
+
 /// Reads an Ed25519 key written by [`write_key`].
 pub fn read_key(path: &Path) -> Result<SecretKey, FileError> {
     read_secret(path, SECRET_PREFIX).map(SecretKey::from_seed)

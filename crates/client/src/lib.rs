@@ -11,7 +11,6 @@ mod change_log;
 mod config;
 mod credentials;
 mod error;
-mod evidence;
 pub mod files;
 mod finality;
 mod hedging;
@@ -37,14 +36,8 @@ mod write;
 pub use batch::*;
 pub use config::ClientConfig;
 pub use error::{ClientError, ReplyError};
-pub use evidence::{
-    BatchEvidence, EvidenceError, EvidenceSummary, ModelMismatch, ModelSummary, RunSummary,
-    read_bundle, verify_evidence,
-};
-pub use payment::{
-    DecisionSummary, EventDeclaration, Payment, PaymentExport, PaymentRecords, PaymentState,
-    RecordedRun, UNCONVERTED_REVISION, Withholding, format_unit_transfer_id, validate_unambiguous,
-};
+pub use gerdt_payments::{Payment, PaymentError, PaymentState};
+pub use payment::*;
 pub use read::{RangeWatch, Verified, Watch, decode_rows};
 pub use send::{Delivery, split_by_size};
 pub use start_state::{OfferHistory, StateSource};

@@ -366,14 +366,11 @@ impl PendingWrite<'_> {
                 >= min_count.min(url_count)
         });
         let refusal = candidates.max_by_key(count_copies)?;
-        let is_duplicate = match refusal {
-            Refusal::Duplicate | Refusal::AlreadyRefused { .. } => true,
-            // A concurrent submission of the same batch declares the same event.
-            Refusal::NewerDeclaration(_) => {
-                matches!(self.transaction.body.action, Action::DeclareEvent { .. })
-            }
-            _ => false,
-        };
+        // A payment action that follows another sequence number has lost a race, or met a validator that is behind.
+        let is_duplicate = matches!(
+            refusal,
+            Refusal::Duplicate | Refusal::AlreadyRefused { .. } | Refusal::Payment(_)
+        );
         // Either another transaction did the same, or this one's receipt is not certified yet.
         if is_duplicate
             && height < *self.duplicate_height.get_or_insert(height) + CERTIFICATION_BLOCKS

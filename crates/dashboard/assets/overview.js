@@ -30,6 +30,8 @@ const PAYMENT_STATES = [
   "unverified",
   "duplicate",
   "ambiguous",
+  "superseded",
+  "overpaid",
   "failed",
   "no_payout",
   "aborted",

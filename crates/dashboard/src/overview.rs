@@ -66,7 +66,7 @@ impl Overview {
             } else {
                 limit
             });
-            let value = if view.payment == PaymentState::Failed { Amount::ZERO } else { payout };
+            let value = view.payment_amount;
             overview.payments.entry(view.payment).or_default().add_job(value);
             if let (PaymentState::Exported, Some(run_id)) = (view.payment, view.payment_source) {
                 overview.runs.entry(run_id.clone()).or_default().add_job(value);
@@ -154,7 +154,7 @@ impl Overview {
                 .push(format!("{count} unverified job(s) stay unpaid until they are released."));
         }
         if let Some(Total { count, .. }) = self.payments.get(&PaymentState::Ambiguous) {
-            blockers.push(format!("{count} ambiguous job(s) need `gerdt payment declare`."));
+            blockers.push(format!("{count} ambiguous job(s) need an answer; `gerdt payment export --dry-run` asks the question."));
         }
         blockers
     }

@@ -3,20 +3,17 @@
 use crate::routes::ApiError;
 use axum::http::StatusCode;
 use gerdt_client::{
-    Client, ClientError, PaymentRecords, PaymentState, SubmissionState, Verified, WaitReason,
-    Withholding, decode_rows, is_placeholder,
+    Client, ClientError, Payment, PaymentState, SubmissionState, Verified, WaitReason, decode_rows,
+    is_placeholder,
 };
+use gerdt_payments::{EventHistory, JobFacts, has_later_correction};
 use gerdt_types::{
-    AccountId, Amount, Batch, BatchNumber, Height, Job, JobId, JobSpec, JobStatus, KeyRange, Row,
-    TableRow,
-    tables::{
-        ActiveProtocolVersion, BatchEvents, BatchNames, Batches, BlockTimes, JobSpecs, Jobs,
-        PaymentRuns, PendingPaymentRuns, Table,
-    },
+    Amount, Batch, BatchNumber, Height, Job, JobId, JobSpec, JobStatus, KeyRange, TableRow,
+    tables::{Batches, BlockTimes, JobSpecs, Jobs, Table},
 };
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque, hash_map::Entry},
+    collections::{BTreeMap, HashMap, VecDeque},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -47,6 +44,8 @@ pub struct JobView<'a> {
     pub payment: PaymentState,
     /// The run of an exported job, or the batch that has paid a duplicate.
     pub payment_source: Option<&'a String>,
+    /// The payout, or for a correction the difference that is paid, due or recoverable.
+    pub payment_amount: Amount,
 }
 
 #[derive(Clone)]
@@ -63,11 +62,9 @@ pub struct BatchSnapshot {
     pub shortages: Vec<WaitReason>,
     specs: Arc<HashMap<JobId, JobSpec>>,
     jobs: Arc<Vec<TableRow<Jobs>>>,
-    records: Arc<PaymentRecords>,
-    /// For each payable job, the other batch that has paid it.
-    paying_batches: HashMap<JobId, Option<Withholding>>,
-    /// The result of [`fetch_lookup_inputs`], from before `records` and the lookup.
-    lookup_inputs: Vec<Row>,
+    history: Option<Arc<EventHistory>>,
+    /// By job index. It is empty until the lookup has ended.
+    payments: Arc<HashMap<u32, Payment>>,
 }
 
 #[derive(Clone, Default)]
@@ -115,10 +112,19 @@ impl BatchSnapshot {
     /// Returns the submitted jobs in order, without the placeholders of a cancellation.
     pub fn iter_jobs(&self) -> impl Iterator<Item = JobView<'_>> {
         self.jobs.iter().filter_map(|(id, job)| {
-            let (payment, payment_source) = match self.paying_batches.get(id) {
-                Some(Some(withheld)) => (withheld.state, Some(&withheld.paid_in_batch)),
-                None if self.records.needs_lookup(*id, job) => (PaymentState::Unexported, None),
-                _ => self.records.derive_state(*id, job),
+            let (payment, payment_source, payment_amount) = match self.payments.get(&id.index) {
+                Some(row @ Payment { state: PaymentState::Exported, .. }) => {
+                    (row.state, row.run_id.as_ref(), row.instructed)
+                }
+                Some(row @ Payment { state: PaymentState::Payable, .. }) => {
+                    (row.state, None, row.due)
+                }
+                Some(row @ Payment { state: PaymentState::Overpaid, .. }) => {
+                    (row.state, row.paid_in_batch.as_ref(), row.recoverable)
+                }
+                Some(row) => (row.state, row.paid_in_batch.as_ref(), row.payout),
+                None if job.has_ended() => (PaymentState::Unexported, None, job.get_payout()),
+                None => (PaymentState::Unsettled, None, Amount::ZERO),
             };
             Some(JobView {
                 index: id.index,
@@ -126,6 +132,7 @@ impl BatchSnapshot {
                 job,
                 payment,
                 payment_source,
+                payment_amount,
             })
         })
     }
@@ -146,8 +153,6 @@ impl BatchSnapshot {
         let batch = batch.ok_or_else(|| {
             ApiError(StatusCode::NOT_FOUND, format!("no batch has number {number}"))
         })?;
-        let lookup_inputs = fetch_lookup_inputs(client, batch.owner).await?;
-        let records = Arc::new(client.fetch_payment_records(number).await?);
         let settled_snapshot = previous.filter(|snapshot| snapshot.is_settled());
         let jobs = match settled_snapshot {
             Some(snapshot) => snapshot.jobs.clone(),
@@ -184,23 +189,10 @@ impl BatchSnapshot {
             shortages,
             specs,
             jobs,
-            records,
-            paying_batches: HashMap::new(),
-            lookup_inputs,
+            history: previous.and_then(|snapshot| snapshot.history.clone()),
+            payments: Arc::default(),
         };
         snapshot.extend_block_times(client).await?;
-        // A lookup takes three proofs per job, so its results are reused.
-        if let Some(previous) = previous.filter(|row| row.lookup_inputs == snapshot.lookup_inputs) {
-            // A result also depends on whether a run has excluded the job, which a release changes.
-            let jobs = snapshot.jobs.iter().filter(|(id, job)| {
-                snapshot.records.needs_lookup(*id, job)
-                    && snapshot.records.derive_state(*id, job)
-                        == previous.records.derive_state(*id, job)
-            });
-            snapshot.paying_batches = jobs
-                .filter_map(|(id, _)| Some((*id, previous.paying_batches.get(id)?.clone())))
-                .collect();
-        }
         Ok(snapshot)
     }
 
@@ -217,18 +209,34 @@ impl BatchSnapshot {
         Ok(())
     }
 
-    /// Completes `paying_batches`.
-    async fn find_duplicates(mut self, client: &Client) -> Result<Self, ClientError> {
-        let mut new_jobs = Vec::new();
-        for (id, job) in self.jobs.iter().filter(|(id, job)| self.records.needs_lookup(*id, job)) {
-            if let Entry::Vacant(entry) = self.paying_batches.entry(*id) {
-                entry.insert(None);
-                new_jobs.extend(self.specs.get(id).map(|spec| (*id, spec, job)));
+    /// Fills `payments`. A lookup takes two proofs per job, so its result is reused while it is valid.
+    async fn find_payments(
+        mut self,
+        client: &Client,
+        number: BatchNumber,
+    ) -> Result<Self, ClientError> {
+        let jobs = self
+            .jobs
+            .iter()
+            .filter_map(|(id, job)| Some(JobFacts::new(id.index, self.specs.get(id)?, Some(job))));
+        let (jobs, owner) = (Vec::from_iter(jobs), self.batch.owner);
+        let sequence = client.fetch_payment_sequence(owner).await?;
+        // The jobs of a later correction change without a sequence number.
+        let previous = self.history.take().filter(|history| {
+            (history.sequence, history.get_batch().jobs.len()) == (sequence, jobs.len())
+                && !has_later_correction(&history.batches, number)
+        });
+        let history = match previous.map(Arc::unwrap_or_clone) {
+            Some(mut history) => {
+                let batch = history.get_batch_mut();
+                (batch.jobs, batch.is_aborted) = (jobs, self.batch.is_aborted());
+                history
             }
-        }
-        let lookup = self.records.create_lookup(self.batch.owner, new_jobs.into_iter());
-        let withheld = client.find_withheld_payments(lookup).await?;
-        self.paying_batches.extend(withheld.into_iter().map(|(id, reason)| (id, Some(reason))));
+            None => client.fetch_history_of_jobs(owner, number, jobs).await?,
+        };
+        let indexes = history.get_batch().jobs.iter().map(|job| job.index);
+        self.payments = Arc::new(indexes.zip(history.list_payments()).collect());
+        self.history = Some(Arc::new(history));
         Ok(self)
     }
 }
@@ -246,20 +254,6 @@ async fn fetch_first_attempt(
     Ok(time_ms.map(|time_ms| (batch.spec.name, time_ms)))
 }
 
-/// Returns the runs and declarations of `owner`, and the protocol version. Nothing else changes
-/// its paid jobs.
-async fn fetch_lookup_inputs(client: &Client, owner: AccountId) -> Result<Vec<Row>, ClientError> {
-    let mut ranges = vec![ActiveProtocolVersion::get_prefix_range(&())];
-    for (_, number) in client.scan_rows::<BatchNames>(&owner).await?.value {
-        ranges.extend([
-            PendingPaymentRuns::get_prefix_range(&number),
-            PaymentRuns::get_prefix_range(&number),
-            BatchEvents::get_prefix_range(&number),
-        ]);
-    }
-    Ok(client.read_ranges(ranges).await?.value.concat())
-}
-
 impl SnapshotSlot {
     async fn refresh_snapshot(
         self,
@@ -274,7 +268,7 @@ impl SnapshotSlot {
         let task = tokio::spawn(async move {
             let previous = slot.as_ref().map(|(_, snapshot)| &**snapshot);
             let snapshot = BatchSnapshot::fetch(&client, number, previous).await?;
-            let mut lookup = std::pin::pin!(snapshot.clone().find_duplicates(&client));
+            let mut lookup = std::pin::pin!(snapshot.clone().find_payments(&client, number));
             let result = match timeout(MAX_LOOKUP_WAIT, &mut lookup).await {
                 Ok(result) => result,
                 Err(_) => {

@@ -4,7 +4,6 @@
 //! with the rows and bytes that every applied transaction touches (journal/transaction-costs.md).
 
 use crate::ledger::{Ledger, Result};
-use crate::payments::MAX_RETRY_COUNT;
 use crate::settlement::IMMEDIATE_CLAIM_COUNT;
 use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_SERVED_OWNER_COUNT};
 use gerdt_types::storage::list_group_members;
@@ -35,8 +34,8 @@ const CLOSED_CLAIM_US: u64 = 20;
 const CERTIFICATE_US: u64 = 370;
 /// Marking one encoding as stored or overdue, and paying its fee.
 const ENCODING_US: u64 = 40;
-/// Changing one batch's event, and queuing the check of its runs.
-const DECLARED_BATCH_US: u64 = 18;
+/// Writing one row of `PaidKeys`. It also bounds the paths of the state tree that a block keeps in memory.
+const PAID_KEY_US: u64 = 16;
 /// Moving an executor in the ranking of one owner that it lists.
 const LISTED_OWNER_US: u64 = 4;
 /// The same for the most owners.
@@ -52,11 +51,9 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
     let action_us = match &transaction.body.action {
         Action::Transfer { .. } | Action::ActivateProtocol { .. } => 13,
         Action::NamedTransfer { .. } | Action::AuthorizeSubmitter { .. } => 20,
-        Action::RecordObservedRun { .. } | Action::RecordPaymentRun { .. } => 30,
-        // Earlier declarations of the same block can give the batch its retries.
-        Action::DeclareEvent { .. } => DECLARED_BATCH_US * (MAX_RETRY_COUNT + 1) as u64,
-        Action::DeclareLateEvent { separation, .. } => {
-            DECLARED_BATCH_US * (MAX_RETRY_COUNT + 1 + separation.remaining_batches.len()) as u64
+        Action::Payment(action) => {
+            40 + PAID_KEY_US
+                * action.change.get_chunk().map_or(0, |chunk| chunk.new_keys.len() as u64)
         }
         Action::AuthorizeWorker { .. } => 30 + MAX_WORKER_US,
         Action::CreateBatch(_)
@@ -79,7 +76,6 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
             30 + elf_bytes / BYTES_PER_US + PROGRAM_PAGE_US * Program::get_max_page_count(elf_bytes)
         }
         Action::AddJobs { jobs, .. } => 40 + 12 * jobs.len() as u64,
-        Action::ControlPayments { job_indexes, .. } => 15 + 9 * job_indexes.len() as u64,
         Action::ReleaseSlots { jobs } | Action::ReturnLeases { jobs, .. } => {
             10 + MAX_WORKER_US + 2 * jobs.len() as u64
         }

@@ -132,7 +132,6 @@ impl<'a> BlockExecutor<'a> {
         ledger.expire_data_uploads()?;
         ledger.expire_program_uploads()?;
         ledger.prune_receipts()?;
-        ledger.continue_run_checks()?;
         ledger.collect_debts()?;
         ledger.record_block_time(header);
 
@@ -204,20 +203,7 @@ impl Ledger<'_> {
             Action::AddJobs { batch, first_index, ref jobs } => {
                 self.plan_jobs(account, batch, first_index, jobs)
             }
-            Action::RecordPaymentRun { batch, ref name, timestamp_s } => {
-                self.plan_payment_run(account, batch, name, timestamp_s, None)
-            }
-            Action::RecordObservedRun { batch, ref name, timestamp_s, observed_height } => {
-                self.plan_payment_run(account, batch, name, timestamp_s, Some(observed_height))
-            }
-            Action::DeclareEvent { batch, ref event, observed_height } => {
-                self.plan_event_declaration(account, batch, event, observed_height, None)
-            }
-            Action::DeclareLateEvent { batch, ref event, observed_height, ref separation } => self
-                .plan_event_declaration(account, batch, event, observed_height, Some(separation)),
-            Action::ControlPayments { batch, ref job_indexes, decision, observed_height } => {
-                self.plan_payment_control(account, batch, job_indexes, decision, observed_height)
-            }
+            Action::Payment(ref action) => self.plan_payment_action(account, action),
             Action::ReleaseSlots { ref jobs } => {
                 self.plan_lease_update(body.signer, jobs, LeaseUpdate::Release)
             }

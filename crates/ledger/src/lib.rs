@@ -44,7 +44,6 @@ mod result_runs;
 mod results;
 mod review;
 mod rules;
-mod run_checks;
 mod scheduler;
 mod schema;
 mod settlement;

@@ -60,20 +60,6 @@ define_tables! {
     Timers = 150: (TimerGroup, PageIndex) => JobBitmap;
     /// The height at which each incomplete program is deleted.
     UploadTimers = 160: (Height, Hash, AccountId) => ();
-    RunCheckQueues = 162: () => crate::run_checks::RunCheckQueue;
-    /// The paid jobs that a newer batch has displaced from their `unnamed` row of
-    /// `PaidJobs`. The last part of the key is the complement of the batch, so the newest is first.
-    DisplacedPaidJobs = 163: ((AccountId, gerdt_types::JobFingerprint), u32) => JobId;
-    /// By original, the batches whose latest declaration is `RetryOf`.
-    BatchRetries = 164: (BatchNumber, BatchNumber) => ();
-    /// The event that the batch of a row of `RunChecks` had when the check was queued.
-    RunCheckEvents = 165: (AccountId, u64) => crate::run_checks::CheckedEvent;
-    /// The height at which a declaration of each batch, or of its original, last changed its event.
-    EventChangeHeights = 166: BatchNumber => Height;
-    /// The height of the latest release that kept its job's payable height.
-    RedundantReleaseHeights = 167: JobId => Height;
-    /// By owner and hash of an event, the height and batch of the latest declaration that joined it.
-    EventJoins = 169: (AccountId, Hash) => (Height, BatchNumber);
 }
 
 define_tables! {
@@ -102,6 +88,4 @@ define_tables! {
     /// By operator key, what each rule or issuance approval approves (V6).
     RuleProposals = 230: gerdt_types::PublicKey => gerdt_types::RuleChange;
     IssuanceProposals = 231: gerdt_types::PublicKey => gerdt_types::Issuance;
-    /// The height of the latest release that allowed a duplicate and kept the job's payable height.
-    DuplicateReleaseHeights = 232: JobId => Height;
 }

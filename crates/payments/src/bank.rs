@@ -4,12 +4,11 @@ use crate::{
     Iban,
     scheme::{MAX_NAME_LENGTH, convert_text},
 };
-use gerdt_client::files::FileError;
 use gerdt_jobs_file::{
     ColumnDeclarations, Schema, TableError, TableRow, parse_name, read_table, validate_value,
 };
 use gerdt_types::{is_unprintable, limits::MAX_NAME_BYTES, normalize_id, validate_csv_name};
-use std::{collections::HashMap, fs::File, io::Read, path::Path};
+use std::{collections::HashMap, io::Read};
 
 const SCHEMA: Schema = Schema {
     required: &["beneficiary", "name", "iban"],
@@ -87,12 +86,6 @@ pub struct BankDetails(pub(crate) HashMap<String, BankAccount>);
 pub struct MissingAccount(pub String);
 
 impl BankDetails {
-    /// Reads the CSV, `.xlsx` or Parquet file at `path`.
-    pub fn load(path: &Path) -> Result<Self, FileError> {
-        let result = File::open(path).map_err(TableError::from).and_then(Self::from_csv);
-        result.map_err(|error| FileError::new(path, error))
-    }
-
     /// Reads the columns `beneficiary,name,iban` and optionally `bic` and an address.
     pub fn from_csv(input: impl Read) -> Result<Self, TableError> {
         let mut accounts = HashMap::new();

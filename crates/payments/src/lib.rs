@@ -1,22 +1,36 @@
-//! Bank details, payment files and their reconciliation.
+//! What a batch's jobs are owed, and the files that pay it. It does no I/O: callers pass proven rows.
+//!
+//! `docs/guides/payments.md` has the rules, and `journal/payment-log.md` their reasons.
 
+mod accounts;
 mod bank;
-mod export;
+mod error;
+mod event;
+mod file;
+mod history;
 mod iban;
-mod output;
+mod job;
 mod pain001;
-mod payments;
 mod reconciliation;
+mod run;
 mod scheme;
+mod states;
 mod unit;
-mod unit_record;
 mod validation;
 
 pub use bank::{Address, BankAccount, BankDetails, MissingAccount};
-pub use export::{ExportError, ExportRequest, ExportSummary, PaymentFormat, export_payments};
+pub use error::{PaymentError, Question};
+pub use event::{
+    EventBatches, has_event_name, has_later_correction, list_lineage, validate_move,
+    validate_repeated_ids,
+};
+pub use file::{Notice, PaymentFile, PaymentFormat};
+pub use history::{BatchHistory, EventHistory, RecordedRun};
 pub use iban::{Iban, IbanError};
-pub use payments::{Notice, PaymentFile};
-pub use reconciliation::{Reconciliation, reconcile_converted_payments, reconcile_payments};
-pub use scheme::SchemeViolation;
-pub use unit::{PayoutUnit, UnitConversion, UnitError};
+pub use job::{JobFacts, JobOutcome, get_uncapped_payout};
+pub use reconciliation::{Mismatch, ProvenRun, Reconciler, RunOrigin};
+pub use run::{PaymentExport, derive_message_id, derive_payment_id};
+pub use scheme::{SchemeViolation, validate_party};
+pub use states::{Payment, PaymentState, validate_unambiguous};
+pub use unit::{UnitConversion, UnitError};
 pub use validation::RejectedPayments;

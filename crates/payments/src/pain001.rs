@@ -1,10 +1,9 @@
 //! ISO 20022 customer credit transfer initiation (pain.001.001.09).
 
 use crate::{
-    BankAccount, Notice, PaymentFile,
+    BankAccount, Notice, Payment, PaymentFile,
     scheme::{MAX_REMITTANCE_LENGTH, convert_text},
 };
-use gerdt_client::Payment;
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use quick_xml::{
     Writer,
@@ -46,7 +45,7 @@ impl Document<'_> {
             )));
         }
         let created_at =
-            Timestamp::from_second(export.run.timestamp_s as i64).map_err(io::Error::other)?;
+            Timestamp::from_second(export.timestamp_s as i64).map_err(io::Error::other)?;
         let execution_date = execution_date.unwrap_or(TimeZone::UTC.to_datetime(created_at).date());
         let mut xml = Writer::new_with_indent(output, ' ', 1);
         xml.write_event(Event::Decl(BytesDecl::new("1.0", Some("UTF-8"), None)))?;

@@ -4,33 +4,26 @@
 //! from the evidence, with only its accounts and execution date taken from the file, and must then
 //! be equal line by line.
 
-use crate::unit::{PayoutUnit, UnitError, validate_run_unit};
 use crate::{
-    Address, BankAccount, BankDetails, IbanError, Notice, PaymentFile, PaymentFormat,
+    Address, BankAccount, BankDetails, IbanError, Notice, Payment, PaymentExport, PaymentFile,
+    PaymentFormat,
+    accounts::{hash_creditors, hash_parties},
     bank::parse_account,
+    file::{CSV_COLUMNS, NOTICE_COLUMN},
     pain001::{Document, Profile},
-    payments::{CSV_COLUMNS, NOTICE_COLUMN},
-};
-use gerdt_client::{
-    BatchEvidence, Payment,
-    files::{FileError, read_text},
 };
 use gerdt_jobs_file::{Schema, TableError, read_table};
+use gerdt_types::{AccountDigests, Hash, normalize_id};
 use jiff::civil::Date;
 use quick_xml::{Reader, escape::unescape, events::Event};
-use serde::Serialize;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     io, iter,
-    path::PathBuf,
 };
-
-/// Far above what an export writes for a payment, or for a file's header.
-const MAX_BYTES_PER_PAYMENT: u64 = 16 << 10;
 
 /// A payment file is not exactly one recorded run.
 #[derive(Debug, thiserror::Error)]
-enum Mismatch {
+pub enum Mismatch {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error(transparent)]
@@ -53,126 +46,190 @@ enum Mismatch {
     MissingPayment { job_id: String, run_id: String },
     #[error("the account of job {job_id:?} differs from {reference}")]
     OtherAccount { job_id: String, reference: &'static str },
-    #[error("the paying account is not in the bank details")]
-    UnknownDebtor,
+    #[error("the paying account is not the row of the bank details that --debtor names")]
+    OtherDebtor,
+    #[error("the file has other accounts than those with which run {0:?} was first written")]
+    ChangedAccounts(String),
+    #[error(
+        "the bundle records no such accounts for run {0:?}; export it again after the run's file"
+    )]
+    UnrecordedAccounts(String),
+    #[error(
+        "run {run_id:?} is of an earlier release, which recorded no accounts; pass {option} (Python: \
+         bank_details_path, debtor) to check them"
+    )]
+    UncheckedAccounts { run_id: String, option: &'static str },
     #[error("line {line} is {actual:?}, expected {expected:?}")]
     Line { line: usize, actual: String, expected: String },
     #[error("the file has no payment, but every remaining run has one")]
     Empty,
     #[error("run {0:?} is in two files")]
     RepeatedRun(String),
-    #[error(transparent)]
-    Unit(#[from] UnitError),
 }
 
-/// The runs whose payment files agree with the evidence.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Reconciliation {
-    /// The file names no account, or only those of the bank details.
+/// A run that a bundle proves.
+#[derive(Clone, Debug)]
+pub struct ProvenRun {
+    pub export: PaymentExport,
+    pub origin: RunOrigin,
+}
+
+/// What the ledger knows about a run's file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RunOrigin {
+    Log(AccountDigests),
+    /// Releases 0.4.0 and 0.5.0 recorded no accounts.
+    Version4,
+    /// Release 0.3.0 also wrote no notice, and did not follow the payment scheme.
+    Version3,
+}
+
+/// Checks that each file holds every payment of a different run once, and nothing else.
+///
+/// A file's accounts must be those that its run has recorded, and those of `bank_details` and
+/// `debtor`. It fails if neither covers an account.
+pub struct Reconciler<'a> {
+    pub runs: &'a [ProvenRun],
+    pub is_test_network: bool,
+    pub bank_details: Option<&'a BankDetails>,
+    pub debtor: Option<&'a BankAccount>,
     pub reconciled_run_ids: BTreeSet<String>,
-    /// The file names accounts, and there were no bank details to check them against.
-    pub unchecked_account_run_ids: BTreeSet<String>,
 }
 
-/// Checks that each file holds every payment of a different run once and nothing else.
-/// Accounts are not on the ledger: they must equal `bank_details`, or without those
-/// be the same for all of a beneficiary's payments in one file.
-pub fn reconcile_payments(
-    paths: &[PathBuf],
-    evidence: &BatchEvidence,
-    bank_details: Option<&BankDetails>,
-) -> Result<Reconciliation, FileError> {
-    reconcile_converted_payments(paths, evidence, bank_details, None)
-}
-
-/// Like [`reconcile_payments`], for `evidence` converted by `unit`, which each file's run must record.
-pub fn reconcile_converted_payments(
-    paths: &[PathBuf],
-    evidence: &BatchEvidence,
-    bank_details: Option<&BankDetails>,
-    unit: Option<PayoutUnit>,
-) -> Result<Reconciliation, FileError> {
-    let (mut run_ids, mut reconciliation) = (BTreeSet::new(), Reconciliation::default());
-    let mut runs = Vec::from_iter(&evidence.summary.runs);
-    // An empty file names no run, so those with `unit` come first.
-    runs.sort_by_key(|run| validate_run_unit(evidence, &run.run_id, unit).is_err());
-    let mut empty_runs = runs.into_iter().filter(|run| run.payment_count == 0);
-    let max_bytes = (evidence.payments.len() as u64 + 1) * MAX_BYTES_PER_PAYMENT;
-    let mut reconcile_file = |text: &str| {
+impl<'a> Reconciler<'a> {
+    /// Returns the run whose file is `text`.
+    pub fn reconcile_file(&mut self, text: &str) -> Result<&'a ProvenRun, Mismatch> {
         let text = text.strip_prefix('\u{feff}').unwrap_or(text);
-        let matcher = &mut RunMatcher::new(evidence, bank_details);
-        let header = text.lines().next().map(|line| line.trim_end_matches(",notice"));
-        let run_id = match header {
+        let run = match text.lines().next().map(|line| line.trim_end_matches(",notice")) {
             _ if Notice::find_in_file(text) == Some(Notice::Preview) => Err(Mismatch::Preview)?,
-            Some(line) if line.starts_with("<?xml") => reconcile_pain001(text, matcher)?,
-            Some(line) if line.split(',').eq(CSV_COLUMNS) => {
-                let run_id = match match_csv_rows(text, matcher) {
-                    Err(Mismatch::Empty) => {
-                        empty_runs.next().ok_or(Mismatch::Empty)?.run_id.clone()
-                    }
-                    result => result?,
-                };
-                compare_csv(text, matcher, &run_id)?;
-                run_id
-            }
+            Some(line) if line.starts_with("<?xml") => self.reconcile_pain001(text)?,
+            Some(line) if line.split(',').eq(CSV_COLUMNS) => self.reconcile_csv(text)?,
             _ => return Err(Mismatch::UnknownFormat),
         };
-        validate_run_unit(evidence, &run_id, unit)?;
-        match bank_details.is_none() && matcher.has_account {
-            true => reconciliation.unchecked_account_run_ids.insert(run_id.clone()),
-            false => reconciliation.reconciled_run_ids.insert(run_id.clone()),
-        };
-        run_ids.replace(run_id).map_or(Ok(()), |run_id| Err(Mismatch::RepeatedRun(run_id)))
-    };
-    for path in paths {
-        reconcile_file(&read_text(path, max_bytes)?)
-            .map_err(|mismatch| FileError::new(path, mismatch))?;
+        match self.reconciled_run_ids.replace(run.export.run_id.clone()) {
+            Some(run_id) => Err(Mismatch::RepeatedRun(run_id)),
+            None => Ok(run),
+        }
     }
-    Ok(reconciliation)
+
+    fn reconcile_csv(&self, text: &str) -> Result<&'a ProvenRun, Mismatch> {
+        let mut matcher = RunMatcher::new(self, Profile::Schema);
+        match_csv_rows(text, &mut matcher)?;
+        // An empty file names no run.
+        let is_unused = |run: &&ProvenRun| {
+            run.export.payments.is_empty() && !self.reconciled_run_ids.contains(&run.export.run_id)
+        };
+        let run = matcher.find_complete_run()?.or(self.runs.iter().find(is_unused));
+        let (run, accounts) = (run.ok_or(Mismatch::Empty)?, matcher.take_accounts());
+        let bank_details = Some(&accounts).filter(|accounts| !accounts.0.is_empty());
+        let (export, notice) = (&run.export, self.get_expected_notice(text, run));
+        let file = PaymentFile { export, bank_details, debtor: None, execution_date: None, notice };
+        compare_lines(text, &String::from_utf8_lossy(&file.render_bytes(PaymentFormat::Csv)?))?;
+        if bank_details.is_some() {
+            let digest = hash_creditors(list_creditors(run, &accounts));
+            self.validate_accounts(run, digest, |recorded| recorded.creditors)?;
+        }
+        Ok(run)
+    }
+
+    fn reconcile_pain001(&self, text: &str) -> Result<&'a ProvenRun, Mismatch> {
+        let LocalFields { execution_date, debtor, creditors } = parse_local_fields(text)?;
+        let profile = if text.contains("<ChrgBr>") { Profile::Scheme } else { Profile::Schema };
+        let mut matcher = RunMatcher::new(self, profile);
+        for (payment_id, creditor) in creditors {
+            matcher.match_payment(&payment_id, creditor.into_account()?)?;
+        }
+        let run = matcher.find_complete_run()?.ok_or(Mismatch::Empty)?;
+        let profile = if run.origin == RunOrigin::Version3 { profile } else { Profile::Scheme };
+        let (accounts, debtor) = (matcher.take_accounts(), debtor.into_account()?);
+        let (bank_details, debtor) = (debtor.is_some().then_some(&accounts), debtor.as_ref());
+        let (mut expected, notice) = (Vec::new(), self.get_expected_notice(text, run));
+        let file =
+            PaymentFile { export: &run.export, bank_details, debtor, execution_date, notice };
+        Document { file: &file, profile }.write_xml(&mut expected)?;
+        compare_lines(text, &String::from_utf8_lossy(&expected))?;
+        let is_logged = matches!(run.origin, RunOrigin::Log(_));
+        if debtor.is_some() || is_logged {
+            let digest =
+                hash_parties(debtor.into_iter().chain(list_creditors(run, &accounts)).cloned());
+            self.validate_accounts(run, digest, |recorded| recorded.parties)?;
+        }
+        match self.debtor.map(|account| profile.convert_account(account)) {
+            Some(expected) if debtor != Some(&expected) => Err(Mismatch::OtherDebtor),
+            None if debtor.is_some() && !is_logged => Err(Mismatch::UncheckedAccounts {
+                run_id: run.export.run_id.clone(),
+                option: "--debtor",
+            }),
+            _ => Ok(run),
+        }
+    }
+
+    /// Checks the `digest` of a file's accounts. [`RunMatcher`] has compared them with the bank details.
+    fn validate_accounts(
+        &self,
+        run: &ProvenRun,
+        digest: Hash,
+        select_digest: fn(AccountDigests) -> Option<Hash>,
+    ) -> Result<(), Mismatch> {
+        let run_id = run.export.run_id.clone();
+        match run.origin {
+            RunOrigin::Log(accounts) => match select_digest(accounts) {
+                Some(recorded) if recorded == digest => Ok(()),
+                Some(_) => Err(Mismatch::ChangedAccounts(run_id)),
+                None => Err(Mismatch::UnrecordedAccounts(run_id)),
+            },
+            _ if self.bank_details.is_some() => Ok(()),
+            _ => Err(Mismatch::UncheckedAccounts { run_id, option: "--bank-details" }),
+        }
+    }
+
+    /// Returns the notice that the file `text` of `run` must have.
+    fn get_expected_notice(&self, text: &str, run: &ProvenRun) -> Option<Notice> {
+        let has_notice = Notice::find_in_file(text).is_some()
+            || text.lines().next().is_some_and(|line| line.ends_with(NOTICE_COLUMN));
+        (self.is_test_network && (has_notice || run.origin != RunOrigin::Version3))
+            .then_some(Notice::TestNetwork)
+    }
+}
+
+fn list_creditors<'a>(
+    run: &'a ProvenRun,
+    accounts: &'a BankDetails,
+) -> impl Iterator<Item = &'a BankAccount> {
+    run.export.payments.iter().filter_map(|payment| accounts.get_account(&payment.beneficiary).ok())
 }
 
 /// Matches the payments of one file to those of one run.
 struct RunMatcher<'a> {
-    evidence: &'a BatchEvidence,
-    /// Exported payments and their runs, by `payment_id`.
-    unmatched: BTreeMap<&'a str, (&'a Payment, &'a String)>,
-    run_id: Option<&'a String>,
+    /// By `payment_id`.
+    unmatched: BTreeMap<&'a str, (&'a Payment, &'a ProvenRun)>,
+    run: Option<&'a ProvenRun>,
     bank_details: Option<&'a BankDetails>,
     /// Decides the form of an account in the file.
     profile: Profile,
     /// The account of each beneficiary's first payment in the file.
     accounts: HashMap<&'a str, Option<BankAccount>>,
-    has_account: bool,
 }
 
 impl<'a> RunMatcher<'a> {
-    fn new(evidence: &'a BatchEvidence, bank_details: Option<&'a BankDetails>) -> Self {
-        let unmatched = (evidence.payments.iter())
-            .filter_map(|payment| Some((&*payment.payment_id, (payment, payment.run_id.as_ref()?))))
-            .collect();
-        Self {
-            evidence,
-            unmatched,
-            run_id: None,
-            bank_details,
-            profile: Profile::Schema,
-            accounts: HashMap::new(),
-            has_account: false,
-        }
+    fn new(&Reconciler { runs, bank_details, .. }: &Reconciler<'a>, profile: Profile) -> Self {
+        let payments =
+            runs.iter().flat_map(|run| run.export.payments.iter().map(move |row| (row, run)));
+        let unmatched = payments.map(|row| (&*row.0.payment_id, row)).collect();
+        Self { unmatched, run: None, bank_details, profile, accounts: HashMap::new() }
     }
 
     fn match_payment(
         &mut self,
         payment_id: &str,
         account: Option<BankAccount>,
-    ) -> Result<(&'a Payment, &'a String), Mismatch> {
-        let (payment, run_id) = (self.unmatched.remove(payment_id))
+    ) -> Result<(&'a Payment, &'a PaymentExport), Mismatch> {
+        let (payment, run) = (self.unmatched.remove(payment_id))
             .ok_or_else(|| Mismatch::UnknownPayment(format!("{payment_id:.60}")))?;
-        let job_id = payment.job_id.clone();
-        if *self.run_id.get_or_insert(run_id) != run_id {
+        let (job_id, run_id) = (payment.job_id.clone(), &run.export.run_id);
+        if self.run.get_or_insert(run).export.run_id != *run_id {
             return Err(Mismatch::OtherRun { job_id, run_id: run_id.clone() });
         }
-        self.has_account |= account.is_some();
         let first = self.accounts.entry(&payment.beneficiary).or_insert_with(|| account.clone());
         let (expected, reference) = match self.bank_details {
             Some(details) => {
@@ -184,52 +241,30 @@ impl<'a> RunMatcher<'a> {
         if expected != Ok(account) {
             return Err(Mismatch::OtherAccount { job_id, reference });
         }
-        Ok((payment, run_id))
-    }
-
-    fn match_debtor(&mut self, account: &BankAccount) -> Result<(), Mismatch> {
-        self.has_account = true;
-        let is_known = |details: &BankDetails| {
-            details.0.values().any(|row| self.profile.convert_account(row) == *account)
-        };
-        self.bank_details.is_none_or(is_known).then_some(()).ok_or(Mismatch::UnknownDebtor)
+        Ok((payment, &run.export))
     }
 
     /// Returns the accounts of the matched payments.
     fn take_accounts(&mut self) -> BankDetails {
         let accounts = (self.accounts.drain())
-            .filter_map(|(beneficiary, account)| Some((beneficiary.to_owned(), account?)));
+            .filter_map(|(beneficiary, account)| Some((normalize_id(beneficiary), account?)));
         BankDetails(accounts.collect())
     }
 
-    /// Returns whether release 0.3.0 can have written the file of the run.
-    fn is_version_3_run(&self, run_id: &str) -> bool {
-        let BatchEvidence { runs, version_3_run_count, .. } = self.evidence;
-        runs[..*version_3_run_count].iter().any(|(_, run)| run.name == run_id)
-    }
-
-    /// Returns the notice that the file `text` of a run must have. Release 0.3.0 wrote none.
-    fn get_expected_notice(&self, text: &str, run_id: &str) -> Option<Notice> {
-        let has_notice = Notice::find_in_file(text).is_some()
-            || text.lines().next().is_some_and(|line| line.ends_with(NOTICE_COLUMN));
-        (self.evidence.is_test_network && (has_notice || !self.is_version_3_run(run_id)))
-            .then_some(Notice::TestNetwork)
-    }
-
-    /// Returns the run's id if all of its payments are matched.
-    fn validate_complete(&self) -> Result<String, Mismatch> {
-        let run_id = self.run_id.ok_or(Mismatch::Empty)?.clone();
-        match self.unmatched.values().find(|(_, id)| **id == run_id) {
-            Some((payment, _)) => {
-                Err(Mismatch::MissingPayment { job_id: payment.job_id.clone(), run_id })
-            }
-            None => Ok(run_id),
+    /// Returns the run of the matched payments, and fails if it has others.
+    fn find_complete_run(&self) -> Result<Option<&'a ProvenRun>, Mismatch> {
+        let Some(run) = self.run else { return Ok(None) };
+        match run.export.payments.iter().find(|row| self.unmatched.contains_key(&*row.payment_id)) {
+            Some(Payment { job_id, .. }) => Err(Mismatch::MissingPayment {
+                job_id: job_id.clone(),
+                run_id: run.export.run_id.clone(),
+            }),
+            None => Ok(Some(run)),
         }
     }
 }
 
-fn match_csv_rows(text: &str, matcher: &mut RunMatcher) -> Result<String, Mismatch> {
-    let currency = &matcher.evidence.summary.currency;
+fn match_csv_rows(text: &str, matcher: &mut RunMatcher) -> Result<(), Mismatch> {
     let schema = Schema {
         required: &CSV_COLUMNS,
         optional: &[],
@@ -240,14 +275,14 @@ fn match_csv_rows(text: &str, matcher: &mut RunMatcher) -> Result<String, Mismat
         let has_account = row.parse_optional("iban", str::parse::<String>)?.is_some();
         let account = has_account.then(|| parse_account(row)).transpose()?;
         let payment_id: String = row.parse_required("payment_id", str::parse)?;
-        let (payment, run_id) = (matcher.match_payment(&payment_id, account))
+        let (payment, export) = (matcher.match_payment(&payment_id, account))
             .map_err(|mismatch| row.create_row_error(mismatch))?;
         for (column, expected) in [
             ("job_id", &payment.job_id),
             ("beneficiary", &payment.beneficiary),
             ("payout", &payment.payout.to_string()),
-            ("currency", currency),
-            ("run_id", run_id),
+            ("currency", &export.currency),
+            ("run_id", &export.run_id),
         ] {
             row.parse_required(column, |text| {
                 (text == expected).then_some(()).ok_or_else(|| format!("expected {expected:?}"))
@@ -255,39 +290,7 @@ fn match_csv_rows(text: &str, matcher: &mut RunMatcher) -> Result<String, Mismat
         }
         Ok(())
     })?;
-    matcher.validate_complete()
-}
-
-fn compare_csv(text: &str, matcher: &mut RunMatcher, run_id: &str) -> Result<(), Mismatch> {
-    let export = &matcher.evidence.create_export(run_id).expect("the evidence has this run");
-    let (accounts, notice) = (matcher.take_accounts(), matcher.get_expected_notice(text, run_id));
-    let bank_details = matcher.has_account.then_some(&accounts);
-    let file = PaymentFile { export, bank_details, debtor: None, execution_date: None, notice };
-    compare_lines(text, &String::from_utf8_lossy(&file.render_bytes(PaymentFormat::Csv)?))
-}
-
-fn reconcile_pain001(text: &str, matcher: &mut RunMatcher) -> Result<String, Mismatch> {
-    let LocalFields { execution_date, debtor, creditors } = parse_local_fields(text)?;
-    if text.contains("<ChrgBr>") {
-        matcher.profile = Profile::Scheme;
-    }
-    for (payment_id, creditor) in creditors {
-        matcher.match_payment(&payment_id, creditor.into_account()?)?;
-    }
-    let run_id = matcher.validate_complete()?;
-    if !matcher.is_version_3_run(&run_id) {
-        matcher.profile = Profile::Scheme;
-    }
-    let export = matcher.evidence.create_export(&run_id).expect("a payment names this run");
-    let (bank_details, debtor) = (matcher.take_accounts(), debtor.into_account()?);
-    debtor.iter().try_for_each(|account| matcher.match_debtor(account))?;
-    let (bank_details, debtor) = (debtor.is_some().then_some(&bank_details), debtor.as_ref());
-    let mut expected = Vec::new();
-    let notice = matcher.get_expected_notice(text, &run_id);
-    let file = PaymentFile { export: &export, bank_details, debtor, execution_date, notice };
-    Document { file: &file, profile: matcher.profile }.write_xml(&mut expected)?;
-    compare_lines(text, &String::from_utf8_lossy(&expected))?;
-    Ok(run_id)
+    Ok(())
 }
 
 fn compare_lines(actual: &str, expected: &str) -> Result<(), Mismatch> {

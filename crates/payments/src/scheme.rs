@@ -47,7 +47,7 @@ fn is_in_sepa(account: &BankAccount) -> bool {
 }
 
 /// Checks the fields of a debtor's or creditor's account.
-pub(crate) fn validate_party(account: &BankAccount) -> Result<(), SchemeViolation> {
+pub fn validate_party(account: &BankAccount) -> Result<(), SchemeViolation> {
     // The guidelines convert Latin, Greek and Cyrillic. Other scripts have no reliable reading.
     let is_convertible = |character| matches!(character, ' '..='\u{52f}' | '\u{1e00}'..='\u{218f}');
     let address_fields = account.address.iter().flat_map(|address| address.list_fields());

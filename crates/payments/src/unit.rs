@@ -1,33 +1,11 @@
-//! The amounts of a chain from before protocol version 4 whose currency does not have two decimals.
+//! The amounts of a chain of release 0.3.0 whose currency does not have two decimals.
 //!
 //! Such a chain prints a program's payout as hundredths. Only the operator knows what it counts.
 
-use gerdt_client::{BatchEvidence, Payment};
-use gerdt_types::{Amount, AmountFormat, CurrencyError, Genesis, Job, JobSpec};
-use serde::Deserialize;
-use std::collections::HashMap;
+use crate::{JobFacts, JobOutcome};
+use gerdt_types::{Amount, AmountFormat, CurrencyError, Genesis, PayoutUnit};
 
-/// What the payout of a batch's program counts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "snake_case")]
-pub enum PayoutUnit {
-    /// Hundredths of the currency, as the chain prints them
-    Hundredths,
-    /// The ISO 4217 minor unit, such as 1 JPY or 0.001 KWD
-    Minor,
-}
-
-impl PayoutUnit {
-    /// Returns the amount of the transfer that records this unit on the ledger.
-    pub(crate) fn get_transfer_amount(self) -> Amount {
-        match self {
-            Self::Hundredths => Amount(1),
-            Self::Minor => Amount(2),
-        }
-    }
-}
-
-/// The unit of the payouts is missing, does not apply, or is not that of the batch.
+/// The unit of the payouts is missing, does not apply, or is not the recorded one.
 #[derive(Debug, thiserror::Error)]
 pub enum UnitError {
     #[error(
@@ -38,46 +16,21 @@ pub enum UnitError {
     #[error("this chain stores the minor unit of {0}, so it takes no payout unit")]
     Unexpected(String),
     #[error(
-        "batch {0:?} was exported with the other --payout-unit, so this file would have other amounts. If \
-         that unit was wrong and this run's file was not sent, pass --replace-payout-unit (Python: \
-         replace_payout_unit)"
+        "batch {0:?} was exported with the other --payout-unit. If that unit was wrong, pass \
+         --replace-payout-unit (Python: replace_payout_unit); earlier runs keep theirs"
     )]
-    Conflict(String),
-    #[error("the evidence shows that run {0:?} has the other --payout-unit")]
-    EvidenceConflict(String),
-    #[error(
-        "the evidence records a payout unit for run {0:?}; verify its file with `gerdt evidence verify --payout-unit`"
-    )]
-    Unconverted(String),
-    #[error(
-        "the bundle records no payout unit for run {0:?}; export the evidence again after the run's file"
-    )]
-    Unrecorded(String),
-    #[error("recording the payout unit of run {0:?} needs the key of the batch's owner")]
-    MissingOwnerKey(String),
+    BatchConflict(String),
+    #[error("run {0:?} is recorded with another --payout-unit")]
+    RunConflict(String),
     #[error(transparent)]
     Currency(#[from] CurrencyError),
 }
 
-/// Fails unless `evidence` records `unit`, or its absence, for the run named `run_id`.
-pub(crate) fn validate_run_unit(
-    evidence: &BatchEvidence,
-    run_id: &str,
-    unit: Option<PayoutUnit>,
-) -> Result<(), UnitError> {
-    match evidence.unit_transfer_amounts.get(run_id).copied() {
-        recorded if recorded == unit.map(PayoutUnit::get_transfer_amount) => Ok(()),
-        Some(_) if unit.is_none() && evidence.unconverted_run_ids.contains(run_id) => Ok(()),
-        Some(_) if unit.is_none() => Err(UnitError::Unconverted(run_id.into())),
-        Some(_) => Err(UnitError::EvidenceConflict(run_id.into())),
-        None => Err(UnitError::Unrecorded(run_id.into())),
-    }
-}
-
 /// Converts payouts to the currency's minor unit.
-#[derive(Clone, Copy)]
+#[derive(Clone, Debug)]
 pub struct UnitConversion {
-    unit: Option<PayoutUnit>,
+    pub unit: Option<PayoutUnit>,
+    pub currency: String,
     /// The format of the converted amounts.
     pub format: AmountFormat,
 }
@@ -94,95 +47,56 @@ impl UnitConversion {
             (_, Some(PayoutUnit::Hundredths)) => format.unwrap_or(AmountFormat::HUNDREDTHS),
             _ => format?,
         };
-        Ok(Self { unit, format })
+        Ok(Self { unit, currency, format })
     }
 
-    /// Fails unless `evidence` records this unit for the run named `run_id`.
-    pub fn validate_run(&self, evidence: &BatchEvidence, run_id: &str) -> Result<(), UnitError> {
-        validate_run_unit(evidence, run_id, self.unit)
-    }
-
-    /// Converts the payments of `evidence`, and counts again those of each run. It fails if all its
-    /// runs fail [`Self::validate_run`], which reconciliation repeats for the run of each file.
-    pub fn convert_evidence(&self, evidence: &mut BatchEvidence) -> Result<(), UnitError> {
-        let results = evidence.runs.iter().map(|(_, run)| self.validate_run(evidence, &run.name));
-        results.reduce(Result::or).transpose()?;
-        self.convert_payments(&mut evidence.payments, &evidence.jobs);
-        for run in &mut evidence.summary.runs {
-            let payments = evidence.payments.iter();
-            run.payment_count =
-                payments.filter(|row| row.run_id.as_ref() == Some(&run.run_id)).count();
+    /// Converts a payment of `amount` for `job`. A chain with a unit takes no correction, so there
+    /// the amount is the whole payout.
+    pub(crate) fn convert_amount(&self, job: &JobFacts, amount: Amount) -> Amount {
+        match (self.unit, job.outcome) {
+            (Some(_), JobOutcome::Settled { uncapped_payout, .. }) => {
+                self.convert_payout(uncapped_payout, job.limit)
+            }
+            _ => amount,
         }
-        Ok(())
     }
 
-    /// Converts `payments`, whose jobs are among `jobs`, and removes those that round to zero.
-    /// Hundredths are rounded half up. No amount exceeds its limit, which was given in whole units.
-    pub fn convert_payments(&self, payments: &mut Vec<Payment>, jobs: &[(JobSpec, Job)]) {
-        let Some(unit) = self.unit else { return };
-        let jobs = HashMap::<_, _>::from_iter(jobs.iter().map(|row| (&row.0.name, row)));
-        let scale = 10u128.pow(self.format.decimal_count.into());
-        for payment in payments.iter_mut() {
-            let (spec, job) = jobs[&payment.job_id];
-            let uncapped = u128::from(job.settlement.as_ref().map_or(0, |row| {
-                // A run of protocol version 3 may have paid an invalid payout.
-                row.outcome
-                    .get_payout()
-                    .ok()
-                    .filter(|&payout| payout > 0)
-                    .unwrap_or(row.outcome.payout)
-            }));
-            let minor_units = match unit {
-                PayoutUnit::Hundredths => (uncapped * scale + 50) / 100,
-                PayoutUnit::Minor => uncapped,
-            };
-            let minor_units = minor_units.min(u128::from(spec.limit.0) * scale / 100);
-            payment.payout = Amount(minor_units.try_into().unwrap_or(u64::MAX));
-        }
-        payments.retain(|payment| payment.payout > Amount::ZERO);
+    /// Rounds hundredths half up. No result exceeds `limit`, which was given in whole units.
+    pub fn convert_payout(&self, uncapped_payout: u64, limit: Amount) -> Amount {
+        let (payout, scale) =
+            (u128::from(uncapped_payout), 10u128.pow(self.format.decimal_count.into()));
+        let minor_units = match self.unit {
+            Some(PayoutUnit::Hundredths) => (payout * scale + 50) / 100,
+            Some(PayoutUnit::Minor) => payout,
+            None => return Amount(uncapped_payout).min(limit),
+        };
+        Amount(minor_units.min(u128::from(limit.0) * scale / 100).try_into().unwrap_or(u64::MAX))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::{PayoutUnit::*, *};
-    use gerdt_client::PaymentState;
-    use gerdt_types::{Settlement, decode};
+    use super::*;
+    use PayoutUnit::{Hundredths, Minor};
 
     #[test]
     fn payouts_are_rounded_to_the_minor_unit_and_capped_at_the_limit() {
         for (currency, unit, payout, limit, expected) in [
-            ("JPY", Hundredths, 57_350, 100_000, Some(574)),
-            ("JPY", Hundredths, 49, 100_000, None),
-            ("JPY", Minor, 573, 100_000, Some(573)),
-            ("JPY", Minor, 57_343, 100_000, Some(1000)),
-            ("JPY", Hundredths, 0x4744_5433_7fff_ffff, 1 << 40, Some(21_474_836)),
-            ("KWD", Hundredths, 1234, 100_000, Some(12_340)),
-            ("KWD", Minor, 573_431, 100_000, Some(573_431)),
+            ("JPY", Hundredths, 57_350, 100_000, 574),
+            ("JPY", Hundredths, 49, 100_000, 0),
+            ("JPY", Minor, 573, 100_000, 573),
+            ("JPY", Minor, 57_343, 100_000, 1000),
+            ("JPY", Hundredths, 0x7fff_ffff, 1 << 40, 21_474_836),
+            ("KWD", Hundredths, 1234, 100_000, 12_340),
+            ("KWD", Minor, 573_431, 100_000, 573_431),
         ] {
-            // The shortest encoding of zeros that decodes gives a value with empty fields.
-            let mut encodings = (0..256).map(|length| vec![0; length]);
-            let mut spec: JobSpec =
-                encodings.clone().find_map(|bytes| decode(&bytes).ok()).unwrap();
-            let mut job: Job = encodings.clone().find_map(|bytes| decode(&bytes).ok()).unwrap();
-            let mut settlement: Settlement =
-                encodings.find_map(|bytes| decode(&bytes).ok()).unwrap();
-            settlement.outcome.status = gerdt_vm::Status::Halted;
-            (spec.limit, settlement.outcome.payout) = (Amount(limit), payout);
-            job.settlement = Some(settlement);
-            let mut payments = vec![Payment {
-                job_id: spec.name.clone(),
-                beneficiary: String::new(),
-                payout: Amount(payout.min(limit)),
-                state: PaymentState::Payable,
-                run_id: None,
-                payment_id: String::new(),
-                paid_in_batch: None,
-            }];
             let format = AmountFormat::for_currency(currency).unwrap();
-            UnitConversion { unit: Some(unit), format }
-                .convert_payments(&mut payments, &[(spec, job)]);
-            assert_eq!(payments.pop().map(|row| row.payout.0), expected, "{currency} {unit:?}");
+            let conversion = UnitConversion { unit: Some(unit), currency: currency.into(), format };
+            assert_eq!(
+                conversion.convert_payout(payout, Amount(limit)).0,
+                expected,
+                "{currency} {unit:?}"
+            );
         }
     }
 }

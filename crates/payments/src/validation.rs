@@ -1,7 +1,6 @@
 //! Finds the payments that would make a bank reject a file.
 
-use crate::{PaymentFile, PaymentFormat};
-use gerdt_client::Payment;
+use crate::{Payment, PaymentFile, PaymentFormat};
 use std::fmt;
 
 const MAX_LISTED_PAYMENT_COUNT: usize = 20;

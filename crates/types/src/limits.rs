@@ -40,9 +40,6 @@ pub const MAX_PROGRAM_CHUNK_COUNT: u32 = 256;
 pub const MAX_VERIFIER_COUNT: usize = 8;
 /// The first claims of a job, which have no row in [`crate::tables::AccountClaims`] .
 pub const UNINDEXED_CLAIM_COUNT: u32 = 4;
-/// Jobs that one transaction holds or releases. Each costs a row but only 4 bytes, so this bounds
-/// the rows that a block can write.
-pub const MAX_PAYMENT_CONTROL_COUNT: usize = 16;
 /// Owners that one executor lists.
 pub const MAX_SERVED_OWNER_COUNT: usize = 16;
 /// Programs whose rate one batch declares, and caps or owners in one rule change.

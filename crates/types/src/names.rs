@@ -92,9 +92,7 @@ impl Action {
             Self::CreateBatch(BatchSpec { name, .. })
             | Self::CreateRatedBatch { spec: BatchSpec { name, .. }, .. }
             | Self::NamedTransfer { name, .. }
-            | Self::ApproveIssuance(crate::Issuance { name, .. })
-            | Self::RecordObservedRun { name, .. }
-            | Self::RecordPaymentRun { name, .. } => validate_csv_name(name),
+            | Self::ApproveIssuance(crate::Issuance { name, .. }) => validate_csv_name(name),
             Self::AddJobs { jobs, .. } => jobs.iter().try_for_each(JobSpec::validate_csv_names),
             _ => Ok(()),
         }

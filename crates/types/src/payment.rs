@@ -1,32 +1,100 @@
-//! Payment runs. `docs/guides/payments.md` describes the workflow.
+//! The payment log of an owner. `journal/payment-log.md` has the reasons for this schema.
 //!
-//! A run stores no list of jobs, only a range of heights: it covers the jobs that became payable in
-//! that range. The ranges of a batch's runs are adjacent and disjoint, and the ledger freezes a
-//! job's [`PaymentControl`] once a run covers it, so every payment belongs to exactly one run.
-//! Before it publishes a run, the ledger excludes the jobs that another batch of the owner has paid.
+//! The ledger only orders and stores the entries. The crate `gerdt-payments` gives them their meaning.
 
 use crate::{
-    AccountId, Amount, BatchNumber, Hash, Height, Job, JobId, JobSpec, JobStatus, Settlement,
-    hash_name, hash_value,
+    AccountId, Amount, BatchNumber, ChainId, Hash, Height, Refusal, hash_value, validate_csv_name,
+    validate_name, validate_range,
 };
-use borsh::{BorshDeserialize, BorshSerialize};
 
-/// Equal for the copies of one job in an owner's batches. See [`JobSpec::compute_fingerprint`].
-pub type JobFingerprint = [u8; 16];
+/// Orders the entries of one owner. It is 0 before the first.
+pub type PaymentSequence = u64;
+/// A short hash of a job's id, or of its content.
+pub type PaidKey = [u8; 12];
 
 /// The end of the year 9999, the latest time that a payment file can state.
 pub const MAX_RUN_TIMESTAMP_S: u64 = 253_402_207_200;
+pub const MAX_CHUNK_PAYMENT_COUNT: usize = 512;
+/// Each payment adds at most the key of its id and that of its content.
+pub const MAX_CHUNK_KEY_COUNT: usize = 2 * MAX_CHUNK_PAYMENT_COUNT;
+pub const MAX_RUN_CHUNK_COUNT: u32 =
+    crate::limits::MAX_BATCH_JOB_COUNT.div_ceil(MAX_CHUNK_PAYMENT_COUNT as u32);
+/// Ranges of consecutive jobs in one hold or release.
+pub const MAX_DECISION_RANGE_COUNT: usize = 8192;
+
+pub(crate) mod tables {
+    use super::{
+        AccountId, BatchNumber, Hash, Height, PaidKey, PaymentEntry, PaymentLog, PaymentSequence,
+        RunPayment,
+    };
+
+    crate::define_tables! {
+        /// The end of each owner's log.
+        PaymentLogs = 180: AccountId => PaymentLog;
+        /// The entries about each batch, with their heights. A row never changes.
+        PaymentEntries = 181: (BatchNumber, PaymentSequence) => (Height, PaymentEntry);
+        /// The payments of a run by chunk index. They count only if that entry is a run.
+        RunPayments = 182: (BatchNumber, PaymentSequence, u32) => Vec<RunPayment>;
+        /// By owner and [`BatchEvent::compute_target`], the batches that have ever declared it.
+        DeclaredBatches = 183: (AccountId, Hash, BatchNumber) => ();
+        /// The first run that has paid a job with this key. It counts only if that entry is a run.
+        PaidKeys = 184: (AccountId, PaidKey) => (BatchNumber, PaymentSequence);
+    }
+}
 
 wire_types! {
-    /// One export of a batch's payments.
-    pub struct PaymentRun {
-        pub name: String,
-        /// The `end_height` of the batch's previous run, or 0.
-        pub start_height: Height,
-        /// The first height after the covered range, at most that of the block that recorded the run.
-        pub end_height: Height,
-        /// The Unix time of the exporter's latest header, stored so that a repeated export writes the same bytes.
-        pub timestamp_s: u64,
+    /// A change of the payment log of the account that owns `batch`.
+    pub struct PaymentAction {
+        pub batch: BatchNumber,
+        /// The `sequence` of the log from which the sender has derived the change.
+        pub previous_sequence: PaymentSequence,
+        pub change: LogChange,
+    }
+
+    #[serde(rename_all = "snake_case")]
+    pub enum LogChange {
+        /// Appends an entry other than a run, and discards the pending run.
+        Append(PaymentEntry),
+        /// Takes a sequence number, and replaces the pending run.
+        StartRun { run: PaymentRun, first_chunk: RunChunk },
+        /// The last missing chunk of the pending run appends its entry.
+        AddChunk { chunk_index: u32, chunk: RunChunk },
+    }
+
+    #[derive(Default)]
+    pub struct PaymentLog {
+        pub sequence: PaymentSequence,
+        pub pending_run: Option<PendingRun>,
+    }
+
+    /// A run that pays nothing until its chunks have arrived.
+    pub struct PendingRun {
+        pub batch: BatchNumber,
+        pub run: PaymentRun,
+        pub missing_chunk_count: u32,
+    }
+
+    #[serde(rename_all = "snake_case")]
+    pub enum PaymentEntry {
+        /// Replaces the batch's `event`. Its `distinct_batches` are other events than its own.
+        Declaration { event: BatchEvent, distinct_batches: Vec<BatchNumber> },
+        /// Replaces the decisions about the jobs in `index_ranges`, each a start and an exclusive
+        /// end. A release applies to an aborted batch only if it was made after the abort.
+        Decision { decision: PaymentDecision, is_batch_aborted: bool, index_ranges: Vec<(u32, u32)> },
+        Run(PaymentRun),
+        /// Adds the digests that the run at `run_sequence` lacks.
+        RunAccounts { run_sequence: PaymentSequence, accounts: AccountDigests },
+    }
+
+    /// The owner's statement of what a batch is.
+    #[serde(rename_all = "snake_case")]
+    pub enum BatchEvent {
+        /// Each job id is paid once among the batches of this event.
+        Named(String),
+        /// Another attempt at the jobs of this batch.
+        RetryOf(BatchNumber),
+        /// Its payouts replace those of this batch's event.
+        Corrects(BatchNumber),
     }
 
     /// An operator's decision about a job's payment. It does not affect the job's finality.
@@ -42,229 +110,157 @@ wire_types! {
         ReleaseDuplicate,
         /// Pay even if the job is not verified and another batch has paid it.
         ReleaseUnverifiedDuplicate,
-        /// Only the ledger writes it, on an index that no job has. Release 0.4.0 cannot decode it.
-        ExcludeVersion4Readers,
     }
 
-    /// The latest decision about a job's payment.
+    /// The header of a list of payments, which never changes.
+    pub struct PaymentRun {
+        pub name: String,
+        /// The Unix time of the exporter's latest header, stored so that a repeated export writes the same bytes.
+        pub timestamp_s: u64,
+        /// The exporter has seen every job that had settled by this height.
+        pub observed_height: Height,
+        pub is_batch_aborted: bool,
+        pub unit: Option<PayoutUnit>,
+        pub chunk_count: u32,
+        /// [`hash_run_payments`] of all chunks in order.
+        pub payments_digest: Hash,
+        pub accounts: AccountDigests,
+    }
+
+    /// What the payouts count on a chain that does not store the minor unit of its currency.
     #[derive(Copy)]
-    pub struct PaymentControl {
-        pub decision: PaymentDecision,
-        pub height: Height,
-    }
-
-    /// The owner's statement of what a batch is, for jobs whose id and beneficiary it has paid before.
     #[serde(rename_all = "snake_case")]
-    pub enum BatchEvent {
-        /// Each job is paid once among the batches that name this event.
-        Named(String),
-        /// No job is paid that this batch, or a retry of it, has paid.
-        RetryOf(BatchNumber),
+    pub enum PayoutUnit {
+        /// Hundredths of the currency, as the chain prints them.
+        Hundredths,
+        /// The ISO 4217 minor unit, such as 1 JPY or 0.001 KWD.
+        Minor,
     }
 
-    /// The latest declaration of a batch, and the event that follows from it.
-    pub struct DeclaredEvent {
-        pub declaration: BatchEvent,
-        /// The height of `declaration`.
-        pub height: Height,
-        /// `declaration`, or the event of a retry's original if that has one.
-        pub event: BatchEvent,
+    /// The bank details with which a run was first written. Each is absent until a file has them.
+    #[derive(Copy, Default)]
+    pub struct AccountDigests {
+        /// The name, IBAN and BIC of each payment's creditor.
+        pub creditors: Option<Hash>,
+        /// The debtor and the creditors with their addresses, as a pain.001 file has them.
+        pub parties: Option<Hash>,
     }
 
-    /// The batches that the owner has stated to be other events than the declared one.
     #[derive(Default)]
-    pub struct EventSeparation {
-        /// The batches that stay in the former event, for which the batch's payments no longer count.
-        pub remaining_batches: Vec<BatchNumber>,
-        /// Each batch below this number that has no named event.
-        pub unnamed_end_batch: BatchNumber,
+    pub struct RunChunk {
+        pub payments: Vec<RunPayment>,
+        /// Some of the run's keys that no earlier run has.
+        pub new_keys: Vec<PaidKey>,
     }
 
-    /// Why no run can cover a job at present.
-    #[derive(Copy, PartialOrd, Ord)]
-    pub enum PaymentExclusion { Unsettled, NoPayout, Held, Unverified, Failed }
-}
+    #[derive(Copy)]
+    pub struct RunPayment {
+        pub job_index: u32,
+        pub amount: Amount,
+        /// The owner has released a duplicate, so the amount is on top of what the key is owed.
+        pub is_additional: bool,
+    }
 
-/// The fingerprints under which `PaidJobs` holds a job since protocol version 5.
-#[derive(Clone, Copy)]
-pub struct PaymentKeys {
-    /// [`JobSpec::compute_fingerprint`], by which the runs of version 4 and its clients decide.
-    pub version_4: JobFingerprint,
-    /// Equal for exact copies: also the program and the payout are equal.
-    pub copy: JobFingerprint,
-    /// [`JobSpec::compute_name_key`]. Its row has the paid job of the newest batch.
-    pub name: JobFingerprint,
-    /// Like `name`, among the batches without a named event.
-    pub unnamed: JobFingerprint,
-    /// Equal for the same id, beneficiary and event. An undeclared batch shares it with its retries.
-    pub event: JobFingerprint,
-}
-
-/// The paid job because of which a run withholds another one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PaidMatch {
-    pub paid_job: JobId,
-    /// Only the owner knows whether the job is a retry or a new event.
-    pub is_ambiguous: bool,
-}
-
-/// The runs that a [`RunCheck`] covers.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub enum CheckedRuns {
-    /// A run of `RecordPaymentRun`. It excludes the jobs whose version 4 fingerprint is paid.
-    New(PaymentRun),
-    /// All of a batch's runs from before protocol version 4. The check only indexes their jobs.
-    Version3 { end_height: Height },
-    /// A run of `RecordObservedRun`. It excludes the jobs that have a [`PaidMatch`].
-    Observed(PaymentRun),
-    /// All of a batch's earlier runs. The check only indexes their jobs by [`PaymentKeys`], and
-    /// removes them from `former_event`.
-    Published { end_height: Height, former_event: Option<BatchEvent> },
-}
-
-/// A pending visit of a batch's jobs, which adds the paid ones to `PaidJobs`.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct RunCheck {
-    pub runs: CheckedRuns,
-    pub next_job: JobId,
-}
-
-impl RunCheck {
-    /// Returns whether `PaidJobs` may lack keys of jobs that a published run has paid.
-    pub fn indexes_published_runs(&self) -> bool {
-        matches!(self.runs, CheckedRuns::Version3 { .. } | CheckedRuns::Published { .. })
+    #[derive(thiserror::Error)]
+    #[serde(rename_all = "snake_case")]
+    pub enum PaymentRefusal {
+        #[error("the action follows payment sequence number {expected}, but the log is at {actual}")]
+        WrongSequence { expected: PaymentSequence, actual: PaymentSequence },
+        #[error("no run of batch {0} awaits chunks")]
+        NoPendingRun(BatchNumber),
+        #[error("batch {0} was aborted after its run was planned")]
+        BatchAborted(BatchNumber),
+        #[error("a run must be sent with its chunks")]
+        RunWithoutChunks,
     }
 }
 
-impl DeclaredEvent {
-    /// Returns the key of a named event in `EventFirstBatches`.
-    pub fn get_event_key(&self, owner: AccountId) -> Option<(AccountId, Hash)> {
-        let BatchEvent::Named(name) = &self.event else { return None };
-        Some((owner, hash_name(name)))
+pub fn hash_run_payments(payments: &[RunPayment]) -> Hash {
+    hash_value("run payments", &payments)
+}
+
+impl PaymentRefusal {
+    /// Only a validator that is behind the sender can admit the action later.
+    pub fn is_permanent(&self) -> bool {
+        !matches!(self, Self::WrongSequence { expected, actual } if actual < expected)
     }
 }
 
-impl PaymentKeys {
-    /// Returns the keys of the rows that [`PaidMatch::classify_job`] takes.
-    pub fn get_lookup_keys(&self, first_batch: Option<BatchNumber>) -> [JobFingerprint; 3] {
-        [self.copy, self.event, if first_batch.is_some() { self.unnamed } else { self.name }]
+impl From<PaymentRefusal> for Refusal {
+    fn from(refusal: PaymentRefusal) -> Self {
+        Self::Payment(refusal)
     }
 }
 
-impl PaidMatch {
-    /// Judges a job from the first batch of its named event and the rows at
-    /// [`PaymentKeys::get_lookup_keys`].
-    pub fn classify_job(
-        first_batch: Option<BatchNumber>,
-        [copy_row, event_row, name_row]: [Option<JobId>; 3],
-    ) -> Option<Self> {
-        let duplicate_row = copy_row.or(event_row);
-        let ambiguous_row =
-            name_row.filter(|job| first_batch.is_none_or(|batch| job.batch >= batch));
-        let paid_job = duplicate_row.or(ambiguous_row)?;
-        Some(Self { paid_job, is_ambiguous: duplicate_row.is_none() })
+impl From<PaymentAction> for crate::Action {
+    fn from(action: PaymentAction) -> Self {
+        Self::Payment(Box::new(action))
     }
 }
 
-fn create_fingerprint(purpose: &str, value: &impl BorshSerialize) -> JobFingerprint {
-    let hash = hash_value(purpose, value);
-    std::array::from_fn(|index| hash.0[index])
-}
-
-impl PaymentDecision {
-    /// Returns the release that has these two exceptions.
-    pub fn create_release(allows_unverified: bool, allows_duplicate: bool) -> Self {
-        match (allows_unverified, allows_duplicate) {
-            (false, false) => Self::Release,
-            (true, false) => Self::ReleaseUnverified,
-            (false, true) => Self::ReleaseDuplicate,
-            (true, true) => Self::ReleaseUnverifiedDuplicate,
+impl BatchEvent {
+    /// Returns the batch that this declaration refers to.
+    pub fn get_original(&self) -> Option<BatchNumber> {
+        match *self {
+            Self::Named(_) => None,
+            Self::RetryOf(original) | Self::Corrects(original) => Some(original),
         }
     }
 
-    pub fn allows_unverified(self) -> bool {
-        matches!(self, Self::ReleaseUnverified | Self::ReleaseUnverifiedDuplicate)
-    }
-
-    pub fn allows_duplicate(self) -> bool {
-        matches!(self, Self::ReleaseDuplicate | Self::ReleaseUnverifiedDuplicate)
-    }
-}
-
-impl JobSpec {
-    /// Identifies the job by its name, beneficiary, input and data file. It omits what an operator
-    /// may change to retry a night: the limits, the estimates and the build of the program.
-    pub fn compute_fingerprint(&self) -> JobFingerprint {
-        let identity = (&self.name, &self.beneficiary, &self.input, &self.data);
-        create_fingerprint("job fingerprint", &identity)
-    }
-
-    /// Identifies the job by its name and beneficiary alone.
-    pub fn compute_name_key(&self) -> JobFingerprint {
-        create_fingerprint("paid job name", &(&self.name, &self.beneficiary))
-    }
-
-    /// Returns the keys of the job, which has settled with `payout` in `batch`, which has `event`.
-    pub fn compute_payment_keys(
-        &self,
-        payout: Amount,
-        batch: BatchNumber,
-        event: Option<&BatchEvent>,
-    ) -> PaymentKeys {
-        let (version_4, name) = (self.compute_fingerprint(), self.compute_name_key());
-        let copy = create_fingerprint("paid job copy", &(version_4, self.program, payout));
-        let default_event = BatchEvent::RetryOf(batch);
-        let event = create_fingerprint("paid job event", &(name, event.unwrap_or(&default_event)));
-        let unnamed = create_fingerprint("paid job without event", &name);
-        PaymentKeys { version_4, copy, name, unnamed, event }
+    /// Is equal for one name, and for the retries and corrections of one batch.
+    pub fn compute_target(&self) -> Hash {
+        match self {
+            Self::Named(name) => hash_value("named event", name),
+            Self::RetryOf(original) | Self::Corrects(original) => {
+                hash_value("original batch", original)
+            }
+        }
     }
 }
 
 impl PaymentRun {
-    /// Returns whether the run covers a job with this [`Job::get_payable_height`].
-    pub fn covers_height(&self, payable_height: Height) -> bool {
-        (self.start_height..self.end_height).contains(&payable_height)
+    /// Identifies the run with its payments, unit and bank details.
+    pub fn compute_digest(&self, chain_id: &ChainId, batch: BatchNumber) -> Hash {
+        hash_value("payment run digest", &(chain_id, batch, self))
     }
 }
 
-impl Job {
-    /// Returns the settled payout, which is zero while the job is unsettled.
-    pub fn get_payout(&self) -> Amount {
-        self.settlement.as_ref().map_or(Amount::ZERO, |settlement| settlement.payout)
-    }
-
-    /// Returns the height at which the job's payout became ready for export.
-    pub fn get_payable_height(
-        &self,
-        control: Option<PaymentControl>,
-    ) -> Result<Height, PaymentExclusion> {
-        let PaymentControl { decision, height } =
-            control.unwrap_or(PaymentControl { decision: PaymentDecision::Release, height: 0 });
-        let is_held = decision == PaymentDecision::Hold;
-        let Some(settlement) = &self.settlement else {
-            return Err(if is_held { PaymentExclusion::Held } else { PaymentExclusion::Unsettled });
-        };
-        // An unchecked failure or zero may be a lie, so it stays open like any other payout.
-        let is_accepted = settlement.is_verified || decision.allows_unverified();
-        if is_accepted && settlement.payout == Amount::ZERO {
-            Err(if self.has_failed() {
-                PaymentExclusion::Failed
-            } else {
-                PaymentExclusion::NoPayout
-            })
-        } else if is_held {
-            Err(PaymentExclusion::Held)
-        } else if is_accepted {
-            Ok(settlement.height.max(height))
-        } else {
-            Err(PaymentExclusion::Unverified)
+impl LogChange {
+    pub fn get_chunk(&self) -> Option<&RunChunk> {
+        match self {
+            Self::Append(_) => None,
+            Self::StartRun { first_chunk: chunk, .. } | Self::AddChunk { chunk, .. } => Some(chunk),
         }
     }
 
-    /// Returns whether the job settled without a valid payout. Protocol version 3 made a negative
-    /// payout final at the job's limit, so such a job has a payable height, but no new run pays it.
-    pub fn has_failed(&self) -> bool {
-        self.status == JobStatus::Failed
-            || self.settlement.as_ref().is_some_and(Settlement::is_overpaid)
+    /// Checks everything that needs no state.
+    pub fn validate(&self) -> Result<(), Refusal> {
+        let validate_count = |field, count: usize, max_count: usize| {
+            validate_range(field, count as u64, 0..=max_count as u64)
+        };
+        if let Some(RunChunk { payments, new_keys }) = self.get_chunk() {
+            validate_count("the number of payments", payments.len(), MAX_CHUNK_PAYMENT_COUNT)?;
+            validate_count("the number of keys", new_keys.len(), MAX_CHUNK_KEY_COUNT)?;
+        }
+        match self {
+            Self::Append(PaymentEntry::Run(_)) => Err(PaymentRefusal::RunWithoutChunks.into()),
+            Self::Append(PaymentEntry::Declaration { event: BatchEvent::Named(name), .. }) => {
+                validate_name("event", name)
+            }
+            Self::Append(PaymentEntry::Decision { index_ranges, .. }) => {
+                validate_count("the number of ranges", index_ranges.len(), MAX_DECISION_RANGE_COUNT)
+            }
+            Self::StartRun { run, .. } => {
+                validate_name("run id", &run.name)?;
+                validate_csv_name(&run.name)?;
+                validate_range("timestamp_s", run.timestamp_s, 0..=MAX_RUN_TIMESTAMP_S)?;
+                validate_range(
+                    "chunk_count",
+                    run.chunk_count.into(),
+                    1..=MAX_RUN_CHUNK_COUNT.into(),
+                )
+            }
+            Self::Append(_) | Self::AddChunk { .. } => Ok(()),
+        }
     }
 }

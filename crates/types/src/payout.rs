@@ -1,6 +1,6 @@
 //! The status and payout with which an outcome settles (C2).
 
-use crate::{Amount, JobStatus, Settlement};
+use crate::{Amount, Job, JobStatus, Settlement};
 use gerdt_vm::Outcome;
 
 /// Returns the status of `outcome` and its payout, at most `limit`.
@@ -30,5 +30,19 @@ impl Settlement {
                 format!("payout is negative ({} minor units)", self.outcome.payout.cast_signed())
             }),
         }
+    }
+}
+
+impl Job {
+    /// Returns the settled payout, which is zero while the job is unsettled.
+    pub fn get_payout(&self) -> Amount {
+        self.settlement.as_ref().map_or(Amount::ZERO, |settlement| settlement.payout)
+    }
+
+    /// Returns whether the job settled without a valid payout. Protocol version 3 made a negative
+    /// payout final at the job's limit, but no new run pays it.
+    pub fn has_failed(&self) -> bool {
+        self.status == JobStatus::Failed
+            || self.settlement.as_ref().is_some_and(Settlement::is_overpaid)
     }
 }

@@ -74,10 +74,6 @@ wire_types! {
         NotValidator(PublicKey),
         #[error("no pending replay matches the attestation")]
         UnknownReplay,
-        #[error("a payment run already covers job {0}")]
-        PaymentExported(JobId),
-        #[error("job {0} was released or held after this release was signed")]
-        NewerHold(JobId),
         #[error("the transaction was refused at height {height}; see its receipt")]
         AlreadyRefused { height: Height },
         #[error("job {0} exists, but the transaction's jobs differ from those on the ledger")]
@@ -102,15 +98,8 @@ wire_types! {
         JobAborted(JobId),
         #[error("an executor cannot claim for an account that verifies the job (S1)")]
         VerifierExecutor,
-        #[error("the event of batch {0} was declared after the height that this transaction has observed")]
-        NewerDeclaration(BatchNumber),
-        #[error("the declaration would separate batch {0} from the other batches of its event")]
-        SplitEvent(BatchNumber),
-        #[error(
-            "event {0:?} is a former name, whose batches have moved to another event. For a retry, \
-             declare its original, or that batch's current name; for another event, an unused name"
-        )]
-        FormerEventName(String),
+        #[error(transparent)]
+        Payment(crate::PaymentRefusal),
     }
 }
 
@@ -118,6 +107,9 @@ impl Refusal {
     /// Returns whether sending the transaction again is pointless. Otherwise a later state may
     /// admit it.
     pub fn is_permanent(&self) -> bool {
+        if let Self::Payment(refusal) = self {
+            return refusal.is_permanent();
+        }
         !matches!(
             self,
             Self::InsufficientFunds { .. }

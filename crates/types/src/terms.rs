@@ -53,9 +53,6 @@ pub fn compute_max_program_bytes(chunk_count: u32, chunk_bytes: usize) -> u64 {
     MAX_ELF_BYTES.min(chunk_bytes as u64 + other_bytes)
 }
 
-/// A leader reserves the time of `MAX_RETRY_COUNT` retries for every declaration (B3).
-pub const MIN_DECLARATION_WORK_BYTES: u64 = 4096;
-
 /// Returns what a chunk pays for loading the largest program that it can complete (B3).
 pub fn compute_upload_work_bytes(chunk_count: u32, chunk_bytes: usize) -> u64 {
     let elf_bytes = compute_max_program_bytes(chunk_count, chunk_bytes);

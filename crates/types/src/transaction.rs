@@ -6,9 +6,9 @@
 
 use crate::storage::{DataManifest, ShardCommitment};
 use crate::{
-    AccountId, Amount, BatchEvent, BatchNumber, BatchSpec, ChainId, Hash, Height, JobId, JobSpec,
-    PaymentDecision, PublicKey, Refusal, ReplayStatement, RuleChange, SecretKey, Signature, Trace,
-    ValidatorSet, Watermark, WorkerId, compute_signing_digest, game,
+    AccountId, Amount, BatchNumber, BatchSpec, ChainId, Hash, Height, JobId, JobSpec, PublicKey,
+    Refusal, ReplayStatement, RuleChange, SecretKey, Signature, Trace, ValidatorSet, Watermark,
+    WorkerId, compute_signing_digest, game,
 };
 
 use std::collections::BTreeMap;
@@ -58,16 +58,6 @@ wire_types! {
         AcknowledgeData { manifest_id: Hash } = 14,
         /// Grants or revokes the right of `submitter` to name the account as a verifier.
         AuthorizeSubmitter { submitter: AccountId, is_authorized: bool } = 15,
-        /// Records a run over the payable jobs of the account's batch that no run covers.
-        RecordPaymentRun { batch: BatchNumber, name: String, timestamp_s: u64 } = 16,
-        /// Holds or releases payments that no run covers. A release that arrives late cannot lift
-        /// a hold from above `observed_height`.
-        ControlPayments {
-            batch: BatchNumber,
-            job_indexes: Vec<u32>,
-            decision: PaymentDecision,
-            observed_height: Height,
-        } = 17,
         /// A validator's approval of the successor of the set at `set_index`. It replaces the
         /// signer's earlier approval; naming the current set withdraws that (V1).
         ApproveValidators { set_index: u32, validators: ValidatorSet } = 18,
@@ -95,33 +85,17 @@ wire_types! {
         /// Pays to move the deadline of a claimed job's window, while that is still
         /// `deadline_height` (C10).
         ExtendWindow { job: JobId, deadline_height: Height } = 30,
-        /// `RecordPaymentRun` over the jobs that were payable at `observed_height`. It also
-        /// excludes a job whose id and beneficiary the account has paid for the same event.
-        RecordObservedRun {
-            batch: BatchNumber,
-            name: String,
-            timestamp_s: u64,
-            observed_height: Height,
-        } = 31,
-        /// Sets the event of the account's batch, unless it has a declaration after `observed_height`.
-        DeclareEvent { batch: BatchNumber, event: BatchEvent, observed_height: Height } = 32,
         /// A validator holds its part of everything that was stored up to `height` (R11).
         ConfirmHandover { height: Height } = 33,
         /// A validator's standing approval of the set with `digest` needs no handover (R11).
         WaiveHandover { digest: Hash } = 34,
-        /// Like `DeclareEvent`, after the submission. The batch may leave its event, and a new name
-        /// does not imply that older batches are other events.
-        DeclareLateEvent {
-            batch: BatchNumber,
-            event: BatchEvent,
-            observed_height: Height,
-            separation: crate::EventSeparation,
-        } = 35,
         /// Registers the signer as a worker, or renews its registration.
         RegisterWorker(crate::Registration) = 50,
         /// Gives up the leases of `jobs` that the signer had at `observed_height`. It is valid if it
         /// applies to the first job.
         ReturnLeases { jobs: Vec<JobId>, observed_height: Height } = 51,
+        /// Changes the payment log of the account.
+        Payment(Box<crate::PaymentAction>) = 60,
     }
 
     /// The signed part of a transaction.

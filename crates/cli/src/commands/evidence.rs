@@ -5,17 +5,18 @@ use super::model::load_data_file;
 use crate::context::{Context, block_on};
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{
-    BatchError, BatchEvidence, EvidenceSummary, ModelSummary, Payment, RunSummary, SubmissionState,
+    BatchError, Payment, SubmissionState,
     files::{AtomicFile, load_genesis, read_file},
-    read_bundle, verify_evidence,
 };
 use gerdt_engine::{Cancellation, Engine, LoadedProgram};
-use gerdt_jobs_file::write_csv;
-use gerdt_payments::{
-    BankDetails, PayoutUnit, Reconciliation, UnitConversion, reconcile_converted_payments,
+use gerdt_evidence::{
+    BatchEvidence, EvidenceSummary, JobEvidence, ModelSummary, PaymentChecks, Reconciliation,
+    RunSummary, export_evidence, read_bundle, verify_evidence,
 };
+use gerdt_jobs_file::write_csv;
+use gerdt_payments::UnitConversion;
 use gerdt_reference::compute_output;
-use gerdt_types::{AmountFormat, JobId, hash_program};
+use gerdt_types::{PayoutUnit, hash_program};
 use gerdt_vm::MAX_ELF_BYTES;
 use serde::Serialize;
 use std::{
@@ -43,8 +44,11 @@ pub enum Command {
         /// Require the accounts of --payments to be those in this CSV file
         #[arg(long, value_name = "FILE", requires = "payments")]
         bank_details: Option<PathBuf>,
+        /// Require the paying account of --payments to be this row of --bank-details
+        #[arg(long, value_name = "REFERENCE", requires = "bank_details")]
+        debtor: Option<String>,
         /// The --payout-unit with which --payments were exported
-        #[arg(long, value_name = "UNIT", requires = "payments")]
+        #[arg(long, value_name = "UNIT", requires = "payments", value_parser = super::payment::create_unit_parser())]
         payout_unit: Option<PayoutUnit>,
         /// Require every job to have run this program
         #[arg(long, value_name = "ELF")]
@@ -108,29 +112,21 @@ impl Command {
             Self::Export { batch, output } => {
                 block_on(export_bundle(context, &batch.batch_id, &output))
             }
-            Self::Verify { bundle, payments, bank_details, payout_unit, program, data } => {
-                let bank_details = bank_details.as_deref().map(BankDetails::load).transpose()?;
-                let mut evidence = bundle.load_evidence()?;
-                let mut conversion = None;
-                if payout_unit.is_some() {
-                    let genesis = load_genesis(&bundle.genesis)?;
-                    conversion
-                        .insert(UnitConversion::new(&genesis, payout_unit)?)
-                        .convert_evidence(&mut evidence)?;
-                }
-                let format =
-                    conversion.map_or(AmountFormat::get_current(), |conversion| conversion.format);
+            Self::Verify { bundle, payments, bank_details, debtor, payout_unit, program, data } => {
+                let (evidence, genesis) = (bundle.load_evidence()?, load_genesis(&bundle.genesis)?);
+                let conversion = payout_unit
+                    .map(|unit| UnitConversion::new(&genesis, Some(unit)))
+                    .transpose()?;
+                let files = PaymentChecks {
+                    paths: payments,
+                    bank_details_path: bank_details,
+                    debtor,
+                    conversion,
+                };
                 let elf = program.map(|path| read_file(&path, MAX_ELF_BYTES)).transpose()?;
                 let data = data.as_deref().map(load_data_file).transpose()?;
                 let checks = Checks {
-                    reconciliation: format.run_scoped(|| {
-                        reconcile_converted_payments(
-                            &payments,
-                            &evidence,
-                            bank_details.as_ref(),
-                            payout_unit,
-                        )
-                    })?,
+                    reconciliation: evidence.reconcile_files(&files)?,
                     is_program_checked: elf.is_some(),
                     is_data_checked: data.is_some(),
                 };
@@ -160,10 +156,10 @@ impl RerunArguments {
     fn run(self, context: &Context) -> Result<()> {
         let file = self.output.as_deref().map(AtomicFile::create).transpose()?;
         let evidence = self.bundle.load_evidence()?;
-        let index = evidence.jobs.iter().position(|(spec, _)| spec.name == self.job_id);
+        let index = evidence.jobs.iter().position(|job| job.spec.name == self.job_id);
         let index = index.ok_or(BatchError::UnknownJob(self.job_id))?;
-        let (spec, job) = &evidence.jobs[index];
-        let settlement = job.settlement.as_ref().context("the job was aborted")?;
+        let JobEvidence { id, spec, settlement, .. } = &evidence.jobs[index];
+        let settlement = settlement.as_ref().context("the job was aborted")?;
 
         let program = LoadedProgram::load_for_version(
             &evidence.programs[&spec.program],
@@ -177,12 +173,13 @@ impl RerunArguments {
         if let Some(file) = file {
             file.commit(|file| file.write_all(&output.result))?;
         }
+        let [claims, events] = (evidence.describe_dispute)(*id);
         let view = serde_json::json!({
             "spec": spec,
             "settlement": settlement,
             "payment": evidence.payments[index],
-            "claims": select_job_rows(&evidence.claims, index),
-            "events": select_job_rows(&evidence.events, index),
+            "claims": claims,
+            "events": events,
         });
         context.print_data(&view, |stdout| {
             writeln!(stdout, "job {} reproduces its settled outcome", spec.name)?;
@@ -194,15 +191,11 @@ impl RerunArguments {
     }
 }
 
-fn select_job_rows<T>(rows: &[((JobId, u32), T)], job_index: usize) -> Vec<&T> {
-    rows.iter().filter(|((id, _), _)| id.index as usize == job_index).map(|row| &row.1).collect()
-}
-
 async fn export_bundle(context: &Context, batch_id: &str, output: &Path) -> Result<()> {
     let file = AtomicFile::create(output)?;
     let config = context.load_client_config()?;
     let client = config.create_client()?;
-    let bytes = client.export_evidence(config.resolve_batch_owner()?, batch_id).await?;
+    let bytes = export_evidence(&client, config.resolve_batch_owner()?, batch_id).await?;
     let evidence = verify_evidence(&bytes, client.get_genesis())?;
     file.commit(|file| file.write_all(&bytes))?;
     print_summary(context, evidence.summary, Checks::default())
@@ -247,13 +240,8 @@ impl SummaryView {
         writeln!(output, "pruned     {} claim(s)", summary.pruned_claim_count)?;
         writeln!(output, "payouts    {} {currency}", summary.total_payout)?;
         for RunSummary { run_id, payment_count, total } in &summary.runs {
-            let note = if reconciliation.reconciled_run_ids.contains(run_id) {
-                "; its file matches"
-            } else if reconciliation.unchecked_account_run_ids.contains(run_id) {
-                "; its file has these amounts, but its accounts are NOT checked: pass --bank-details"
-            } else {
-                ""
-            };
+            let is_reconciled = reconciliation.reconciled_run_ids.contains(run_id);
+            let note = if is_reconciled { "; its file matches" } else { "" };
             writeln!(
                 output,
                 "run        {run_id}: {payment_count} payment(s), {total} {currency}{note}"

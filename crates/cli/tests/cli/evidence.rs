@@ -83,12 +83,10 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
     assert!(text.contains(&expected), "{text}");
     for name in ["accounts.csv", "accounts.xml"] {
         let arguments = add_genesis(&format!("verify own.bin --payments {name}"));
-        let text = network.run_command(&arguments).await;
-        assert!(text.contains("accounts are NOT checked") && !text.contains("matches"), "{text}");
-        let view: Value = network.run_json(&arguments).await;
-        assert_eq!(view["reconciled_run_ids"], serde_json::json!([]));
-        let text = network.run_command(&format!("{arguments} --bank-details bank.csv")).await;
-        assert!(text.contains("its file matches"), "{text}");
+        for options in ["", " --bank-details bank.csv --debtor us"] {
+            let text = network.run_command(&format!("{arguments}{options}")).await;
+            assert!(text.contains("its file matches"), "{text}");
+        }
     }
     let rerun: Value =
         network.run_json(&add_genesis("rerun night.bin job-0 --output result")).await;
@@ -108,7 +106,7 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
     let name_offset = bundle.windows(6).position(|bytes| bytes == b"capped").unwrap();
     for (offset, expected) in [
         (0, "not an evidence bundle"),
-        (16, "format version 259"),
+        (16, "format version 260"),
         (20, "is from chain"),
         (name_offset, "proof hashes to root"),
         (bundle.len() - 1, "does not match its commitment"),
@@ -140,13 +138,14 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
         (xml.replace(transfer, ""), "job \"full\" in run \"morning\" is missing"),
         (xml.clone() + "<Document/>", "the end of the file"),
         (xml.replacen(IBANS[1], IBANS[0], 1), "beneficiary's first payment"),
+        (xml.replace(IBANS[1], IBANS[0]), "other accounts than those"),
     ] {
         let arguments = "verify own.bin --payments altered --payments paid.csv";
         assert_rejected(text.as_bytes(), arguments, expected).await;
     }
     let other_debtor = xml.replacen(IBANS[0], IBANS[1], 1);
     let arguments = "verify own.bin --payments altered --bank-details bank.csv";
-    assert_rejected(other_debtor.as_bytes(), arguments, "paying account is not in").await;
+    assert_rejected(other_debtor.as_bytes(), arguments, "other accounts than those").await;
     for name in ["accounts.csv", "accounts.xml", "paid.csv"] {
         let text = fs::read_to_string(network.get_file_path(name)).unwrap();
         let arguments = "verify own.bin --payments altered --bank-details bank.csv";

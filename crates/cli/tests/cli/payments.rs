@@ -217,8 +217,8 @@ async fn resubmitted_night_pays_each_job_once_unless_released_as_a_duplicate() {
     let mut lines = Vec::from_iter(text.lines());
     lines[1..].reverse();
     fs::write(network.get_file_path("retry.csv"), lines.join("\n")).unwrap();
-    network.run_command("batch submit retry.csv --batch-id retry").await;
-    network.run_command("batch submit night.csv --batch-id third").await;
+    network.run_command("batch submit retry.csv --batch-id retry --retry-of night").await;
+    network.run_command("batch submit night.csv --batch-id third --retry-of retry").await;
     network.submit_jobs("other-inputs", 10, 1_100_000).await;
     let expected = list_expected_payments(&network.assert_settles_correctly("night").await);
     let other_rows = network.assert_settles_correctly("other-inputs").await;
@@ -244,11 +244,7 @@ async fn resubmitted_night_pays_each_job_once_unless_released_as_a_duplicate() {
     let command = "payment export other-inputs --run-id a --output refused.csv";
     let error = network.run_failing_command(command).await;
     assert!(error.contains("--event") && error.contains("has paid"), "{error}");
-    let mut command = "payment declare other-inputs --event march".to_owned();
-    let error = network.run_failing_command(&command).await;
-    assert!(error.contains("--distinct-from") && error.contains("\"retry\""), "{error}");
-    command += " --distinct-from night --distinct-from retry";
-    network.run_command(&command).await;
+    network.run_command("payment declare other-inputs --event march").await;
     assert_eq!(export_batch("other-inputs", "a").await, (list_expected_payments(&other_rows), 0));
 
     network.run_command("batch wait third").await;
@@ -297,4 +293,47 @@ async fn failed_and_unverified_jobs_have_their_own_state_and_count() {
     assert_eq!(list_states(&network, "unchecked").await, ["unverified", "unverified"]);
     network.run_command("payment release unchecked --all-unverified").await;
     assert_eq!(list_states(&network, "unchecked").await, ["no_payout", "failed"]);
+}
+
+#[tokio::test]
+async fn a_corrected_reading_pays_the_difference_and_an_overpayment_is_listed() {
+    let network = TestNetwork::start(DevnetOptions::default()).await;
+    let program = include_bytes!("../../../../guests/elf/flood.elf");
+    fs::write(network.get_file_path("flood.elf"), program).unwrap();
+    let settle_batch = async |batch_id: &str, [first, second]: [&str; 2], option: &str| {
+        let text = format!(
+            "job_id,beneficiary,limit,step_limit,input\n\
+             rises,a,1000,100000000,{first} 1000 10\nfalls,b,1000,100000000,{second} 1000 10\n"
+        );
+        fs::write(network.get_file_path("jobs.csv"), text).unwrap();
+        network
+            .run_command(&format!(
+                "batch submit jobs.csv --program flood.elf --batch-id {batch_id} {option}"
+            ))
+            .await;
+        network.run_command(&format!("batch wait {batch_id}")).await;
+        network
+            .run_command(&format!("payment export {batch_id} --run-id a --output {batch_id}.csv"))
+            .await
+    };
+    settle_batch("night", ["3.0", "3.1"], "--event flood").await;
+    assert_eq!(read_payments(&network, "night.csv"), ["rises,a,166.33", "falls,b,200.85"]);
+    let text = settle_batch("fixed", ["3.1", "3.0"], "--corrects night").await;
+    assert_eq!(read_payments(&network, "fixed.csv"), ["rises,a,34.52"]);
+    assert!(text.contains("recoverable: 34.52 EUR overpaid on 1 job(s)"), "{text}");
+    let list = network.run_command("payment list fixed").await;
+    assert!(
+        list.contains(",34.52,0.00,0.00\n") && list.ends_with(",night,0.00,0.00,34.52\n"),
+        "{list}"
+    );
+    let text = network.run_command("payment export fixed --run-id a --output fixed.csv").await;
+    assert!(text.contains("was not written again"), "{text}");
+    network.run_command("evidence export fixed --output fixed.bin").await;
+    network
+        .run_command("evidence verify fixed.bin --genesis genesis.json --payments fixed.csv")
+        .await;
+    assert_eq!(
+        network.run_command("evidence payments fixed.bin --genesis genesis.json").await,
+        list
+    );
 }

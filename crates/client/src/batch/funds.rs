@@ -10,8 +10,8 @@ use gerdt_types::late_close::{LATE_CLOSE_REASON, format_confirmation_id};
 use gerdt_types::storage::{DataManifest, hash_data_commitment};
 use gerdt_types::tables::{Accounts, DataFiles, DataUploads, Programs};
 use gerdt_types::{
-    Account, AccountId, Action, Amount, BatchEvent, BatchNumber, BatchSpec, JobSpec,
-    MIN_DECLARATION_WORK_BYTES, Refusal, compute_upload_work_bytes, get_encoded_length,
+    Account, AccountId, Action, Amount, BatchEvent, BatchNumber, BatchSpec, JobSpec, LogChange,
+    PaymentAction, PaymentEntry, Refusal, compute_upload_work_bytes, get_encoded_length,
     hash_program, limits::MAX_FEE_MULTIPLIER,
 };
 
@@ -96,12 +96,17 @@ impl Client {
             Costs::for_missing_jobs(&pricing, jobs, &vec![false; jobs.len()], spec.verifiers.len());
         costs.transaction_sizes.push(get_encoded_length(&(spec, rates)));
         if let Some(declaration) = event {
-            costs.add_fixed(pricing.parameters.compute_work_fee(MIN_DECLARATION_WORK_BYTES));
             let event = match declaration {
                 EventDeclaration::Event(name) => BatchEvent::Named(name.clone()),
-                EventDeclaration::RetryOf(_) => BatchEvent::RetryOf(0),
+                EventDeclaration::RetryOf(_) | EventDeclaration::Corrects(_) => {
+                    BatchEvent::RetryOf(0)
+                }
             };
-            let action = Action::DeclareEvent { batch: 0, event, observed_height: 0 };
+            let change = LogChange::Append(PaymentEntry::Declaration {
+                event,
+                distinct_batches: Vec::new(),
+            });
+            let action = Action::from(PaymentAction { batch: 0, previous_sequence: 0, change });
             costs.transaction_sizes.push(get_encoded_length(&action));
         }
         let bonds = jobs.iter().map(|job| pricing.compute_terms(job).bond);

@@ -23,8 +23,7 @@ pub use job::JobDetails;
 pub use list::{BatchRow, BatchState};
 pub use outcomes::OutcomeCounts;
 pub use plan::{BatchPlan, Bottleneck, LateClose, PlannedRate};
-pub(crate) use report::ExecutionRecords;
-pub use report::ReportRow;
+pub use report::{ReportRow, create_report};
 pub use state::SubmissionState;
 pub use submit::{BatchRequest, SubmittedBatch};
 pub use timeline::TimelineEntry;
@@ -47,6 +46,8 @@ pub enum BatchError {
     #[error(transparent)]
     Write(#[from] WriteError),
     #[error(transparent)]
+    Payment(#[from] gerdt_payments::PaymentError),
+    #[error(transparent)]
     InvalidProgram(#[from] gerdt_vm::ElfError),
     #[error("program {0} is not on the ledger")]
     UnknownProgram(Hash),
@@ -60,19 +61,7 @@ pub enum BatchError {
     UnknownJob(String),
     #[error("batch {name:?} already exists with different {field}; choose another batch id")]
     Conflict { name: String, field: &'static str },
-    #[error(
-        "batch {0:?} already exists with another --event or --retry-of (Python: event, retry_of); omit \
-         the option to keep its declaration, or replace that with `payment declare`"
-    )]
-    EventConflict(String),
-    #[error(
-        "nothing was declared: the batches {batch_ids:?} could then pay the same jobs as {other_ids:?}. \
-         Pass --distinct-from ID (Python: distinct_from) for each of the latter that is another event than \
-         all of the former. If some are attempts at one event, take the oldest that is no retry of the \
-         others, declare the others --retry-of it, and then declare only that one: its retries follow it"
-    )]
-    UnconfirmedSeparation { batch_ids: Vec<String>, other_ids: Vec<String> },
-    #[error("the declaration is saved, but jobs may stay ambiguous until it is repeated: {0}")]
+    #[error("the declaration is saved, but: {0}")]
     DeclarationSaved(Box<BatchError>),
     #[error("{saved_write} is saved, but a later read failed (a retry is safe): {cause}")]
     ReadAfterWrite { saved_write: &'static str, cause: ClientError },
@@ -86,27 +75,6 @@ pub enum BatchError {
         "batch {name:?} was {cause}, so some of its jobs will never run; choose another batch id"
     )]
     Withdrawn { name: String, cause: &'static str },
-    #[error(
-        "{job_count} job(s) have the id and beneficiary of a paid job, but another input, data file, \
-         program or payout; batch {paid_in_batch:?} has paid {job_id:?}. To pay them again, name the \
-         new event with --event NAME. To leave them unpaid, pass --retry-of with that batch. Give the \
-         option to `batch submit`, or to `payment declare` if this batch is submitted (Python: event, \
-         retry_of). For a retry, name the event of its original instead; if another attempt has paid, \
-         declare that batch a retry of the original too. If this batch already has a named event, \
-         declare batch {paid_in_batch:?} unless it has one too, and then repeat this batch's declaration"
-    )]
-    AmbiguousJobs { job_count: usize, job_id: String, paid_in_batch: String },
-    #[error(
-        "the chain has not activated protocol version 5, so it cannot record or enforce --event or \
-         --retry-of (Python: event, retry_of). Submit without the option, and give it to `payment \
-         declare` after the activation. Until then, a job with a changed input or data file is paid again"
-    )]
-    UnsupportedEvent,
-    #[error(
-        "no run was recorded: an unfinished export of batch {batch_id:?} may still pay job {job_id:?}. \
-         Repeat that export with its run id, or export that batch once it is settled; then repeat this export"
-    )]
-    UnfinishedExport { batch_id: String, job_id: String },
     #[error(
         "{0}. Nothing was spent. To submit it anyway, pass --allow-late-close (Python: \
          allow_late_close)"
@@ -154,8 +122,6 @@ pub enum BatchError {
          in fees, but the balance is {available}; add funds, then submit the batch again or cancel it"
     )]
     FundsExhausted { added_count: u32, job_count: u32, required: Amount, available: Amount },
-    #[error("a payment run already covers job {0:?}, so it cannot be held or released")]
-    PaymentExported(String),
     #[error(
         "batch {name} is settled and its payouts are final, but only {} results are stored: {} \
          uploads are overdue, and {} results were never uploaded, have expired or cannot be decoded; \

@@ -3,9 +3,9 @@
 use super::{BatchError, validate_complete};
 use crate::{Client, ClientError, Verified, decode_rows};
 use gerdt_types::{
-    Amount, Batch, BatchNumber, Genesis, Hash, Height, Job, JobId, JobSpec, JobStatus, KeyRange,
-    Settlement, TableRow,
-    tables::{ExecutionCounts, JobSpecs, Jobs, Table, Version4Heights},
+    Amount, Batch, BatchNumber, Hash, Height, Job, JobId, JobSpec, JobStatus, KeyRange, Settlement,
+    TableRow,
+    tables::{ExecutionCounts, JobSpecs, Jobs, Table},
 };
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
@@ -36,42 +36,19 @@ pub struct ReportRow {
     pub executions: Option<u8>,
 }
 
-/// The rows from which [`ReportRow::executions`] follows. Read them after the jobs.
-pub(crate) struct ExecutionRecords {
-    /// The first height whose settlements count their executions.
-    start_height: Option<Height>,
-    usual_count: u8,
-    other_counts: HashMap<u32, u8>,
-}
-
-impl ExecutionRecords {
-    pub fn new(
-        genesis: &Genesis,
-        batch: &Batch,
-        counts: Vec<TableRow<ExecutionCounts>>,
-        mut heights: Vec<TableRow<Version4Heights>>,
-    ) -> Self {
-        Self {
-            start_height: if genesis.protocol_version >= 4 {
-                Some(0)
-            } else {
-                heights.pop().map(|row| row.1)
-            },
-            usual_count: 1 + batch.spec.verifiers.len() as u8,
-            other_counts: counts.into_iter().map(|(id, count)| (id.index, count)).collect(),
-        }
-    }
-
-    /// Returns the report of `jobs`, which are all of the batch's.
-    pub fn create_report(&self, jobs: &[(JobSpec, Job)]) -> Vec<ReportRow> {
-        let rows = (0..).zip(jobs).map(|(index, (spec, job))| {
-            let heights = job.settlement.as_ref().map(|row| row.height).zip(self.start_height);
-            let count = self.other_counts.get(&index).copied().unwrap_or(self.usual_count);
-            let is_counted = heights.is_some_and(|(height, start_height)| height >= start_height);
-            ReportRow::new(spec, job, is_counted.then_some(count))
-        });
-        rows.collect()
-    }
+/// Returns the report of `jobs`, which are all of `batch`. Read `counts` after them.
+pub fn create_report(
+    batch: &Batch,
+    jobs: &[crate::SavedJob],
+    counts: Vec<TableRow<ExecutionCounts>>,
+) -> Vec<ReportRow> {
+    let (usual_count, counts) =
+        (1 + batch.spec.verifiers.len() as u8, HashMap::<_, _>::from_iter(counts));
+    let rows = jobs.iter().map(|(id, (spec, job))| {
+        let count = counts.get(id).copied().unwrap_or(usual_count);
+        ReportRow::new(spec, job, job.settlement.as_ref().map(|_| count))
+    });
+    rows.collect()
 }
 
 impl ReportRow {
@@ -91,7 +68,7 @@ impl ReportRow {
         "executions",
     ];
 
-    fn new(spec: &JobSpec, job: &Job, executions: Option<u8>) -> Self {
+    pub fn new(spec: &JobSpec, job: &Job, executions: Option<u8>) -> Self {
         let settlement = job.settlement.as_ref();
         Self {
             job_id: spec.name.clone(),
@@ -166,14 +143,10 @@ impl Client {
         number: BatchNumber,
     ) -> Result<Verified<Vec<ReportRow>>, BatchError> {
         let Verified { height, value } = self.fetch_jobs(number).await?;
-        let (batch, counts, heights) = tokio::try_join!(
-            self.fetch_batch(number),
-            self.scan_rows::<ExecutionCounts>(&number),
-            self.scan_rows::<Version4Heights>(&()),
-        )?;
-        let records =
-            ExecutionRecords::new(self.get_genesis(), &batch, counts.value, heights.value);
-        let value = records.create_report(&value);
+        let (batch, counts) =
+            tokio::try_join!(self.fetch_batch(number), self.scan_rows::<ExecutionCounts>(&number))?;
+        let ids = (0..).map(|index| JobId { batch: number, index });
+        let value = create_report(&batch, &Vec::from_iter(ids.zip(value)), counts.value);
         Ok(Verified { height, value })
     }
 }

@@ -36,7 +36,7 @@ pub struct BatchRequest {
     pub verifiers: Vec<AccountId>,
     /// By program, in steps per second (C9). A program without one has the chain's default rate.
     pub rates: BTreeMap<Hash, u64>,
-    /// Needed if the account has paid jobs with the same id and beneficiary, but other content.
+    /// Needed if the account has paid jobs with the same ids.
     pub event: Option<EventDeclaration>,
 }
 
@@ -142,9 +142,7 @@ impl Client {
     ) -> Result<SubmittedBatch, BatchError> {
         let batch = self.fetch_batch(number).await?;
         self.validate_existing_batch(number, &batch, &spec).await?;
-        if let Some(declaration) = &request.event {
-            self.declare_submitted_event(signer, number, declaration).await?;
-        }
+        self.declare_submitted_event(signer, number, request).await?;
         if validate_complete(&batch).is_err() {
             let result = self
                 .add_jobs_as_funds_allow(
@@ -243,9 +241,7 @@ impl Client {
                 let number = number?;
                 self.validate_existing_batch(number, &self.fetch_batch(number).await?, spec)
                     .await?;
-                if let Some(declaration) = &request.event {
-                    self.find_undeclared_event(account, number, declaration).await?;
-                }
+                self.plan_submitted_event(account, number, request).await?;
                 Ok(None)
             }
         }

@@ -1,13 +1,24 @@
 //! Holds and releases.
 
-use super::{IndexWait, Payment, PaymentState};
+use super::log::Attempts;
 use crate::{BatchError, Client, Signer};
+use gerdt_payments::{EventHistory, PaymentError, PaymentState};
 use gerdt_types::{
-    Action, BatchNumber, Height, PaymentDecision, Refusal,
-    limits::MAX_PAYMENT_CONTROL_COUNT,
-    tables::{JobSpecs, Jobs},
+    BatchNumber, Height, LogChange, MAX_DECISION_RANGE_COUNT, PaymentDecision, PaymentEntry,
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeSet, HashMap};
+
+/// The jobs of a hold or release.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JobSelection {
+    /// If one of these ids is unknown or paid, the decision applies to none.
+    Ids(Vec<String>),
+    State(PaymentState),
+    /// The jobs that only the abort of their batch holds.
+    Finished,
+}
 
 /// The result of a hold or release.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -21,124 +32,81 @@ pub struct DecisionSummary {
     pub duplicate_count: usize,
 }
 
+impl JobSelection {
+    fn list_indexes(&self, history: &EventHistory) -> Result<BTreeSet<u32>, BatchError> {
+        let (batch, payments) = (history.get_batch(), history.list_payments());
+        let rows = batch.jobs.iter().zip(payments.iter().map(|payment| payment.state));
+        let Self::Ids(job_ids) = self else {
+            let rows = rows.filter(|&(job, state)| match *self {
+                Self::State(selected) => state == selected,
+                _ => state != PaymentState::Exported && batch.is_held_by_abort(job),
+            });
+            return Ok(rows.map(|(job, _)| job.index).collect());
+        };
+        let rows =
+            HashMap::<_, _>::from_iter(rows.map(|(job, state)| (&job.job_id, (job.index, state))));
+        let indexes = job_ids.iter().map(|job_id| match rows.get(job_id) {
+            None => Err(BatchError::UnknownJob(job_id.clone())),
+            Some((_, PaymentState::Exported)) => Err(PaymentError::Exported(job_id.clone()).into()),
+            Some(&(index, _)) => Ok(index),
+        });
+        indexes.collect()
+    }
+}
+
 impl Client {
-    /// Holds or releases the payments of the jobs named `job_ids`. If a name is unknown, it
-    /// changes none.
+    /// Holds or releases payments, atomically for each [`MAX_DECISION_RANGE_COUNT`] ranges of them.
+    /// It does not wait for a run that is being sent, so that a hold can still stop that.
     pub async fn decide_payments(
         &self,
         signer: &Signer,
         batch: BatchNumber,
-        job_ids: &[String],
+        selection: &JobSelection,
         decision: PaymentDecision,
     ) -> Result<DecisionSummary, BatchError> {
-        let observed_height = self.fetch_height().await?;
-        let mut ids = self.find_jobs(batch, job_ids).await?;
-        ids.sort_unstable();
-        ids.dedup();
-        let indexes = Vec::from_iter(ids.iter().map(|id| id.index));
-        let mut summary =
-            self.control_payments(signer, batch, &indexes, decision, observed_height).await?;
-        if decision == PaymentDecision::Hold {
-            return Ok(summary);
+        let owner = self.fetch_batch(batch).await?.owner;
+        // A stale state could lack the settlements or the abort that the decision is about.
+        if decision != PaymentDecision::Hold {
+            self.submit_barrier(signer).await?;
         }
-        let count_unpaid_jobs = async move {
-            let records = self.fetch_payment_records(batch).await?;
-            let specs = self.read_job_rows::<JobSpecs>(&ids).await?;
-            let jobs = self.read_job_rows::<Jobs>(&ids).await?;
-            let states = jobs.iter().map(|(id, job)| records.derive_state(*id, job).0);
-            summary.unverified_count =
-                states.filter(|&state| state == PaymentState::Unverified).count();
-            let jobs = specs.iter().zip(&jobs).map(|((id, spec), (_, job))| (*id, spec, job));
-            let lookup = records.create_lookup(signer.get_account(), jobs);
-            summary.duplicate_count = self.find_withheld_payments(lookup).await?.len();
-            Ok::<_, BatchError>(summary)
-        };
-        count_unpaid_jobs.await.map_err(|error| error.with_saved_write("the release"))
-    }
-
-    /// Releases every final, unverified job that is not held. That closes those without a payout.
-    pub async fn release_all_unverified(
-        &self,
-        signer: &Signer,
-        batch: BatchNumber,
-    ) -> Result<DecisionSummary, BatchError> {
-        let decision = PaymentDecision::ReleaseUnverified;
-        self.decide_selected(signer, batch, |row| row.state == PaymentState::Unverified, decision)
-            .await
-    }
-
-    /// Lets the next run pay every duplicate that is not held.
-    pub async fn release_all_duplicates(
-        &self,
-        signer: &Signer,
-        batch: BatchNumber,
-    ) -> Result<DecisionSummary, BatchError> {
-        // A job in this state is verified, or the owner has already accepted it unverified.
-        let decision = PaymentDecision::ReleaseUnverifiedDuplicate;
-        self.decide_selected(signer, batch, |row| row.state == PaymentState::Duplicate, decision)
-            .await
-    }
-
-    pub(super) async fn decide_selected(
-        &self,
-        signer: &Signer,
-        batch: BatchNumber,
-        is_selected: impl Fn(&Payment) -> bool,
-        decision: PaymentDecision,
-    ) -> Result<DecisionSummary, BatchError> {
-        self.submit_barrier(signer).await?;
-        let observed_height = self.get_height();
-        let payments = self
-            .fetch_indexed_payments(batch, &mut Vec::new(), IndexWait::Always)
-            .await?
-            .into_iter();
-        let selected = payments.filter(|(_, payment)| is_selected(payment));
-        let indexes = Vec::from_iter(selected.map(|(id, _)| id.index));
-        self.control_payments(signer, batch, &indexes, decision, observed_height).await
-    }
-
-    /// Holds or releases payments, atomically for each [`MAX_PAYMENT_CONTROL_COUNT`] of them.
-    /// `observed_height` is the height of the state on which the decision was made.
-    pub async fn control_payments(
-        &self,
-        signer: &Signer,
-        batch: BatchNumber,
-        job_indexes: &[u32],
-        decision: PaymentDecision,
-        observed_height: Height,
-    ) -> Result<DecisionSummary, BatchError> {
-        let actions =
-            (job_indexes.chunks(MAX_PAYMENT_CONTROL_COUNT)).map(|chunk| Action::ControlPayments {
-                batch,
-                job_indexes: chunk.to_vec(),
-                decision,
-                observed_height,
-            });
-        let outcomes = self.submit_actions(signer, actions.collect()).await;
-        let mut outcomes = outcomes.into_iter().zip(job_indexes.chunks(MAX_PAYMENT_CONTROL_COUNT));
-        let Some((error, chunk)) =
-            outcomes.find_map(|(outcome, chunk)| Some((outcome.err()?, chunk)))
-        else {
-            let (payment_count, height) = (job_indexes.len(), self.get_height());
-            return Ok(DecisionSummary {
-                decision,
-                payment_count,
-                unverified_count: 0,
-                height,
-                duplicate_count: 0,
-            });
-        };
-        // A mempool's refusal proves nothing, but a run that covers a job of the transaction does.
-        if let Some(Refusal::PaymentExported(_)) = error.get_refusal() {
-            let payments =
-                self.fetch_indexed_payments(batch, &mut Vec::new(), IndexWait::Never).await;
-            let exported = payments.into_iter().flatten().find(|(id, payment)| {
-                payment.state == PaymentState::Exported && chunk.contains(&id.index)
-            });
-            if let Some((_, payment)) = exported {
-                return Err(BatchError::PaymentExported(payment.job_id));
+        let (mut attempts, mut decided) = (Attempts::default(), BTreeSet::new());
+        let mut history = 'attempt: loop {
+            attempts.start_next()?;
+            let history = self.fetch_payment_history(owner, batch).await?;
+            let indexes =
+                Vec::from_iter(selection.list_indexes(&history)?.difference(&decided).copied());
+            let groups = indexes.chunk_by(|left, right| left + 1 == *right);
+            let ranges = Vec::from_iter(groups.map(|group| (group[0], group[group.len() - 1] + 1)));
+            let is_batch_aborted = history.get_batch().is_aborted;
+            for (sequence, chunk) in
+                (history.sequence..).zip(ranges.chunks(MAX_DECISION_RANGE_COUNT))
+            {
+                let entry = PaymentEntry::Decision {
+                    decision,
+                    is_batch_aborted,
+                    index_ranges: chunk.to_vec(),
+                };
+                if !self.submit_change(signer, batch, sequence, LogChange::Append(entry)).await? {
+                    continue 'attempt;
+                }
+                decided.extend(chunk.iter().flat_map(|&(start, end)| start..end));
             }
-        }
-        Err(error.into())
+            break history;
+        };
+        history.get_batch_mut().apply_decision(decided.iter().copied(), decision);
+        let rows = history.get_batch().jobs.iter().zip(history.list_payments());
+        let states = Vec::from_iter(
+            rows.filter(|(job, _)| decided.contains(&job.index)).map(|row| row.1.state),
+        );
+        let count_jobs = |selected: &[PaymentState]| {
+            states.iter().filter(|state| selected.contains(state)).count()
+        };
+        Ok(DecisionSummary {
+            decision,
+            payment_count: decided.len(),
+            unverified_count: count_jobs(&[PaymentState::Unverified]),
+            height: self.get_height(),
+            duplicate_count: count_jobs(&[PaymentState::Duplicate, PaymentState::Ambiguous]),
+        })
     }
 }

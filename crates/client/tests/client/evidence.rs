@@ -1,7 +1,8 @@
 //! No alteration of an evidence bundle verifies.
 
-use crate::{batches::*, mock::*};
-use gerdt_client::{BatchRequest, Client, EvidenceError, verify_evidence};
+use crate::{batches::*, exchange::*, mock::*};
+use gerdt_client::{Client, ExportRequest, export_with_signer};
+use gerdt_evidence::{EvidenceError, export_evidence, verify_evidence};
 use gerdt_types::{api::QueryReply, certificate::FinalityProof, *};
 use gerdt_vm::assembler::{A1, ZERO, addi, build_elf, exit_program, store_payout};
 use std::sync::Arc;
@@ -14,10 +15,11 @@ type Bundle = (
     Vec<Vec<u8>>,
 );
 
-const CONTROLS_REPLY_INDEX: usize = 6;
+/// The reply with the owner's sequence number.
+const LOG_REPLY_INDEX: usize = 7;
 
 async fn export_bundle(client: &Client) -> Result<Vec<u8>, EvidenceError> {
-    client.export_evidence(create_signer(0).get_account(), "night").await
+    export_evidence(client, create_signer(0).get_account(), "night").await
 }
 
 async fn settle_batch(client: &Client) {
@@ -48,10 +50,14 @@ async fn altered_missing_repeated_and_stale_records_are_rejected() {
     let old_bundle: Bundle = decode(&export_bundle(&client).await.unwrap()).unwrap();
     network.chain.lock().change_validators(&network.urls, 3);
     client
-        .control_payments(&owner, 0, &[1], PaymentDecision::ReleaseUnverified, u64::MAX)
+        .decide_payments(&owner, 0, &select_jobs(&[1]), PaymentDecision::ReleaseUnverified)
         .await
         .unwrap();
-    client.record_payment_run(&owner, 0, "morning").await.unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let request = ExportRequest::new("night", "morning", directory.path().join("payments.csv"));
+    export_with_signer(&client, owner.get_account(), &|| Ok(owner.clone()), &request)
+        .await
+        .unwrap();
     let (bytes, genesis) = (export_bundle(&client).await.unwrap(), client.get_genesis());
     let evidence = verify_evidence(&bytes, genesis).unwrap();
     assert_eq!(evidence.payments, client.fetch_payments(0).await.unwrap());
@@ -68,8 +74,8 @@ async fn altered_missing_repeated_and_stale_records_are_rejected() {
         assert!(error.to_string().contains(expected), "{error}");
     };
     assert_rejected(&|bundle| bundle.1.clear(), "names validator set 1");
-    let old_controls = &old_bundle.2[CONTROLS_REPLY_INDEX];
-    assert_rejected(&|bundle| bundle.2[CONTROLS_REPLY_INDEX] = old_controls.clone(), "follows one");
+    let old_log = &old_bundle.2[LOG_REPLY_INDEX];
+    assert_rejected(&|bundle| bundle.2[LOG_REPLY_INDEX] = old_log.clone(), "follows one");
     for (index, reply) in bundle.2.iter().enumerate() {
         assert_rejected(&|bundle| drop(bundle.2.remove(index)), "invalid evidence");
         assert_rejected(&|bundle| bundle.2.insert(index, reply.clone()), "invalid evidence");
@@ -95,58 +101,54 @@ async fn altered_missing_repeated_and_stale_records_are_rejected() {
     }
 }
 
-/// Format 1 reads no run of protocol version 4, so it would show exported payments as payable.
+/// An earlier format reads other tables, so it would show exported payments as payable.
 #[tokio::test]
-async fn a_bundle_cannot_hide_a_run_by_naming_format_1() {
-    const LATER_FORMAT_REPLY_INDEXES: [usize; 7] = [14, 13, 10, 9, 5, 4, 2];
-    let network = Network::start().await;
-    let (client, owner) = (network.create_client(), create_signer(0));
-    settle_batch(&client).await;
-    let release = PaymentDecision::ReleaseUnverified;
-    client.control_payments(&owner, 0, &[1], release, u64::MAX).await.unwrap();
-    client.record_payment_run(&owner, 0, "morning").await.unwrap();
-    let mut bundle: Bundle = decode(&export_bundle(&client).await.unwrap()).unwrap();
-    bundle.0.1 = 1;
-    LATER_FORMAT_REPLY_INDEXES.into_iter().for_each(|index| drop(bundle.2.remove(index)));
-    let payments = verify_evidence(&encode(&bundle), client.get_genesis()).map(|row| row.payments);
-    assert!(payments.unwrap_err().to_string().contains("format version 1 cannot hold"));
-}
-
-/// Format 2 lacks the owner's paid jobs, so it cannot tell a payable job from a duplicate.
-#[tokio::test]
-async fn a_bundle_that_names_format_2_proves_no_job_payable() {
-    const FORMAT_3_REPLY_INDEXES: std::ops::Range<usize> = 13..17;
-    let genesis = create_genesis();
-    let network = Network::start_with_genesis(genesis.clone()).await;
-    let (client, release) = (network.create_client(), PaymentDecision::ReleaseUnverified);
-    settle_batch(&client).await;
-    client.control_payments(&create_signer(0), 0, &[1], release, u64::MAX).await.unwrap();
-    let mut bundle: Bundle = decode(&export_bundle(&client).await.unwrap()).unwrap();
-    let get_state = |bundle: &Bundle| {
-        verify_evidence(&encode(bundle), &genesis)
-            .map(|row| serde_json::json!(row.payments[1].state))
-    };
-    assert_eq!(get_state(&bundle).unwrap(), "payable");
-    bundle.0.1 = 2;
-    bundle.2.drain(FORMAT_3_REPLY_INDEXES);
-    let error = get_state(&bundle).unwrap_err().to_string();
-    assert!(error.contains("format version 2 cannot hold"), "{error}");
-}
-
-/// The ledger publishes 8 runs a block, and a run covers payments from the block that records it.
-#[tokio::test]
-async fn a_bundle_has_every_run_that_was_recorded_by_its_height() {
+async fn a_bundle_cannot_hide_a_run_by_naming_an_earlier_format() {
     let network = Network::start().await;
     let client = network.create_client();
     settle_batch(&client).await;
-    let runs = Vec::from_iter((0..600).map(|index| {
-        let action =
-            Action::RecordPaymentRun { batch: 0, name: format!("run-{index}"), timestamp_s: 0 };
-        client.sign_action(&create_signer(0), action)
-    }));
-    client.submit_transactions(&runs).await;
-    let bytes = export_bundle(&client).await.unwrap();
-    assert_eq!(verify_evidence(&bytes, client.get_genesis()).unwrap().runs.len(), runs.len());
+    let mut bundle: Bundle = decode(&export_bundle(&client).await.unwrap()).unwrap();
+    for format_version in 1..=3 {
+        bundle.0.1 = format_version;
+        let error = verify_evidence(&encode(&bundle), client.get_genesis()).err().unwrap();
+        assert!(error.to_string().contains("cannot hold"), "{error}");
+    }
+}
+
+/// The ledger stores any list, so the bundle's verifier must compare it with the payouts.
+#[tokio::test]
+async fn a_run_that_pays_more_than_a_payout_or_has_another_digest_is_invalid() {
+    for (job_index, amount, hashed_amount, is_valid) in
+        [(0, 42, 42, true), (0, 43, 43, false), (2, 1, 1, false), (0, 41, 42, false)]
+    {
+        let network = Network::start().await;
+        let client = network.create_client();
+        settle_batch(&client).await;
+        let create_payments =
+            |amount| vec![RunPayment { job_index, amount: Amount(amount), is_additional: false }];
+        let run = PaymentRun {
+            name: "run".into(),
+            timestamp_s: 0,
+            observed_height: 0,
+            is_batch_aborted: false,
+            unit: None,
+            chunk_count: 1,
+            payments_digest: hash_run_payments(&create_payments(hashed_amount)),
+            accounts: AccountDigests::default(),
+        };
+        let change = LogChange::StartRun {
+            run,
+            first_chunk: RunChunk { payments: create_payments(amount), new_keys: Vec::new() },
+        };
+        client
+            .submit_action(
+                &create_signer(0),
+                PaymentAction { batch: 0, previous_sequence: 0, change }.into(),
+            )
+            .await
+            .unwrap();
+        assert_eq!(export_bundle(&client).await.is_ok(), is_valid, "{amount} for job {job_index}");
+    }
 }
 
 #[tokio::test]
@@ -180,43 +182,24 @@ async fn invalid_certificate_of_a_cached_header_is_not_exported() {
 
 /// Returns the bytes of proofs per job in the bundle of a payable batch, whose owner has paid another.
 async fn measure_job_bytes(job_count: u32) -> u64 {
-    let mut genesis = create_genesis();
-    genesis.parameters.base_lease_blocks = 100_000;
-    let network = Network::start_with_genesis(genesis).await;
-    let (client, owner, executor) = (network.create_client(), create_signer(0), create_signer(1));
-    let (role, machine_version) = (Role::Executor, gerdt_vm::MACHINE_VERSION);
-    let (slot_count, core_count) = (job_count, job_count);
-    let action =
-        Action::RegisterWorker(Registration::new(role, slot_count, core_count, machine_version));
-    client.submit_action(&executor, action).await.unwrap();
-    for (batch, name) in [(0, "paid"), (1, "night")] {
-        let mut request = BatchRequest { name: name.into(), ..create_request(job_count) };
-        request.jobs.iter_mut().for_each(|job| job.name.push_str(name));
-        client.submit_batch(&owner, &request, drop).await.unwrap();
-        let trace = TraceReference::Full(compute_trace(&request).into());
-        let mut rows = client.watch_rows::<tables::Jobs>(&batch);
-        while rows.wait_for_update().await.unwrap().value.iter().any(|row| row.1.lease.is_none()) {}
-        let claims = (0..job_count).map(|index| Action::Claim {
-            job: JobId { batch, index },
-            trace: trace.clone(),
-            shards: None,
-        });
-        client.submit_actions(&executor, claims.collect()).await;
-        run_with_timeout(client.wait_for_batch(batch, |_| {})).await.unwrap();
-        client.release_all_unverified(&owner, batch).await.unwrap();
+    let exchange = Exchange::start(create_genesis()).await;
+    for (reading, name) in [(0, "paid"), (1, "night")] {
+        let request = create_night(name, reading, &vec![5; job_count as usize], create_event(name));
+        exchange.settle_batch(&request).await.unwrap();
     }
-    client.record_payment_run(&owner, 0, "run").await.unwrap();
-    let bundle = export_bundle(&client).await.unwrap();
+    exchange.export_amounts("paid", "run").await;
+    let bundle = export_bundle(&exchange.client).await.unwrap();
     (bundle.len() - create_request(1).programs[0].len()) as u64 / u64::from(job_count)
 }
 
 #[tokio::test]
 async fn the_bundle_of_the_largest_payable_batch_is_within_the_limit() {
+    // Up to 256 keys are proven singly, which is the worst case.
     let (small_bytes, large_bytes) =
-        (measure_job_bytes(1 << 7).await, measure_job_bytes(1 << 9).await);
+        (measure_job_bytes(1 << 6).await, measure_job_bytes(1 << 8).await);
     // Each doubling of the jobs adds one level to every proof.
-    let doubling_count = u64::from(limits::MAX_BATCH_JOB_COUNT.next_power_of_two().ilog2() - 9);
-    let job_bytes = large_bytes + doubling_count * (large_bytes - small_bytes) / 2;
+    let doubling_count = u64::from(limits::MAX_BATCH_JOB_COUNT.next_power_of_two().ilog2() - 8);
+    let job_bytes = large_bytes + doubling_count * large_bytes.saturating_sub(small_bytes) / 2;
     // Release 0.4.0 had room for inputs of this length.
     let input_bytes = 3000;
     let bundle_bytes = (job_bytes + input_bytes) * u64::from(limits::MAX_BATCH_JOB_COUNT);

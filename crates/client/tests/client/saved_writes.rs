@@ -33,16 +33,16 @@ fn is_first_job_aborted(state: &Snapshot) -> bool {
 }
 
 #[tokio::test]
-async fn an_error_after_a_release_says_that_it_is_saved() {
+async fn a_release_needs_no_read_after_it_is_saved() {
     let network = Network::start().await;
-    let (client, owner, request) = (network.create_client(), create_signer(0), create_request(2));
-    client.submit_batch(&owner, &request, drop).await.unwrap();
-    let job_ids = [request.jobs[0].name.clone()];
-    fail_reads_after(&network, |state| {
-        state.get_row::<PaymentControls>(&JobId { batch: 0, index: 0 }).unwrap().is_some()
-    });
-    let result = client.decide_payments(&owner, 0, &job_ids, PaymentDecision::ReleaseUnverified);
-    assert_saved(result.await.unwrap_err(), "the release");
+    let (client, owner) = (network.create_client(), create_signer(0));
+    client.submit_batch(&owner, &create_request(2), drop).await.unwrap();
+    fail_reads_after(&network, |state| state.get_row::<PaymentEntries>(&(0, 1)).unwrap().is_some());
+    let selection = crate::exchange::select_jobs(&[0]);
+    client
+        .decide_payments(&owner, 0, &selection, PaymentDecision::ReleaseUnverified)
+        .await
+        .unwrap();
 }
 
 #[tokio::test]

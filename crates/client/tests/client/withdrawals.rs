@@ -1,7 +1,7 @@
 //! A cancelled or aborted batch is never reported as saved.
 
-use crate::{batches::create_request, exports::Exchange, funds::create_empty_batch, mock::*};
-use gerdt_client::{BatchError, BatchRequest, Client, verify_evidence};
+use crate::{batches::create_request, exchange::Exchange, funds::create_empty_batch, mock::*};
+use gerdt_client::{BatchError, BatchRequest, Client};
 use gerdt_types::*;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
@@ -94,22 +94,6 @@ async fn an_abort_outlasts_a_running_submission() {
         () = submission => unreachable!(),
     };
     assert_eq!(aborted.aborted_count, JOB_COUNT as usize);
-}
-
-#[tokio::test]
-async fn placeholders_need_no_data_file_in_an_audit() {
-    let (network, request) = (Network::start().await, create_request(3));
-    let (client, owner) = (network.create_client(), create_signer(0));
-    create_partial_batch(&client, &request, &[0, 2]).await;
-    client.abort_batch(&owner, 0).await.unwrap();
-    let bundle = client.export_evidence(owner.get_account(), "night").await.unwrap();
-    let mut evidence = verify_evidence(&bundle, client.get_genesis()).unwrap();
-    // The mock stores no data files.
-    let data = Some(gerdt_vm::SharedData::new(vec![1]).unwrap().get_commitment());
-    evidence.jobs[0].0.data = data;
-    assert!(evidence.validate_model(None, data).is_err());
-    evidence.jobs[2].0.data = data;
-    assert_eq!(evidence.validate_model(None, data), Ok(()));
 }
 
 /// Returns whether a wait for a settled or aborted batch receives a reply with a job's input.

@@ -153,10 +153,11 @@ pub fn record_scenario() -> (TestChain, Vec<Vec<Transaction>>) {
     ];
     assert_eq!(recorder.chain.list_eliminations()[2..], evidence.map(Some));
     recorder.record_storage(trace);
-    let decision = PaymentDecision::Release;
+    let run = super::payments::create_run_start(1, super::payments::create_chunk(0));
+    let decision = super::payments::create_decision(PaymentDecision::Release, 0);
     for action in [
-        Action::ControlPayments { batch: 0, job_indexes: vec![0], decision, observed_height: 1 },
-        Action::RecordPaymentRun { batch: 0, name: "morning".into(), timestamp_s: 1 },
+        Action::from(PaymentAction { batch: 0, previous_sequence: 0, change: decision }),
+        Action::from(PaymentAction { batch: 0, previous_sequence: 1, change: run }),
         Action::NamedTransfer { name: "rent".into(), recipient: WATCHER, amount: Amount(1) },
     ] {
         recorder.record_action(SUBMITTER, SUBMITTER, action);

@@ -117,7 +117,11 @@ fn a_verifier_pays_for_a_second_copy_of_the_leading_trace() {
 }
 
 #[test]
-fn a_declaration_pays_for_the_retries_that_its_estimate_assumes() {
-    let (event, observed_height) = (BatchEvent::Named("a".into()), 0);
-    assert_hourly_fee(vec![(SUBMITTER, Action::DeclareEvent { batch: 0, event, observed_height })]);
+fn a_run_pays_for_the_rows_of_its_keys() {
+    let new_keys = Vec::from_iter((0..MAX_CHUNK_KEY_COUNT).map(super::payments::create_paid_key));
+    let change = super::payments::create_run_start(1, RunChunk { payments: Vec::new(), new_keys });
+    assert_hourly_fee(vec![(
+        SUBMITTER,
+        Action::from(PaymentAction { batch: 0, previous_sequence: 0, change }),
+    )]);
 }

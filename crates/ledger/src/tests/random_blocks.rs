@@ -152,24 +152,32 @@ impl RandomChain {
         let (batch, record) = self.choose_item(&self.chain.list_rows::<Batches>(&()))?;
         let (index, other) = (self.random.random_range(0..3), self.choose_account());
         let name = format!("name-{}", self.random.random_range(0..20));
-        use PaymentDecision::*;
-        let decisions = [Hold, Release, ReleaseUnverified, ReleaseDuplicate];
         let actions = [
             Action::CancelBatch { batch },
             Action::AbortJobs { batch, first_index: index, job_count: 1 },
-            Action::RecordPaymentRun { batch, name: name.clone(), timestamp_s: 1 },
-            Action::ControlPayments {
-                batch,
-                job_indexes: vec![index],
-                decision: self.choose_item(&decisions)?,
-                observed_height: self.random.random_range(0..=self.chain.height),
-            },
+            self.plan_payment_action(record.owner, batch),
             Action::Transfer { recipient: other, amount: Amount(500) },
             Action::NamedTransfer { name, recipient: other, amount: Amount(500) },
             Action::AuthorizeSubmitter { submitter: other, is_authorized: self.random.random() },
             Action::RegisterData(create_manifest()),
         ];
         Some((record.owner, record.owner, self.choose_item(&actions)?))
+    }
+
+    fn plan_payment_action(&mut self, owner: AccountId, batch: BatchNumber) -> Action {
+        use super::payments::{
+            create_chunk, create_decision, create_declaration, create_run_start,
+        };
+        let index = self.random.random_range(0..3);
+        let change = match self.random.random_range(0..5) {
+            0 => create_decision(PaymentDecision::Hold, index),
+            1 => create_declaration(BatchEvent::RetryOf(self.random.random_range(0..=batch))),
+            2 => create_run_start(index + 1, create_chunk(0)),
+            _ => LogChange::AddChunk { chunk_index: index, chunk: create_chunk(index) },
+        };
+        let sequence = self.chain.find_row::<PaymentLogs>(&owner).unwrap_or_default().sequence;
+        let previous_sequence = sequence.saturating_sub(self.random.random_bool(0.1).into());
+        Action::from(PaymentAction { batch, previous_sequence, change })
     }
 
     fn plan_claim(&mut self, account: AccountId, job: JobId) -> Action {
@@ -314,24 +322,7 @@ impl RandomChain {
             actions.push((signer, Action::WaiveHandover { digest: handover.digest }));
         }
         if let Some((batch, record)) = self.choose_item(&self.chain.list_rows::<Batches>(&())) {
-            let (name, observed_height) =
-                (format!("n{}", self.random.random_range(0..4)), self.chain.height - 1);
-            let original = self.random.random_range(0..=batch);
-            let choices = [
-                Action::RecordObservedRun {
-                    batch,
-                    name: name.clone(),
-                    timestamp_s: 1,
-                    observed_height,
-                },
-                Action::DeclareEvent { batch, event: BatchEvent::Named(name), observed_height },
-                Action::DeclareEvent {
-                    batch,
-                    event: BatchEvent::RetryOf(original),
-                    observed_height,
-                },
-            ];
-            actions.push((record.owner, self.choose_item(&choices).unwrap()));
+            actions.push((record.owner, self.plan_payment_action(record.owner, batch)));
         }
         actions
             .into_iter()

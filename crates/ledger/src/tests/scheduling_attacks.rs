@@ -233,7 +233,7 @@ fn a_denial_that_the_verifier_never_checks_is_unverified() {
     chain.advance_blocks(1);
     chain.apply_action(get_sybil(1), create_claim(JOB, &create_night_trace(0)));
     chain.advance_blocks(24 * HOUR_BLOCKS + 40);
-    assert_eq!(chain.get_job().get_payable_height(None), Err(PaymentExclusion::Unverified));
+    assert!(!chain.get_job().settlement.unwrap().is_verified);
 }
 
 /// The executor's job runs for longer than declared, and two liars claim it first.

@@ -254,7 +254,7 @@ impl Simulation {
         }
         let is_visible = match self.is_verifier_alive {
             true => settlement.is_verified && settlement.payout == Amount(RIGHT_PAYOUT),
-            false => job.get_payable_height(None) == Err(PaymentExclusion::Unverified),
+            false => !settlement.is_verified,
         };
         (!is_visible).then_some("P9")
     }

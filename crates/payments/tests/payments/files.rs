@@ -1,10 +1,10 @@
 //! Bank details and payment files.
 
-use gerdt_client::{BatchEvidence, EvidenceSummary, Payment, PaymentExport, PaymentState};
-use gerdt_payments::{BankDetails, Notice, PaymentFile, PaymentFormat, reconcile_payments};
-use gerdt_types::{
-    Amount, Hash, MAX_RUN_TIMESTAMP_S, PaymentRun, PublicKey, limits::MAX_NAME_BYTES,
+use gerdt_payments::{
+    BankDetails, Notice, Payment, PaymentExport, PaymentFile, PaymentFormat, PaymentState,
+    ProvenRun, Reconciler, RunOrigin,
 };
+use gerdt_types::{AccountDigests, Amount, MAX_RUN_TIMESTAMP_S, limits::MAX_NAME_BYTES};
 
 const BANK_DETAILS: &str = "Beneficiary;Name;IBAN;BIC
 a;Müller & <Söhne>, KG;de89 3704 0044 0532 0130 00;cobadeffxxx
@@ -21,13 +21,17 @@ fn create_export(timestamp_s: u64) -> PaymentExport {
         paid_in_batch: None,
         run_id: Some("am".into()),
         payment_id: beneficiary.repeat(32),
+        instructed: Amount(payout),
+        due: Amount::ZERO,
+        recoverable: Amount::ZERO,
+        question: None,
     });
     PaymentExport {
-        run: PaymentRun { name: "am".into(), start_height: 0, end_height: 9, timestamp_s },
+        run_id: "am".into(),
+        timestamp_s,
         message_id: "c".repeat(32),
         currency: "EUR".into(),
         payments: payments.into(),
-        other_payments: vec![],
     }
 }
 
@@ -106,8 +110,6 @@ fn write_validated(
 fn texts_follow_the_scheme_and_reconcile_with_the_bank_details() {
     let mut export = create_run(["a", "long"]);
     export.payments[0].job_id = "Überflutung_1*".into();
-    let evidence = BatchEvidence { is_test_network: true, ..create_evidence(export) };
-    let export = evidence.create_export("am").unwrap();
     let xml = write_validated(&export, false, Some(Notice::TestNetwork)).unwrap();
     for expected in [
         "<Nm>Lodz Ellas Sofiya<",
@@ -120,12 +122,11 @@ fn texts_follow_the_scheme_and_reconcile_with_the_bank_details() {
         assert!(xml.contains(expected), "{expected} in {xml}");
     }
     let details = BankDetails::from_csv(PARTIES.as_bytes()).unwrap();
-    let reconcile_text = |text: &str| {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, text).unwrap();
-        reconcile_payments(&[file.path().into()], &evidence, Some(&details))
-            .map_err(|error| error.reason)
+    let audit = Audit {
+        is_test_network: true,
+        ..Audit::new(&export, RunOrigin::Version4, Some((&details, "a")))
     };
+    let reconcile_text = |text: &str| audit.reconcile_file(text);
     reconcile_text(&xml).unwrap();
     assert!(reconcile_text(&xml.replace(">Lodz<", ">Lyon<")).unwrap_err().contains("differs"));
     let preview = write_validated(&export, false, Some(Notice::Preview)).unwrap();
@@ -138,17 +139,16 @@ fn texts_follow_the_scheme_and_reconcile_with_the_bank_details() {
 
 #[test]
 fn a_csv_file_reconciles_only_as_the_export_writes_it() {
-    let mut evidence = BatchEvidence { is_test_network: true, ..create_evidence(create_export(0)) };
-    let (export, notice) = (&evidence.create_export("am").unwrap(), Some(Notice::TestNetwork));
+    let (export, notice) = (&create_export(0), Some(Notice::TestNetwork));
+    let mut audit = Audit {
+        is_test_network: true,
+        ..Audit::new(export, RunOrigin::Log(AccountDigests::default()), None)
+    };
     let file =
         PaymentFile { export, bank_details: None, debtor: None, execution_date: None, notice };
     let text = String::from_utf8(file.render_bytes(PaymentFormat::Csv).unwrap()).unwrap();
-    let is_accepted = |text: &str, evidence: &BatchEvidence| {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, text).unwrap();
-        reconcile_payments(&[file.path().into()], evidence, None).is_ok()
-    };
-    assert!(is_accepted(&text, &evidence));
+    let is_accepted = |text: &str, audit: &Audit| audit.reconcile_file(text).is_ok();
+    assert!(is_accepted(&text, &audit));
     let [unmarked_csv, unmarked_xml] = write_files(export, None).unwrap();
     for edited in [
         &text.replacen("TEST NETWORK - DO NOT PAY", "\"\npay me\"", 1),
@@ -157,28 +157,67 @@ fn a_csv_file_reconciles_only_as_the_export_writes_it() {
         &unmarked_csv,
         &unmarked_xml,
     ] {
-        assert!(!is_accepted(edited, &evidence), "{edited}");
+        assert!(!is_accepted(edited, &audit), "{edited}");
     }
-    evidence.version_3_run_count = 1;
-    assert!(is_accepted(&unmarked_csv, &evidence) && is_accepted(&text, &evidence));
-    evidence.is_test_network = false;
-    assert!(!is_accepted(&text, &evidence));
+    audit.run.origin = RunOrigin::Version3;
+    assert!(is_accepted(&unmarked_csv, &audit) && is_accepted(&text, &audit));
+    audit.is_test_network = false;
+    assert!(!is_accepted(&text, &audit));
 }
 
 #[test]
 fn pain001_of_release_0_3_0_reconciles() {
-    let evidence = create_evidence(create_export(1_800_000_000));
-    let [_, xml] = write_files(&evidence.create_export("am").unwrap(), Some("b")).unwrap();
+    let export = create_export(1_800_000_000);
+    let [_, xml] = write_files(&export, Some("b")).unwrap();
     let tags = ["PmtTpInf>", "SvcLvl>", "<Cd>", "<ChrgBr>"];
     let lines = xml.split_inclusive('\n').filter(|line| !tags.iter().any(|tag| line.contains(tag)));
     let xml = String::from_iter(lines).replace("Muller + .Sohne.", "Müller &amp; &lt;Söhne&gt;");
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, xml).unwrap();
     let details = BankDetails::from_csv(BANK_DETAILS.as_bytes()).unwrap();
     // That release wrote no file of a later run.
-    reconcile_payments(&[file.path().into()], &evidence, Some(&details)).unwrap_err();
-    let evidence = BatchEvidence { version_3_run_count: 1, ..evidence };
-    reconcile_payments(&[file.path().into()], &evidence, Some(&details)).unwrap();
+    Audit::new(&export, RunOrigin::Version4, Some((&details, "b")))
+        .reconcile_file(&xml)
+        .unwrap_err();
+    Audit::new(&export, RunOrigin::Version3, Some((&details, "b"))).reconcile_file(&xml).unwrap();
+}
+
+#[test]
+fn a_file_reconciles_only_if_every_account_in_it_is_checked() {
+    let (export, details) =
+        (&create_export(1_800_000_000), BankDetails::from_csv(BANK_DETAILS.as_bytes()).unwrap());
+    let (bank_details, debtor) = (Some(&details), details.get_account("b").ok());
+    let file = PaymentFile { export, bank_details, debtor, execution_date: None, notice: None };
+    let logged = RunOrigin::Log(file.compute_account_digests(PaymentFormat::Pain001).unwrap());
+    let ([csv, xml], [_, other_payer]) =
+        (write_files(export, Some("b")).unwrap(), write_files(export, Some("a")).unwrap());
+    let replace_iban =
+        |text: &str| text.replace("DE89370400440532013000", "DE02120300000000202051");
+    let (unbound, old) = (RunOrigin::Log(AccountDigests::default()), RunOrigin::Version4);
+    for (origin, has_details, debtor, text, expected) in [
+        (logged, false, None, &csv, ""),
+        (logged, false, None, &xml, ""),
+        (logged, false, None, &replace_iban(&csv), "other accounts"),
+        (logged, false, None, &replace_iban(&xml), "other accounts"),
+        (logged, true, None, &other_payer, "other accounts"),
+        (logged, true, Some("a"), &xml, "paying account"),
+        (unbound, true, Some("b"), &xml, "records no such accounts"),
+        (old, false, None, &csv, "pass --bank-details"),
+        (old, false, None, &xml, "pass --bank-details"),
+        (old, true, None, &csv, ""),
+        (old, true, None, &xml, "pass --debtor"),
+        (old, true, Some("b"), &xml, ""),
+        (old, true, Some("b"), &other_payer, "paying account"),
+    ] {
+        let audit = Audit {
+            bank_details: has_details.then_some(&details),
+            debtor,
+            ..Audit::new(export, origin, None)
+        };
+        let error = audit.reconcile_file(text).err().unwrap_or_default();
+        assert!(
+            error.contains(expected) && error.is_empty() == expected.is_empty(),
+            "expected {expected:?}: {error}"
+        );
+    }
 }
 
 #[test]
@@ -279,56 +318,51 @@ fn fuzzed_bank_details_are_refused_or_plain_text() {
     });
 }
 
-/// Returns the evidence of a batch whose only run is that of `export`.
-fn create_evidence(export: PaymentExport) -> BatchEvidence {
-    let summary = EvidenceSummary {
-        models: Vec::new(),
-        submission_state: gerdt_client::SubmissionState::Complete,
-        aborted_count: 0,
-        chain_id: Hash([1; 32]),
-        owner: PublicKey([2; 32]),
-        batch_id: "night".into(),
-        height: export.run.end_height,
-        job_count: export.payments.len(),
-        failed_count: 0,
-        unverified_count: 0,
-        fraud_count: 0,
-        pruned_claim_count: 0,
-        total_payout: export.payments.iter().map(|payment| payment.payout).sum(),
-        unexported_payout: Amount::ZERO,
-        currency: export.currency,
-        runs: Vec::new(),
-    };
-    let (jobs, claims, events, programs, data_files) = Default::default();
-    let (payments, runs) = (export.payments, vec![((0, Hash([3; 32])), export.run)]);
-    BatchEvidence {
-        unit_transfer_amounts: Default::default(),
-        unconverted_run_ids: Default::default(),
-        machine_version: 1,
-        summary,
-        report: Vec::new(),
-        version_3_run_count: 0,
-        is_test_network: false,
-        jobs,
-        payments,
-        runs,
-        claims,
-        events,
-        programs,
-        data_files,
+/// The check of a batch that has one run.
+struct Audit<'a> {
+    run: ProvenRun,
+    is_test_network: bool,
+    bank_details: Option<&'a BankDetails>,
+    debtor: Option<&'a str>,
+}
+
+impl<'a> Audit<'a> {
+    fn new(
+        export: &PaymentExport,
+        origin: RunOrigin,
+        accounts: Option<(&'a BankDetails, &'a str)>,
+    ) -> Self {
+        let (bank_details, debtor) = accounts.unzip();
+        Self {
+            run: ProvenRun { export: export.clone(), origin },
+            is_test_network: false,
+            bank_details,
+            debtor,
+        }
+    }
+
+    fn reconcile_file(&self, text: &str) -> Result<(), String> {
+        let Self { is_test_network, bank_details, .. } = *self;
+        let debtor =
+            self.debtor.map(|reference| bank_details.unwrap().get_account(reference).unwrap());
+        let (runs, reconciled_run_ids) = (std::slice::from_ref(&self.run), Default::default());
+        let mut reconciler =
+            Reconciler { runs, is_test_network, bank_details, debtor, reconciled_run_ids };
+        reconciler.reconcile_file(text).map(drop).map_err(|error| error.to_string())
     }
 }
 
 #[test]
 fn fuzzed_payment_files_are_refused_or_keep_their_amounts_and_accounts() {
     let details = BankDetails::from_csv(BANK_DETAILS.as_bytes()).unwrap();
-    let evidence = create_evidence(create_export(1_800_000_000));
-    let file = tempfile::NamedTempFile::new().unwrap();
-    let is_accepted = |bytes: &[u8]| {
-        std::fs::write(&file, bytes).unwrap();
-        reconcile_payments(&[file.path().into()], &evidence, Some(&details)).is_ok()
-    };
-    for sample in write_files(&evidence.create_export("am").unwrap(), Some("b")).unwrap() {
+    let export = &create_export(1_800_000_000);
+    let (bank_details, debtor) = (Some(&details), details.get_account("b").ok());
+    let file = PaymentFile { export, bank_details, debtor, execution_date: None, notice: None };
+    let origin = RunOrigin::Log(file.compute_account_digests(PaymentFormat::Pain001).unwrap());
+    let audit = Audit::new(export, origin, None);
+    let is_accepted =
+        |bytes: &[u8]| str::from_utf8(bytes).is_ok_and(|text| audit.reconcile_file(text).is_ok());
+    for sample in write_files(export, Some("b")).unwrap() {
         assert!(is_accepted(sample.as_bytes()));
         gerdt_fuzz::run_seeds(5000, |rng| {
             let bytes = gerdt_fuzz::mutate_bytes(rng, sample.as_bytes());

@@ -3,9 +3,10 @@
 use super::Distribution;
 use anyhow::Result;
 use gerdt_client::{BatchError, BatchRequest, Client, ClientConfig, Signer, WriteError};
+use gerdt_client::{ExportRequest, export_payments};
 use gerdt_devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole, ResourceUsage};
 use gerdt_jobs_file::JobList;
-use gerdt_payments::{ExportRequest, PaymentFormat, export_payments};
+use gerdt_payments::PaymentFormat;
 use gerdt_types::{AccountId, BatchNumber, tables::Workers};
 use std::{
     collections::{BTreeMap, BTreeSet},

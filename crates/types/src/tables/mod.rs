@@ -1,17 +1,16 @@
 //! The tables that clients read. The other identifiers from 128 up belong to the ledger's indexes.
 
 mod key;
-mod released;
 
+pub use crate::payment::tables::*;
 pub use key::KeyPart;
-pub use released::{ReleasedBatches, ReleasedJobs};
 
 use crate::{
     Account, AccountId, Amount, ApprovedValidators, Batch, BatchNumber, Claim, ClaimIndex,
-    DecodeError, DisputeEvent, Hash, Height, HeightsByLane, Issuance, Job, JobFingerprint, JobId,
-    JobSpec, KeyRange, Parameters, PaymentControl, PaymentRun, Penalty, ProgramRecord, PublicKey,
-    Receipt, Replay, ReplayTarget, Role, Row, TableRow, Task, TaskKey, Trace, TransferRecord,
-    ValidatorSet, Worker, WorkerId, WorkerState, decode, storage,
+    DecodeError, DisputeEvent, Hash, Height, HeightsByLane, Issuance, Job, JobId, JobSpec,
+    KeyRange, Parameters, Penalty, ProgramRecord, PublicKey, Receipt, Replay, ReplayTarget, Role,
+    Row, TableRow, Task, TaskKey, Trace, TransferRecord, ValidatorSet, Worker, WorkerId,
+    WorkerState, decode, storage,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -103,33 +102,10 @@ define_tables! {
     Replays = 18: (JobId, ReplayTarget) => Replay;
     /// The submitters (second) that may name an account (first) as a verifier.
     SubmitterAuthorizations = 19: (AccountId, AccountId) => ();
-    /// The payment runs from before protocol version 4, which pay every job that they cover.
-    Version3PaymentRuns = 40: (BatchNumber, Hash) => PaymentRun;
-    /// The `end_height` of each batch's latest payment run.
-    PaymentCutoffs = 41: BatchNumber => Height;
-    /// Holds and releases.
-    PaymentControls = 42: JobId => PaymentControl;
     /// Both players' tasks in each game. Workers of release 0.3.0 could not decode them in [`Tasks`].
     GameTasks = 21: (WorkerId, JobId, TaskKey) => Task;
-    /// Payment runs by batch and [`hash_name`], once the ledger has checked them for duplicates.
-    PaymentRuns = 43: (BatchNumber, Hash) => PaymentRun;
-    /// The recorded runs whose check has not ended.
-    PendingPaymentRuns = 44: (BatchNumber, Hash) => ();
-    /// The pending checks of payment runs by owner, oldest first.
-    RunChecks = 161: (AccountId, u64) => crate::RunCheck;
-    /// By owner and fingerprint, a job that a run has paid. See [`crate::PaymentKeys`].
-    PaidJobs = 45: (AccountId, JobFingerprint) => JobId;
-    /// By job and payable height, what a run has excluded, with the name of the batch that paid it.
-    DuplicatePayments = 46: (JobId, Height) => String;
     /// The `timestamp_ms` of each block that created a batch or settled a job, since version 4.
     BlockTimes = 47: Height => u64;
-    /// The event that the owner of a batch has declared, since version 5.
-    BatchEvents = 48: BatchNumber => crate::DeclaredEvent;
-    /// By owner and [`hash_name`], the number of batches of a named event. Once 0, it stays 0.
-    EventBatchCounts = 39: (AccountId, Hash) => u32;
-    /// By owner and [`hash_name`], the oldest batch that may be an attempt at a named event. The name
-    /// answers only for older batches that lack one.
-    EventFirstBatches = 49: (AccountId, Hash) => BatchNumber;
 }
 
 define_tables! {

@@ -8,12 +8,15 @@ use serde_json::json;
 #[derive(clap::Args)]
 #[group(multiple = false)]
 pub struct EventArguments {
-    /// The event that the batch pays for. A job id and beneficiary are paid once per event
+    /// The event that the batch pays for. A job id is paid once per event
     #[arg(long, value_name = "NAME")]
     event: Option<String>,
     /// The batch that this one repeats. What that one or a retry of it has paid is not paid again
     #[arg(long, value_name = "ID")]
     retry_of: Option<String>,
+    /// The batch whose payouts this one replaces. Its runs pay the differences
+    #[arg(long, value_name = "ID")]
+    corrects: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -29,18 +32,18 @@ pub struct DeclareArguments {
 
 impl EventArguments {
     pub fn into_declaration(self) -> Option<EventDeclaration> {
-        EventDeclaration::from_options(self.event, self.retry_of)
+        EventDeclaration::from_options(self.event, self.retry_of, self.corrects)
     }
 }
 
 impl DeclareArguments {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let declaration = self.event.into_declaration().context("pass --event or --retry-of")?;
+        let declaration =
+            self.event.into_declaration().context("pass --event, --retry-of or --corrects")?;
         let signer = context.load_client_config()?.load_signer()?;
         let (client, number) = self.batch.open_batch(context).await?;
-        let height = client
-            .declare_distinct_event(&signer, number, &declaration, &self.distinct_from)
-            .await?;
+        let height =
+            client.declare_event(&signer, number, &declaration, &self.distinct_from).await?;
         let batch_id = self.batch.batch_id;
         context.print_data(&json!({ "batch_id": batch_id, "height": height }), |stdout| {
             writeln!(stdout, "the event of batch {batch_id} is saved at height {height}")

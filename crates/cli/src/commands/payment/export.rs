@@ -2,8 +2,10 @@
 
 use crate::{commands::batch::BatchArgument, context::Context, output::print_message};
 use anyhow::{Result, bail};
-use gerdt_client::SubmissionState;
-use gerdt_payments::{ExportRequest, ExportSummary, PaymentFormat, PayoutUnit, export_payments};
+use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
+use gerdt_client::{ExportRequest, ExportSummary, SubmissionState, export_payments};
+use gerdt_payments::PaymentFormat;
+use gerdt_types::PayoutUnit;
 use std::{
     io::{self, Write},
     path::{Path, PathBuf},
@@ -32,14 +34,25 @@ pub struct Arguments {
     #[arg(long, value_name = "YYYY-MM-DD")]
     execution_date: Option<jiff::civil::Date>,
     /// What the program's payout counts, on a chain of release 0.3.0 in a currency without two decimals
-    #[arg(long, value_name = "UNIT")]
+    #[arg(long, value_name = "UNIT", value_parser = create_unit_parser())]
     payout_unit: Option<PayoutUnit>,
-    /// Replace the --payout-unit of this run and the batch's next ones; only if this run's file was not sent
+    /// Let a new run have another --payout-unit than the batch's previous run
     #[arg(long, requires = "payout_unit")]
     replace_payout_unit: bool,
     /// Make every check and write a preview that cannot be paid, but record no run
     #[arg(long)]
     dry_run: bool,
+}
+
+pub fn create_unit_parser() -> impl TypedValueParser<Value = PayoutUnit> {
+    let values = [
+        PossibleValue::new("hundredths")
+            .help("Hundredths of the currency, as the chain prints them"),
+        PossibleValue::new("minor").help("The ISO 4217 minor unit, such as 1 JPY or 0.001 KWD"),
+    ];
+    let convert_value =
+        |value: String| if value == "minor" { PayoutUnit::Minor } else { PayoutUnit::Hundredths };
+    PossibleValuesParser::new(values).map(convert_value)
 }
 
 impl Arguments {
@@ -69,8 +82,11 @@ impl Arguments {
         }
         context
             .print_data(&summary, |stdout| write_summary(stdout, &summary, &request.output_path))?;
-        if let Some(reason) = &summary.hold_reason {
-            print_message(format_args!("warning: {reason}"));
+        if summary.unverified_count > 0 {
+            print_message(format_args!(
+                "warning: {} unverified job(s) stay unpaid until `gerdt payment release --all-unverified`",
+                summary.unverified_count
+            ));
         }
         match summary.ambiguity {
             Some(reason) if summary.is_repeat => print_message(format_args!("warning: {reason}")),
@@ -91,6 +107,16 @@ fn write_summary(output: &mut dyn Write, summary: &ExportSummary, path: &Path) -
         writeln!(output, "this is a preview: nothing was recorded, and its file must not be paid")?;
     } else if summary.is_repeat {
         writeln!(output, "this run was recorded earlier: send its file to the bank only once")?;
+    }
+    if !summary.is_file_written {
+        writeln!(output, "the file existed with exactly this content, and was not written again")?;
+    }
+    if summary.recoverable_count > 0 {
+        let ExportSummary { recoverable_count: count, recoverable_total: total, .. } = summary;
+        writeln!(
+            output,
+            "recoverable: {total} {currency} overpaid on {count} job(s); `gerdt payment list` names them"
+        )?;
     }
     match summary.submission_state {
         SubmissionState::Partial => writeln!(output, "the batch is only partly submitted")?,
@@ -116,7 +142,7 @@ fn write_summary(output: &mut dyn Write, summary: &ExportSummary, path: &Path) -
     for (count, state) in [
         (summary.aborted_count, "aborted"),
         (summary.ambiguous_count, "ambiguous"),
-        (summary.unexported_count, "unexported"),
+        (summary.superseded_count, "superseded"),
     ] {
         if count > 0 {
             write!(output, ", {count} {state}")?;

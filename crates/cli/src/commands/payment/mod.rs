@@ -5,6 +5,7 @@ mod declare;
 mod export;
 
 pub use declare::EventArguments;
+pub use export::create_unit_parser;
 
 use super::batch::BatchArgument;
 use crate::{
@@ -25,7 +26,7 @@ pub enum Command {
     Hold(control::HoldArguments),
     /// Let the next run cover held, unverified or duplicate payments
     Release(control::ReleaseArguments),
-    /// State whether a batch that reuses paid job ids is a new event or a retry
+    /// State whether a batch that reuses paid job ids is a new event, a retry or a correction
     Declare(declare::DeclareArguments),
 }
 

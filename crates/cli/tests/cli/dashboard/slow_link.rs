@@ -11,7 +11,7 @@ use gerdt_devnet::DevnetOptions;
 use gerdt_types::{
     api::{QUERY_PATH, Query},
     decode,
-    tables::{PaidJobs, Table},
+    tables::{PaidKeys, Table},
 };
 use serde_json::Value;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -22,7 +22,7 @@ use tokio::{net::TcpListener, time::sleep};
 const QUERY_DELAY: Duration = Duration::from_millis(200);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Writes `proxied.toml`, and returns the number of queries for [`PaidJobs`].
+/// Writes `proxied.toml`, and returns the number of queries for [`PaidKeys`].
 async fn start_proxy(network: &TestNetwork, blocks_lookups: bool) -> Arc<AtomicUsize> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let config = ClientConfig {
@@ -37,7 +37,7 @@ async fn start_proxy(network: &TestNetwork, blocks_lookups: bool) -> Arc<AtomicU
     let routes =
         axum::Router::new().fallback(async move |uri: Uri, headers: HeaderMap, body: Bytes| {
             if uri.path() == QUERY_PATH {
-                let prefix = PaidJobs::get_prefix_range(&()).start;
+                let prefix = PaidKeys::get_prefix_range(&()).start;
                 let ranges = decode::<Query>(&body).unwrap().ranges;
                 let is_lookup = ranges.iter().any(|range| range.start.starts_with(&prefix));
                 counter.fetch_add(is_lookup.into(), SeqCst);

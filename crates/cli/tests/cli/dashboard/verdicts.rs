@@ -8,7 +8,7 @@ use gerdt_devnet::DevnetOptions;
 use gerdt_testkit::adversary::WorkerBehavior;
 use gerdt_types::Registration;
 use gerdt_types::{
-    Action, Amount, BatchEvent, BatchSpec, JobId, Parameters, Role,
+    Action, Amount, BatchSpec, JobId, Parameters, Role,
     tables::{Accounts, JobSpecs},
 };
 use serde_json::Value;
@@ -267,7 +267,7 @@ async fn the_clock_of_the_browser_does_not_decide_the_cutoff() {
 }
 
 #[tokio::test]
-async fn a_release_ends_the_ambiguity_of_an_excluded_job() {
+async fn a_declaration_ends_the_ambiguity_of_a_job() {
     let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
     let network = TestNetwork::start(options).await;
     for (seed, name) in [(1, "monday"), (2, "tuesday")] {
@@ -277,20 +277,13 @@ async fn a_release_ends_the_ambiguity_of_an_excluded_job() {
             .run_command(&format!("batch submit jobs.csv --batch-id {name} --event flood"))
             .await;
         network.run_command(&format!("batch wait {name}")).await;
-        network.run_command(&format!("payment export {name} --run-id a --output {name}.csv")).await;
     }
-    let (client, owner) =
-        (network.devnet.create_client().unwrap(), network.devnet.load_submitter().unwrap());
-    // Unlike `payment declare`, the action releases no job.
-    let observed_height = client.fetch_barrier_height(&owner).await.unwrap();
-    let event = BatchEvent::Named("storm".into());
-    let action = Action::DeclareEvent { batch: 1, event, observed_height };
-    client.submit_action(&owner, action).await.unwrap();
+    network.run_command("payment export monday --run-id a --output monday.csv").await;
     let (_server, url) = start_dashboard(&network, &format_cutoff(-3600)).await;
     let has_state =
         async |state: &str| fetch_json(&url, "batches/1").await["payments"][state]["count"] == 1;
     wait_until("the job is ambiguous", async || has_state("ambiguous").await).await;
-    network.run_command("payment release tuesday policy").await;
+    network.run_command("payment declare tuesday --event storm --distinct-from monday").await;
     wait_until("the job is payable", async || has_state("payable").await).await;
 }
 

@@ -3,7 +3,8 @@
 use super::history::{Observation, ObservedFunds, ObservedStatement};
 use super::load::{ConfirmedBatch, RecordingClient};
 use anyhow::{Result, ensure};
-use gerdt_client::{Verified, decode_rows, verify_evidence};
+use gerdt_client::{Verified, decode_rows};
+use gerdt_evidence::{export_evidence, verify_evidence};
 use gerdt_types::storage::ResultEncoding;
 use gerdt_types::{
     Account, AccountId, Amount, KeyRange,
@@ -49,7 +50,7 @@ impl RecordingClient {
     pub async fn read_evidence(&self, batch: usize) -> Result<Observation> {
         let Self { load, client, .. } = self;
         let ConfirmedBatch { owner, name, .. } = load.get_batch(batch);
-        let mut bundle = client.export_evidence(owner.get_account(), &name).await?;
+        let mut bundle = export_evidence(client, owner.get_account(), &name).await?;
         let evidence = match verify_evidence(&bundle, &load.genesis) {
             Ok(evidence) => evidence,
             Err(error) => return Ok(Observation::WrongVerdict(error.to_string())),

@@ -3,8 +3,8 @@
 use super::history::{Observation, ObservedTransfer};
 use super::load::{ConfirmedBatch, RecordingClient};
 use anyhow::Result;
-use gerdt_client::ClientConfig;
-use gerdt_payments::{ExportRequest, PaymentFormat, export_payments};
+use gerdt_client::{ExportRequest, export_with_signer};
+use gerdt_payments::PaymentFormat;
 use gerdt_types::{Amount, hash_value};
 use quick_xml::{Reader, events::Event};
 use std::{collections::BTreeSet, fs};
@@ -23,19 +23,13 @@ impl RecordingClient {
         let bank_details_path = directory.path().join("bank.csv");
         fs::write(&bank_details_path, bank_details)?;
         let request = ExportRequest {
-            batch_id: name,
-            run_id: run_id.into(),
             format: PaymentFormat::Pain001,
-            output_path: directory.path().join("payments.xml"),
             bank_details_path: Some(bank_details_path),
             debtor: Some(DEBTOR.into()),
-            execution_date: None,
-            payout_unit: None,
-            replaces_payout_unit: false,
-            is_dry_run: false,
+            ..ExportRequest::new(&name, run_id, directory.path().join("payments.xml"))
         };
-        let config = ClientConfig { batch_owner: Some(owner.get_account()), ..Default::default() };
-        export_payments(&self.client, &config, &request).await?;
+        export_with_signer(&self.client, owner.get_account(), &|| Ok(owner.clone()), &request)
+            .await?;
         read_bank_file(batch, run_id, &fs::read_to_string(&request.output_path)?)
     }
 }

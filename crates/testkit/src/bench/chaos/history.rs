@@ -81,9 +81,22 @@ pub enum Observation {
     PaymentRun {
         batch: usize,
         run_id: String,
+        /// The block that has completed the run.
         end_height: Height,
+        /// The exporter states that it has seen every settlement up to this height.
+        observed_height: Height,
+        /// A final height from before the call.
+        call_height: Height,
         payouts: Vec<(String, Amount)>,
         is_repeat: bool,
+    },
+    /// An export has recorded no run, because the batch is aborted and nothing is released.
+    RefusedExport {
+        batch: usize,
+    },
+    /// A batch that its owner has aborted before its first export or decision.
+    AbortedBatch {
+        batch: usize,
     },
     /// The pain.001 file of a run, with each of its control counts and totals.
     BankFile {
@@ -285,6 +298,8 @@ impl Observation {
             Self::Transfer { saved_height: None, .. } => "refused_transfer",
             Self::Balances { .. } => "balances",
             Self::PaymentRun { .. } => "payment_run",
+            Self::RefusedExport { .. } => "refused_export",
+            Self::AbortedBatch { .. } => "aborted_batch",
             Self::Decision { saved_height: None, .. } => "refused_decision",
             Self::Decision { decision: PaymentDecision::Hold, .. } => "hold",
             Self::Decision { decision: PaymentDecision::Release, .. } => "release",

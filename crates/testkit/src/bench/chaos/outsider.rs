@@ -9,8 +9,8 @@ use anyhow::Result;
 use gerdt_types::Registration;
 use gerdt_types::api::{Admission, BINARY_CONTENT_TYPE, Submission, TRANSACTIONS_PATH};
 use gerdt_types::{
-    Action, Amount, BatchSpec, Hash, Issuance, PROTOCOL_VERSION, PaymentDecision, Role, RuleChange,
-    decode, encode,
+    Action, Amount, BatchEvent, BatchSpec, Hash, Issuance, LogChange, PROTOCOL_VERSION,
+    PaymentAction, PaymentDecision, PaymentEntry, Role, RuleChange, decode, encode,
 };
 use reqwest::header::CONTENT_TYPE;
 use tokio::time::{Duration, sleep, sleep_until};
@@ -67,13 +67,23 @@ impl RecordingClient {
             let batch = self.load.get_batch_number(index);
             actions.extend([
                 Action::AbortJobs { batch, first_index: 0, job_count: 1 },
-                Action::RecordPaymentRun { batch, name, timestamp_s: 0 },
-                Action::ControlPayments {
+                Action::from(PaymentAction {
                     batch,
-                    job_indexes: vec![0],
-                    decision: PaymentDecision::Hold,
-                    observed_height: self.client.get_height(),
-                },
+                    previous_sequence: 0,
+                    change: LogChange::Append(PaymentEntry::Declaration {
+                        event: BatchEvent::Named(name),
+                        distinct_batches: Vec::new(),
+                    }),
+                }),
+                Action::from(PaymentAction {
+                    batch,
+                    previous_sequence: 0,
+                    change: LogChange::Append(PaymentEntry::Decision {
+                        decision: PaymentDecision::Hold,
+                        is_batch_aborted: false,
+                        index_ranges: vec![(0, 1)],
+                    }),
+                }),
             ]);
         }
         actions

@@ -134,8 +134,10 @@ impl RecordingClient {
             0 => create_aborted_row(spec),
             _ => row.clone(),
         });
-        let (_, submission) = self.add_batch(&request, number, jobs.height, rows.collect());
+        let (batch, submission) = self.add_batch(&request, number, jobs.height, rows.collect());
         self.record_call("read aborted batch", async { Ok(submission) }).await;
+        self.record_call("hold aborted batch", async { Ok(Observation::AbortedBatch { batch }) })
+            .await;
     }
 }
 

@@ -121,7 +121,17 @@ fn create_balance(transfer: usize, height: Height, balance: u64) -> Observation 
 
 fn create_run(batch: usize, run_id: &str, end_height: Height, payout: Option<u64>) -> Observation {
     let payouts = payout.map(|payout| ("job".into(), Amount(payout))).into_iter().collect();
-    PaymentRun { batch, run_id: run_id.into(), end_height, payouts, is_repeat: run_id != "early" }
+    let (observed_height, call_height, is_repeat) =
+        (end_height - 1, end_height - 1, run_id != "early");
+    PaymentRun {
+        batch,
+        run_id: run_id.into(),
+        end_height,
+        observed_height,
+        call_height,
+        payouts,
+        is_repeat,
+    }
 }
 
 fn create_header(height: u8) -> ObservedHeader {
@@ -287,6 +297,16 @@ fn each_planted_bug_fails_exactly_its_check() {
             ],
         ),
         (PaymentRuns, vec![create_decision(Hold, Some(9))]),
+        (
+            PaymentRuns,
+            vec![
+                create_submission(1),
+                AbortedBatch { batch: 1 },
+                create_report(1, 10, 5, Some(10)),
+                create_run(1, "late", 11, Some(5)),
+            ],
+        ),
+        (PaymentRuns, vec![RefusedExport { batch: 0 }]),
         (PaymentRuns, vec![create_decision(Hold, Some(12))]),
         (PaymentRuns, vec![create_decision(Hold, Some(9)), create_decision(Release, Some(11))]),
         (PaymentRuns, vec![create_decision(Release, Some(12))]),
@@ -412,6 +432,26 @@ fn only_the_earliest_run_pays_a_resubmitted_job() {
             create_run(1, "late", end_height, payout),
         ];
         let expected = (!is_correct).then_some(Check::PaymentRuns);
+        assert_eq!(list_failed_checks(&planted), expected.as_slice(), "{planted:?}");
+    }
+}
+
+#[test]
+fn a_run_may_omit_only_a_job_that_settled_after_its_export_began() {
+    for (observed_height, call_height, expected) in
+        [(9, 9, None), (10, 9, Some(Check::PaymentRuns)), (9, 10, Some(Check::PaymentRuns))]
+    {
+        let (run_id, payouts) = ("first".into(), Vec::new());
+        let run = PaymentRun {
+            batch: 1,
+            run_id,
+            end_height: 12,
+            observed_height,
+            call_height,
+            payouts,
+            is_repeat: false,
+        };
+        let planted = [create_submission(1), create_report(1, 10, 5, Some(10)), run];
         assert_eq!(list_failed_checks(&planted), expected.as_slice(), "{planted:?}");
     }
 }

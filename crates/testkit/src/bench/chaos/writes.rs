@@ -2,11 +2,16 @@
 
 use super::history::Observation;
 use super::load::{ConfirmedBatch, POLL_INTERVAL, RecordingClient};
-use anyhow::Result;
-use gerdt_client::{EventDeclaration, RecordedRun, Signer, WriteError, WriteOutcome};
+use anyhow::{Context as _, Result};
+use gerdt_client::{
+    BatchError, EventDeclaration, ExportError, ExportRequest, PaymentError, PaymentState, Signer,
+    WriteError, WriteOutcome, export_with_signer,
+};
+use gerdt_payments::JobFacts;
 use gerdt_types::tables::{Claims, Jobs};
 use gerdt_types::{
-    Action, Amount, BatchEvent, Expiry, Height, PaymentDecision, Refusal, Transaction,
+    Action, Amount, Expiry, Height, LogChange, PaymentAction, PaymentDecision, PaymentEntry,
+    Refusal, Transaction,
 };
 use std::{sync::OnceLock, sync::atomic::Ordering, time::Duration};
 use tokio::time::sleep;
@@ -95,13 +100,28 @@ impl RecordingClient {
     }
 
     async fn decide_payment(&self, batch: usize, job_index: usize, decision: PaymentDecision) {
-        let action = Action::ControlPayments {
-            batch: self.load.get_batch_number(batch),
-            job_indexes: vec![job_index as u32],
-            decision,
-            observed_height: self.client.get_height(),
+        let ConfirmedBatch { owner, number, expected_rows, .. } = self.load.get_batch(batch);
+        let history = loop {
+            match self.client.fetch_payment_history(owner.get_account(), number).await {
+                Ok(history) => break history,
+                Err(_) => sleep(POLL_INTERVAL).await,
+            }
         };
-        let owner = self.load.get_batch(batch).owner;
+        let job_id = &expected_rows[job_index].job_id;
+        let mut jobs = history.get_batch().jobs.iter().zip(history.list_payments());
+        let job =
+            jobs.find(|(job, row)| job.job_id == *job_id && row.state != PaymentState::Exported);
+        let Some((&JobFacts { index, .. }, _)) = job else { return };
+        // It sends the action itself, because the checker needs the height of each saved decision.
+        let (is_batch_aborted, index_ranges) =
+            (history.get_batch().is_aborted, vec![(index, index + 1)]);
+        let change =
+            LogChange::Append(PaymentEntry::Decision { decision, is_batch_aborted, index_ranges });
+        let action = Action::from(PaymentAction {
+            batch: number,
+            previous_sequence: history.sequence,
+            change,
+        });
         let transactions = [self.sign_expiring_as(&owner, action, DECISION_LIFETIME_BLOCKS)];
         self.retry_call("hold or release a payment", || async {
             let outcome = self.client.submit_transactions(&transactions).await.remove(0);
@@ -180,30 +200,47 @@ impl RecordingClient {
 
     async fn export_run(&self, batch: usize, run_id: &str) {
         let ConfirmedBatch { name, number, owner, .. } = self.load.get_batch(batch);
-        let has_payment = OnceLock::new();
+        let (client, account, has_payment) = (&self.client, owner.get_account(), OnceLock::new());
         self.retry_call(&format!("export {run_id} of batch {batch}"), || async {
-            // The batches reuse job ids, and each is an event of its own.
-            if self.client.fetch_protocol_version().await? >= 5 {
-                // Like `batch submit --event`, which answers for all older batches.
-                let (event, observed_height) = (BatchEvent::Named(name.clone()), Height::MAX);
-                let action = Action::DeclareEvent { batch: number, event, observed_height };
-                self.client.submit_action(&owner, action).await?;
-                let event = EventDeclaration::Event(name.clone());
-                self.client.declare_event(&owner, number, &event).await?;
+            let call_height = client.fetch_height().await?;
+            // Only a cancelled copy has no declaration. It is an attempt at its original's event.
+            if client
+                .fetch_payment_history(account, number)
+                .await?
+                .get_batch()
+                .declaration
+                .is_none()
+            {
+                let event = EventDeclaration::Event(name.replace("-cancelled", "-unverified"));
+                client.declare_event(&owner, number, &event, &[]).await?;
             }
-            let RecordedRun { run, is_repeat } =
-                self.client.record_payment_run(&owner, number, run_id).await?;
-            let export = self.client.fetch_payment_export(number, run, &mut Vec::new()).await?;
-            has_payment.get_or_init(|| !export.payments.is_empty());
-            let payouts = export
-                .payments
-                .into_iter()
-                .map(|payment| (payment.job_id, payment.payout))
-                .collect();
+            let directory = tempfile::tempdir()?;
+            let request = ExportRequest::new(&name, run_id, directory.path().join("payments.csv"));
+            let is_repeat =
+                match export_with_signer(client, account, &|| Ok(owner.clone()), &request).await {
+                    Err(ExportError::Batch(BatchError::Payment(PaymentError::AbortedBatch(_)))) => {
+                        return Ok(Observation::RefusedExport { batch });
+                    }
+                    result => result?.is_repeat,
+                };
+            let run = client
+                .fetch_payment_run(account, number, run_id)
+                .await?
+                .context("the run is absent")?;
+            let text = std::fs::read_to_string(&request.output_path)?;
+            let rows = text.lines().skip(1).map(|line| Vec::from_iter(line.split(',')));
+            let payouts = rows
+                .map(|row| Ok((row[0].to_owned(), row[2].parse()?)))
+                .collect::<Result<Vec<_>>>()?;
+            has_payment.get_or_init(|| !payouts.is_empty());
+            let (run_id, end_height, observed_height) =
+                (run_id.into(), run.height, run.header.observed_height);
             Ok(Observation::PaymentRun {
                 batch,
-                run_id: run_id.into(),
-                end_height: export.run.end_height,
+                run_id,
+                end_height,
+                observed_height,
+                call_height,
                 payouts,
                 is_repeat,
             })

@@ -3,47 +3,52 @@
 use super::*;
 
 const FLOOD_INDEX: u8 = 3;
-/// A batch and the most retries that a declaration can update.
-const CHAIN_LENGTH: u32 = 257;
+const CHUNK_COUNT: u32 = 256;
+/// The check of a chunk reads a row for each of its jobs.
+const CHUNK_JOB_COUNT: u32 = 256;
 
 impl TestChain {
-    /// Creates a chain of retries from `first_batch`, and admits a repetition of each declaration.
-    /// Returns a transaction that appends a second chain, which invalidates all of those.
-    fn admit_declarations(&self, account_index: u8, first_batch: BatchNumber) -> Transaction {
-        let sign = |salt, action| sign_action(&self.genesis, account_index, salt, action);
-        let sign_retry = |salt, batch| {
-            let event = BatchEvent::RetryOf(batch - 1);
-            sign(salt, Action::DeclareEvent { batch, event, observed_height: Height::MAX })
+    /// Creates `batch`, and admits chunks of jobs whose last jobs have one name. Returns a transaction
+    /// that takes this name, which invalidates all of them at the end of their checks.
+    fn admit_chunks(&self, account_index: u8, batch: BatchNumber, chunk_count: u32) -> Transaction {
+        let sign = |action| sign_action(&self.genesis, account_index, 0, action);
+        let state = self.writer.executed_state.borrow().clone();
+        let job =
+            state.get_row::<tables::JobSpecs>(&JobId { batch: 0, index: 0 }).unwrap().unwrap();
+        let create_job = |name| JobSpec {
+            name,
+            limit: Amount::ZERO,
+            expected_steps: 1,
+            step_limit: 1,
+            ..job.clone()
         };
-        let (batches, second_batch) =
-            (first_batch..first_batch + 2 * CHAIN_LENGTH, first_batch + CHAIN_LENGTH);
-        let creations = batches.clone().map(|batch| {
-            let spec = BatchSpec {
-                name: batch.to_string(),
-                machine_version: gerdt_vm::MACHINE_VERSION,
-                job_count: 1,
-                total_limit: Amount::ZERO,
-                jobs_digest: Hash([0; 32]),
-                verifiers: Vec::new(),
-            };
-            sign(0, Action::CreateBatch(spec))
-        });
-        let retries = batches.skip(1).filter(|&batch| batch != second_batch);
-        self.execute_block(creations.chain(retries.map(|batch| sign_retry(0, batch))).collect());
-        for batch in first_batch + 1..second_batch {
-            assert_eq!(self.admit_transaction(&sign_retry(1, batch)), Admission::Pending);
+        let spec = BatchSpec {
+            name: "flood".into(),
+            machine_version: gerdt_vm::MACHINE_VERSION,
+            job_count: chunk_count * CHUNK_JOB_COUNT + 1,
+            total_limit: Amount::ZERO,
+            jobs_digest: Hash([0; 32]),
+            verifiers: Vec::new(),
+        };
+        self.execute_block(vec![sign(Action::CreateBatch(spec))]);
+        for first_index in (1..).step_by(CHUNK_JOB_COUNT as usize).take(chunk_count as usize) {
+            let names = (1..CHUNK_JOB_COUNT).map(|offset| (first_index + offset).to_string());
+            let jobs = names.chain(["last".into()]).map(create_job).collect();
+            let chunk = sign(Action::AddJobs { batch, first_index, jobs });
+            assert_eq!(self.admit_transaction(&chunk), Admission::Pending);
         }
-        sign_retry(0, second_batch)
+        sign(Action::AddJobs { batch, first_index: 0, jobs: vec![create_job("last".into())] })
     }
 }
 
 #[test]
 fn a_leader_bounds_its_refusals_and_selects_the_valid_transactions_behind_them() {
-    for account_count in [1, 40] {
+    // The checks of either flood take longer than the limit below. The second nearly fills the lane.
+    for (account_count, chunk_count) in [(1, CHUNK_COUNT), (40, 20)] {
         let chain = TestChain::new();
         chain.execute_block(vec![chain.sign_claim(LEASE_HOLDER, 0)]);
         let joins = (0..account_count).map(|index| {
-            chain.admit_declarations(FLOOD_INDEX + index, 1 + 2 * CHAIN_LENGTH * u32::from(index))
+            chain.admit_chunks(FLOOD_INDEX + index, 1 + u32::from(index), chunk_count)
         });
         let ancestors = [chain.create_block(joins.collect())];
         let valid =
@@ -65,7 +70,7 @@ fn a_leader_bounds_its_refusals_and_selects_the_valid_transactions_behind_them()
 #[test]
 fn a_block_bounds_its_refusals_and_no_watermark_covers_an_unchecked_entry() {
     let chain = TestChain::new();
-    let join = chain.admit_declarations(FLOOD_INDEX, 1);
+    let join = chain.admit_chunks(FLOOD_INDEX, 1, CHUNK_COUNT);
     let admission_height = chain.get_next_expiry().unwrap().height;
     let get_end_height = || {
         let mempool = chain.get_mempool();
@@ -81,7 +86,7 @@ fn the_stale_entries_of_an_account_with_costly_refusals_are_evicted_as_a_loss() 
     let chain = TestChain::new();
     let transfer = sign_transfer(&chain.genesis, FLOOD_INDEX, 0, Amount(1));
     assert_eq!(chain.admit_transaction(&transfer), Admission::Pending);
-    chain.execute_block(vec![chain.admit_declarations(FLOOD_INDEX, 1)]);
+    chain.execute_block(vec![chain.admit_chunks(FLOOD_INDEX, 1, CHUNK_COUNT)]);
     (0..8).for_each(|_| chain.execute_block(Vec::new()));
     let status = &chain.get_mempool().get_lane_statuses()[Lane::General as usize];
     assert_eq!((status.transaction_count, status.is_synced), (1, false));

@@ -7,86 +7,90 @@ use gerdt_types::{Amount, Height, JobStatus, PaymentDecision};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-/// Returns the height since which `decisions`, in the order of their saving, allow a job's payment.
-/// A release of a job that needs none changes nothing.
-fn find_release_height(
-    decisions: &[(PaymentDecision, Height)],
-    is_verified: bool,
-) -> Option<Height> {
-    decisions.iter().fold(is_verified.then_some(0), |release_height, &(decision, height)| {
-        let allows_payment = decision != PaymentDecision::Hold
-            && (is_verified || decision == PaymentDecision::ReleaseUnverified);
-        allows_payment.then(|| release_height.unwrap_or(height))
-    })
+/// Returns whether `decisions`, in the order of their saving, allow a job's payment in the block at `height`.
+fn is_released(decisions: &[(PaymentDecision, Height)], is_verified: bool, height: Height) -> bool {
+    match decisions.iter().rfind(|decision| decision.1 < height) {
+        Some((PaymentDecision::Hold, _)) => false,
+        decision => {
+            is_verified || matches!(decision, Some((PaymentDecision::ReleaseUnverified, _)))
+        }
+    }
 }
 
 impl Checker<'_> {
-    /// A run never changes, and covers exactly the jobs that became payable since the previous one.
-    /// Of the copies of a job, exactly one is paid, by the earliest run that covers any.
+    /// A run never changes. It pays every job that was payable when its export began, and no job
+    /// that is not payable in its block. Of the copies of a job, only the first such run pays one.
     pub(super) fn check_payments(&mut self) {
         let (mut first_exports, mut original_batches) = (BTreeSet::new(), BTreeMap::new());
-        let (mut runs, mut decisions) = (BTreeMap::<_, BTreeMap<_, _>>::new(), BTreeMap::new());
+        let (mut runs, mut decisions) = (BTreeMap::new(), BTreeMap::new());
+        let aborted_batches =
+            BTreeSet::from_iter(self.list_replies().filter_map(|(_, reply)| match *reply {
+                Observation::AbortedBatch { batch } => Some(batch),
+                _ => None,
+            }));
         for (event, reply) in self.list_replies() {
-            if let Observation::Decision { batch, job_index, decision, saved_height } = *reply {
-                let saved: &mut Vec<_> = decisions.entry((batch, job_index)).or_default();
-                saved.extend(saved_height.map(|height| (decision, height)));
-            } else if let Observation::Resubmission { batch, original_batch } = *reply {
-                original_batches.insert(batch, original_batch);
-            } else if let Observation::PaymentRun {
-                batch,
-                run_id,
-                end_height,
-                payouts,
-                is_repeat,
-            } = reply
-            {
-                let is_unique = *is_repeat || first_exports.insert((batch, run_id));
-                let run = (*end_height, payouts);
-                let (first_run, _) =
-                    *runs.entry(*batch).or_default().entry(run_id).or_insert((run, event));
-                self.require_condition(Check::PaymentRuns, event, run == first_run && is_unique);
-            }
-        }
-        // By original batch and job id: the payments that runs cover, and those that they make.
-        let mut jobs = BTreeMap::<_, (_, Vec<_>, Vec<_>)>::new();
-        for (batch, runs) in runs {
-            let list_decisions =
-                |job_index| decisions.get(&(batch, job_index)).map_or(&[][..], Vec::as_slice);
-            let get_payment = |(job_index, job_id)| {
-                let row = self.final_rows.get(&(batch, job_id))?;
-                let height = find_release_height(list_decisions(job_index), row.verified)?;
-                let (payable_height, payout) = (row.final_height?.max(height), row.payout?);
-                let end_heights = runs.values().map(|((end_height, _), _)| *end_height);
-                let end_height = end_heights.filter(|height| *height > payable_height).min()?;
-                (row.status == JobStatus::Final && payout > Amount::ZERO)
-                    .then_some((end_height, job_id, payout))
-            };
-            let job_ids = self.expected_rows[&batch].iter().map(|row| row.job_id.as_str());
-            let last_run = runs.values().max_by_key(|(run, _)| run.0);
-            let (_, event) = *last_run.expect("each entry has a run");
-            let original_batch = *original_batches.get(&batch).unwrap_or(&batch);
-            for (end_height, job_id, payout) in job_ids.clone().enumerate().filter_map(get_payment)
-            {
-                let entry = jobs.entry((original_batch, job_id)).or_insert((event, vec![], vec![]));
-                entry.1.push((end_height, batch, payout));
-            }
-            for &((end_height, payouts), run_event) in runs.values() {
-                for (job_id, payout) in payouts {
-                    // A paid job admits no decision. One at `end_height` can precede the run in its block.
-                    let job_index = job_ids.clone().position(|id| id == job_id);
-                    let last = job_index.and_then(|index| list_decisions(index).last());
-                    let is_closed = last.is_none_or(|(_, height)| *height <= end_height);
-                    self.require_condition(Check::PaymentRuns, run_event, is_closed);
-                    let entry =
-                        jobs.entry((original_batch, job_id)).or_insert((event, vec![], vec![]));
-                    entry.2.push((end_height, batch, *payout));
+            match *reply {
+                Observation::RefusedExport { batch } => {
+                    self.require_condition(
+                        Check::PaymentRuns,
+                        event,
+                        aborted_batches.contains(&batch),
+                    );
                 }
+                Observation::Decision { batch, job_index, decision, saved_height } => {
+                    let saved: &mut Vec<_> = decisions.entry((batch, job_index)).or_default();
+                    saved.extend(saved_height.map(|height| (decision, height)));
+                }
+                Observation::Resubmission { batch, original_batch } => {
+                    original_batches.insert(batch, original_batch);
+                }
+                Observation::PaymentRun {
+                    batch,
+                    ref run_id,
+                    end_height,
+                    observed_height,
+                    call_height,
+                    ref payouts,
+                    is_repeat,
+                } => {
+                    let is_valid = is_repeat
+                        || observed_height >= call_height && first_exports.insert((batch, run_id));
+                    let run = (end_height, batch, observed_height, payouts);
+                    let (first_run, _) = *runs.entry((batch, run_id)).or_insert((run, event));
+                    self.require_condition(Check::PaymentRuns, event, run == first_run && is_valid);
+                }
+                _ => {}
             }
         }
-        for (event, covered, paid) in jobs.into_values() {
-            let is_paid_once = matches!(paid[..], [payment]
-                if covered.contains(&payment) && covered.iter().all(|other| other.0 >= payment.0));
-            self.require_condition(Check::PaymentRuns, event, is_paid_once);
+        let (mut runs, mut paid_jobs) = (Vec::from_iter(runs.into_values()), BTreeSet::new());
+        runs.sort_by_key(|(run, _)| *run);
+        for ((end_height, batch, observed_height, payouts), event) in runs {
+            let original_batch = *original_batches.get(&batch).unwrap_or(&batch);
+            let (mut payouts, mut is_exact) = (payouts.iter().peekable(), true);
+            for (job_index, job_id) in
+                self.expected_rows[&batch].iter().map(|row| row.job_id.as_str()).enumerate()
+            {
+                let decisions = decisions.get(&(batch, job_index)).map_or(&[][..], Vec::as_slice);
+                let payable_row = self.final_rows.get(&(batch, job_id)).filter(|row| {
+                    row.status == JobStatus::Final
+                        && row.payout > Some(Amount::ZERO)
+                        && row.final_height < Some(end_height)
+                        && is_released(decisions, row.verified, end_height)
+                        && (!aborted_batches.contains(&batch)
+                            || decisions.iter().any(|row| row.1 < end_height))
+                        && !paid_jobs.contains(&(original_batch, job_id))
+                });
+                is_exact &= match payouts.next_if(|(id, _)| id == job_id) {
+                    Some(&(_, payout)) => {
+                        paid_jobs.insert((original_batch, job_id));
+                        // A paid job admits no decision. One at `end_height` can precede the run in its block.
+                        payable_row.is_some_and(|row| row.payout == Some(payout))
+                            && decisions.last().is_none_or(|(_, height)| *height <= end_height)
+                    }
+                    None => payable_row.is_none_or(|row| row.final_height > Some(observed_height)),
+                };
+            }
+            self.require_condition(Check::PaymentRuns, event, is_exact && payouts.next().is_none());
         }
     }
 

@@ -1,11 +1,10 @@
 //! Payment files: their content, their notices, and the CSV format.
 
 use crate::{
-    BankAccount, BankDetails, MissingAccount, PaymentFormat,
+    BankAccount, BankDetails, MissingAccount, Payment, PaymentExport,
     pain001::{Document, Profile},
     scheme::Transfer,
 };
-use gerdt_client::{Payment, PaymentExport};
 use gerdt_jobs_file::write_csv;
 use jiff::civil::Date;
 use std::io::{self, Write};
@@ -14,6 +13,15 @@ pub(crate) const CSV_COLUMNS: [&str; 9] =
     ["job_id", "beneficiary", "payout", "currency", "run_id", "payment_id", "name", "iban", "bic"];
 /// Follows [`CSV_COLUMNS`] in a file that has a [`Notice`].
 pub(crate) const NOTICE_COLUMN: &str = "notice";
+
+/// The format of a payment file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum PaymentFormat {
+    Csv,
+    /// ISO 20022 pain.001.001.09
+    Pain001,
+}
 
 /// Marks a file that must not be paid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,7 +52,7 @@ impl Notice {
     }
 
     /// Returns the notice of the payment file `text`. Both formats have it in the second line.
-    pub(crate) fn find_in_file(text: &str) -> Option<Self> {
+    pub fn find_in_file(text: &str) -> Option<Self> {
         let (header, line) = text.lines().zip(text.lines().skip(1)).next()?;
         let notice = match header.strip_suffix(NOTICE_COLUMN) {
             Some(_) => line.rsplit(',').next()?,
@@ -68,7 +76,7 @@ impl PaymentFile<'_> {
     }
 
     fn write_csv(&self, output: &mut dyn Write) -> io::Result<()> {
-        let PaymentExport { run, currency, payments, .. } = self.export;
+        let PaymentExport { run_id, currency, payments, .. } = self.export;
         let notice = self.notice.map(Notice::get_text);
         let rows = payments.iter().map(|payment| {
             let Payment { job_id, beneficiary, payout, payment_id, .. } = payment;
@@ -82,7 +90,7 @@ impl PaymentFile<'_> {
                 beneficiary,
                 payout,
                 currency,
-                &run.name,
+                run_id,
                 payment_id,
                 account,
                 notice.as_slice(),

@@ -1,6 +1,5 @@
 //! The programs and data files that a batch ran.
 
-use crate::batch::is_placeholder;
 use gerdt_types::{Hash, JobSpec, hash_program};
 use gerdt_vm::{DataCommitment, Declarations};
 use serde::Serialize;
@@ -45,9 +44,9 @@ impl fmt::Display for ModelSummary {
     }
 }
 
-impl super::BatchEvidence {
+impl crate::BatchEvidence {
     /// Checks that every job ran the ELF file with the hash `program`, under any declarations, and had
-    /// `data`, as far as they are given. The placeholders of a cancellation have no data file, and cannot pay.
+    /// `data`, as far as they are given.
     pub fn validate_model(
         &self,
         program: Option<Hash>,
@@ -58,7 +57,7 @@ impl super::BatchEvidence {
         };
         let elf_hashes: HashMap<_, _> =
             self.programs.iter().map(|(hash, model)| (*hash, hash_elf(model))).collect();
-        for (job, _) in self.jobs.iter().filter(|(job, _)| !is_placeholder(job)) {
+        for job in self.jobs.iter().filter(|job| !job.is_placeholder).map(|job| &job.spec) {
             let (actual, expected) = match program {
                 Some(hash)
                     if hash != job.program && elf_hashes.get(&job.program) != Some(&hash) =>

@@ -1,7 +1,7 @@
 //! The output path of a payment export. It never replaces a file that may have to be paid.
 
-use crate::Notice;
-use gerdt_client::files::{AtomicFile, FileError, get_parent_directory};
+use crate::files::{AtomicFile, FileError, get_parent_directory};
+use gerdt_payments::Notice;
 use gerdt_types::hash_name;
 use std::{
     fs::{self, File, TryLockError},
@@ -44,7 +44,8 @@ impl<'a> PaymentOutput<'a> {
         }
     }
 
-    pub fn commit(self, content: &[u8]) -> Result<(), FileError> {
+    /// Returns whether it wrote the file, which it does not if that has `content` already.
+    pub fn commit(self, content: &[u8]) -> Result<bool, FileError> {
         let Self { path, file, .. } = self;
         let has_replaceable_file = || {
             read_existing(path).map(|content| content.is_some_and(|bytes| is_replaceable(&bytes)))
@@ -56,8 +57,8 @@ impl<'a> PaymentOutput<'a> {
             false => file.commit_new(content),
         };
         // An earlier or concurrent export of the run may have written the same bytes.
-        result.or_else(|error| match read_existing(path)? {
-            Some(existing) if existing == content => Ok(()),
+        result.map(|()| true).or_else(|error| match read_existing(path)? {
+            Some(existing) if existing == content => Ok(false),
             Some(existing) if !is_replaceable(&existing) => Err(create_conflict_error(path)),
             _ => Err(error),
         })
@@ -141,7 +142,7 @@ mod tests {
         files.iter().for_each(|file| file.lock().unwrap());
         let (sender, receiver) = std::sync::mpsc::channel();
         thread::spawn(move || sender.send(PaymentOutput::open(&path).unwrap().commit(b"a")));
-        assert_eq!(receiver.recv_timeout(2 * LOCK_TIMEOUT), Ok(Ok(())));
+        assert_eq!(receiver.recv_timeout(2 * LOCK_TIMEOUT), Ok(Ok(true)));
         assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
     }
 
@@ -154,7 +155,7 @@ mod tests {
             let commit_content = |content: &'static str| {
                 let output = PaymentOutput::open(&path).unwrap();
                 barrier.wait();
-                output.commit(content.as_bytes()).ok().map(|()| content)
+                output.commit(content.as_bytes()).ok().map(|_| content)
             };
             let committed = thread::scope(|scope| {
                 let threads =

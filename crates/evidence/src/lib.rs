@@ -4,25 +4,26 @@
 //! query: the verifier derives each range from the rows before it, with the code that the exporter
 //! ran, so a bundle cannot choose what it proves. See `docs/guides/audit.md`.
 
+mod legacy;
 mod model;
+mod payment_files;
 mod records;
 mod transcript;
 
 pub use model::{ModelMismatch, ModelSummary};
-pub use records::{BatchEvidence, EvidenceSummary, RunSummary};
+pub use payment_files::{PaymentChecks, Reconciliation};
+pub use records::{BatchEvidence, EvidenceSummary, JobEvidence, RunEvidence, RunSummary};
 
-use crate::payment::{IndexWait, PaymentState};
-use crate::{BatchError, Client, ClientError, TransferError, poller::BlockPoller};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::FutureExt;
+use gerdt_client::{BatchError, Client, ClientError, TransferError};
 use gerdt_types::{
-    AccountId, BatchNumber, ChainId, DecodeError, Genesis,
+    AccountId, ChainId, DecodeError, Genesis,
     api::QueryReply,
     certificate::{FinalityError, FinalityProof, FinalityVerifier},
     decode, encode,
     limits::MAX_BUNDLE_BYTES,
     proof::ProofError,
-    tables::{PendingPaymentRuns, Table},
 };
 use gerdt_vm::SharedData;
 use records::read_records;
@@ -30,13 +31,12 @@ use std::{
     fs::File,
     io::{self, Read},
     path::Path,
-    time::Duration,
 };
 use transcript::{Recorder, Replayer};
 
 const MAGIC: &[u8; 15] = b"gerdt evidence\n";
-/// Version 1 lacks the payment runs of protocol version 4, and version 2 the owner's paid jobs.
-const FORMAT_VERSION: u32 = 3;
+/// The module `legacy` reads the earlier versions, which hold the tables of protocol versions up to 5.
+const FORMAT_VERSION: u32 = 4;
 
 /// A bundle could not be exported, or is invalid.
 #[derive(Debug, thiserror::Error)]
@@ -49,8 +49,6 @@ pub enum EvidenceError {
     Transfer(#[from] TransferError),
     #[error("only {settled_count} of {job_count} jobs are settled; wait for the batch")]
     Unsettled { settled_count: u32, job_count: u32 },
-    #[error("invalid evidence: a payment run of batch {0} awaits its check for duplicates")]
-    PendingRun(BatchNumber),
     #[error("the file is not an evidence bundle")]
     UnknownFormat,
     #[error("the bundle has format version {0}; this binary reads versions 1 to {FORMAT_VERSION}")]
@@ -79,59 +77,27 @@ struct Bundle {
     data_files: Vec<Vec<u8>>,
 }
 
-impl Client {
-    /// Returns the bundle of the settled batch that `owner` submitted as `batch_id`. It waits
-    /// until the ledger has checked the batch's payment runs, and, while the chain has a quorum,
-    /// until it has indexed the owner's earlier ones.
-    pub async fn export_evidence(
-        &self,
-        owner: AccountId,
-        batch_id: &str,
-    ) -> Result<Vec<u8>, EvidenceError> {
-        let mut recorder = Recorder { client: self, replies: Vec::new() };
-        let evidence = loop {
-            match read_records(&mut recorder, self.get_genesis(), owner, batch_id, FORMAT_VERSION)
-                .await
-            {
-                Err(EvidenceError::PendingRun(batch)) => self.wait_for_run_checks(batch).await?,
-                Ok(evidence)
-                    if evidence
-                        .payments
-                        .iter()
-                        .any(|row| row.state == PaymentState::Unexported) =>
-                {
-                    // Protocol version 3 has no index to wait for.
-                    if !self.is_version_4_active().await?
-                        || !self.wait_for_payment_index(owner, IndexWait::WithQuorum).await?
-                    {
-                        break evidence;
-                    }
-                }
-                result => break result?,
-            }
-            recorder.replies.clear();
-        };
-        let mut data_files = Vec::new();
-        for commitment in evidence.list_data_commitments() {
-            data_files.push(self.fetch_data(&commitment).await?);
-        }
-        let bundle = Bundle {
-            chain_id: self.get_chain_id(),
-            owner,
-            batch_id: batch_id.to_owned(),
-            validator_changes: self.get_validator_changes(),
-            replies: recorder.replies,
-            data_files,
-        };
-        Ok(encode(&(MAGIC, FORMAT_VERSION, bundle)))
+/// Returns the bundle of the settled batch that `owner` submitted as `batch_id`.
+pub async fn export_evidence(
+    client: &Client,
+    owner: AccountId,
+    batch_id: &str,
+) -> Result<Vec<u8>, EvidenceError> {
+    let mut recorder = Recorder { client, replies: Vec::new() };
+    let evidence = read_records(&mut recorder, client.get_genesis(), owner, batch_id).await?;
+    let mut data_files = Vec::new();
+    for commitment in evidence.list_data_commitments() {
+        data_files.push(client.fetch_data(&commitment).await?);
     }
-
-    async fn wait_for_run_checks(&self, batch: BatchNumber) -> Result<(), ClientError> {
-        let (ranges, mut poller) =
-            ([PendingPaymentRuns::get_prefix_range(&batch)], BlockPoller::new(self));
-        while !poller.read_next_state(&ranges, Duration::MAX).await?.value[0].is_empty() {}
-        Ok(())
-    }
+    let bundle = Bundle {
+        chain_id: client.get_chain_id(),
+        owner,
+        batch_id: batch_id.to_owned(),
+        validator_changes: client.get_validator_changes(),
+        replies: recorder.replies,
+        data_files,
+    };
+    Ok(encode(&(MAGIC, FORMAT_VERSION, bundle)))
 }
 
 /// Reads the bundle at `path`. Of an oversized file or one of another format, it reads only the start.
@@ -158,10 +124,12 @@ pub fn verify_evidence(bytes: &[u8], genesis: &Genesis) -> Result<BatchEvidence,
     let mut verifier = FinalityVerifier::new(genesis).map_err(FinalityError::from)?;
     bundle.validator_changes.into_iter().try_for_each(|change| verifier.add_change(change))?;
     let mut replayer = Replayer { verifier, replies: bundle.replies.into_iter(), min_height: 0 };
-    let mut evidence =
-        read_records(&mut replayer, genesis, bundle.owner, &bundle.batch_id, version)
-            .now_or_never()
-            .expect("a Replayer performs no I/O")?;
+    let (source, owner, batch_id) = (&mut replayer, bundle.owner, &bundle.batch_id);
+    let evidence = match version {
+        FORMAT_VERSION => read_records(source, genesis, owner, batch_id).now_or_never(),
+        _ => legacy::read_records(source, genesis, owner, batch_id, version).now_or_never(),
+    };
+    let mut evidence = evidence.expect("a Replayer performs no I/O")?;
     validate_equal("the number of unused replies", replayer.replies.len(), 0)?;
 
     let commitments = evidence.list_data_commitments();

@@ -1,0 +1,209 @@
+//! The owner's statement of whether a batch is a new event, a retry or a correction.
+
+use super::{LogReader, create_job_facts, log::Attempts, source::LiveSource};
+use crate::{BatchError, BatchRequest, Client, Signer};
+use gerdt_payments::{
+    BatchHistory, EventBatches, JobFacts, PaymentError, list_lineage, validate_move,
+    validate_repeated_ids, validate_unambiguous,
+};
+use gerdt_types::{
+    AccountId, BatchEvent, BatchNumber, Height, LogChange, PaymentEntry, hash_value,
+};
+use std::collections::HashSet;
+
+/// Stands for a batch that is not submitted yet, and is therefore newer than every other.
+const NEW_BATCH: BatchNumber = BatchNumber::MAX;
+
+type Reader<'a, 'b> = LogReader<'a, LiveSource<'b>>;
+
+/// A [`BatchEvent`] with the ids that the owner knows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum EventDeclaration {
+    Event(String),
+    RetryOf(String),
+    Corrects(String),
+}
+
+impl EventDeclaration {
+    /// Combines three options, of which at most one may be present.
+    pub fn from_options(
+        event: Option<String>,
+        retry_of: Option<String>,
+        corrects: Option<String>,
+    ) -> Option<Self> {
+        event.map(Self::Event).or(retry_of.map(Self::RetryOf)).or(corrects.map(Self::Corrects))
+    }
+
+    pub(crate) fn validate_name(&self) -> Result<(), String> {
+        let Self::Event(name) = self else { return Ok(()) };
+        gerdt_types::validate_name("event", name).map_err(|error| error.to_string())
+    }
+}
+
+impl Client {
+    /// Replaces the declaration of `batch`, which its retries and corrections follow, and returns a
+    /// height that shows it. `distinct_ids` are batches that the owner states to be other events.
+    /// Every error after the write, such as jobs that stay ambiguous, is [`BatchError::DeclarationSaved`].
+    pub async fn declare_event(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+        declaration: &EventDeclaration,
+        distinct_ids: &[String],
+    ) -> Result<Height, BatchError> {
+        declaration.validate_name().map_err(BatchError::InvalidBatch)?;
+        let owner = self.fetch_batch(batch).await?.owner;
+        let event = self.convert_declaration(owner, declaration).await?;
+        let mut distinct_batches = Vec::new();
+        for batch_id in distinct_ids {
+            distinct_batches.push(self.find_batch(owner, batch_id).await?);
+        }
+        let (source, mut attempts) = (&mut LiveSource(self), Attempts::default());
+        loop {
+            attempts.start_next()?;
+            self.wait_for_pending_run(owner).await?;
+            let mut reader = LogReader::open(source, self.get_chain_id(), owner).await?;
+            validate_move(&reader.read_event(batch).await?, batch, &event, &distinct_batches)?;
+            let jobs = create_job_facts(&reader.read_jobs(batch).await?);
+            self.read_joined_event(&mut reader, &event, &jobs).await?;
+            let (event, distinct_batches) = (event.clone(), distinct_batches.clone());
+            let change = LogChange::Append(PaymentEntry::Declaration { event, distinct_batches });
+            if self.submit_change(signer, batch, reader.sequence, change).await? {
+                break;
+            }
+        }
+        let result = async {
+            let history = self.fetch_payment_history(owner, batch).await?;
+            Ok(validate_unambiguous(&history.list_payments())?)
+        };
+        result.await.map_err(|cause| BatchError::DeclarationSaved(Box::new(cause)))?;
+        Ok(self.get_height())
+    }
+
+    /// Declares the event of a batch that is being submitted, unless it has one.
+    pub(crate) async fn declare_submitted_event(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+        request: &BatchRequest,
+    ) -> Result<(), BatchError> {
+        let (owner, mut attempts) = (signer.get_account(), Attempts::default());
+        while request.event.is_some() {
+            attempts.start_next()?;
+            self.wait_for_pending_run(owner).await?;
+            let Some((sequence, event)) = self.plan_submitted_event(owner, batch, request).await?
+            else {
+                break;
+            };
+            let entry = PaymentEntry::Declaration { event, distinct_batches: Vec::new() };
+            if self.submit_change(signer, batch, sequence, LogChange::Append(entry)).await? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns what `request` has yet to declare for its existing `batch`, and after which sequence
+    /// number. It fails if the batch has another declaration.
+    pub(crate) async fn plan_submitted_event(
+        &self,
+        owner: AccountId,
+        batch: BatchNumber,
+        request: &BatchRequest,
+    ) -> Result<Option<(u64, BatchEvent)>, BatchError> {
+        let Some(declaration) = &request.event else { return Ok(None) };
+        let event = self.convert_declaration(owner, declaration).await?;
+        let source = &mut LiveSource(self);
+        let mut reader = LogReader::open(source, self.get_chain_id(), owner).await?;
+        match reader.read_entries(batch).await?.declaration {
+            Some(saved) if saved == event => return Ok(None),
+            Some(_) => return Err(PaymentError::EventConflict(request.name.clone()).into()),
+            None => validate_move(&reader.read_event(batch).await?, batch, &event, &[])?,
+        }
+        self.read_joined_event(&mut reader, &event, &list_requested_jobs(request)).await?;
+        Ok(Some((reader.sequence, event)))
+    }
+
+    /// Refuses a new batch that contradicts its declaration, or that needs one.
+    pub(crate) async fn validate_submitted_event(
+        &self,
+        owner: AccountId,
+        request: &BatchRequest,
+    ) -> Result<(), BatchError> {
+        let (source, jobs) = (&mut LiveSource(self), list_requested_jobs(request));
+        let mut reader = LogReader::open(source, self.get_chain_id(), owner).await?;
+        let (mut batches, mut batch) = (EventBatches::new(), BatchHistory::default());
+        if let Some(declaration) = &request.event {
+            let event = self.convert_declaration(owner, declaration).await?;
+            batches = self.read_joined_event(&mut reader, &event, &jobs).await?;
+            batch.declaration = Some(event);
+        }
+        batches.insert(NEW_BATCH, batch);
+        if gerdt_payments::has_event_name(&batches) || reader.sequence == 0 {
+            return Ok(());
+        }
+        Ok(reader.complete_history(NEW_BATCH, batches, jobs).await?.validate_declared()?)
+    }
+
+    /// Checks that a batch of `jobs` can declare `event`. For a retry or correction, it returns the
+    /// batches of the original's event.
+    async fn read_joined_event(
+        &self,
+        reader: &mut Reader<'_, '_>,
+        event: &BatchEvent,
+        jobs: &[JobFacts],
+    ) -> Result<EventBatches, BatchError> {
+        let original = match *event {
+            BatchEvent::Named(ref name) => {
+                return match reader.read_declarers(event).await? {
+                    (true, declarers) if declarers.is_empty() => {
+                        Err(PaymentError::FormerEventName(name.clone()).into())
+                    }
+                    _ => Ok(EventBatches::new()),
+                };
+            }
+            BatchEvent::RetryOf(original) => original,
+            BatchEvent::Corrects(original) => {
+                let validity = self.get_genesis().validate_minor_unit();
+                validity
+                    .map(|()| original)
+                    .map_err(|error| BatchError::InvalidBatch(error.to_string()))?
+            }
+        };
+        let batches = reader.read_event(original).await?;
+        let (mut original_ids, mut is_complete) = (HashSet::new(), true);
+        for number in Vec::from_iter(list_lineage(&batches, original)) {
+            let specs = Vec::from_iter(
+                reader.read_jobs(number).await?.into_iter().map(|(_, (spec, _))| spec),
+            );
+            is_complete &=
+                hash_value("jobs", &specs) == self.fetch_batch(number).await?.spec.jobs_digest;
+            original_ids.extend(specs.into_iter().map(|spec| spec.name));
+        }
+        // A submission declares its event before its first job, so until then the event is unknown.
+        let BatchHistory { name, declaration, .. } = &batches[&original];
+        if original_ids.is_empty() && declaration.is_none() {
+            return Err(PaymentError::EmptyOriginal(name.clone()).into());
+        }
+        validate_repeated_ids(jobs, name, &original_ids, is_complete)?;
+        Ok(batches)
+    }
+
+    async fn convert_declaration(
+        &self,
+        owner: AccountId,
+        declaration: &EventDeclaration,
+    ) -> Result<BatchEvent, BatchError> {
+        Ok(match declaration {
+            EventDeclaration::Event(name) => BatchEvent::Named(name.clone()),
+            EventDeclaration::RetryOf(id) => BatchEvent::RetryOf(self.find_batch(owner, id).await?),
+            EventDeclaration::Corrects(id) => {
+                BatchEvent::Corrects(self.find_batch(owner, id).await?)
+            }
+        })
+    }
+}
+
+fn list_requested_jobs(request: &BatchRequest) -> Vec<JobFacts> {
+    (0..).zip(&request.jobs).map(|(index, spec)| JobFacts::new(index, spec, None)).collect()
+}

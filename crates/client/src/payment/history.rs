@@ -1,0 +1,221 @@
+//! Reads the rows from which the payments of a batch follow.
+//!
+//! Entries never change. So those up to one sequence number are a snapshot, however many pages it takes.
+
+use super::source::{RowSource, SavedJob};
+use crate::decode_rows;
+use gerdt_payments::{
+    BatchHistory, EventBatches, EventHistory, JobFacts, has_event_name, has_later_correction,
+};
+use gerdt_types::{
+    AccountId, BatchEvent, BatchNumber, ChainId, KeyRange, PaidKey, PaymentEntry, PaymentSequence,
+    limits::MAX_QUERY_RANGE_COUNT,
+    tables::{Batches, DeclaredBatches, PaidKeys, PaymentEntries, PaymentLogs, RunPayments, Table},
+};
+use std::collections::{BTreeSet, HashMap};
+
+/// The keys that are proven singly after a page of the index has covered too few.
+const SINGLE_LOOKUP_COUNT: usize = 32 * MAX_QUERY_RANGE_COUNT;
+
+/// Reads an owner's payment log as of one sequence number.
+pub struct LogReader<'a, S> {
+    source: &'a mut S,
+    chain_id: ChainId,
+    owner: AccountId,
+    pub sequence: PaymentSequence,
+}
+
+pub fn create_job_facts(jobs: &[SavedJob]) -> Vec<JobFacts> {
+    jobs.iter().map(|(id, (spec, job))| JobFacts::new(id.index, spec, Some(job))).collect()
+}
+
+impl<'a, S: RowSource> LogReader<'a, S> {
+    pub async fn open(
+        source: &'a mut S,
+        chain_id: ChainId,
+        owner: AccountId,
+    ) -> Result<Self, S::Error> {
+        let log = source.get_rows::<PaymentLogs>(&[owner]).await?.remove(0);
+        Ok(Self { source, chain_id, owner, sequence: log.unwrap_or_default().sequence })
+    }
+
+    /// Returns the history of batch `number`, which has `jobs`.
+    pub async fn read_history(
+        &mut self,
+        number: BatchNumber,
+        jobs: Vec<JobFacts>,
+    ) -> Result<EventHistory, S::Error> {
+        let batches = self.read_event(number).await?;
+        self.complete_history(number, batches, jobs).await
+    }
+
+    /// Returns the entries of the batches that declarations connect with batch `number`.
+    pub(super) async fn read_event(
+        &mut self,
+        number: BatchNumber,
+    ) -> Result<EventBatches, S::Error> {
+        let (mut batches, mut targets) = (EventBatches::new(), BTreeSet::new());
+        let mut pending = vec![(number, self.read_entries(number).await?)];
+        while let Some((number, batch)) = pending.pop() {
+            let events = Vec::from_iter(
+                batch.declaration.clone().into_iter().chain([BatchEvent::RetryOf(number)]),
+            );
+            batches.insert(number, batch);
+            for event in events {
+                if !targets.insert(event.compute_target()) {
+                    continue;
+                }
+                pending.extend(self.read_declarers(&event).await?.1);
+                if let Some(original) =
+                    event.get_original().filter(|row| !batches.contains_key(row))
+                {
+                    pending.push((original, self.read_entries(original).await?));
+                }
+            }
+        }
+        Ok(batches)
+    }
+
+    /// Returns whether a batch has ever declared the target of `event`, and those that still do.
+    pub(super) async fn read_declarers(
+        &mut self,
+        event: &BatchEvent,
+    ) -> Result<(bool, Vec<(BatchNumber, BatchHistory)>), S::Error> {
+        let (target, mut has_declarer, mut declarers) = (event.compute_target(), false, Vec::new());
+        let has_target = |event: &BatchEvent| event.compute_target() == target;
+        for ((_, _, number), ()) in
+            self.source.scan_rows::<DeclaredBatches>(&(self.owner, target)).await?.value
+        {
+            let batch = self.read_entries(number).await?;
+            // The row may be newer than `sequence`.
+            has_declarer |= batch.declaration.is_some();
+            if batch.declaration.as_ref().is_some_and(has_target) {
+                declarers.push((number, batch));
+            }
+        }
+        Ok((has_declarer, declarers))
+    }
+
+    /// Returns the history of batch `number`, without its jobs and payments.
+    pub(super) async fn read_entries(
+        &mut self,
+        number: BatchNumber,
+    ) -> Result<BatchHistory, S::Error> {
+        let batch = self.source.get_required_row::<Batches>(&number).await?;
+        let rows = self.source.scan_rows::<PaymentEntries>(&number).await?.value.into_iter();
+        let entries = rows.map(|((_, sequence), (height, entry))| (sequence, height, entry));
+        let entries = entries.take_while(|entry| entry.0 <= self.sequence);
+        Ok(BatchHistory::new(batch.spec.name.clone(), batch.is_aborted(), batch.end_index, entries))
+    }
+
+    pub(super) async fn read_jobs(
+        &mut self,
+        number: BatchNumber,
+    ) -> Result<Vec<SavedJob>, S::Error> {
+        let batch = self.source.get_required_row::<Batches>(&number).await?;
+        self.source.read_jobs(number, &batch).await
+    }
+
+    /// Adds the payments, the jobs that can affect those of batch `number`, and their first payers.
+    pub(super) async fn complete_history(
+        &mut self,
+        number: BatchNumber,
+        mut batches: EventBatches,
+        jobs: Vec<JobFacts>,
+    ) -> Result<EventHistory, S::Error> {
+        let is_corrected = has_later_correction(&batches, number);
+        for other in Vec::from_iter(batches.keys().copied()) {
+            let batch = batches.get_mut(&other).expect("the key is from the map");
+            for run in &mut batch.runs {
+                let chunks =
+                    self.source.scan_rows::<RunPayments>(&(other, run.sequence)).await?.value;
+                run.payments = chunks.into_iter().flat_map(|(_, payments)| payments).collect();
+            }
+            let has_payment = batch.runs.iter().any(|run| !run.payments.is_empty());
+            if other != number && (has_payment || is_corrected) {
+                batch.jobs = create_job_facts(&self.read_jobs(other).await?);
+            }
+        }
+        let (chain_id, sequence) = (self.chain_id, self.sequence);
+        let (first_payers, payer_names, unnamed_payers) = Default::default();
+        let mut history = EventHistory {
+            chain_id,
+            sequence,
+            number,
+            batches,
+            first_payers,
+            payer_names,
+            unnamed_payers,
+        };
+        history.get_batch_mut().jobs = jobs;
+
+        let jobs = history.list_unpaid_jobs();
+        let mut payers = self.find_payers(jobs.iter().map(|job| job.id_key).collect()).await?;
+        let jobs = jobs.into_iter().filter(|job| payers.contains_key(&job.id_key));
+        let content_keys = jobs.map(|job| job.content_key).collect();
+        payers.extend(self.find_payers(content_keys).await?);
+        let numbers = Vec::from_iter(BTreeSet::from_iter(payers.values().copied()));
+        let first_batch = *history.batches.keys().next().unwrap_or(&number);
+        for &payer in numbers.iter().filter(|&&payer| payer > first_batch) {
+            if !has_event_name(&self.read_event(payer).await?) {
+                history.unnamed_payers.insert(payer);
+            }
+        }
+        let batches = self.source.get_rows::<Batches>(&numbers).await?.into_iter().flatten();
+        history.payer_names =
+            numbers.into_iter().zip(batches.map(|batch| batch.spec.name)).collect();
+        history.first_payers = payers;
+        Ok(history)
+    }
+
+    /// Returns, for those of `keys` that a complete run has paid, the batch of the first one.
+    async fn find_payers(
+        &mut self,
+        keys: BTreeSet<PaidKey>,
+    ) -> Result<HashMap<PaidKey, BatchNumber>, S::Error> {
+        let mut rows = self.read_paid_keys(keys).await?;
+        rows.retain(|(_, (_, sequence))| *sequence <= self.sequence);
+        let mut runs = Vec::from_iter(BTreeSet::from_iter(rows.iter().map(|row| row.1)));
+        let mut entries = self.source.get_rows::<PaymentEntries>(&runs).await?.into_iter();
+        runs.retain(|_| matches!(entries.next(), Some(Some((_, PaymentEntry::Run(_))))));
+        rows.retain(|(_, run)| runs.binary_search(run).is_ok());
+        Ok(rows.into_iter().map(|(key, (batch, _))| (key, batch)).collect())
+    }
+
+    /// Reads the index in pages while each covers more of `keys` than a request for single rows. So
+    /// the cost is bounded by the number of keys, whatever the size of the index.
+    async fn read_paid_keys(
+        &mut self,
+        keys: BTreeSet<PaidKey>,
+    ) -> Result<Vec<(PaidKey, (BatchNumber, PaymentSequence))>, S::Error> {
+        let sorted_keys = Vec::from_iter(keys.iter().map(|key| (self.owner, *key)));
+        let (mut pending, mut rows) = (&sorted_keys[..], Vec::new());
+        while let Some(last_key) = pending.last() {
+            if pending.len() > MAX_QUERY_RANGE_COUNT {
+                let start = PaidKeys::encode_key(&pending[0]);
+                let range =
+                    KeyRange { start, ..KeyRange::from_key(PaidKeys::encode_key(last_key)) };
+                let page = self.source.read_page(&[range]).await?.value.remove(0);
+                let page_rows = decode_rows::<PaidKeys>(&page.rows)?.into_iter();
+                rows.extend(
+                    page_rows.map(|((_, key), run)| (key, run)).filter(|row| keys.contains(&row.0)),
+                );
+                let is_covered = |key: &_| {
+                    page.resume_key.as_ref().is_none_or(|end| PaidKeys::encode_key(key) < *end)
+                };
+                let covered_count = pending.partition_point(is_covered);
+                pending = &pending[covered_count..];
+                if covered_count > MAX_QUERY_RANGE_COUNT {
+                    continue;
+                }
+            }
+            let single_keys =
+                pending.split_off(..pending.len().min(SINGLE_LOOKUP_COUNT)).unwrap_or_default();
+            let runs = self.source.get_rows::<PaidKeys>(single_keys).await?;
+            rows.extend(
+                single_keys.iter().zip(runs).filter_map(|((_, key), run)| Some((*key, run?))),
+            );
+        }
+        Ok(rows)
+    }
+}

@@ -1,0 +1,92 @@
+//! Reads and writes of the payment log. The crate `gerdt-payments` has the rules.
+
+mod decisions;
+mod declarations;
+mod export;
+mod history;
+mod log;
+mod output;
+mod source;
+mod summary;
+
+pub use decisions::{DecisionSummary, JobSelection};
+pub use declarations::EventDeclaration;
+pub use export::{ExportError, ExportRequest, export_payments, export_with_signer};
+pub use history::{LogReader, create_job_facts};
+pub use source::{RowSource, SavedJob};
+pub use summary::ExportSummary;
+
+use crate::{BatchError, Client, ClientError, batch::validate_complete, query::WaitCondition};
+use gerdt_payments::{EventHistory, JobFacts, Payment, RecordedRun};
+use gerdt_types::{AccountId, BatchEvent, BatchNumber};
+use source::LiveSource;
+
+impl Client {
+    /// Returns the payment of every job of a batch, in order. A partial batch is an error, unless
+    /// it has a run, which release 0.4.0 could record.
+    pub async fn fetch_payments(&self, number: BatchNumber) -> Result<Vec<Payment>, BatchError> {
+        let batch = self.fetch_batch(number).await?;
+        let history = self.fetch_payment_history(batch.owner, number).await?;
+        if history.get_batch().runs.is_empty() {
+            validate_complete(&batch)?;
+        }
+        Ok(history.list_payments())
+    }
+
+    /// Returns the rows from which the payments of the batch `number` of `owner` follow.
+    pub async fn fetch_payment_history(
+        &self,
+        owner: AccountId,
+        number: BatchNumber,
+    ) -> Result<EventHistory, ClientError> {
+        let source = &mut LiveSource(self);
+        let mut reader = LogReader::open(source, self.get_chain_id(), owner).await?;
+        let jobs = create_job_facts(&reader.read_jobs(number).await?);
+        reader.read_history(number, jobs).await
+    }
+
+    /// Like [`Client::fetch_payment_history`], for a caller that has read the batch's `jobs`.
+    pub async fn fetch_history_of_jobs(
+        &self,
+        owner: AccountId,
+        number: BatchNumber,
+        jobs: Vec<JobFacts>,
+    ) -> Result<EventHistory, ClientError> {
+        let source = &mut LiveSource(self);
+        LogReader::open(source, self.get_chain_id(), owner).await?.read_history(number, jobs).await
+    }
+
+    /// Returns the run named `run_id` without its payments, if it is complete.
+    pub async fn fetch_payment_run(
+        &self,
+        owner: AccountId,
+        number: BatchNumber,
+        run_id: &str,
+    ) -> Result<Option<RecordedRun>, ClientError> {
+        let source = &mut LiveSource(self);
+        let mut reader = LogReader::open(source, self.get_chain_id(), owner).await?;
+        Ok(reader.read_entries(number).await?.find_run(run_id).cloned())
+    }
+
+    /// Returns the first attempt of which batch `number` is a declared retry, or else `number`.
+    pub async fn find_first_attempt(
+        &self,
+        mut number: BatchNumber,
+    ) -> Result<BatchNumber, ClientError> {
+        let (owner, source) = (self.fetch_batch(number).await?.owner, &mut LiveSource(self));
+        let mut reader = LogReader::open(source, self.get_chain_id(), owner).await?;
+        while let Some(BatchEvent::RetryOf(original)) =
+            reader.read_entries(number).await?.declaration
+            && original < number
+        {
+            number = original;
+        }
+        Ok(number)
+    }
+
+    /// Returns the Unix time of the latest certified header, which no single clock decides.
+    pub async fn fetch_timestamp_s(&self) -> Result<u64, ClientError> {
+        let headers = self.query_page(&[], WaitCondition::None).await?.reply.finality.headers;
+        Ok(headers.last().expect("a verified proof has a header").timestamp_ms / 1000)
+    }
+}

@@ -1,0 +1,106 @@
+//! What an export reports.
+
+use crate::SubmissionState;
+use gerdt_payments::{
+    EventHistory, PaymentExport, PaymentState, UnitConversion, validate_unambiguous,
+};
+use gerdt_types::{Amount, Height};
+use serde::Serialize;
+use std::collections::BTreeSet;
+
+/// A run's control totals, and the number of jobs in no run by state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ExportSummary {
+    pub run_id: String,
+    pub message_id: String,
+    /// A height at which the ledger has the run, unless this is a preview.
+    pub height: Height,
+    /// False only if this export has sent the run, so for at most one caller.
+    pub is_repeat: bool,
+    /// The export recorded nothing, and its file must not be paid.
+    pub is_preview: bool,
+    /// False if the output path had exactly this file already.
+    pub is_file_written: bool,
+    pub payment_count: usize,
+    /// The sum of the file's amounts, with their decimals.
+    pub total: String,
+    pub currency: String,
+    pub unsettled_count: usize,
+    pub unverified_count: usize,
+    pub held_count: usize,
+    pub payable_count: usize,
+    pub failed_count: usize,
+    /// Jobs that another batch of the event has paid.
+    pub duplicate_count: usize,
+    pub aborted_count: usize,
+    /// A new run leaves some only if they settled during the export, or a later run has paid their ids.
+    pub ambiguous_count: usize,
+    /// What to do about them.
+    pub ambiguity: Option<String>,
+    /// Always 0. Scripts for earlier releases read it.
+    pub unexported_count: usize,
+    /// Jobs that a correction replaces.
+    pub superseded_count: usize,
+    /// Jobs for which the event has paid more than is owed, and the sum of the excess.
+    pub recoverable_count: usize,
+    pub recoverable_total: Amount,
+    pub submission_state: SubmissionState,
+    /// The batch's other runs that have a payment.
+    pub other_run_ids: BTreeSet<String>,
+}
+
+/// What an export has done.
+pub(super) struct ExportOutcome {
+    pub height: Height,
+    pub is_repeat: bool,
+    pub is_preview: bool,
+    pub is_file_written: bool,
+    pub submission_state: SubmissionState,
+}
+
+impl ExportSummary {
+    pub(super) fn new(
+        history: &EventHistory,
+        export: PaymentExport,
+        conversion: &UnitConversion,
+        outcome: ExportOutcome,
+    ) -> Self {
+        let ExportOutcome { height, is_repeat, is_preview, is_file_written, submission_state } =
+            outcome;
+        let (batch, payments) = (history.get_batch(), history.list_payments());
+        let count_jobs = |state| payments.iter().filter(|payment| payment.state == state).count();
+        let is_recorded = batch.find_run(&export.run_id).is_some();
+        let recoverable = payments.iter().map(|payment| payment.recoverable);
+        let other_runs = batch
+            .runs
+            .iter()
+            .filter(|run| run.header.name != export.run_id && !run.payments.is_empty());
+        Self {
+            height,
+            is_repeat,
+            is_preview,
+            is_file_written,
+            payment_count: export.payments.len(),
+            total: conversion.format.run_scoped(|| export.compute_total().to_string()),
+            unsettled_count: count_jobs(PaymentState::Unsettled),
+            unverified_count: count_jobs(PaymentState::Unverified),
+            held_count: count_jobs(PaymentState::Held),
+            // The preview of a new run has them all.
+            payable_count: if is_recorded { count_jobs(PaymentState::Payable) } else { 0 },
+            failed_count: count_jobs(PaymentState::Failed),
+            duplicate_count: count_jobs(PaymentState::Duplicate),
+            aborted_count: count_jobs(PaymentState::Aborted),
+            ambiguous_count: count_jobs(PaymentState::Ambiguous),
+            ambiguity: validate_unambiguous(&payments).err().map(|error| error.to_string()),
+            unexported_count: 0,
+            superseded_count: count_jobs(PaymentState::Superseded),
+            recoverable_count: recoverable.clone().filter(|amount| *amount > Amount::ZERO).count(),
+            recoverable_total: recoverable.sum(),
+            submission_state,
+            other_run_ids: other_runs.map(|run| run.header.name.clone()).collect(),
+            run_id: export.run_id,
+            message_id: export.message_id,
+            currency: export.currency,
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! The reasons for which payments stop until their owner decides.
+
+/// Why a job's payment needs an answer that only its owner has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum Question {
+    #[error(
+        "has an id that the other batch has paid, and this batch's event has no name. Pass --event NAME for a \
+         new event, --retry-of for another attempt, or --corrects for new amounts. Give the option to \
+         `batch submit`, or to `payment declare` if this batch is submitted (Python: event, retry_of, \
+         corrects). For a retry, declare the --event of its original instead"
+    )]
+    UndeclaredEvent,
+    #[error(
+        "has an id that a newer batch has paid without naming its event. Run `payment declare` on that batch, \
+         with --retry-of if it repeats this one, or else with its own --event"
+    )]
+    UndeclaredPayer,
+    #[error(
+        "equals a job that the other batch has paid for another event, in its beneficiary, input, data file \
+         and program. If these are two events, repeat this batch's declaration with `payment declare` \
+         and add --distinct-from with that batch. Otherwise declare it --retry-of that batch"
+    )]
+    RepeatedReading,
+    #[error(
+        "has another beneficiary than the one that the other batch has paid for this event. To pay the new \
+         ones in full, run `payment release --all-ambiguous`. To leave them unpaid, run `payment hold \
+         --all-ambiguous`"
+    )]
+    ChangedBeneficiary,
+    #[error(
+        "has another input, data file or payout than the one that the other batch has paid for this event. \
+         To pay the differences, run `payment declare` with --corrects and that batch. For a new event, \
+         declare another --event. To leave them unpaid, run `payment hold --all-ambiguous`"
+    )]
+    ChangedReading,
+    #[error(
+        "is newer than that correction, and equals no earlier version. To let it replace the correction, run \
+         `payment declare` with --corrects and that batch. To leave it unpaid, run `payment hold --all-ambiguous`"
+    )]
+    UnknownVersion,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PaymentError {
+    #[error(
+        "{job_count} job(s) are ambiguous; batch {paid_in_batch:?} has {} {job_id:?}. That job {question}",
+        if *question == Question::UnknownVersion { "corrected" } else { "paid" }
+    )]
+    AmbiguousJobs { job_count: usize, job_id: String, paid_in_batch: String, question: Question },
+    #[error(
+        "{job_count} job id(s), such as {job_id:?}, are not in batch {original_id:?}, but a retry or \
+         correction has only jobs of its original. Check whether a spreadsheet has changed the ids. If \
+         these are further jobs of that event, give both batches the same --event"
+    )]
+    ForeignJobs { job_count: usize, job_id: String, original_id: String },
+    #[error(
+        "nothing was declared: the batches {other_ids:?} would stay in this batch's former event, so both \
+         could pay the same jobs. Pass --distinct-from ID (Python: distinct_from) for each one that is \
+         another event. Declare the others --retry-of the batch that is to take them along"
+    )]
+    UnconfirmedSeparation { other_ids: Vec<String> },
+    #[error("a batch cannot repeat or correct itself, or one of its own retries or corrections")]
+    CircularDeclaration,
+    #[error("a batch can correct only a batch that was submitted before it")]
+    CorrectionOfNewerBatch,
+    #[error(
+        "event {0:?} is a former name, whose batches have moved to another event. For a retry, \
+         declare its original, or that batch's current name; for another event, an unused name"
+    )]
+    FormerEventName(String),
+    #[error(
+        "batch {0:?} has saved neither a job nor an event, so it cannot be an original; pass the --event \
+         or --retry-of of its submission instead, if it had one"
+    )]
+    EmptyOriginal(String),
+    #[error(
+        "batch {0:?} already exists with another --event, --retry-of or --corrects (Python: event, \
+         retry_of, corrects); omit the option to keep its declaration, or replace that with `payment declare`"
+    )]
+    EventConflict(String),
+    #[error("a payment run already covers job {0:?}, so it cannot be held or released")]
+    Exported(String),
+    #[error(
+        "batch {0:?} was aborted, so its finished jobs are held. To pay them, run `payment release` with \
+         their ids or with --all-finished"
+    )]
+    AbortedBatch(String),
+    #[error(
+        "run {0:?} was first written with other bank details. Repeat the export with those: a bank could \
+         execute two different files under one message id"
+    )]
+    ChangedAccounts(String),
+    #[error(
+        "run {run_id:?} of batch {batch_id:?} contradicts its digest or the payouts of its jobs"
+    )]
+    InvalidRun { batch_id: String, run_id: String },
+    #[error(
+        "other commands have changed the account's payments during each of {0} attempts; repeat this one"
+    )]
+    Contention(usize),
+}

@@ -1,0 +1,90 @@
+//! Events: the batches that declarations connect, and the rules for a new declaration.
+
+use crate::{BatchHistory, JobFacts, PaymentError};
+use gerdt_types::{BatchEvent, BatchNumber};
+use std::collections::{BTreeMap, HashSet};
+
+/// The batches of one event.
+pub type EventBatches = BTreeMap<BatchNumber, BatchHistory>;
+
+/// Returns `number`, its original, and so on. The ledger does not refuse a cycle.
+pub fn list_lineage(
+    batches: &EventBatches,
+    number: BatchNumber,
+) -> impl Iterator<Item = BatchNumber> {
+    let get_original =
+        |number: &BatchNumber| batches.get(number)?.declaration.as_ref()?.get_original();
+    std::iter::successors(Some(number), get_original).take(batches.len())
+}
+
+/// Returns the correction that batch `number` is, or repeats. The greatest decides what is owed.
+pub(crate) fn find_correction(batches: &EventBatches, number: BatchNumber) -> Option<BatchNumber> {
+    let is_correction = |number: &BatchNumber| {
+        matches!(
+            batches.get(number).and_then(|row| row.declaration.as_ref()),
+            Some(BatchEvent::Corrects(_))
+        )
+    };
+    list_lineage(batches, number).find(is_correction)
+}
+
+/// Returns whether a batch of the event corrects batch `number`.
+pub fn has_later_correction(batches: &EventBatches, number: BatchNumber) -> bool {
+    let correction = find_correction(batches, number);
+    batches.keys().any(|&other| find_correction(batches, other) > correction)
+}
+
+/// Checks that batch `number` of `batches` can take `event`. The batches that declare it as their
+/// original follow it. Each one that stays behind must be among `distinct_batches`, because both
+/// parts could then pay the same job.
+pub fn validate_move(
+    batches: &EventBatches,
+    number: BatchNumber,
+    event: &BatchEvent,
+    distinct_batches: &[BatchNumber],
+) -> Result<(), PaymentError> {
+    let is_follower = |other: BatchNumber| list_lineage(batches, other).any(|row| row == number);
+    let original = event.get_original();
+    if original.is_some_and(|original| batches.contains_key(&original) && is_follower(original)) {
+        return Err(PaymentError::CircularDeclaration);
+    }
+    if matches!(*event, BatchEvent::Corrects(original) if original > number) {
+        return Err(PaymentError::CorrectionOfNewerBatch);
+    }
+    let remaining = Vec::from_iter(batches.iter().filter(|(other, _)| !is_follower(**other)));
+    let stays_connected = remaining.iter().any(|(other, batch)| match original {
+        Some(original) => **other == original,
+        None => batch.declaration.as_ref() == Some(event),
+    });
+    let unconfirmed = remaining.iter().filter(|(other, _)| !distinct_batches.contains(other));
+    let other_ids = Vec::from_iter(unconfirmed.map(|(_, batch)| batch.name.clone()));
+    if stays_connected || other_ids.is_empty() {
+        return Ok(());
+    }
+    Err(PaymentError::UnconfirmedSeparation { other_ids })
+}
+
+/// Checks that `jobs` are among `original_ids`, character for character: an id that a spreadsheet
+/// has changed would be paid again. An original that lacks part of its file can instead be contained
+/// in `jobs`, so that none of its ids has changed.
+pub fn validate_repeated_ids(
+    jobs: &[JobFacts],
+    original_name: &str,
+    original_ids: &HashSet<String>,
+    is_original_complete: bool,
+) -> Result<(), PaymentError> {
+    let new_jobs = Vec::from_iter(jobs.iter().filter(|job| !original_ids.contains(&job.job_id)));
+    let has_every_id = jobs.len() - new_jobs.len() == original_ids.len();
+    match new_jobs.first() {
+        Some(job) if is_original_complete || !has_every_id => Err(PaymentError::ForeignJobs {
+            job_count: new_jobs.len(),
+            job_id: job.job_id.clone(),
+            original_id: original_name.to_owned(),
+        }),
+        _ => Ok(()),
+    }
+}
+
+pub fn has_event_name(batches: &EventBatches) -> bool {
+    batches.values().any(|batch| matches!(batch.declaration, Some(BatchEvent::Named(_))))
+}

@@ -1,0 +1,176 @@
+//! The proven rows from which the payments of one batch follow.
+
+use crate::{JobFacts, JobOutcome, PaymentError};
+use gerdt_types::{
+    AccountDigests, Amount, BatchEvent, BatchNumber, ChainId, Height, PaidKey, PaymentDecision,
+    PaymentEntry, PaymentRun, PaymentSequence, RunPayment, hash_run_payments,
+};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+/// One batch's part of its owner's log.
+#[derive(Clone, Debug, Default)]
+pub struct BatchHistory {
+    pub name: String,
+    pub is_aborted: bool,
+    pub declaration: Option<BatchEvent>,
+    /// The batches that the owner has stated to be other events than this one.
+    pub distinct_batches: BTreeSet<BatchNumber>,
+    /// Oldest first.
+    pub runs: Vec<RecordedRun>,
+    /// In order of index.
+    pub jobs: Vec<JobFacts>,
+    decisions: HashMap<u32, JobDecision>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RecordedRun {
+    pub sequence: PaymentSequence,
+    pub height: Height,
+    pub header: PaymentRun,
+    /// Those of `header`, and those that later entries have added.
+    pub accounts: AccountDigests,
+    pub payments: Vec<RunPayment>,
+}
+
+/// The latest hold or release of a job.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct JobDecision {
+    pub is_held: bool,
+    pub allows_unverified: bool,
+    pub allows_duplicate: bool,
+    pub allows_abort: bool,
+}
+
+/// A batch with the other batches of its event, as of one sequence number of their owner's log.
+#[derive(Clone, Debug)]
+pub struct EventHistory {
+    pub chain_id: ChainId,
+    pub sequence: PaymentSequence,
+    /// The batch whose payments are in question.
+    pub number: BatchNumber,
+    pub batches: BTreeMap<BatchNumber, BatchHistory>,
+    /// By the keys of that batch's unpaid jobs, the batch that has paid one first, of any event.
+    pub first_payers: HashMap<PaidKey, BatchNumber>,
+    /// The ids of those batches.
+    pub payer_names: HashMap<BatchNumber, String>,
+    /// Those of them whose event has no name, and that are newer than this event's first batch.
+    pub unnamed_payers: BTreeSet<BatchNumber>,
+}
+
+impl BatchHistory {
+    /// `entries` are in order, and the batch's job indexes are below `end_index`. The caller adds
+    /// `jobs` and the runs' `payments`.
+    pub fn new(
+        name: String,
+        is_aborted: bool,
+        end_index: u32,
+        entries: impl IntoIterator<Item = (PaymentSequence, Height, PaymentEntry)>,
+    ) -> Self {
+        let mut history = Self { name, is_aborted, ..Self::default() };
+        for (sequence, height, entry) in entries {
+            match entry {
+                PaymentEntry::Declaration { event, distinct_batches } => {
+                    history.declaration = Some(event);
+                    history.distinct_batches.extend(distinct_batches);
+                }
+                PaymentEntry::Decision { decision, is_batch_aborted, index_ranges } => {
+                    let decision = JobDecision::new(decision, is_batch_aborted);
+                    let ranges =
+                        index_ranges.into_iter().map(|(start, end)| start..end.min(end_index));
+                    history.decisions.extend(ranges.flatten().map(|index| (index, decision)));
+                }
+                PaymentEntry::Run(header) => {
+                    let (accounts, payments) = (header.accounts, Vec::new());
+                    history.runs.push(RecordedRun { sequence, height, header, accounts, payments });
+                }
+                PaymentEntry::RunAccounts { run_sequence, accounts } => {
+                    for run in history.runs.iter_mut().filter(|run| run.sequence == run_sequence) {
+                        run.accounts.creditors = run.accounts.creditors.or(accounts.creditors);
+                        run.accounts.parties = run.accounts.parties.or(accounts.parties);
+                    }
+                }
+            }
+        }
+        history
+    }
+
+    /// Applies a decision that the owner has saved after this history was read.
+    pub fn apply_decision(
+        &mut self,
+        indexes: impl Iterator<Item = u32>,
+        decision: PaymentDecision,
+    ) {
+        let decision = JobDecision::new(decision, self.is_aborted);
+        self.decisions.extend(indexes.map(|index| (index, decision)));
+    }
+
+    pub fn find_run(&self, run_id: &str) -> Option<&RecordedRun> {
+        self.runs.iter().find(|run| run.header.name == run_id)
+    }
+
+    pub fn find_job(&self, index: u32) -> Option<&JobFacts> {
+        let position = self.jobs.binary_search_by_key(&index, |job| job.index).ok()?;
+        Some(&self.jobs[position])
+    }
+
+    pub(crate) fn get_decision(&self, job: &JobFacts) -> JobDecision {
+        let default = JobDecision::new(PaymentDecision::Release, false);
+        self.decisions.get(&job.index).copied().unwrap_or(default)
+    }
+
+    /// Returns whether the batch's abort, and not the job's own, keeps `job` from being paid.
+    pub fn is_held_by_abort(&self, job: &JobFacts) -> bool {
+        let decision = self.get_decision(job);
+        self.is_aborted
+            && job.outcome != JobOutcome::Aborted
+            && !decision.is_held
+            && !decision.allows_abort
+    }
+
+    /// Checks what the ledger does not: that each run has the payments of its digest, and that
+    /// together they pay no job more than its payout.
+    pub fn validate_runs(&self) -> Result<(), PaymentError> {
+        let (mut totals, mut run_ids) = (HashMap::<u32, u128>::new(), BTreeSet::new());
+        for RecordedRun { header, payments, .. } in &self.runs {
+            let is_covered = |payment: &RunPayment| {
+                let total = totals.entry(payment.job_index).or_default();
+                *total += u128::from(payment.amount.0);
+                let payout = self.find_job(payment.job_index).map(JobFacts::get_payout);
+                payment.amount > Amount::ZERO
+                    && payout.is_some_and(|payout| *total <= payout.0.into())
+            };
+            if hash_run_payments(payments) != header.payments_digest
+                || !run_ids.insert(&header.name)
+                || !payments.iter().all(is_covered)
+            {
+                let (batch_id, run_id) = (self.name.clone(), header.name.clone());
+                return Err(PaymentError::InvalidRun { batch_id, run_id });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl JobDecision {
+    fn new(decision: PaymentDecision, is_batch_aborted: bool) -> Self {
+        use PaymentDecision::{
+            Hold, ReleaseDuplicate, ReleaseUnverified, ReleaseUnverifiedDuplicate,
+        };
+        Self {
+            is_held: decision == Hold,
+            allows_unverified: matches!(decision, ReleaseUnverified | ReleaseUnverifiedDuplicate),
+            allows_duplicate: matches!(decision, ReleaseDuplicate | ReleaseUnverifiedDuplicate),
+            allows_abort: is_batch_aborted && decision != Hold,
+        }
+    }
+}
+
+impl EventHistory {
+    pub fn get_batch(&self) -> &BatchHistory {
+        &self.batches[&self.number]
+    }
+
+    pub fn get_batch_mut(&mut self) -> &mut BatchHistory {
+        self.batches.get_mut(&self.number).expect("an event has its own batch")
+    }
+}

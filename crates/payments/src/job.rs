@@ -1,0 +1,107 @@
+//! What payments need to know about a job.
+
+use gerdt_types::{
+    Amount, Hash, Job, JobSpec, JobStatus, PaidKey, Settlement, hash_value, normalize_id,
+};
+
+/// Ids that differ only in this many last characters have adjacent keys.
+const ID_SUFFIX_LENGTH: usize = 3;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct JobFacts {
+    pub index: u32,
+    pub job_id: String,
+    /// Equal for ids that look the same. With the owner and the event, it is the payment's key.
+    pub normalized_id: String,
+    pub beneficiary: String,
+    pub limit: Amount,
+    /// The hash of the input and the data file.
+    pub reading: Hash,
+    pub id_key: PaidKey,
+    /// Equal for the same id, beneficiary, reading and program.
+    pub content_key: PaidKey,
+    pub outcome: JobOutcome,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobOutcome {
+    Unsettled,
+    Aborted,
+    Settled {
+        /// Absent if the job has failed.
+        payout: Option<Amount>,
+        /// What the program has set, before the job's limit.
+        uncapped_payout: u64,
+        is_verified: bool,
+    },
+}
+
+impl JobFacts {
+    /// `job` is absent before the submission. The ledger stores the keys, so they must never change.
+    pub fn new(index: u32, spec: &JobSpec, job: Option<&Job>) -> Self {
+        // An operator may change the last three for a retry. A new field has to be classified here.
+        let JobSpec {
+            name,
+            beneficiary,
+            limit,
+            program,
+            input,
+            data,
+            expected_steps: _,
+            step_limit: _,
+            memory_bytes: _,
+        } = spec;
+        let (normalized_id, reading) = (normalize_id(name), hash_value("reading", &(input, data)));
+        let suffix = normalized_id.char_indices().nth_back(ID_SUFFIX_LENGTH - 1);
+        let id_prefix = &normalized_id[..suffix.map_or(0, |(offset, _)| offset)];
+        Self {
+            index,
+            job_id: name.clone(),
+            beneficiary: beneficiary.clone(),
+            limit: *limit,
+            reading,
+            id_key: create_key(
+                hash_value("paid id prefix", &id_prefix),
+                hash_value("paid id", &normalized_id),
+            ),
+            content_key: create_key(
+                hash_value("paid model", &(program, data)),
+                hash_value("paid content", &(&normalized_id, beneficiary, reading, program)),
+            ),
+            normalized_id,
+            outcome: job.map_or(JobOutcome::Unsettled, JobOutcome::new),
+        }
+    }
+
+    /// Returns zero unless the job has settled with a payout.
+    pub fn get_payout(&self) -> Amount {
+        match self.outcome {
+            JobOutcome::Settled { payout: Some(payout), .. } => payout,
+            _ => Amount::ZERO,
+        }
+    }
+}
+
+impl JobOutcome {
+    pub fn new(job: &Job) -> Self {
+        match &job.settlement {
+            Some(settlement) => Self::Settled {
+                payout: (!job.has_failed()).then_some(settlement.payout),
+                uncapped_payout: get_uncapped_payout(settlement),
+                is_verified: settlement.is_verified,
+            },
+            None if job.status == JobStatus::Aborted => Self::Aborted,
+            None => Self::Unsettled,
+        }
+    }
+}
+
+/// Returns what the program has set. A run of protocol version 3 may have paid an invalid value.
+pub fn get_uncapped_payout(Settlement { outcome, .. }: &Settlement) -> u64 {
+    outcome.get_payout().ok().filter(|&payout| payout > 0).unwrap_or(outcome.payout)
+}
+
+/// Keys with one `group` are adjacent in the state, so a run writes and reads few of its pages.
+fn create_key(group: Hash, member: Hash) -> PaidKey {
+    std::array::from_fn(|index| if index < 4 { group.0[index] } else { member.0[index] })
+}
