@@ -37,6 +37,11 @@ impl ConsensusHandle {
         ) && status.is_execution_current()
     }
 
+    /// Returns how many of this process's requests for a block have timed out.
+    pub fn get_block_timeout_count(&self) -> u64 {
+        *self.0.block_timeout_count.lock()
+    }
+
     /// Returns the validators of the current epoch.
     pub fn get_validators(&self) -> Arc<ValidatorSet> {
         self.0.get_committee(self.get_status().epoch).validators.clone()
@@ -96,6 +101,7 @@ pub(crate) struct SharedState {
     /// The peers whose latest survey reply named no validator set change that this node lacks.
     pub backfill_peers: Mutex<BTreeSet<PeerKey>>,
     pub peer_clocks: PeerClocks,
+    pub block_timeout_count: Mutex<u64>,
     status: Mutex<ConsensusStatus>,
     /// Signals a change of the executed height, the verifier or the consensus keys.
     progress: Notify,
@@ -124,6 +130,7 @@ impl SharedState {
             tip: Mutex::default(),
             backfill_peers: Mutex::default(),
             peer_clocks: PeerClocks::default(),
+            block_timeout_count: Mutex::default(),
             status: Mutex::default(),
             progress: Notify::new(),
             equivocation_signal: Notify::new(),

@@ -95,7 +95,9 @@ impl<C: Clock, R: Receiver<PublicKey = PeerKey>> Receiver for TimedEndpoint<C, R
     async fn recv(&mut self) -> Result<Message<PeerKey>, R::Error> {
         let (peer, message) = loop {
             let now = self.clock.current();
-            if let Some((peer, reply)) = self.table.lock().take_local_reply(now) {
+            let local_reply = self.table.lock().take_local_reply(now);
+            if let Some((peer, reply)) = local_reply {
+                *self.shared.block_timeout_count.lock() = self.table.lock().timeout_count;
                 return Ok((peer, reply.into()));
             }
             let deadline = self.table.lock().get_next_deadline().unwrap_or(now + FETCH_TIMEOUT);

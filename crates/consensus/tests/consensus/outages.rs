@@ -190,8 +190,9 @@ fn full_blocks_are_fetched_once_at_2_mbit_per_s() {
     });
 }
 
-#[test]
-fn block_requests_to_frozen_peers_are_repeated_within_seconds() {
+/// Freezes `frozen_count` peers of node 0 as it starts to catch up. Soon a request must time out, and
+/// node 0 must have every block.
+fn catch_up_beside_frozen_peers(frozen_count: usize) {
     run_cluster(5, create_genesis(4, 1000), async |cluster| {
         cluster.nodes[0].host.kill_process();
         cluster.wait_for_blocks(50).await;
@@ -199,11 +200,28 @@ fn block_requests_to_frozen_peers_are_repeated_within_seconds() {
         cluster.sleep_ms(100).await;
         let handle = cluster.nodes[0].get_handle();
         cluster.wait_until(|| handle.get_status().voting == VotingState::CatchingUp).await;
-        cluster.nodes[1..3].iter().for_each(|node| node.host.freeze_process());
+        cluster.nodes[1..=frozen_count].iter().for_each(|node| node.host.freeze_process());
         let start_time = cluster.simulation.get_elapsed_time();
+        let timeout_count = handle.get_block_timeout_count();
+        cluster.wait_until(|| handle.get_block_timeout_count() > timeout_count).await;
+        if frozen_count == 3 {
+            assert!(cluster.nodes[0].get_height() < 50);
+            cluster.nodes[3].host.kill_process();
+            cluster.nodes[3].restart();
+        }
         cluster.wait_until(|| cluster.nodes[0].get_height() >= 50).await;
         let duration_ms = (cluster.simulation.get_elapsed_time() - start_time).as_millis();
-        // The lower bound shows that a request timed out.
-        assert!((2000..20_000).contains(&duration_ms), "{duration_ms} ms");
+        assert!(duration_ms < 20_000, "{duration_ms} ms");
     });
+}
+
+#[test]
+fn block_requests_to_frozen_peers_are_repeated_within_seconds() {
+    catch_up_beside_frozen_peers(2);
+}
+
+/// With one live peer, its replies to other requests can bring every block before any timeout.
+#[test]
+fn block_requests_that_no_peer_answered_are_repeated_when_one_returns() {
+    catch_up_beside_frozen_peers(3);
 }

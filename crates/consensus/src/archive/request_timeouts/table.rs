@@ -67,6 +67,8 @@ pub(super) struct RequestTable {
     peer_deadlines: BTreeMap<PeerKey, SystemTime>,
     /// The latest time that f+1 of `peer_deadlines` reach. No request expires before it either.
     shared_deadline: Option<SystemTime>,
+    /// The requests that have reached their deadline.
+    pub timeout_count: u64,
 }
 
 impl RequestTable {
@@ -157,6 +159,7 @@ impl RequestTable {
         self.late_replies.retain(|reply| now < reply.arrival_time + MAX_FETCH_DURATION);
         let is_due = self.get_next_deadline().is_some_and(|deadline| deadline <= now);
         if let Some(request) = self.pending.pop_front_if(|_| is_due) {
+            self.timeout_count += 1;
             self.expire_request(request);
         }
         self.local_replies.pop_front()
