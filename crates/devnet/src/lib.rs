@@ -10,6 +10,7 @@ mod rules;
 
 pub use generate::{DevnetOptions, LOCAL_HOST};
 pub use manifest::{Manifest, Node, NodeRole};
+pub use ports::PortAllocator;
 pub use process::ResourceUsage;
 pub use readiness::authorize_watcher;
 pub use rules::RuleOptions;

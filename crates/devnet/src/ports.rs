@@ -14,12 +14,13 @@ const PORT_RANGE: Range<u16> = 10_000..16_000;
 /// Allocates free TCP ports. It holds the UDP port of each number, which keeps concurrently
 /// starting devnets from choosing a port that no node listens on yet.
 #[derive(Default)]
-pub(crate) struct PortAllocator {
+pub struct PortAllocator {
     reservations: Vec<UdpSocket>,
 }
 
 impl PortAllocator {
-    pub(crate) fn allocate_port(&mut self) -> Result<u16> {
+    /// Returns a port that stays reserved until this allocator is dropped.
+    pub fn allocate_port(&mut self) -> Result<u16> {
         let first_port = rand::random_range(PORT_RANGE);
         let (port, reservation) = (first_port..PORT_RANGE.end)
             .chain(PORT_RANGE.start..first_port)

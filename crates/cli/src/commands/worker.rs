@@ -3,7 +3,7 @@
 use super::worker_metrics::start_worker_metrics;
 use crate::{allocator::start_background_purging, context::Context, process::exit_on_signal_while};
 use anyhow::Result;
-use gerdt_client::files::load_config;
+use gerdt_client::files::{load_config, load_genesis};
 use gerdt_types::Role;
 use gerdt_worker::{HonestHooks, WorkerConfig, run_worker};
 use std::sync::{Arc, atomic::AtomicBool};
@@ -30,6 +30,9 @@ impl Command {
         let mut config: WorkerConfig = load_config(context.get_config_path()?)?;
         let Self::Run { drain_timeout, .. } = self;
         config.drain_timeout_s = drain_timeout.or(config.drain_timeout_s);
+        if role == Role::Executor {
+            log_served_owners(&config)?;
+        }
         start_worker_metrics(&config, None).await?;
         start_background_purging()?;
         #[cfg(feature = "adversaries")]
@@ -38,4 +41,19 @@ impl Command {
         }
         Ok(run_worker(config, role, HonestHooks, &exits_on_signal).await?)
     }
+}
+
+/// An executor that serves nobody is healthy in every other respect, so its log must tell (S1, S6).
+fn log_served_owners(config: &WorkerConfig) -> Result<()> {
+    let owners = if !config.owners.is_empty() {
+        "the accounts in `owners`"
+    } else if load_genesis(&config.genesis)?.is_test_network {
+        "any account"
+    } else {
+        "accounts with a balance in the genesis or the validators' approval (set `owners` to serve others)"
+    };
+    tracing::info!(
+        "running the jobs of {owners}, except those that this executor's account verifies"
+    );
+    Ok(())
 }

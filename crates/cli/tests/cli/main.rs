@@ -14,6 +14,7 @@ mod demo;
 mod devnet;
 mod disputes;
 mod evidence;
+mod first_night;
 mod floating_point;
 mod handover;
 mod https;
