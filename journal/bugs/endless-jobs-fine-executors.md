@@ -1,4 +1,4 @@
-# An owner's endless job gets an executor fined (open)
+# An owner's endless job gets an executor fined
 
 **Found by** the model that fixed [slow-phase-fines-executor](slow-phase-fines-executor.md), as that fix's remainder.
 
@@ -14,4 +14,6 @@ The later penalties would remain, for the reason in [unverified-overrun-fines-ex
 **Rejected.** Ignoring the owner or its verifiers as witnesses would pass the test, but the owner can register an executor on another account.
 A replay would refute an invented trace, but not the precomputed one of a slow job.
 
-**Test.** `an_owner_that_confirms_its_own_declared_time_pays_more_than_the_executors` is expected to fail.
+**Fix.** No lease costs money. See [Leases without fines](../leases-without-fines.md).
+
+**Test.** `an_endless_job_costs_its_executors_nothing`.

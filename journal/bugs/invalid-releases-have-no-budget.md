@@ -1,7 +1,5 @@
 # Validators check any number of invalid `ReleaseSlots`
 
-Open.
-
 **Found by** a model, while fixing [the held `claim` watermark](invalid-releases-hold-claim-watermark.md).
 
 **Symptom.** A leader's checks of 64 invalid declines with 1,024 distinct ids each exceed the budget for refusals. By calculation, a
@@ -11,4 +9,6 @@ full lane takes about 4 million reads, or seconds, in each pass until a block re
 
 **Possible fix.** Limit the total of the ids in a worker's pending releases at admission.
 
-**Test.** `a_leader_bounds_its_refusals_of_declines` in `crates/validator/src/mempool/tests/refusals.rs`, an expected failure.
+**Fix.** Only the first job decides whether a release or return is valid, so a refusal reads one lease.
+
+**Test.** `the_refusal_of_a_return_reads_only_its_first_job`.

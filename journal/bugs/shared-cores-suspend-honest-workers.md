@@ -1,4 +1,4 @@
-# Workers that share cores are suspended at the start of a night (open)
+# Workers that share cores are suspended at the start of a night
 
 **Found by** the reviewer of the code, a model, as a test that could not fail.
 
@@ -26,5 +26,6 @@ These attempts do not show that no fix exists, and the production rules already 
 **Change.** The exemption is gone, and that night's assertion is a test of its own. The simulated nights also set
 `watch_cores` to their cores, which hid what the default costs. One now keeps it, and takes 37 times its floor.
 
-**Tests.** `night_on_half_the_cores_suspends_no_honest_worker` (expected to fail) and
-`real_length_night_under_the_default_watch_cores_takes_over_30_times_its_floor` in the ledger's `virtual_night`.
+**Fix.** A worker renews its registration, for free, just before a lease is late, and is then not suspended.
+
+**Test.** `night_on_half_the_cores_suspends_no_honest_worker`.

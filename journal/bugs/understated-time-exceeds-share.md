@@ -1,4 +1,4 @@
-# An owner that understates its time gets most of a worker (open)
+# An owner that understates its time gets most of a worker
 
 **Found by** the tester of scheduling, a model.
 
@@ -16,4 +16,6 @@ only 13%. Between two honest owners, the one with shorter jobs fell from 50 to 1
 **Untried.** Charging owners for measured time. The ledger sees only how long a lease is held, which includes its wait behind the other
 owner's jobs, so workers would have to report it.
 
-**Test.** `an_owner_keeps_its_share_beside_one_that_understates_its_time` is expected to fail.
+**Fix.** Workers report their CPU time. See [Leases without fines](../leases-without-fines.md).
+
+**Test.** `an_owner_keeps_its_share_beside_one_that_understates_its_time`.

@@ -1,7 +1,7 @@
 //! The life of a lease: on time, late, and then claimed, returned or expired. None costs money.
 
-use super::ranks::WorkerGroup;
 use super::{EXECUTOR_RUN, LeaseStage, Pool, RunLease, Schedule};
+use super::{queues::Offer, ranks::WorkerGroup};
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result, get_key_range, is_planted};
 use crate::schema::RankedWorkers;
@@ -29,14 +29,15 @@ impl Ledger<'_> {
         self.rules.base_lease_blocks.div_ceil(2)
     }
 
-    /// Leases a run to the worker `id`, which has `wait_ms` of work ahead of it. The caller saves
+    /// Leases a run to `worker`, which has `wait_ms` of work ahead of it. The caller saves
     /// `worker` and then `job`.
     pub(super) fn start_lease(
         &mut self,
         job: &mut JobEntry,
         pool: Pool,
-        (id, worker): (WorkerId, &mut WorkerEntry),
-        (wait_ms, is_trusted): (u64, bool),
+        &Offer { worker: id, account, is_trusted, .. }: &Offer,
+        worker: &mut WorkerEntry,
+        wait_ms: u64,
     ) -> Result<()> {
         let (height, terms, schedule) = (self.height, job.state.terms, &mut job.state.schedule);
         let total_ms = wait_ms + schedule.declared_ms;
@@ -46,7 +47,6 @@ impl Ledger<'_> {
         let run_index = schedule.find_run_index(pool).expect("a queue entry is derived from a run");
         let run = &mut schedule.runs[run_index];
         let deadline_height = height + (expiry_factor << run.expiry_count) * late_blocks;
-        let account = worker.record.account;
         let lease = Lease { account, worker: id, start_height: height, deadline_height };
         // A known hoarder must not hold a batch's last job for long. Its lease expires no sooner.
         let is_suspect = run_index == EXECUTOR_RUN && worker.state.has_failed;
@@ -56,13 +56,8 @@ impl Ledger<'_> {
             0 => schedule.declared_ms,
             _ => (deadline_height - height) * self.rules.block_interval_ms,
         };
-        run.leases.push(RunLease {
-            lease,
-            late_height,
-            load_ms,
-            stage: LeaseStage::OnTime,
-            is_trusted,
-        });
+        let stage = LeaseStage::OnTime;
+        run.leases.push(RunLease { lease, late_height, load_ms, stage, is_trusted });
         self.change_share_load((run.pool, schedule.owner), load_ms, 1)?;
 
         worker.record.used_slot_count += 1;

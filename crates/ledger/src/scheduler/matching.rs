@@ -1,7 +1,7 @@
 //! Grants leases at the end of a block.
 //!
 //! The ready worker with the best rank takes a job of the owner that has had the least of its time.
-//! That time is counted per worker, so what one worker hoards or reports affects no other.
+//! That time is counted per worker, so what one worker reports affects no other.
 
 use super::queues::{Offer, QueueClass, Share, ShareQueue};
 use super::ranks::{BUSY_RANK, WorkerGroup, WorkerRank};
@@ -11,7 +11,7 @@ use crate::schema::{JobQueues, RankedWorkers, ShareCursors, ShareLoads, Shares};
 use crate::workers::WorkerEntry;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::{AccountWorkers, Accounts, DefaultOwners, Table};
-use gerdt_types::{Amount, KeyRange, Role, StateRead, WorkerId};
+use gerdt_types::{Account, Amount, KeyRange, Role, StateRead, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The jobs that are leased or marked as unserved in one block.
@@ -20,15 +20,15 @@ pub const JOB_BUDGET: usize = 8192;
 pub const SHARE_BUDGET: usize = 512;
 /// The leases of failed jobs that a tier's shares divide. Unlike first leases, nobody pays for them.
 const RETRY_BUDGET: usize = 512;
-/// The workers, batches and jobs that one block passes over. Each tier's groups divide it.
+/// The pairs of a worker and a share that one block passes over. Each tier's groups divide it.
 pub const SKIP_BUDGET: usize = 16_384;
 /// A group that exceeds its part suspends that part over this of its first workers, so keeping a fit
 /// worker from a job costs registrations. Later ones could always be the same honest ones.
 pub const SUSPENSION_DIVISOR: usize = 64;
 /// Only one block in this many searches far, because the same workers are passed over each time.
 pub const SEARCH_PERIOD_BLOCKS: u64 = 4;
-/// What each group passes over in the other blocks.
-const SHORT_SEARCH_LENGTH: usize = 64;
+/// The workers that each group passes over in the other blocks.
+const SHORT_SKIP_COUNT: usize = 64;
 /// A queue's first job waits for busy executors for this multiple of `base_lease_blocks` + W.
 const BUSY_WAIT_FACTOR: u64 = 4;
 
@@ -38,13 +38,6 @@ pub enum Tier {
     /// A default owner's shares of the executors, and of verifiers that have a watcher.
     Default,
     Other,
-}
-
-impl Tier {
-    /// Returns the jobs or batches of a queue that one worker passes over.
-    pub const fn get_search_length(self) -> usize {
-        if matches!(self, Self::Default) { 256 } else { 16 }
-    }
 }
 
 /// The ready workers of a group that have not been passed over, and the shares that they serve.
@@ -64,6 +57,10 @@ struct Matching {
 }
 
 impl Ledger<'_> {
+    pub(super) fn is_long_search(&self) -> bool {
+        self.height.is_multiple_of(SEARCH_PERIOD_BLOCKS)
+    }
+
     /// Lists the share `id`, which has a queued job, unless it is listed already.
     pub fn list_share(&mut self, id: ShareId) -> Result<()> {
         if !self.has_row::<Shares>(&(Tier::Default, id))?
@@ -78,14 +75,11 @@ impl Ledger<'_> {
     }
 
     pub(super) fn find_tier(&self, (pool, owner): ShareId) -> Result<Tier> {
-        let is_default =
-            self.genesis.is_default_owner(&owner, self.get_row::<DefaultOwners>(&owner)?)
-                && match pool {
-                    Pool::Executors => true,
-                    Pool::Watchers(id) => {
-                        self.get_first_row::<AccountWorkers>(&(id, Role::Watcher))?.is_some()
-                    }
-                };
+        let mut is_default =
+            self.genesis.is_default_owner(&owner, self.get_row::<DefaultOwners>(&owner)?);
+        if let (true, Pool::Watchers(id)) = (is_default, pool) {
+            is_default = self.get_first_row::<AccountWorkers>(&(id, Role::Watcher))?.is_some();
+        }
         Ok(if is_default { Tier::Default } else { Tier::Other })
     }
 
@@ -94,17 +88,14 @@ impl Ledger<'_> {
         for tier in [Tier::Default, Tier::Other] {
             let shares = self.take_next_shares(tier)?;
             for &(id, share) in &shares {
-                let quota = RETRY_BUDGET / shares.len();
-                matching.add_queue(
-                    ShareQueue::new(self, id, share, quota)?,
-                    self.rules.compute_prefetch_ms(),
-                );
+                let queue = ShareQueue::new(self, id, share, RETRY_BUDGET / shares.len())?;
+                matching.add_queue(queue, self.rules.compute_prefetch_ms());
                 old_rows.push((tier, share));
             }
         }
         matching.visit_workers(self)?;
         for (mut queue, (old_tier, old_share)) in matching.queues.into_iter().zip(old_rows) {
-            if queue.id.0 == Pool::Executors && self.height.is_multiple_of(SEARCH_PERIOD_BLOCKS) {
+            if queue.id.0 == Pool::Executors && self.is_long_search() {
                 self.mark_unserved_jobs(&mut queue, &mut matching.job_count)?;
             }
             let is_empty = self.get_first_row::<JobQueues>(&queue.id)?.is_none();
@@ -203,7 +194,6 @@ impl Matching {
             group_counts[cursor.tier as usize] += usize::from(head.is_some());
             heads.extend(head);
         }
-        let is_long_search = ledger.height.is_multiple_of(SEARCH_PERIOD_BLOCKS);
         while self.job_count < JOB_BUDGET
             && let Some((rank, id, group)) = heads.pop_first()
         {
@@ -222,8 +212,8 @@ impl Matching {
                 cursor.queue_indexes.pop();
             }
             let budget = SKIP_BUDGET / group_counts[cursor.tier as usize];
-            let limit = if is_long_search { budget } else { budget.min(SHORT_SEARCH_LENGTH) };
-            if cursor.skip_count <= limit && !cursor.queue_indexes.is_empty() {
+            let is_due = ledger.is_long_search() || cursor.passed_ids.len() < SHORT_SKIP_COUNT;
+            if is_due && cursor.skip_count <= budget && !cursor.queue_indexes.is_empty() {
                 heads.extend(cursor.take_worker(ledger)?);
             } else if cursor.skip_count > budget {
                 for &id in cursor.passed_ids.iter().take(budget.div_ceil(SUSPENSION_DIVISOR)) {
@@ -253,38 +243,27 @@ impl Matching {
         let mut skip_count = 0;
         for (position, &index) in indexes.iter().enumerate() {
             let queue = &mut self.queues[index];
-            let Some(offer) =
-                queue.find_first_job(ledger)?.map(|_| create_offer(ledger, queue.id, (id, &old)))
-            else {
+            if queue.find_first_job(ledger)?.is_none() {
                 continue;
-            };
-            let offer = offer?;
-            let Some(mut job) = queue.take_job(ledger, &offer, &mut skip_count)? else {
-                skip_count += 1;
-                continue;
-            };
+            }
+            skip_count += 1;
+            let Some(offer) = create_offer(ledger, queue.id, (id, &old))? else { continue };
+            let Some(mut job) = queue.take_job(ledger, &offer)? else { continue };
             // Leads are relative to the waiting owner that has had the least time.
-            let leads_ms = indexes[position..]
-                .iter()
-                .map(|&index| old.get_load(self.queues[index].id.1).lead_ms);
-            let (min_ms, mut worker) = (leads_ms.min().unwrap_or(0), old.clone());
+            let get_lead_ms = |&index: &usize| old.get_load(self.queues[index].id.1).lead_ms;
+            let min_ms = indexes[position..].iter().map(get_lead_ms).min().unwrap_or(0);
+            let (queue, mut worker) = (&mut self.queues[index], old.clone());
             for load in worker.state.owner_loads.values_mut() {
                 load.lead_ms = load.lead_ms.saturating_sub(min_ms);
             }
-            let queue = &mut self.queues[index];
-            ledger.start_lease(
-                &mut job,
-                queue.id.0,
-                (id, &mut worker),
-                (wait_ms, offer.is_trusted),
-            )?;
+            ledger.start_lease(&mut job, queue.id.0, &offer, &mut worker, wait_ms)?;
             worker.record.is_shared = indexes.len() > 1 || worker.state.owner_loads.len() > 1;
             ledger.save_worker(id, Some(old), worker)?;
             ledger.save_job(job)?;
             self.job_count += 1;
             queue.share.lease_order = (ledger.height, self.job_count as u32);
             queue.load = ledger.get_existing_row::<ShareLoads>(&queue.id)?;
-            return Ok((true, skip_count));
+            return Ok((true, skip_count - 1));
         }
         Ok((false, skip_count.max(1)))
     }
@@ -300,22 +279,23 @@ impl GroupCursor {
     }
 }
 
+/// Returns `None` if the worker has used its allowance of the owner's jobs.
 fn create_offer(
     ledger: &Ledger,
     (pool, owner): ShareId,
     (worker, entry): (WorkerId, &WorkerEntry),
-) -> Result<Offer> {
+) -> Result<Option<Offer>> {
     let (account, machine_version) = (entry.record.account, entry.state.machine_version);
     // A watcher's lease locks nothing, and delays only the batches of its own account.
-    let (mut balance, mut funds, mut is_trusted, mut has_allowance) =
-        (Amount(u64::MAX), Amount::ZERO, true, true);
-    if pool == Pool::Executors {
-        let record = ledger.get_row::<Accounts>(&account)?.unwrap_or_default();
-        (balance, funds) = (record.balance, record.balance + record.bonded);
-        let reputation = ledger.get_reputation((owner, account))?;
-        is_trusted = reputation.is_trusted(ledger.height);
-        has_allowance = entry.get_load(owner).lease_count
-            < ledger.compute_allowance(reputation, entry.record.slot_count);
+    let (balance, funds) = (Amount(u64::MAX), Amount::ZERO);
+    let offer = Offer { worker, account, machine_version, balance, funds, is_trusted: true };
+    if pool != Pool::Executors {
+        return Ok(Some(offer));
     }
-    Ok(Offer { worker, account, machine_version, balance, funds, is_trusted, has_allowance })
+    let Account { balance, bonded, .. } = ledger.get_row::<Accounts>(&account)?.unwrap_or_default();
+    let reputation = ledger.get_reputation((owner, account))?;
+    let allowance = ledger.compute_allowance(reputation, entry.record.slot_count);
+    let is_trusted = reputation.is_trusted(ledger.height);
+    let offer = Offer { balance, funds: balance + bonded, is_trusted, ..offer };
+    Ok((entry.get_load(owner).lease_count < allowance).then_some(offer))
 }

@@ -13,6 +13,10 @@ use gerdt_types::{
 };
 use std::collections::VecDeque;
 
+/// The jobs or batches that a worker passes over in a default owner's long search, and in any other.
+pub const LONG_SEARCH_LENGTH: usize = 256;
+const SHORT_SEARCH_LENGTH: usize = 16;
+
 /// The order within a share: the class, the batch, and the order within the batch.
 pub type QueueRank = (u8, BatchNumber, u32);
 
@@ -53,7 +57,6 @@ pub(super) struct Offer {
     pub balance: Amount,
     pub funds: Amount,
     pub is_trusted: bool,
-    pub has_allowance: bool,
 }
 
 /// The queued jobs of one class and batch.
@@ -75,6 +78,10 @@ pub(super) struct ShareQueue {
     pub retry_quotas: [usize; 2],
     /// The largest funds of a fit executor whose balance was too low for a job.
     pub max_funds: Amount,
+    /// The jobs and batches that one worker passes over.
+    search_length: usize,
+    /// Those that all workers have read in vain. Beyond twice that length, the first ends a search.
+    read_count: usize,
     rows: KeyRange,
     sections: Vec<Section>,
 }
@@ -101,16 +108,13 @@ impl Ledger<'_> {
             _ if record.first_challenge_height.is_some() => QueueClass::Challenged,
             _ => QueueClass::Ordinary,
         };
+        let run_blocks = schedule.declared_ms.div_ceil(self.rules.block_interval_ms);
         let order = match class {
             // Jobs that no executor can fund must not hide cheaper ones.
             QueueClass::Unserved => terms.bond.0.try_into().unwrap_or(u32::MAX),
             // Longest first. In whole blocks, jobs of similar length keep the order of their indexes,
             // so the jobs of one block share pages of the state tree (journal/linear-cost.md).
-            _ => !schedule
-                .declared_ms
-                .div_ceil(self.rules.block_interval_ms)
-                .try_into()
-                .unwrap_or(u32::MAX),
+            _ => !run_blocks.try_into().unwrap_or(u32::MAX),
         };
         Some(((run.pool, schedule.owner), (class as u8, id.batch, order)))
     }
@@ -150,8 +154,21 @@ impl ShareQueue {
         let (tier, load) =
             (ledger.find_tier(id)?, ledger.get_row::<ShareLoads>(&id)?.unwrap_or_default());
         let (rows, retry_quotas) = (JobQueues::get_prefix_range(&id), [retry_quota; 2]);
-        let (max_funds, sections) = Default::default();
-        Ok(Self { id, tier, share, load, retry_quotas, max_funds, rows, sections })
+        let is_long = tier == Tier::Default && ledger.is_long_search();
+        let search_length = if is_long { LONG_SEARCH_LENGTH } else { SHORT_SEARCH_LENGTH };
+        let (max_funds, read_count, sections) = Default::default();
+        Ok(Self {
+            id,
+            tier,
+            share,
+            load,
+            retry_quotas,
+            max_funds,
+            search_length,
+            read_count,
+            rows,
+            sections,
+        })
     }
 
     /// Returns whether the section `index` exists, reading it if it is the next one.
@@ -163,6 +180,7 @@ impl ShareQueue {
             let rows = JobQueues::get_prefix_range(&(self.id, class, batch));
             self.rows.start = rows.end.clone().expect("a table's identifier is below 255");
             let batch = ledger.get_existing_row::<Batches>(&batch)?.spec;
+            self.read_count += 1;
             self.sections.push(Section { class, batch, rows, jobs: VecDeque::new() });
         }
         Ok(index < self.sections.len())
@@ -183,21 +201,14 @@ impl ShareQueue {
         self.sections[0].jobs.pop_front();
     }
 
-    /// Removes the first job that `offer` can take. Adds the jobs and batches that it has read and
-    /// passed over to `skip_count`.
-    pub fn take_job(
-        &mut self,
-        ledger: &Ledger,
-        offer: &Offer,
-        skip_count: &mut usize,
-    ) -> Result<Option<JobEntry>> {
+    /// Removes the first job that `offer` can take.
+    pub fn take_job(&mut self, ledger: &Ledger, offer: &Offer) -> Result<Option<JobEntry>> {
         let (mut section_index, mut index, pool) = (0, 0, self.id.0);
-        for _ in 0..self.tier.get_search_length() * usize::from(offer.has_allowance) {
-            let is_read = section_index < self.sections.len();
-            if !self.load_section(ledger, section_index)? {
+        let max_read_count = self.read_count.max(2 * self.search_length);
+        for _ in 0..self.search_length {
+            if self.read_count > max_read_count || !self.load_section(ledger, section_index)? {
                 break;
             }
-            *skip_count += usize::from(!is_read);
             let section = &mut self.sections[section_index];
             let quota = &mut self.retry_quotas[usize::from(offer.is_trusted)];
             let is_open = section.accepts_worker(pool, offer)
@@ -227,7 +238,7 @@ impl ShareQueue {
                     }
                     return Ok(Some(job));
                 }
-                *skip_count += 1;
+                self.read_count += 1;
             }
             if bond > offer.balance {
                 self.max_funds = self.max_funds.max(offer.funds);
