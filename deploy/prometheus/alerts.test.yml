@@ -21,6 +21,7 @@ tests:
       - {series: 'gerdt_batch_unsettled_jobs{batch="a"}', values: 2800-7x120}
       - {series: 'gerdt_batch_unsettled_jobs{batch="b"}', values: 1x120}
       - {series: 'gerdt_batch_unchecked_jobs{batch="b"}', values: 1x120}
+      - {series: 'gerdt_batch_voided_jobs{batch="b"}', values: 1x120}
       - {series: gerdt_batch_unverified_jobs, values: 1x120}
       - {series: gerdt_batch_fraud_jobs, values: 1x120}
       - {series: gerdt_batch_missing_results, values: 1x120}
@@ -36,7 +37,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 2h
-        exp_samples: [{value: 16}]
+        exp_samples: [{value: 17}]
   - name: a loss during a long outage raises its alert for an hour
     interval: 1m
     input_series:

@@ -36,6 +36,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: A job settled without the confirmation of its verifiers}
 
+      - alert: GerdtVerifierClaimsVoid
+        expr: gerdt_batch_voided_jobs > 0 and gerdt_batch_unsettled_jobs > 0
+        labels: {severity: critical}
+        annotations: {summary: A verifier's key was barred so another key must repeat its checks}
+
       - alert: GerdtVerifierBehind
         expr: gerdt_batch_unchecked_jobs > 0 and changes(gerdt_batch_unsettled_jobs[30m]) == 0
         for: 1h

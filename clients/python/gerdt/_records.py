@@ -77,7 +77,7 @@ class BatchPlan:
     is_default_owner: bool
     duration_s: float
     limited_by: Literal[
-        "window", "executor_cores", "verifier_cores", "verifier_funds", "watch_cores"
+        "window", "executor_cores", "verifier_cores", "watch_cores"
     ]
     machine_version: int
     added_count: int | None = None

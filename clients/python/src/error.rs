@@ -89,7 +89,7 @@ impl From<BatchError> for Error {
             | OutdatedWatchers { .. }
             | SuspendedWatchers(_)
             | UnauthorizedSubmitter { .. }
-            | UnfundedVerifier { .. }
+            | ReplayShareTooHigh { .. }
             | InsufficientFunds { .. }
             | FundsExhausted { .. }
             | Payment(_) => Self::new::<RefusedError>(error),

@@ -2,8 +2,8 @@
 
 use crate::{Client, ClientError, Verified, decode_rows};
 use gerdt_types::tables::{
-    Accounts, ActiveProtocolVersion, BatchNames, Batches, Debts, ExecutionFeeTotals, Issuances,
-    Penalties, Table, Transfers,
+    Accounts, ActiveProtocolVersion, BatchNames, Batches, ExecutionFeeTotals, Issuances, Penalties,
+    Table, Transfers,
 };
 use gerdt_types::{AccountId, BatchNumber, KeyRange, Statement};
 use std::collections::BTreeMap;
@@ -19,7 +19,6 @@ impl Client {
         let mut ranges = vec![
             Accounts::get_prefix_range(&account),
             ExecutionFeeTotals::get_prefix_range(&account),
-            Debts::get_prefix_range(&account),
             ActiveProtocolVersion::get_prefix_range(&()),
         ];
         ranges.extend(self.list_batch_ranges(account).await?);

@@ -107,6 +107,7 @@ fn create_side(
                 format!("Validators replayed segment {segment_index}")
             }
             Evidence::JobReplay => "Validators replayed the job".to_owned(),
+            Evidence::KeyBarred => "Void: its key was barred on another job".to_owned(),
         }),
         slashed: None,
     }

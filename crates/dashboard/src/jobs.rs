@@ -141,7 +141,7 @@ fn describe_job(job: &Job, snapshot: &BatchSnapshot) -> String {
         (JobStatus::Disputed, ..) => {
             format!(
                 "{} of {} claims stand",
-                job.claim_count - job.eliminated_claim_count,
+                job.claim_count - job.eliminated_claim_count - job.void_claim_count,
                 job.claim_count
             )
         }

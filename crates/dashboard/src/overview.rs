@@ -39,7 +39,6 @@ pub struct Overview {
     runs: BTreeMap<String, Total>,
     blockers: Vec<String>,
     /// Conditions that block a job only if its first claim is wrong.
-    warnings: Vec<String>,
     projection: Projection,
 }
 
@@ -116,9 +115,6 @@ impl Overview {
         progress.unsettled_count = overview.unsettled_count;
         progress.is_incomplete =
             matches!(snapshot.submission, SubmissionState::Cancelled | SubmissionState::Aborted);
-        overview.warnings = (snapshot.shortages.iter().filter(|reason| is_warning(reason)))
-            .map(describe_shortage)
-            .collect();
         progress.has_pending_lookup = overview.payments.contains_key(&PaymentState::Unexported);
         progress.is_blocked = !overview.blockers.is_empty();
         overview.projection = Projection::new(&progress, now_s, cutoff);
@@ -141,8 +137,7 @@ impl Overview {
                     spec.job_count
                 ));
             }
-            let shortages = snapshot.shortages.iter().filter(|reason| !is_warning(reason));
-            blockers.extend(shortages.map(describe_shortage));
+            blockers.extend(snapshot.shortages.iter().map(describe_shortage));
             if spec.verifiers.is_empty() {
                 blockers
                     .push("The batch has no verifier, so its jobs will need a release.".to_owned());
@@ -160,10 +155,6 @@ impl Overview {
     }
 }
 
-fn is_warning(reason: &WaitReason) -> bool {
-    matches!(reason, WaitReason::ChallengeFunds { .. })
-}
-
 fn describe_shortage(reason: &WaitReason) -> String {
     match reason {
         WaitReason::NoExecutor => "No executor takes leases.".to_owned(),
@@ -171,12 +162,6 @@ fn describe_shortage(reason: &WaitReason) -> String {
         WaitReason::NoWatcher { verifier } => {
             format!("Verifier {verifier:.8} has no running watcher that can check the batch.")
         }
-        WaitReason::VerifierFunds { verifier, funds, bond } => {
-            format!("Verifier {verifier:.8} has funds of {funds}, but needs {bond} for a bond.")
-        }
-        WaitReason::ChallengeFunds { verifier, funds, bond } => format!(
-            "Verifier {verifier:.8} has funds of {funds}, but needs {bond} to challenge a wrong result."
-        ),
         reason => format!("Jobs wait for {reason}."),
     }
 }

@@ -4,6 +4,7 @@ use crate::job::JobEntry;
 use crate::ledger::{Ledger, Plan, PlanResult, Result};
 use crate::scheduler::EXECUTOR_RUN;
 use crate::schema::JobStates;
+use crate::stage::StageEvent;
 use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_BATCH_JOB_COUNT};
 use gerdt_types::tables::{Batches, Jobs};
 use gerdt_types::{AccountId, Batch, BatchNumber, JobId, JobStatus, Termination, validate_range};
@@ -54,6 +55,7 @@ impl Ledger<'_> {
         self.record_execution_fee(batch.owner, escrow - refund)?;
         self.update_account(&batch.owner, |account| account.balance += refund)?;
 
+        job.state.apply_event(StageEvent::AbortedByOwner);
         job.record.status = JobStatus::Aborted;
         job.state.schedule.end_runs(&[]);
         self.save_job(job)?;

@@ -20,10 +20,6 @@ impl Ledger<'_> {
         amount: Amount,
     ) -> PlanResult<'static> {
         validate_range("amount", amount.0, 1..=u64::MAX)?;
-        let lien = self.get_lien(&sender)?;
-        if lien > Amount::ZERO && recipient != sender {
-            self.validate_funds(&sender, amount, lien)?;
-        }
         let plan = Plan::new(move |ledger| {
             ledger.update_account(&sender, |account| account.balance -= amount)?;
             ledger.update_account(&recipient, |account| account.balance += amount)
@@ -97,10 +93,6 @@ impl Ledger<'_> {
     ) -> Result<()> {
         let mut account = self.get_row::<Accounts>(id)?.unwrap_or_default();
         update(&mut account);
-        let has_loss = account.slashed.max(account.penalties) > Amount::ZERO;
-        if has_loss && account.balance > Amount::ZERO {
-            self.slashed_accounts.insert(*id);
-        }
         self.put_row::<Accounts>(id, &account);
         Ok(())
     }

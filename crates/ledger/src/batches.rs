@@ -1,6 +1,7 @@
 //! Batch creation, job submission and escrow (C1).
 
 use crate::genesis::validate_rates;
+use crate::job::JobState;
 use crate::ledger::{
     Ledger, Plan, PlanError, PlanResult, Result, get_key_range, require_condition,
 };
@@ -121,6 +122,9 @@ impl Ledger<'_> {
         let unallocated_limit =
             self.validate_job_specs(number, batch.spec.machine_version, specs, &name_hashes)?;
         let states = self.create_job_states(number, &batch, specs)?;
+        if !batch.spec.verifiers.is_empty() {
+            self.validate_replay_shares(first_id, &states)?;
+        }
         self.validate_job_closes(number, &batch, specs, &states)?;
         let fees: Amount = states.iter().map(|state| state.terms.execution_fee).sum();
         let compute_claim_fee =
@@ -154,6 +158,23 @@ impl Ledger<'_> {
         });
         let conflict_key = Some(hash_value("job slot", &first_id));
         Ok(Plan { debit: fees + claim_fees, conflict_key, ..plan })
+    }
+
+    /// A verifier's false claim must lose enough to pay for the replay that convicts it (W1).
+    fn validate_replay_shares(
+        &self,
+        first_id: JobId,
+        states: &[JobState],
+    ) -> Result<(), PlanError> {
+        let max = self.genesis.load_protocol_parameters(&self.state)?.get_max_replay_share();
+        for (index, state) in (first_id.index..).zip(states) {
+            let (job, replay_share) = (JobId { index, ..first_id }, state.terms.replay_share);
+            require_condition(
+                replay_share <= max,
+                Refusal::ReplayShareTooHigh { job, replay_share, max },
+            )?;
+        }
+        Ok(())
     }
 
     /// Counts a settled or aborted job, and saves `batch`. Its stall ends with its last job (S5).

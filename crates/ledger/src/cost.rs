@@ -26,8 +26,6 @@ const PROGRAM_PAGE_US: u64 = 12;
 const VERIFIER_RUN_US: u64 = 4;
 /// Starting a game, without the bytes of the job's traces and input.
 const CHALLENGE_US: u64 = 60;
-/// Locking or unlocking the bond of one confirmation at the start or end of a dispute (S8).
-const CONFIRMATION_US: u64 = 7;
 /// Refunding one claim of a settled job, and paying its reward.
 const CLOSED_CLAIM_US: u64 = 20;
 /// Applying a certificate, which can settle the job and close its first claims.
@@ -100,7 +98,7 @@ impl Ledger<'_> {
     /// Returns the cost of `transaction`, which is valid and belongs to `lane`.
     pub fn estimate_cost_us(&self, transaction: &Transaction, lane: Lane) -> Result<u64> {
         let state_us = match &transaction.body.action {
-            Action::Claim { job, .. } if matches!(lane, Lane::Challenge | Lane::Dispute) => {
+            Action::Claim { job, trace, .. } if self.may_start_game(job, trace, lane)? => {
                 // It compares two traces of any valid length, and may hash the input.
                 let spec = self.get_existing_row::<JobSpecs>(job)?;
                 let stride = compute_stride(spec.step_limit, self.rules.min_stride_steps);
@@ -145,27 +143,22 @@ impl Ledger<'_> {
             _ => 0,
         };
         let action = &transaction.body.action;
-        let confirmations_us = match (action, action.get_job()) {
-            (Action::Claim { .. } | Action::ExtendWindow { .. } | Action::Refute(_), Some(job))
-                if matches!(lane, Lane::Challenge | Lane::Dispute) =>
-            {
-                let count = self.get_existing_row::<Jobs>(&job)?.claim_count.saturating_sub(1);
-                let verifiers = self.get_existing_row::<Batches>(&job.batch)?.spec.verifiers;
-                CONFIRMATION_US * u64::from(count).min(verifiers.len() as u64)
-            }
-            _ => 0,
-        };
         let settlement_us = match action {
             Action::Claim { job, .. } => {
                 self.estimate_settlement_us(job, &transaction.body.get_account())?
             }
             _ => 0,
         };
-        Ok(estimate_base_cost_us(transaction)
-            + state_us
-            + claimant_us
-            + confirmations_us
-            + settlement_us)
+        Ok(estimate_base_cost_us(transaction) + state_us + claimant_us + settlement_us)
+    }
+
+    /// The lane does not tell that for a verifier's claim (W1).
+    fn may_start_game(&self, id: &JobId, trace: &TraceReference, lane: Lane) -> Result<bool> {
+        let record = self.get_existing_row::<Jobs>(id)?;
+        Ok(matches!(lane, Lane::Challenge | Lane::Dispute)
+            || record.first_challenge_height.is_some()
+            || record.void_claim_count > 0
+            || (record.defender.is_some() && matches!(trace, TraceReference::Full(_))))
     }
 
     /// After the window's deadline, the last verifier's claim settles the job `id` (C6).

@@ -1,5 +1,6 @@
 //! Blocks and the envelope of a transaction: size, expiry, authority, fee and receipt.
 
+use crate::claims::ClaimRequest;
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
 use crate::scheduler::actions::LeaseUpdate;
 use gerdt_types::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_LIFETIME_BLOCKS};
@@ -93,7 +94,7 @@ impl<'a> BlockExecutor<'a> {
         ledger.charge_fee(&transaction.body.get_account(), planned.fee)?;
         ledger.write_receipt(&transaction.body, id, None);
         (planned.plan.effect)(ledger)?;
-        ledger.collect_debts()?;
+
         self.applied_bytes[planned.plan.lane as usize] += planned.byte_count;
         Ok(Ok(planned.classification))
     }
@@ -120,8 +121,9 @@ impl<'a> BlockExecutor<'a> {
         let (mut ledger, header) = (self.ledger, &block.header);
         ledger.adjust_fees(header, self.applied_bytes);
         let inclusion_heights = ledger.get_inclusion_heights(&ledger.validators)?;
+        ledger.visit_barred_keys()?;
         ledger.fire_timers(inclusion_heights)?;
-        ledger.collect_debts()?;
+
         ledger.grant_leases()?;
         if let Some(validators) = &header.next_validators {
             ledger.adopt_validators(validators)?;
@@ -132,7 +134,7 @@ impl<'a> BlockExecutor<'a> {
         ledger.expire_data_uploads()?;
         ledger.expire_program_uploads()?;
         ledger.prune_receipts()?;
-        ledger.collect_debts()?;
+
         ledger.record_block_time(header);
 
         // A validator never commits a block that activates rules which it lacks.
@@ -211,7 +213,7 @@ impl Ledger<'_> {
                 self.plan_lease_update(body.signer, jobs, LeaseUpdate::Return(observed_height))
             }
             Action::Claim { job, ref trace, shards } => {
-                self.plan_claim(account, body.signer, job, trace, shards)
+                self.plan_claim(ClaimRequest { account, worker: body.signer, job, trace, shards })
             }
             Action::ExtendWindow { job, deadline_height } => {
                 self.plan_extension(account, job, deadline_height)

@@ -4,8 +4,9 @@
 //! is still executing therefore buys time. The last extension escalates the job to a whole replay,
 //! which bounds both the delay and what the watcher pays, and never favours the standing claim.
 
-use crate::job::JobEntry;
+use crate::job::AdmissionTerms;
 use crate::ledger::{Ledger, Plan, PlanResult, is_planted, require_condition};
+use crate::stage::StageEvent;
 use gerdt_types::limits::{EXTENSION_WINDOW_FACTOR, MAX_EXTENSION_COUNT};
 use gerdt_types::{AccountId, Height, JobId, Lane, Refusal, hash_value, validate_range};
 
@@ -18,39 +19,26 @@ impl Ledger<'_> {
         id: JobId,
         deadline_height: Height,
     ) -> PlanResult<'static> {
-        let job = self.load_unsettled_job(id)?;
+        let mut job = self.load_unsettled_job(id)?;
         require_condition(!job.state.is_window_closed(), Refusal::WindowClosed)?;
         let trace_count = u64::from(job.state.leader.is_some());
         validate_range("the number of standing traces", trace_count, 1..=u32::MAX.into())?;
         let current_height = job.record.window_deadline_height.expect("a trace stands");
-        let is_obsolete = deadline_height < current_height || job.state.awaits_replay();
+        let is_obsolete =
+            deadline_height < current_height || job.state.extension_count == MAX_EXTENSION_COUNT;
         require_condition(!is_obsolete, Refusal::Duplicate)?;
         validate_range("deadline_height", deadline_height, current_height..=current_height)?;
-        let extension_count = job.state.admission.extension_count + 1;
-        Ok(self.plan_extensions_up_to(account, job, extension_count))
-    }
-
-    /// Charges `account` for the extensions of `job` up to number `extension_count`.
-    fn plan_extensions_up_to(
-        &self,
-        account: AccountId,
-        mut job: JobEntry,
-        extension_count: u8,
-    ) -> Plan<'static> {
-        let current_height = job.record.window_deadline_height.expect("a trace stands");
-        let (id, mut terms) = (job.id, job.state.admission);
-        let price = (terms.extension_count..extension_count)
-            .map(|count| job.state.terms.compute_extension_price(terms.min_bond, count))
-            .sum();
+        let AdmissionTerms { min_bond, base_window_blocks, .. } = job.state.admission;
+        let price = job.state.terms.compute_extension_price(min_bond, job.state.extension_count);
         let plan = Plan::new(move |ledger| {
             ledger.charge_fee(&account, price)?;
-            terms.extension_count = extension_count;
-            job.state.admission = terms;
-            job.state.is_window_expired = false;
-            let block_count = EXTENSION_WINDOW_FACTOR * terms.base_window_blocks;
+            job.state.extension_count += 1;
+            let block_count = EXTENSION_WINDOW_FACTOR * base_window_blocks;
             job.extend_window(current_height.max(ledger.height) + block_count);
-            if terms.extension_count == MAX_EXTENSION_COUNT && !is_planted!(LastExtensionCloses) {
-                ledger.lock_confirmation_bonds(&mut job)?;
+            if job.state.extension_count < MAX_EXTENSION_COUNT || is_planted!(LastExtensionCloses) {
+                job.state.apply_event(StageEvent::WindowExtended);
+            } else {
+                job.state.apply_event(StageEvent::ExtensionsExhausted);
                 job.record.first_challenge_height.get_or_insert(ledger.height);
                 ledger.request_job_replay(&mut job);
             }
@@ -58,6 +46,6 @@ impl Ledger<'_> {
         });
         // Every window waits for this lane, also that of a challenged job (T4).
         let conflict_key = Some(hash_value("extension slot", &(id, account)));
-        Plan { lane: Lane::Challenge, debit: price, conflict_key, ..plan }
+        Ok(Plan { lane: Lane::Challenge, debit: price, conflict_key, ..plan })
     }
 }

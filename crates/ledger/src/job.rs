@@ -3,33 +3,37 @@
 use crate::ledger::{Ledger, PlanError, Result, is_planted, require_condition};
 use crate::replays::SegmentCertificate;
 use crate::review::Review;
-use crate::scheduler::{EXECUTOR_RUN, Pool, Schedule};
+use crate::scheduler::{EXECUTOR_RUN, Schedule};
 use crate::schema::JobStates;
+use crate::stage::{Stage, StageEvent};
 use crate::traces::LeadingTrace;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_types::limits::MAX_EXTENSION_COUNT;
+
 use gerdt_types::tables::{
     Batches, DeclaredRates, DisputeEvents, JobHeaders, JobSpecs, Jobs, OutstandingWork, ProgramCaps,
 };
 use gerdt_types::{
-    AccountId, Amount, Batch, BatchNumber, ClaimIndex, DisputeEvent, DisputeEventKind, Hash,
-    Height, Job, JobId, JobSpec, JobStatus, JobTerms, Parameters, ProgramRates, PublicKey, Refusal,
+    AccountId, Amount, Batch, BatchNumber, ClaimIndex, DisputeEvent, DisputeEventKind, Hash, Job,
+    JobId, JobSpec, JobStatus, JobTerms, Parameters, ProgramRates, PublicKey, Refusal,
 };
 use std::collections::BTreeMap;
 
 /// The part of a job's record that clients do not need. Its size has a constant bound.
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct JobState {
+    /// Only [`Self::apply_event`] changes it.
+    pub stage: Stage,
     pub terms: JobTerms,
     pub step_limit: u64,
     pub limit: Amount,
-    /// The claim of each run.
-    pub run_claims: Vec<Option<ClaimIndex>>,
+    /// The latest claim of a lease holder.
+    pub executor_claim: Option<ClaimIndex>,
+    /// In the order of the batch, and of their runs in `schedule`.
+    pub verifiers: Vec<Verifier>,
     pub leader: Option<LeadingTrace>,
     /// Standing traces other than the leading one.
     pub rival_count: u32,
-    pub is_window_expired: bool,
-    pub is_verification_expired: bool,
+    pub extension_count: u8,
     pub review: Option<Review>,
     /// The latest defender against which a challenge was escalated.
     pub escalated_defender: Option<ClaimIndex>,
@@ -47,7 +51,15 @@ pub struct JobState {
     pub admission: AdmissionTerms,
 }
 
-/// What a job's admission fixes beside [`JobTerms`], and the state that belongs to it.
+/// An account that checks a job.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Verifier {
+    pub account: AccountId,
+    /// Its standing claim. After the settlement, the one that stood then.
+    pub claim: Option<ClaimIndex>,
+}
+
+/// What a job's admission fixes beside [`JobTerms`].
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct AdmissionTerms {
     /// What the job adds to [`OutstandingWork`] (C6).
@@ -55,26 +67,6 @@ pub struct AdmissionTerms {
     pub base_window_blocks: u64,
     /// Prices the job's extensions (C10).
     pub min_bond: Amount,
-    /// C10.
-    pub extension_count: u8,
-    /// Whether a verifier's claim was eliminated before the settlement (C6).
-    pub has_eliminated_verifier: bool,
-    /// Whether its verifiers' bonds have become reclaimable again after a challenge (S8).
-    pub is_dispute_resolved: bool,
-}
-
-impl AdmissionTerms {
-    fn new(rules: &Parameters, check_ms: u64) -> Self {
-        let Parameters { base_window_blocks, min_bond, .. } = *rules;
-        Self {
-            check_ms,
-            base_window_blocks,
-            min_bond,
-            extension_count: 0,
-            has_eliminated_verifier: false,
-            is_dispute_resolved: false,
-        }
-    }
 }
 
 /// A job that is being changed. [`Ledger::save_job`] writes it back.
@@ -87,37 +79,43 @@ pub struct JobEntry {
 }
 
 impl JobState {
-    pub fn get_extension_count(&self) -> u8 {
-        self.admission.extension_count
+    /// Moves the job to its next stage.
+    pub fn apply_event(&mut self, event: StageEvent) {
+        let stage = self.stage;
+        self.stage = stage
+            .find_successor(event)
+            .unwrap_or_else(|| panic!("{event:?} cannot occur in stage {stage:?}"));
     }
+
+    /// Returns the terms that the job's admission fixed.
     pub fn get_terms(&self) -> JobTerms {
         self.terms
     }
+
+    /// Returns the number of extensions that all accounts have bought for the job (C10).
+    pub fn get_extension_count(&self) -> u8 {
+        self.extension_count
+    }
+
+    /// Returns the `min_bond` that prices the job's extensions (C10).
     pub fn get_min_bond(&self) -> Option<Amount> {
         Some(self.admission.min_bond)
     }
 
+    pub fn find_verifier(&self, account: AccountId) -> Option<&Verifier> {
+        self.verifiers.iter().find(|verifier| verifier.account == account)
+    }
+
     pub fn is_verifier(&self, account: AccountId) -> bool {
-        self.schedule.find_run_index(Pool::Watchers(account)).is_some()
+        self.find_verifier(account).is_some()
     }
 
-    pub fn is_verifier_claim(&self, index: ClaimIndex) -> bool {
-        self.run_claims[1..].contains(&Some(index))
-    }
-
-    /// Returns whether every verifier has a claim. An eliminated one is none.
     pub fn have_verifiers_claimed(&self) -> bool {
-        self.run_claims[1..].iter().all(Option::is_some) && !self.admission.has_eliminated_verifier
+        self.verifiers.iter().all(|verifier| verifier.claim.is_some())
     }
 
-    /// C6.
     pub fn is_window_closed(&self) -> bool {
-        self.is_window_expired && (self.is_verification_expired || self.have_verifiers_claimed())
-    }
-
-    /// Returns whether the last extension has left the job to its whole replay (C10).
-    pub fn awaits_replay(&self) -> bool {
-        self.admission.extension_count == MAX_EXTENSION_COUNT
+        self.stage == Stage::Closed
     }
 
     pub fn get_leading_digest(&self) -> Option<Hash> {
@@ -126,9 +124,8 @@ impl JobState {
 }
 
 impl JobEntry {
-    /// Keeps the window open until at least `height` (C6).
-    pub fn extend_window(&mut self, height: Height) {
-        self.record.window_deadline_height = self.record.window_deadline_height.max(Some(height));
+    pub fn count_standing_claims(&self) -> u32 {
+        self.record.claim_count - self.record.eliminated_claim_count - self.record.void_claim_count
     }
 
     /// Marks the runs from which the job awaits a claim. A job with no standing trace is leased again.
@@ -141,7 +138,7 @@ impl JobEntry {
                 let has_claim = if index == EXECUTOR_RUN {
                     has_leader
                 } else {
-                    self.state.run_claims[index].is_some()
+                    self.state.verifiers[index - 1].claim.is_some()
                 };
                 run.is_needed = is_open && !has_claim;
             }
@@ -149,13 +146,15 @@ impl JobEntry {
     }
 
     fn compute_status(&self) -> JobStatus {
-        match &self.record.settlement {
-            Some(_) => self.record.status,
-            None if self.record.status == JobStatus::Aborted => JobStatus::Aborted,
-            None if self.state.rival_count > 0 => JobStatus::Disputed,
-            None if self.state.leader.is_some() => JobStatus::Claimed,
-            None if self.state.schedule.runs[EXECUTOR_RUN].leases.is_empty() => JobStatus::Queued,
-            None => JobStatus::Leased,
+        let state = &self.state;
+        match state.stage {
+            // The settlement has chosen between final and failed.
+            Stage::Settled => self.record.status,
+            Stage::Aborted => JobStatus::Aborted,
+            _ if state.rival_count > 0 => JobStatus::Disputed,
+            _ if state.leader.is_some() => JobStatus::Claimed,
+            _ if state.schedule.runs[EXECUTOR_RUN].leases.is_empty() => JobStatus::Queued,
+            _ => JobStatus::Leased,
         }
     }
 }
@@ -182,6 +181,8 @@ impl Ledger<'_> {
             claim_count: 0,
             eliminated_claim_count: 0,
             settlement: None,
+            verification_deadline_height: None,
+            void_claim_count: 0,
         };
         self.save_job(JobEntry { id, record, state, stored: None })
     }
@@ -230,15 +231,19 @@ impl Ledger<'_> {
             true => run_ms,
             false => self.rules.compute_check_ms(spec, rates),
         };
+        let Parameters { base_window_blocks, min_bond, .. } = self.rules;
+        let verifiers =
+            batch.spec.verifiers.iter().map(|&account| Verifier { account, claim: None });
         JobState {
+            stage: Stage::Unclaimed,
             terms,
             step_limit: spec.step_limit,
             limit: spec.limit,
-            run_claims: vec![None; 1 + batch.spec.verifiers.len()],
+            executor_claim: None,
+            verifiers: verifiers.collect(),
             leader: None,
             rival_count: 0,
-            is_window_expired: false,
-            is_verification_expired: false,
+            extension_count: 0,
             review: None,
             escalated_defender: None,
             segment_cost_steps: 0,
@@ -249,13 +254,13 @@ impl Ledger<'_> {
             claimant_reward: Amount::ZERO,
             event_count: 0,
             schedule: Schedule::new(batch.owner, run_ms, &batch.spec.verifiers),
-            admission: AdmissionTerms::new(&self.rules, check_ms),
+            admission: AdmissionTerms { check_ms, base_window_blocks, min_bond },
         }
     }
 
     /// Gives a pruned job a new state with idle runs, so that it can be leased again (R8).
     pub fn restore_pruned_job(&self, id: JobId, record: Job) -> Result<JobEntry> {
-        let mut state = self.load_initial_state(id)?;
+        let mut state = JobState { stage: Stage::Settled, ..self.load_initial_state(id)? };
         state.schedule.is_claimable = true;
         state.schedule.end_runs(&[]);
         Ok(JobEntry { id, record, state, stored: None })
@@ -286,7 +291,7 @@ impl Ledger<'_> {
 
     /// Settles `job` if C7 allows it, and writes it with everything that is derived from it.
     pub fn save_job(&mut self, mut job: JobEntry) -> Result<()> {
-        self.update_dispute_bonds(&mut job)?;
+        job.close_verified_window();
         self.settle_if_undisputed(&mut job)?;
         job.update_runs();
         self.end_obsolete_leases(&mut job)?;

@@ -1,11 +1,12 @@
 //! The queue entries, tasks and timers that are a function of a job's record.
 
 use crate::job::JobState;
-use crate::ledger::{Ledger, Result, is_planted};
+use crate::ledger::{Ledger, Result};
 use crate::scheduler::queues::QueueId;
 use crate::scheduler::{EXECUTOR_RUN, LeaseStage};
 use crate::schema::JobQueues;
 use crate::timers::{Timer, TimerEvent, TimerQueue};
+use crate::window::list_window_timers;
 
 use gerdt_types::tables::{ResultRuns, Tasks};
 use gerdt_types::{Height, Job, JobId, Task, TaskKey, WorkerId};
@@ -107,11 +108,6 @@ impl Ledger<'_> {
         if let Some(review) = state.review {
             visit(TimerQueue::Review, review.height, TimerEvent::Review);
         }
-        // A challenged job also waits for the dispute lane, until past its first challenge (T4).
-        let (window_queue, lease_queue, min_height) = match record.first_challenge_height {
-            None => (TimerQueue::Window, TimerQueue::Lease, 0),
-            Some(height) => (TimerQueue::ChallengedWindow, TimerQueue::ChallengedLease, height),
-        };
         if let Some(settlement) = &record.settlement {
             if state.review.is_none() {
                 let height = match state.schedule.has_open_run() {
@@ -122,30 +118,7 @@ impl Ledger<'_> {
             }
             return;
         }
-        if state.awaits_replay() && !is_planted!(LastExtensionCloses) {
-            return;
-        }
-        let window_height = record.window_deadline_height.filter(|_| state.leader.is_some());
-        let Some((window_height, first_claim_height)) =
-            window_height.zip(record.first_claim_height)
-        else {
-            return;
-        };
-        let verification_height = first_claim_height + self.rules.verification_blocks;
-        if !state.is_window_expired {
-            visit(window_queue, window_height.max(min_height), TimerEvent::Window);
-        } else if !state.is_window_closed() {
-            visit(lease_queue, verification_height.max(min_height), TimerEvent::Verification);
-        }
-        if record.first_challenge_height.is_some() && !state.is_job_replay_requested {
-            let checked_height = if state.have_verifiers_claimed() {
-                record.checked_height.unwrap_or(0).min(verification_height)
-            } else {
-                verification_height
-            };
-            let nominal_close_height = window_height.max(checked_height);
-            let height = nominal_close_height + state.terms.game_blocks + state.terms.replay_blocks;
-            visit(TimerQueue::Escalation, height, TimerEvent::JobReplay);
-        }
+        list_window_timers(record, state)
+            .for_each(|(queue, height, event)| visit(queue, height, event));
     }
 }

@@ -6,11 +6,10 @@ use crate::schema::{ChainState, ChainStates};
 use borsh::BorshSerialize;
 use gerdt_types::tables::{KeyPart, Table};
 use gerdt_types::{
-    AccountId, Amount, ChainId, Changes, Genesis, Hash, Height, KeyRange, Lane, Parameters,
-    Refusal, Row, StateRead, StorageError, TableRead, TableRow, ValidatorSet, decode, encode,
-    storage,
+    Amount, ChainId, Changes, Genesis, Hash, Height, KeyRange, Lane, Parameters, Refusal, Row,
+    StateRead, StorageError, TableRead, TableRow, ValidatorSet, decode, encode, storage,
 };
-use std::{borrow::Cow, cell::Cell, collections::BTreeSet};
+use std::{borrow::Cow, cell::Cell};
 
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
 
@@ -91,8 +90,6 @@ pub struct Ledger<'a> {
     pub set_index: u32,
     pub height: Height,
     pub chain: ChainState,
-    /// The changed accounts that have a balance and may have a debt (S8).
-    pub slashed_accounts: BTreeSet<AccountId>,
     /// The row of that name, decoded once for all acknowledgements of the block.
     pub shard_holders: std::cell::OnceCell<Vec<storage::ShardHolder>>,
     /// Hashing the genesis is slow, so it is done at most once per block.
@@ -113,7 +110,6 @@ impl<'a> Ledger<'a> {
             height,
             chain: state.get_row::<ChainStates>(&())?.unwrap_or_default(),
 
-            slashed_accounts: BTreeSet::new(),
             shard_holders: Default::default(),
             chain_id: Default::default(),
             state: Overlay::new(state),

@@ -20,10 +20,11 @@ mod audit;
 mod batches;
 mod block_times;
 mod claims;
-mod confirmation_bonds;
+
 mod cost;
 mod data_files;
-mod debts;
+
+mod eliminations;
 mod executor;
 mod extensions;
 mod games;
@@ -48,11 +49,14 @@ mod scheduler;
 mod schema;
 mod settlement;
 mod shard_holders;
+mod stage;
 mod supply;
 #[cfg(test)]
 mod tests;
 mod timers;
 mod traces;
+mod verifier_bonds;
+mod window;
 
 mod validators;
 mod workers;
@@ -62,6 +66,6 @@ pub use cost::estimate_base_cost_us;
 pub use executor::{BlockExecutor, Classification, apply_block};
 pub use genesis::{GenesisError, create_genesis_changes, validate_genesis};
 pub use rules::validate_rule_change;
-pub use schema::{ChainStates, JobStates, Liens};
+pub use schema::{ChainStates, JobStates};
 pub use timers::has_deadline_between;
 pub use validators::find_approved_validators;

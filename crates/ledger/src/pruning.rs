@@ -2,21 +2,28 @@
 
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result, get_key_range};
-use crate::schema::{JobStates, RivalOrder, RivalTraces, TraceClaims};
+use crate::schema::{FallenTraces, JobStates, RivalOrder, RivalTraces, TraceClaims};
 use crate::timers::Timer;
 use gerdt_types::limits::{MAX_BLOCK_BYTES, RECEIPT_RETENTION_BLOCKS, UNINDEXED_CLAIM_COUNT};
 use gerdt_types::tables::{AccountClaims, Claims, DisputeEvents, Receipts, Table, Traces};
-use gerdt_types::{Job, JobId, StateRead};
+use gerdt_types::{JobId, StateRead};
 
 /// More than a block can create, because a key and a signature alone take 96 bytes.
 const RECEIPT_BUDGET: usize = MAX_BLOCK_BYTES / 96;
+
+impl JobEntry {
+    /// Returns whether the job has one trace, and neither a timeline nor indexed claims.
+    fn is_ordinary(&self) -> bool {
+        self.state.event_count == 0 && self.record.claim_count <= UNINDEXED_CLAIM_COUNT
+    }
+}
 
 impl Ledger<'_> {
     /// Deletes up to `max_rows` rows of the timer's job, and returns their number. The timer stays
     /// until none is left.
     pub fn prune_job(&mut self, job: &JobEntry, timer: &Timer, max_rows: usize) -> Result<usize> {
         let row_count = match &job.record.settlement {
-            Some(settlement) if self.is_ordinary_job(&job.record)? => {
+            Some(settlement) if job.is_ordinary() => {
                 (0..job.record.claim_count)
                     .for_each(|index| self.delete_row::<Claims>(&(job.id, index)));
                 self.delete_row::<Traces>(&(job.id, settlement.trace_digest));
@@ -32,11 +39,6 @@ impl Ledger<'_> {
         Ok(row_count + 1)
     }
 
-    /// Returns whether the job of `record` has one trace, and neither a timeline nor indexed claims.
-    fn is_ordinary_job(&self, record: &Job) -> Result<bool> {
-        Ok(record.first_challenge_height.is_none() && record.claim_count <= UNINDEXED_CLAIM_COUNT)
-    }
-
     fn delete_job_rows(&mut self, id: &JobId, max_rows: usize) -> Result<usize> {
         let mut row_count = 0;
         for range in [
@@ -47,6 +49,7 @@ impl Ledger<'_> {
             TraceClaims::get_prefix_range(id),
             RivalTraces::get_prefix_range(id),
             RivalOrder::get_prefix_range(id),
+            FallenTraces::get_prefix_range(id),
         ] {
             let rows = self.state.scan_bytes(&range, max_rows - row_count)?;
             row_count += rows.len();

@@ -3,6 +3,7 @@
 use crate::job::{JobEntry, JobState};
 use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
 use crate::schema::SegmentRequests;
+use crate::stage::{Stage, StageEvent};
 use crate::traces::{Segment, TraceHashes};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::{JobSpecs, Replays, Tasks};
@@ -88,26 +89,17 @@ impl Ledger<'_> {
         }
     }
 
-    /// Replays an unsettled job whose verifier's claim, or every claim, is eliminated (D6). An account
-    /// claims only once (C4), so no worker may be left to verify or execute it.
-    pub fn replay_if_unverifiable(&mut self, job: &mut JobEntry) -> Result<()> {
-        let mut terms = job.state.admission;
-        for index in job.state.run_claims[1..].iter().flatten().copied() {
-            terms.has_eliminated_verifier |= self.get_claim(job.id, index)?.eliminated_by.is_some();
+    /// Cancels the whole replay of a job whose dispute the removal of a void claim has ended (W3).
+    /// One that an extension or the last eliminated claim has paid for continues.
+    pub fn cancel_needless_job_replay(&mut self, job: &mut JobEntry) {
+        let state = &mut job.state;
+        let is_needed = state.rival_count > 0
+            || state.stage == Stage::Replaying
+            || (state.leader.is_none() && job.record.eliminated_claim_count > 0);
+        if !is_needed && std::mem::take(&mut state.is_job_replay_requested) {
+            state.segment_cost_steps = 0;
+            self.delete_row::<Replays>(&(job.id, ReplayTarget::Job));
         }
-        if terms.has_eliminated_verifier {
-            (job.state.admission, job.record.checked_height) = (terms, None);
-        }
-        if terms.has_eliminated_verifier || job.state.leader.is_none() {
-            self.request_job_replay(job);
-        }
-        Ok(())
-    }
-
-    /// Returns whether [`Self::replay_if_unverifiable`] applies without the standing claim `index`.
-    pub fn is_replayed_after_elimination(&self, job: &JobEntry, index: ClaimIndex) -> bool {
-        let is_last = job.record.eliminated_claim_count + 1 == job.record.claim_count;
-        job.record.settlement.is_none() && (is_last || job.state.is_verifier_claim(index))
     }
 
     /// Returns the segment whose replay decides between the trace `digest` and the leading one,
@@ -284,6 +276,7 @@ impl Ledger<'_> {
     ) -> Result<()> {
         let (id, target) = statement.get_replay_key();
         let mut job = self.load_job(id)?;
+        self.remove_void_claims(&mut job)?;
         let step_count = job.state.get_replay_steps(target);
         for signer in signers {
             *job.state.signer_steps.entry(signer).or_default() += step_count;
@@ -295,7 +288,7 @@ impl Ledger<'_> {
                 self.request_review(&mut job);
             }
             ReplayStatement::Job { trace_digest, ref terminal_state, .. } => {
-                self.settle_job(&mut job, trace_digest, terminal_state, true)?;
+                self.settle_job(&mut job, trace_digest, terminal_state, StageEvent::Replayed)?;
             }
         }
         self.save_job(job)

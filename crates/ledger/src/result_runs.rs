@@ -87,7 +87,8 @@ impl Ledger<'_> {
             ledger.save_job(job)
         });
         let conflict_key = Some(hash_value("claim slot", &(id, uploader.account)));
-        Ok(Plan { lane: Lane::Claim, conflict_key, ..plan })
+        // It is valid once per lease, and a verifier needs no balance (P10).
+        Ok(Plan { lane: Lane::Claim, conflict_key, is_prepaid: true, ..plan })
     }
 
     /// Gives `uploader` the task of its pending encoding, beside that encoding's first uploader.

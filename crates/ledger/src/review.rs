@@ -75,13 +75,6 @@ impl Ledger<'_> {
     }
 
     fn review_claim(&mut self, job: &mut JobEntry, index: ClaimIndex) -> Result<()> {
-        // A verifier's claim may have no bond (S8).
-        let has_full_bond = !job.state.is_verifier_claim(index);
-        if let (Some(_), Some(account), true) =
-            (&job.record.settlement, job.find_run_account(index), has_full_bond)
-        {
-            return self.change_bond(&account, job.state.terms.bond, Amount::ZERO);
-        }
         let mut claim = self.get_claim(job.id, index)?;
         if claim.eliminated_by.is_some() {
             return Ok(());
@@ -105,20 +98,15 @@ impl Ledger<'_> {
         self.review_challenge(job, index, &claim)
     }
 
-    /// B1.
+    /// Returns the bond of a claim on the final trace (B1).
     fn refund_claim(&mut self, job: &JobEntry, index: ClaimIndex, mut claim: Claim) -> Result<()> {
         if job.record.first_challenge_height.is_some() {
             self.end_challenge(job.id, index)?;
             self.leave_game(job.id, index, &mut claim)?;
             self.ensure_row::<Claims>(&(job.id, index), &claim)?;
         }
-        self.remove_confirmation_bond(job, index, &mut claim)?;
-        self.update_lien(job, &claim, false)?;
-        self.change_bond(&claim.account, claim.bond, Amount::ZERO)?;
-        match job.record.first_challenge_height {
-            Some(_) => self.restore_bonds(&claim.account, claim.bond),
-            None => Ok(()),
-        }
+        self.close_backed_claim(job.id, &claim)?;
+        self.change_bond(&claim.account, claim.bond, Amount::ZERO)
     }
 
     pub fn start_challenge(&mut self, job: &JobEntry, index: ClaimIndex) -> Result<()> {

@@ -4,10 +4,15 @@ use crate::genesis::{validate_parameters, validate_rates};
 use crate::ledger::{Ledger, Plan, PlanResult, Result};
 use crate::schema::RuleProposals;
 use gerdt_types::limits::MAX_RULE_ENTRY_COUNT;
-use gerdt_types::tables::{ActiveParameters, DefaultOwners, ProgramCaps, RuleApprovals};
+use gerdt_types::tables::{
+    ActiveParameters, ActiveProtocolParameters, DefaultOwners, ProgramCaps, RuleApprovals,
+};
 use gerdt_types::{
     Genesis, Parameters, PublicKey, Refusal, RuleChange, TableRead, hash_value, validate_range,
 };
+
+/// With this maximum no sum of a bond and a fee overflows.
+const MAX_VERIFIER_BOND: u64 = 1 << 56;
 
 /// Checks everything about `change` that needs no state.
 pub fn validate_rule_change(genesis: &Genesis, change: &RuleChange) -> Result<(), Refusal> {
@@ -16,6 +21,11 @@ pub fn validate_rule_change(genesis: &Genesis, change: &RuleChange) -> Result<()
     validate_range("the number of caps and owners", entry_count as u64, 0..=max_count)?;
     validate_rates(change.program_caps.values().flatten())?;
     validate_parameters(&change.parameters, gerdt_types::PROTOCOL_VERSION)?;
+    validate_range(
+        "verifier_bond",
+        change.protocol_parameters.verifier_bond.0,
+        change.parameters.min_bond.0..=MAX_VERIFIER_BOND,
+    )?;
     let (old, new) = (&genesis.parameters, &change.parameters);
     // Consensus, stored traces and stored deadlines depend on these.
     let list_fixed = |rules: &Parameters| {
@@ -53,7 +63,12 @@ impl Ledger<'_> {
         )?;
         validate_rule_change(self.genesis, change)?;
         let digest = change.compute_digest();
-        let is_withdrawal = *change == RuleChange::create_empty(index, parameters);
+        let is_withdrawal = *change
+            == RuleChange::create_empty(
+                index,
+                parameters,
+                self.genesis.load_protocol_parameters(&self.state)?,
+            );
         let plan = Plan::new(move |ledger| {
             let approval = (!is_withdrawal).then_some((&digest, change));
             ledger.set_approval::<RuleApprovals, RuleProposals>(&signer, approval);
@@ -72,6 +87,7 @@ impl Ledger<'_> {
         }
         self.record_window_changes(change)?;
         self.put_row::<ActiveParameters>(&(), &(change.index + 1, change.parameters));
+        self.put_row::<ActiveProtocolParameters>(&(), &change.protocol_parameters);
         for (program, cap) in &change.program_caps {
             self.set_row::<ProgramCaps>(program, cap.as_ref());
         }

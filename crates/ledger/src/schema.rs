@@ -11,6 +11,7 @@ use crate::scheduler::reputation::{Reputation, ReputationId};
 use crate::scheduler::{ShareId, matching::Tier};
 use crate::timers::TimerGroup;
 use crate::traces::RivalTrace;
+use crate::verifier_bonds::VerifierKey;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::{
@@ -37,6 +38,12 @@ define_tables! {
     /// The escrow of an incomplete batch that no job's limit has taken yet.
     UnallocatedLimits = 132: BatchNumber => Amount;
     JobStates = 133: JobId => JobState;
+    /// The traces that have stopped standing, each with the segment in which a certificate refuted it.
+    FallenTraces = 24: (JobId, Hash) => Option<u32>;
+    /// The jobs with an open claim that the bond of a verifier's key backs (W1).
+    VerifierClaims = 25: ((AccountId, WorkerId, BatchNumber), PageIndex) => JobBitmap;
+    /// The barred keys whose void claims may not all be removed yet (W3).
+    BarredKeys = 26: VerifierKey => ();
     /// The standing claims of each trace, oldest first. It omits the first few of a job.
     TraceClaims = 138: (JobId, Hash, ClaimIndex) => ();
     /// The standing traces other than the leading one, by digest.
@@ -79,10 +86,7 @@ define_tables! {
     RivalExecutions = 179: (JobId, Hash) => ClaimIndex;
 }
 
-define_tables! {
-    /// The sum of the bonds that a verifier's standing confirmations have not posted (S8).
-    Liens = 214: AccountId => u128;
-}
+define_tables! {}
 
 define_tables! {
     /// By operator key, what each rule or issuance approval approves (V6).

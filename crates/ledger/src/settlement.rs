@@ -5,6 +5,7 @@ use crate::ledger::{Ledger, Result, is_planted};
 use crate::results::UnpaidFee;
 use crate::review::Review;
 use crate::schema::RivalExecutions;
+use crate::stage::StageEvent;
 use gerdt_types::tables::{Batches, ExecutionCounts, Replays, Table};
 use gerdt_types::{
     AccountId, Amount, ClaimIndex, Hash, ReplayTarget, Settlement, StateRead, settle_outcome,
@@ -17,34 +18,35 @@ use std::collections::BTreeMap;
 pub const IMMEDIATE_CLAIM_COUNT: usize = 16;
 
 impl Ledger<'_> {
-    /// C7.
+    /// Settles a job whose window is closed, unless a dispute, review or void claim is pending (C7).
     pub fn settle_if_undisputed(&mut self, job: &mut JobEntry) -> Result<()> {
         let state = &job.state;
         if let Some(digest) = state.get_leading_digest()
-            && job.record.settlement.is_none()
             && state.is_window_closed()
             && state.rival_count == 0
             && state.review.is_none()
+            && (self.list_void_claims(job)?.is_empty() || is_planted!(FinalityIgnoresVoidClaims))
         {
             let trace = self.get_trace(job.id, digest)?;
-            self.settle_job(job, digest, &trace.terminal_state, false)?;
+            self.settle_job(job, digest, &trace.terminal_state, StageEvent::Undisputed)?;
         }
         Ok(())
     }
 
-    /// Makes the trace `trace_digest` final. `is_replayed` says that validators computed it (D6).
+    /// Makes the trace `trace_digest` final. `cause` is a closed window (C7) or a replay (D6).
     pub fn settle_job(
         &mut self,
         job: &mut JobEntry,
         trace_digest: Hash,
         terminal_state: &TerminalState,
-        is_replayed: bool,
+        cause: StageEvent,
     ) -> Result<()> {
         let outcome = terminal_state.get_outcome().expect("admission validated the terminal state");
-        let eliminated_count =
-            job.record.claim_count - self.count_standing_claims(job, trace_digest)?;
-        if eliminated_count > job.record.eliminated_claim_count {
-            job.record.eliminated_claim_count = eliminated_count;
+        job.state.apply_event(cause);
+        let wrong_count =
+            job.count_standing_claims() - self.count_standing_claims(job, trace_digest)?;
+        if wrong_count > 0 {
+            job.record.eliminated_claim_count += wrong_count;
             job.record.last_elimination_height = Some(self.height);
             job.record.defender = self.find_oldest_claim(job.id, trace_digest)?;
         }
@@ -61,7 +63,8 @@ impl Ledger<'_> {
             self.delete_rows(self.state.scan_bytes(&range, usize::MAX)?);
         }
         let have_verifiers_agreed = run_claims.len() > 1 && !run_claims[1..].contains(&None);
-        let is_verified = is_replayed || have_verifiers_agreed || is_planted!(DeadlineVerifies);
+        let is_verified =
+            cause == StageEvent::Replayed || have_verifiers_agreed || is_planted!(DeadlineVerifies);
         let execution_count = run_claims.iter().flatten().count();
         if execution_count != run_claims.len() {
             self.put_row::<ExecutionCounts>(&job.id, &(execution_count as u8));
@@ -91,15 +94,12 @@ impl Ledger<'_> {
     ) -> Result<Vec<Option<(ClaimIndex, AccountId)>>> {
         let find_claim = |index: Option<ClaimIndex>| {
             let Some(index) = index else { return Ok(None) };
-            if let Some(account) = job.find_run_account(index) {
-                let is_standing = job.state.get_leading_digest() == Some(digest);
-                return Ok(is_standing.then_some((index, account)));
-            }
             let claim = self.get_claim(job.id, index)?;
             let is_standing = claim.eliminated_by.is_none() && claim.trace_digest == digest;
             Ok(is_standing.then_some((index, claim.account)))
         };
-        job.state.run_claims.iter().map(|claim| find_claim(*claim)).collect()
+        let verifier_claims = job.state.verifiers.iter().map(|verifier| verifier.claim);
+        [job.state.executor_claim].into_iter().chain(verifier_claims).map(find_claim).collect()
     }
 
     /// Releases the job's escrow, of which the caller pays the execution fee (B4, B5).

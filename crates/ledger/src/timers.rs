@@ -2,6 +2,7 @@
 
 use crate::ledger::{Ledger, Result, get_key_range};
 use crate::schema::Timers;
+use crate::stage::StageEvent;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::{Handovers, Table};
@@ -171,10 +172,14 @@ impl Ledger<'_> {
     /// Returns what the timer took from its queue's budget.
     fn fire_timer(&mut self, timer: Timer) -> Result<usize> {
         let mut job = self.load_job(timer.job)?;
+        // A removal can move or cancel the timer. If not, it fires in the next block.
+        if self.remove_void_claims(&mut job)? {
+            return self.save_job(job).map(|()| 1);
+        }
         let mut work_count = 1;
         match timer.event {
-            TimerEvent::Window => job.state.is_window_expired = true,
-            TimerEvent::Verification => job.state.is_verification_expired = true,
+            TimerEvent::Window => job.state.apply_event(StageEvent::WindowExpired),
+            TimerEvent::Verification => job.state.apply_event(StageEvent::VerificationEnded),
             TimerEvent::Lease => work_count = self.apply_lease_deadlines(&mut job, timer.height)?,
             TimerEvent::Challenge(index) => self.fire_challenge_timer(&mut job, index)?,
             TimerEvent::JobReplay => self.request_job_replay(&mut job),

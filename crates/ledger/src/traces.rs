@@ -1,8 +1,9 @@
 //! The form of a trace (C3), and which traces stand and lead (C4).
 
 use crate::job::{JobEntry, JobState};
-use crate::ledger::{Ledger, Result};
+use crate::ledger::{Ledger, Result, is_planted};
 use crate::schema::{RivalOrder, RivalTraces, TraceClaims};
+use crate::stage::{Stage, StageEvent};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::UNINDEXED_CLAIM_COUNT;
 use gerdt_types::tables::{Claims, JobSpecs, Traces};
@@ -119,7 +120,7 @@ impl Ledger<'_> {
         digest: Hash,
         index: ClaimIndex,
     ) -> Result<()> {
-        if self.is_indexed_claim(index) {
+        if index >= UNINDEXED_CLAIM_COUNT {
             self.put_row::<TraceClaims>(&(job.id, digest, index), &());
         }
         match &mut job.state.leader {
@@ -194,12 +195,10 @@ impl Ledger<'_> {
     /// The window opens again whenever the leading trace changes (C6).
     fn set_leader(&self, job: &mut JobEntry, leader: Option<LeadingTrace>) {
         job.state.leader = leader;
-        #[cfg(test)]
-        if job.record.claim_count > 1 && crate::tests::Fault::WindowNeverReopens.is_planted() {
-            return;
-        }
-        job.state.is_window_expired = false;
-        if leader.is_some() {
+        if leader.is_none() {
+            job.state.apply_event(StageEvent::LeaderLost);
+        } else if job.state.stage == Stage::Unclaimed || !is_planted!(WindowNeverReopens) {
+            job.state.apply_event(StageEvent::LeaderChanged);
             job.extend_window(self.height + job.state.admission.base_window_blocks);
         }
     }

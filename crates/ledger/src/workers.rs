@@ -41,12 +41,17 @@ impl Ledger<'_> {
     ) -> PlanResult<'static> {
         Ok(Plan::new(move |ledger| {
             ledger.set_row::<Authorizations>(&(account, id), is_authorized.then_some(&()));
-            ledger.update_worker(id, |WorkerEntry { record, .. }| {
-                if !is_authorized && record.account == account {
-                    record.slot_count = 0;
-                }
-            })
+            if is_authorized { Ok(()) } else { ledger.deregister_worker(account, id) }
         }))
+    }
+
+    /// Gives the worker `id` of `account` no further leases.
+    pub fn deregister_worker(&mut self, account: AccountId, id: WorkerId) -> Result<()> {
+        self.update_worker(id, |WorkerEntry { record, .. }| {
+            if record.account == account {
+                record.slot_count = 0;
+            }
+        })
     }
 
     pub fn plan_registration<'t>(
@@ -97,7 +102,11 @@ impl Ledger<'_> {
         });
         // A full general lane must not keep a verifier's watcher suspended.
         let lane = if is_prepaid && role == Role::Watcher { Lane::Claim } else { Lane::General };
-        Ok(Plan { lane, is_prepaid, ..plan })
+        let plan = Plan { lane, is_prepaid, ..plan };
+        match role == Role::Watcher && slot_count > 0 {
+            true => self.plan_verifier_bond((account, id), plan),
+            false => Ok(plan),
+        }
     }
 
     /// A drain is free, and so is every registration that leases make necessary. The bond of a watcher
@@ -152,6 +161,7 @@ impl Ledger<'_> {
             self.set_row::<WorkerStates>(&id, state);
         }
         if record.is_none() {
+            self.release_verifier_bond(&(account, id))?;
             self.delete_row::<SuspensionCounts>(&id);
         } else if is_suspended && old_record.is_some_and(|old| !old.is_suspended) {
             let count = self.get_row::<SuspensionCounts>(&id)?.unwrap_or(0);

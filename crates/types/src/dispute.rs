@@ -29,6 +29,8 @@ wire_types! {
         SegmentReplay { segment_index: u32 },
         /// f+1 validators replayed the job (D6).
         JobReplay,
+        /// The claim is void, because its key was barred on another job. It may be right (W3).
+        KeyBarred,
     }
 
     /// The opponent of a challenge, and the steps that their game covers (D1).
@@ -44,6 +46,7 @@ wire_types! {
         /// The key that signed the claim. It receives the claim's turns.
         pub worker: WorkerId,
         pub trace_digest: Hash,
+        /// Zero if the [`crate::VerifierBond`] of `worker` backs the claim.
         pub bond: Amount,
         pub height: Height,
         pub game: Option<Game>,

@@ -114,9 +114,14 @@ Aborted,
         /// The earliest close of the window (C6). From version 4 on it never falls.
         pub window_deadline_height: Option<Height>,
         pub claim_count: u32,
+        /// The claims that evidence has proven wrong.
         pub eliminated_claim_count: u32,
         /// An aborted job never has one.
         pub settlement: Option<Settlement>,
+/// The window waits for the verifiers until then, and at least until its own deadline (C6).
+pub verification_deadline_height: Option<Height>,
+/// The claims that were removed because their keys were barred on other jobs (W3).
+pub void_claim_count: u32,
     }
 }
 

@@ -100,6 +100,12 @@ wire_types! {
         VerifierExecutor,
         #[error(transparent)]
         Payment(crate::PaymentRefusal),
+        #[error("the key is barred, because its claim on job {0} was proven wrong; check its machine, then use a new key")]
+        KeyBarred(JobId),
+        #[error("a barred key's claim on the job has not been removed yet")]
+        VoidClaimPending,
+        #[error("the replay share of job {job} is {replay_share}, but verifier_bond covers at most {max}")]
+        ReplayShareTooHigh { job: JobId, replay_share: Amount, max: Amount },
     }
 }
 
@@ -123,6 +129,7 @@ impl Refusal {
                 | Self::UnknownJob(_)
                 | Self::NotLeaseHolder
                 | Self::WindowClosed
+                | Self::VoidClaimPending
                 | Self::UnknownTrace(_)
                 | Self::UnknownTurn
                 | Self::UnknownReplay

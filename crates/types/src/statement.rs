@@ -1,7 +1,7 @@
 //! An account's statement, and the records that itemize it.
 
 use crate::tables::{
-    Accounts, BatchNames, Batches, Debts, ExecutionFeeTotals, Issuances, Penalties, Transfers,
+    Accounts, BatchNames, Batches, ExecutionFeeTotals, Issuances, Penalties, Transfers,
 };
 use crate::{
     AccountId, Amount, Genesis, Hash, Height, StateRead, StorageError, TableRead, hash_value,
@@ -57,8 +57,6 @@ pub enum EntryKind {
     UnrecordedIn,
     UnrecordedOut,
     Escrow,
-    /// The part of the slashed bonds and penalties that is not paid yet (S8).
-    Debt,
     TotalEarnings,
     TotalFees,
     Bonded,
@@ -87,7 +85,7 @@ pub struct Statement {
 impl EntryKind {
     fn is_credit(self) -> bool {
         use EntryKind::*;
-        matches!(self, TransferIn | Issuance | GenesisBalance | UnrecordedIn | TotalEarnings | Debt)
+        matches!(self, TransferIn | Issuance | GenesisBalance | UnrecordedIn | TotalEarnings)
     }
 }
 
@@ -123,7 +121,6 @@ impl Statement {
                 ),
                 (EntryKind::TotalExecutionFees, execution_fees),
                 (EntryKind::Escrow, escrow),
-                (EntryKind::Debt, state.get_row::<Debts>(&account)?.unwrap_or_default()),
             ]
             .map(create_total),
         );

@@ -152,7 +152,11 @@ impl Parameters {
     pub fn compute_claim_fee(&self, spec: &JobSpec, verifier_count: usize) -> Amount {
         let stride = gerdt_vm::compute_stride(spec.step_limit, self.min_stride_steps);
         let checkpoint_bytes = (spec.step_limit / stride) * size_of::<crate::Hash>() as u64;
-        let byte_count = checkpoint_bytes + CLAIM_BASE_BYTES * (1 + verifier_count as u64);
+        // A verifier names the leading trace by its digest unless both claims were sent at once. With
+        // this many copies, an owner's own verifiers get at most twice the bytes that it has paid for.
+        let copy_count = verifier_count.max(1) as u64;
+        let byte_count =
+            copy_count * checkpoint_bytes + CLAIM_BASE_BYTES * (1 + verifier_count as u64);
         Amount((self.min_fee_per_kib.0 * byte_count).div_ceil(1024))
     }
 

@@ -75,7 +75,7 @@ wire_types! {
         /// Aborts those of these jobs of the account's batch that have no claim (S7).
         AbortJobs { batch: BatchNumber, first_index: u32, job_count: u32 } = 25,
         /// A validator's approval of a change. It replaces the signer's earlier approval (V5).
-        ApproveRules(Box<RuleChange>) = 26,
+        ApproveRules(Box<RuleChange>) = 41,
         /// A validator approves new money, in place of its earlier approval (B6).
         ApproveIssuance(crate::Issuance) = 27,
         /// Lets deadlines expire (T4).

@@ -21,15 +21,6 @@ wire_types! {
         pub earnings: Amount,
     }
 
-    /// The two parts of the sum of `Claim::bond` over a verifier's confirmations of undisputed jobs.
-    #[derive(Copy, Default)]
-    pub struct BondSums {
-        /// Part of the account's bonded funds.
-        pub posted: Amount,
-        /// Part of the account's lien.
-        pub reclaimed: Amount,
-    }
-
     /// The queue from which a worker receives jobs.
     #[derive(Copy, PartialOrd, Ord)]
     #[serde(rename_all = "snake_case")]
@@ -136,13 +127,6 @@ wire_types! {
         Store { number: crate::storage::EncodingNumber },
         /// Play this game through relays (D2). It is a row of [`crate::tables::GameTasks`].
         Play(crate::game::Pairing),
-    }
-}
-
-impl BondSums {
-    /// Returns the amount that a challenge or a claim in a dispute can add to the balance (S8).
-    pub fn get_reclaimable_amount(self, has_debt: bool) -> Amount {
-        if has_debt { Amount::ZERO } else { self.posted }
     }
 }
 

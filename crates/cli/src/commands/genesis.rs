@@ -160,11 +160,14 @@ fn parse_cap(text: &str) -> Result<(Hash, u64)> {
     Ok((program.parse().or_else(hash_file)?, parse_rate(rate)?))
 }
 
-pub fn list_parameters(parameters: &Parameters) -> Result<Map<String, Value>> {
+pub fn list_parameters(parameters: &impl serde::Serialize) -> Result<Map<String, Value>> {
     Ok(serde_json::from_value(serde_json::to_value(parameters)?)?)
 }
 
-pub fn set_parameter(parameters: &mut Parameters, text: &str) -> Result<()> {
+pub fn set_parameter<T: serde::Serialize + serde::de::DeserializeOwned>(
+    parameters: &mut T,
+    text: &str,
+) -> Result<()> {
     let (name, value) = text.split_once('=').context("expected NAME=VALUE")?;
     let mut fields = list_parameters(parameters)?;
     let is_integer = fields.get(name).is_some_and(Value::is_number);

@@ -15,13 +15,16 @@ use std::{
 /// The name and description of a gauge, and the jobs that it counts.
 type JobGauge = (&'static str, &'static str, fn(&BatchSpec, &Job) -> bool);
 
-const JOB_GAUGES: [JobGauge; 6] = [
+const JOB_GAUGES: [JobGauge; 7] = [
     ("queued_jobs", "Jobs that await a lease", |_, job| job.status == JobStatus::Queued),
     ("disputed_jobs", "Jobs with rival traces", |_, job| job.status == JobStatus::Disputed),
     ("failed_jobs", "Jobs that trapped or hit their step limit", |_, job| {
         job.status == JobStatus::Failed
     }),
     ("fraud_jobs", "Jobs with an eliminated claim", |_, job| job.eliminated_claim_count > 0),
+    ("voided_jobs", "Jobs that lost a verifier's claim because its key was barred", |_, job| {
+        job.void_claim_count > 0
+    }),
     ("unchecked_jobs", "Claimed jobs that await a verifier", |spec, job| {
         !spec.verifiers.is_empty()
             && job.status == JobStatus::Claimed

@@ -11,8 +11,12 @@ use anyhow::{Context as _, Result, bail, ensure};
 use gerdt_client::{Client, Signer, decode_rows, files::read_key};
 use gerdt_jobs_file::JobsFileOptions;
 use gerdt_sample::measure_programs;
-use gerdt_types::tables::{ActiveParameters, DefaultOwners, ProgramCaps, RuleApprovals, Table};
-use gerdt_types::{AccountId, Action, ChainId, Hash, Height, Parameters, RuleChange};
+use gerdt_types::tables::{
+    ActiveParameters, ActiveProtocolParameters, DefaultOwners, ProgramCaps, RuleApprovals, Table,
+};
+use gerdt_types::{
+    AccountId, Action, ChainId, Hash, Height, Parameters, ProtocolParameters, RuleChange,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::{collections::BTreeMap, io, path::PathBuf};
@@ -97,6 +101,7 @@ struct Rules {
     /// The number of changes so far.
     index: u32,
     parameters: Parameters,
+    protocol_parameters: ProtocolParameters,
     program_caps: BTreeMap<Hash, u64>,
     /// The changes to the genesis's default owners.
     default_owners: BTreeMap<AccountId, bool>,
@@ -193,15 +198,19 @@ impl Rules {
             ProgramCaps::get_prefix_range(&()),
             DefaultOwners::get_prefix_range(&()),
             RuleApprovals::get_prefix_range(&()),
+            ActiveProtocolParameters::get_prefix_range(&()),
         ];
-        let reply = client.read_consistent_ranges(ranges, 4).await?;
+        let reply = client.read_consistent_ranges(ranges, 5).await?;
         let (index, parameters) = (decode_rows::<ActiveParameters>(&reply.value[0])?.pop())
             .map_or((0, client.get_genesis().parameters), |row| row.1);
         let digests = decode_rows::<RuleApprovals>(&reply.value[3])?;
+        let protocol_parameters = (decode_rows::<ActiveProtocolParameters>(&reply.value[4])?.pop())
+            .map_or_else(|| client.get_genesis().compute_protocol_parameters(), |row| row.1);
         Ok(Self {
             height: reply.height,
             index,
             parameters,
+            protocol_parameters,
             program_caps: decode_rows::<ProgramCaps>(&reply.value[1])?.into_iter().collect(),
             default_owners: decode_rows::<DefaultOwners>(&reply.value[2])?.into_iter().collect(),
             approvals: group_approvals(&client.get_validators(), digests),
@@ -209,15 +218,21 @@ impl Rules {
     }
 
     fn create_empty_change(&self) -> RuleChange {
-        RuleChange::create_empty(self.index, self.parameters)
+        RuleChange::create_empty(self.index, self.parameters, self.protocol_parameters)
     }
 
     /// Returns the change that the `--parameter` arguments in `assignments` make.
     fn create_change(&self, assignments: &[String]) -> Result<RuleChange> {
         let mut change = self.create_empty_change();
+        let protocol_names = list_parameters(&self.protocol_parameters)?;
         for text in assignments {
-            set_parameter(&mut change.parameters, text)
-                .with_context(|| format!("--parameter {text:?}"))?;
+            let result = match text.split_once('=') {
+                Some((name, _)) if protocol_names.contains_key(name) => {
+                    set_parameter(&mut change.protocol_parameters, text)
+                }
+                _ => set_parameter(&mut change.parameters, text),
+            };
+            result.with_context(|| format!("--parameter {text:?}"))?;
         }
         Ok(change)
     }
@@ -272,7 +287,7 @@ impl Rules {
 
     fn print_difference(&self, context: &Context, change: &RuleChange) -> Result<()> {
         let (old, mut new) =
-            (list_parameters(&self.parameters)?, list_parameters(&change.parameters)?);
+            (list_all_parameters(&self.create_empty_change())?, list_all_parameters(change)?);
         new.retain(|name, value| old.get(name) != Some(value));
         let RuleChange { program_caps, default_owners, .. } = change;
         let digest = change.compute_digest();
@@ -300,7 +315,7 @@ impl Rules {
     }
 
     fn print_status(&self, context: &Context, client: &Client) -> Result<()> {
-        let parameters = list_parameters(&self.parameters)?;
+        let parameters = list_all_parameters(&self.create_empty_change())?;
         context.print_data(self, |stdout| {
             writeln!(stdout, "changes     {} at height {}", self.index, self.height)?;
             for (name, value) in &parameters {
@@ -311,6 +326,12 @@ impl Rules {
             write_approvals(stdout, &client.get_validators(), &self.approvals)
         })
     }
+}
+
+fn list_all_parameters(change: &RuleChange) -> Result<serde_json::Map<String, serde_json::Value>> {
+    let mut parameters = list_parameters(&change.parameters)?;
+    parameters.extend(list_parameters(&change.protocol_parameters)?);
+    Ok(parameters)
 }
 
 fn write_entries<'a>(

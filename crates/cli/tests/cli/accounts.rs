@@ -82,16 +82,16 @@ async fn executor_deposits_earns_drains_and_withdraws() {
 }
 
 #[tokio::test]
-async fn a_lien_is_shown_and_a_withdrawal_leaves_it_in_the_balance() {
-    // No window closes during the test, so every confirmation stands.
-    let parameters = gerdt_types::Parameters {
-        base_window_blocks: 20_000,
-        verification_blocks: 40_000,
-        ..gerdt_types::Parameters::for_devnet()
+async fn a_verifier_without_a_balance_defeats_every_lie_and_gets_its_bond_back() {
+    let executor_behaviors = gerdt_testkit::adversary::list_liars(1);
+    let options = DevnetOptions {
+        executor_count: 1,
+        watcher_count: 0,
+        executor_behaviors,
+        ..Default::default()
     };
-    let options = DevnetOptions { watcher_count: 0, parameters, ..Default::default() };
     let network = TestNetwork::start(options).await;
-    let [account, _] = network.create_worker_keys().await;
+    let [account, worker] = network.create_worker_keys().await;
     let owner = network.devnet.load_submitter().unwrap().get_account();
     network.run_command(&format!("account authorize-submitter {owner} {BOND_CONFIG}")).await;
     let path = network.get_file_path("client.toml");
@@ -103,28 +103,22 @@ async fn a_lien_is_shown_and_a_withdrawal_leaves_it_in_the_balance() {
         network.run_command(&format!("account workers {account}")).await.contains("watcher,active")
     })
     .await;
-
-    // The account covers 19 bonds of 2,600.00.
-    network.submit_jobs("night", 20, 100_000).await;
-    let (client, id) = (network.devnet.create_client().unwrap(), account.parse().unwrap());
-    wait_until("the last confirmation has a lien", async || {
-        client.get_row::<gerdt_ledger::Liens>(&id).await.unwrap().value.is_some()
-    })
-    .await;
-    network.run_command(&format!("bond deposit 5000 {BOND_KEY} --transfer-id second")).await;
     network.run_command(&format!("bond withdraw {BOND_KEY} --transfer-id all")).await;
     let funds: Value = network.run_json(&format!("account show {account}")).await;
-    assert_eq!([&funds["balance"], &funds["lien"], &funds["debt"]], ["2600.00", "2600.00", "0.00"]);
-    for command in ["bond withdraw", "bond withdraw 100"] {
-        let message = network
-            .run_failing_command(&format!("{command} {BOND_KEY} --transfer-id excess"))
-            .await;
-        assert!(message.contains("a lien of 2600.00"), "{message}");
-    }
-    // A transfer to the sender, which records a payout unit or a late close, withdraws nothing.
-    let signer =
-        gerdt_client::files::read_key(&network.get_file_path("bond/account.key")).unwrap().into();
-    client.transfer_funds(&signer, "record", id, gerdt_types::Amount(1)).await.unwrap();
+    assert_eq!([&funds["balance"], &funds["bonded"]], ["0.00", "10000.00"]);
+    assert_eq!(
+        [&funds["verifier_bonds"][0]["worker"], &funds["verifier_bonds"][0]["amount"]],
+        [&*worker, "10000.00"]
+    );
+
+    network.submit_jobs("night", 6, 100_000).await;
+    let rows = network.assert_settles_correctly("night").await;
+    assert!(rows.iter().all(|row| row.verified) && rows[0].eliminated_claims > 0, "{rows:?}");
+    network.run_command(&format!("account revoke-worker {worker} {BOND_CONFIG}")).await;
+    wait_until("the bond has returned", async || {
+        network.run_json::<Value>(&format!("account show {account}")).await["bonded"] == "0.00"
+    })
+    .await;
 }
 
 #[tokio::test]

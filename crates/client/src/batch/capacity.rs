@@ -4,7 +4,7 @@ use super::{BatchError, BatchRequest};
 use crate::{Client, ClientError};
 use futures::future::try_join_all;
 use gerdt_types::tables::{AccountWorkers, DefaultOwners, Programs, WorkerStates, Workers};
-use gerdt_types::{AccountId, Amount, Role, Worker, WorkerId, WorkerState, hash_program};
+use gerdt_types::{AccountId, Role, Worker, WorkerId, WorkerState, hash_program};
 use gerdt_vm::{MachineVersion, Program};
 use std::collections::BTreeSet;
 
@@ -15,8 +15,6 @@ pub(super) struct VerifierCapacity {
     pub core_count: u64,
     /// The latest among its registered watchers, suspended ones included.
     pub max_machine_version: Option<u32>,
-    /// Its balance, and its bonds, which return.
-    pub funds: Amount,
 }
 
 /// The executors that may run an owner's jobs.
@@ -100,10 +98,7 @@ impl Client {
         verifier: AccountId,
         machine_version: u32,
     ) -> Result<VerifierCapacity, ClientError> {
-        let (rows, account) = tokio::try_join!(
-            self.scan_rows::<AccountWorkers>(&verifier),
-            self.fetch_account(verifier)
-        )?;
+        let rows = self.scan_rows::<AccountWorkers>(&verifier).await?;
         let ids = Vec::from_iter(rows.value.into_iter().map(|((_, _, worker), ())| worker));
         let records = self.get_rows::<Workers>(&ids).await?.value;
         let workers = ids.into_iter().zip(records).filter_map(|(id, record)| Some((id, record?)));
@@ -111,7 +106,6 @@ impl Client {
         Ok(VerifierCapacity {
             core_count: count_cores(&workers, Role::Watcher, machine_version),
             max_machine_version: find_max_version(&workers, Role::Watcher),
-            funds: account.balance + account.bonded,
         })
     }
 

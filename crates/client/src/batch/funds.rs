@@ -1,7 +1,6 @@
 //! The funds that a submission needs (B2-B5).
 //!
-//! Only the limits are escrowed at once. Each `AddJobs` transaction pays its own fees, from a
-//! balance that the account's watchers use for bonds meanwhile.
+//! Only the limits are escrowed at once. Each `AddJobs` transaction pays its own fees.
 
 use super::order::{list_missing_ranges, plan_index_ranges};
 use super::{BatchError, BatchRequest, pricing::Pricing};
@@ -28,15 +27,14 @@ pub struct FundsEstimate {
     pub total_limit: Amount,
     /// Execution, data and transaction fees, at the minimum fee.
     pub total_fees: Amount,
-    /// The largest bond, and the sum of those that an executor or verifier posts for the jobs.
+    /// The largest bond, and the sum of those that executors post for the jobs.
     pub max_bond: Amount,
     pub total_bond: Amount,
     /// With transaction fees at their minimum.
     pub min_required: Amount,
     /// With transaction fees at their cap.
     pub max_required: Amount,
-    /// The part of both that the account's own watchers need for one claim.
-    pub bond: Amount,
+
     pub available: Amount,
 }
 
@@ -82,8 +80,7 @@ impl Costs {
 }
 
 impl Client {
-    /// Sums the limits and every fee of a new batch, with its missing programs and data file. An
-    /// account that verifies its own batch also needs one bond, without which no window would close.
+    /// Sums the limits and every fee of a new batch, with its missing programs and data file.
     pub(super) async fn estimate_funds(
         &self,
         account: AccountId,
@@ -112,7 +109,7 @@ impl Client {
         let bonds = jobs.iter().map(|job| pricing.compute_terms(job).bond);
         let max_bond = bonds.clone().max().unwrap_or_default();
         let total_bond = Amount(bonds.map(|bond| bond.0).fold(0, u64::saturating_add));
-        let bond = if spec.verifiers.contains(&account) { max_bond } else { Amount::ZERO };
+
         let hashes = Vec::from_iter(programs.iter().map(|elf| hash_program(elf)));
         let (Account { balance: available, .. }, records) =
             tokio::try_join!(self.fetch_account(account), self.get_rows::<Programs>(&hashes))?;
@@ -133,7 +130,7 @@ impl Client {
         }
         let total_fees = costs.compute_total(&pricing, 1);
         costs.add_fixed(spec.total_limit);
-        costs.add_fixed(bond);
+
         Ok(FundsEstimate {
             total_limit: spec.total_limit,
             total_fees,
@@ -141,7 +138,6 @@ impl Client {
             total_bond,
             min_required: costs.compute_total(&pricing, 1),
             max_required: costs.compute_total(&pricing, MAX_FEE_MULTIPLIER),
-            bond,
             available,
         })
     }

@@ -111,11 +111,12 @@ pub enum BatchError {
     )]
     UnauthorizedSubmitter { verifier: AccountId, submitter: AccountId },
     #[error(
-        "verifier {verifier} has {funds} for bonds, but needs {required} to check the batch before \
-         its verification deadline; add funds to that account"
+        "job {name:?} has a replay share of {replay_share}, but a batch with verifiers admits at most \
+         half of verifier_bond = {verifier_bond}. Lower its step_limit or memory_bytes, or have \
+         validators raise the bond with `gerdt rules propose --parameter verifier_bond=AMOUNT`"
     )]
-    UnfundedVerifier { verifier: AccountId, funds: Amount, required: Amount },
-    #[error("the batch's limits, fees and bond need {required}, but the balance is {available}")]
+    ReplayShareTooHigh { name: String, replay_share: Amount, verifier_bond: Amount },
+    #[error("the batch's limits and fees need {required}, but the balance is {available}")]
     InsufficientFunds { required: Amount, available: Amount },
     #[error(
         "only {added_count} of {job_count} jobs are submitted: the others need at least {required} \

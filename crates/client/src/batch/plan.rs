@@ -1,6 +1,5 @@
 //! What a batch will cost and how long it will take, before anything is spent.
 
-use super::capacity::VerifierCapacity;
 use super::{BatchError, BatchRequest, FundsEstimate, pricing::Pricing, validate_complete};
 use crate::Client;
 use gerdt_types::late_close::MAX_UNCONFIRMED_CLOSE_S;
@@ -94,21 +93,12 @@ pub struct PlannedRate {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Bottleneck {
-    VerifierFunds,
     /// The chain parameter, over which the ledger spreads an owner's work (C6).
     WatchCores,
     VerifierCores,
     ExecutorCores,
     /// The window of the longest job.
     Window,
-}
-
-impl VerifierCapacity {
-    /// Returns what remains for bonds. A verifier that `is_owner` first pays for the batch.
-    pub(super) fn compute_bond_funds(&self, estimate: &FundsEstimate, is_owner: bool) -> Amount {
-        let costs = estimate.total_limit.0.saturating_add(estimate.total_fees.0);
-        Amount(self.funds.0.saturating_sub(if is_owner { costs } else { 0 }))
-    }
 }
 
 /// The windows of jobs that are admitted now (C6).

@@ -1,13 +1,19 @@
 //! The rules in force, from which a client derives the terms of jobs (C9).
 
+use super::BatchError;
 use crate::{Client, ClientError, decode_rows};
-use gerdt_types::tables::{ActiveParameters, DeclaredRates, ProgramCaps, Table};
-use gerdt_types::{Amount, BatchNumber, Hash, JobSpec, JobTerms, Parameters, ProgramRates};
+use gerdt_types::tables::{
+    ActiveParameters, ActiveProtocolParameters, DeclaredRates, ProgramCaps, Table,
+};
+use gerdt_types::{
+    Amount, BatchNumber, Hash, JobSpec, JobTerms, Parameters, ProgramRates, ProtocolParameters,
+};
 use std::collections::BTreeMap;
 
 /// What decides the durations and prices of one batch's jobs.
 pub(crate) struct Pricing {
     pub parameters: Parameters,
+    protocol_parameters: ProtocolParameters,
     quorum_count: usize,
     pub declared_rates: BTreeMap<Hash, u64>,
     caps: BTreeMap<Hash, u64>,
@@ -21,6 +27,20 @@ impl Pricing {
 
     pub fn compute_terms(&self, job: &JobSpec) -> JobTerms {
         self.parameters.compute_job_terms(self.quorum_count, job, self.get_rates(&job.program))
+    }
+
+    /// Refuses the costliest of `jobs` if a verifier's bond would not pay for its replay (W1).
+    pub fn validate_replay_shares(&self, jobs: &[JobSpec]) -> Result<(), BatchError> {
+        let shares = jobs.iter().map(|job| (self.compute_terms(job).replay_share, &job.name));
+        match shares.max() {
+            Some((replay_share, name))
+                if replay_share > self.protocol_parameters.get_max_replay_share() =>
+            {
+                let (name, verifier_bond) = (name.clone(), self.protocol_parameters.verifier_bond);
+                Err(BatchError::ReplayShareTooHigh { name, replay_share, verifier_bond })
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn compute_run_ms(&self, job: &JobSpec) -> u64 {
@@ -46,14 +66,18 @@ impl Client {
         &self,
         declared_rates: BTreeMap<Hash, u64>,
     ) -> Result<Pricing, ClientError> {
-        let ranges =
-            vec![ActiveParameters::get_prefix_range(&()), ProgramCaps::get_prefix_range(&())];
+        let ranges = vec![
+            ActiveParameters::get_prefix_range(&()),
+            ProgramCaps::get_prefix_range(&()),
+            ActiveProtocolParameters::get_prefix_range(&()),
+        ];
         let (genesis, rows) =
-            (self.get_genesis(), self.read_consistent_ranges(ranges, 2).await?.value);
+            (self.get_genesis(), self.read_consistent_ranges(ranges, 3).await?.value);
         let parameters = decode_rows::<ActiveParameters>(&rows[0])?.pop().map(|row| row.1.1);
         Ok(Pricing {
             parameters: parameters.unwrap_or(genesis.parameters),
-
+            protocol_parameters: (decode_rows::<ActiveProtocolParameters>(&rows[2])?.pop())
+                .map_or_else(|| genesis.compute_protocol_parameters(), |row| row.1),
             quorum_count: self.get_validators().get_quorum_count(),
             declared_rates,
             caps: decode_rows::<ProgramCaps>(&rows[1])?.into_iter().collect(),

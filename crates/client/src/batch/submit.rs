@@ -200,8 +200,13 @@ impl Client {
                 self.get_rows::<SubmitterAuthorizations>(&consents),
                 self.estimate_funds(account, request, spec, manifest)
             )?;
+            if !spec.verifiers.is_empty() {
+                self.fetch_pricing(request.rates.clone())
+                    .await?
+                    .validate_replay_shares(&request.jobs)?;
+            }
             let verifiers = spec.verifiers.iter().copied().zip(capacities.iter());
-            for ((verifier, capacity), consent) in verifiers.clone().zip(consents.value) {
+            for ((verifier, capacity), consent) in verifiers.zip(consents.value) {
                 capacity.validate_watchers(verifier, machine_version)?;
                 if verifier != account && consent.is_none() {
                     return Err(BatchError::UnauthorizedSubmitter { verifier, submitter: account });
@@ -210,14 +215,6 @@ impl Client {
             let FundsEstimate { min_required: required, available, .. } = estimate;
             if available < required {
                 return Err(BatchError::InsufficientFunds { required, available });
-            }
-            // Only a challenge or a first claim waits for funds (S8).
-            let required = estimate.max_bond;
-            for (verifier, capacity) in verifiers {
-                let funds = capacity.compute_bond_funds(&estimate, verifier == account);
-                if funds < required {
-                    return Err(BatchError::UnfundedVerifier { verifier, funds, required });
-                }
             }
             accepted_estimate.get_or_init(|| estimate);
             Ok(())

@@ -2,7 +2,7 @@
 
 use super::JobDetails;
 use gerdt_types::game::StepAssertion;
-use gerdt_types::{DisputeEventKind, Evidence, Height, Interval, ReplayTarget};
+use gerdt_types::{Amount, DisputeEventKind, Evidence, Height, Interval, ReplayTarget};
 use serde::Serialize;
 
 /// One line of a job's history.
@@ -23,11 +23,14 @@ impl JobDetails {
             .lease
             .map(|lease| (lease.start_height, format!("leased to account {:.8}", lease.account)));
         let claims = self.claims.iter().map(|(index, claim)| {
-            let (account, bond, trace) =
-                (claim.account, claim.bond, claim.trace_digest.to_string());
+            let (account, trace) = (claim.account, claim.trace_digest.to_string());
+            let stake = match claim.bond {
+                Amount::ZERO => "stakes its verifier bond".to_owned(),
+                bond => format!("bonds {bond}"),
+            };
             (
                 claim.height,
-                format!("claim {index}: account {account:.8} bonds {bond} on trace {trace:.8}"),
+                format!("claim {index}: account {account:.8} {stake} on trace {trace:.8}"),
             )
         });
         let events = self.events.iter().map(|event| TimelineEntry {
@@ -113,6 +116,9 @@ fn describe_event(event: &DisputeEventKind) -> String {
                     format!("the replay of segment {segment_index}")
                 }
                 Evidence::JobReplay => "the replay of the job".to_owned(),
+                Evidence::KeyBarred => {
+                    return format!("claim {claim} is void: its key was barred on another job");
+                }
             };
             format!("claim {claim} is eliminated by {evidence} and slashed")
         }

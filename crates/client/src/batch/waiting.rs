@@ -4,7 +4,7 @@ use super::JobDetails;
 use crate::{Client, ClientError};
 use gerdt_types::{
     AccountId, Amount, Batch, BatchNumber, Height, Job, JobId, JobSpec, JobStatus,
-    tables::{Accounts, Claims, ConfirmationBonds, Debts, Replays},
+    tables::{Accounts, Claims, Replays},
 };
 use serde::Serialize;
 use std::{collections::HashSet, fmt};
@@ -32,17 +32,6 @@ pub enum WaitReason {
         verifier: AccountId,
         actual: u32,
         required: u32,
-    },
-    VerifierFunds {
-        verifier: AccountId,
-        funds: Amount,
-        bond: Amount,
-    },
-    /// The verifier can confirm the leading trace without the bond, but not challenge it (S8).
-    ChallengeFunds {
-        verifier: AccountId,
-        funds: Amount,
-        bond: Amount,
     },
     /// Without that claim, the job settles unverified at `deadline_height` (P9).
     Verification {
@@ -73,12 +62,6 @@ impl fmt::Display for WaitReason {
             Self::WatcherVersion { verifier, actual, required } => format!(
                 "a watcher of machine version {required}: those of verifier {verifier} run version {actual}"
             ),
-            Self::VerifierFunds { verifier, funds, bond } => {
-                format!("funds: verifier {verifier} has {funds}, but its bond is {bond}")
-            }
-            Self::ChallengeFunds { verifier, funds, bond } => format!(
-                "funds, only if verifier {verifier} disagrees: it has {funds}, but a challenge needs {bond}"
-            ),
             Self::Verification { verifier, deadline_height } => format!(
                 "the claim of verifier {verifier}, without which it settles unverified at height {deadline_height}"
             ),
@@ -95,7 +78,6 @@ impl fmt::Display for WaitReason {
 
 impl Client {
     /// Returns the missing workers and funds for which some of `jobs` wait until somebody acts.
-    /// [`WaitReason::ChallengeFunds`] delays only a job with a wrong claim.
     pub async fn fetch_shortages(
         &self,
         number: BatchNumber,
@@ -121,63 +103,29 @@ impl Client {
                 reasons.push(WaitReason::Lease { bond });
             }
         }
-        let is_unchecked = |job: &Job| !job.has_ended() && job.checked_height.is_none();
-        if let Some(max_bond) = find_max_bond(&|_, job| is_unchecked(job)) {
-            let capacities =
-                self.fetch_verifier_capacities(&batch.verifiers, batch.machine_version).await?;
-            // `checked_height` does not show which of several verifiers have claimed.
-            let mut claims = HashSet::new();
-            if capacities.len() > 1
-                && capacities
-                    .iter()
-                    .any(|capacity| capacity.core_count == 0 || capacity.funds < max_bond)
+        let unchecked_jobs =
+            jobs.iter().filter(|(.., job)| !job.has_ended() && job.checked_height.is_none());
+        let unchecked_ids = Vec::from_iter(unchecked_jobs.map(|(id, ..)| *id));
+        if unchecked_ids.is_empty() {
+            return Ok(reasons);
+        }
+        let capacities =
+            self.fetch_verifier_capacities(&batch.verifiers, batch.machine_version).await?;
+        // `checked_height` does not show which of several verifiers have claimed.
+        let mut claims = HashSet::new();
+        if capacities.len() > 1 && capacities.iter().any(|capacity| capacity.core_count == 0) {
+            let rows = self.scan_rows::<Claims>(&number).await?.value.into_iter();
+            let standing = rows.filter(|(_, claim)| claim.eliminated_by.is_none());
+            claims.extend(standing.map(|((id, _), claim)| (id, claim.account)));
+        }
+        for (&verifier, capacity) in batch.verifiers.iter().zip(capacities) {
+            if capacity.core_count == 0
+                && unchecked_ids.iter().any(|&id| !claims.contains(&(id, verifier)))
             {
-                let rows = self.scan_rows::<Claims>(&number).await?.value;
-                claims.extend(rows.into_iter().map(|((id, _), claim)| (id, claim.account)));
-            }
-            for (&verifier, capacity) in batch.verifiers.iter().zip(capacities) {
-                let is_owed =
-                    |id, job: &Job| is_unchecked(job) && !claims.contains(&(id, verifier));
-                let Some(bond) = find_max_bond(&is_owed) else { continue };
-                if capacity.core_count == 0 {
-                    reasons.push(WaitReason::NoWatcher { verifier });
-                }
-                if capacity.funds < bond {
-                    let (funds, can_use_lien) =
-                        (capacity.funds, self.can_use_lien(verifier).await?);
-                    let needs_bond = |id, job: &Job| {
-                        // An unfunded challenge leaves no record, except that its job is overdue.
-                        let is_overdue = job.status == JobStatus::Claimed
-                            && job
-                                .window_deadline_height
-                                .is_some_and(|end| end < self.get_height());
-                        is_owed(id, job)
-                            && (!can_use_lien || is_overdue || job.status == JobStatus::Disputed)
-                    };
-                    reasons.push(match find_max_bond(&needs_bond).filter(|&bond| funds < bond) {
-                        Some(bond) => WaitReason::VerifierFunds { verifier, funds, bond },
-                        None => WaitReason::ChallengeFunds { verifier, funds, bond },
-                    });
-                }
+                reasons.push(WaitReason::NoWatcher { verifier });
             }
         }
         Ok(reasons)
-    }
-
-    /// Returns whether `verifier` can confirm an undisputed trace without the funds for a bond (S8).
-    async fn can_use_lien(&self, verifier: AccountId) -> Result<bool, ClientError> {
-        Ok(self.get_row::<Debts>(&verifier).await?.value.unwrap_or_default() == Amount::ZERO)
-    }
-
-    /// Returns the balance of `verifier` plus the bonds that its challenge can reclaim (S8).
-    async fn fetch_challenge_funds(&self, verifier: AccountId) -> Result<Amount, ClientError> {
-        let (account, sums, debt) = tokio::try_join!(
-            self.fetch_account(verifier),
-            self.get_row::<ConfirmationBonds>(&verifier),
-            self.get_row::<Debts>(&verifier)
-        )?;
-        let sums = sums.value.unwrap_or_default();
-        Ok(account.balance + sums.get_reclaimable_amount(debt.value.is_some()))
     }
 
     /// Returns everything that the job of `details` is waiting for, which is nothing once it has ended.
@@ -191,8 +139,7 @@ impl Client {
         }
         let (Batch { owner, spec: batch, .. }, pricing) =
             tokio::try_join!(self.fetch_batch(id.batch), self.fetch_batch_pricing(id.batch))?;
-        let bond = (details.claims.values().next())
-            .map_or_else(|| pricing.compute_terms(spec).bond, |claim| claim.bond);
+        let bond = pricing.compute_terms(spec).bond;
         let mut reasons = Vec::new();
         match (job.status, job.lease) {
             (JobStatus::Leased, Some(lease)) => reasons.push(WaitReason::Execution {
@@ -215,36 +162,25 @@ impl Client {
             }
             _ => {}
         }
-        let deadline_height =
-            job.first_claim_height.map(|first| first + pricing.parameters.verification_blocks);
+        let deadline_height = (job.verification_deadline_height)
+            .map(|deadline| deadline.max(job.window_deadline_height.unwrap_or(0)));
         for verifier in batch.verifiers {
-            if details.claims.values().any(|claim| claim.account == verifier)
+            let mut claims = details.claims.values();
+            if claims.any(|claim| claim.account == verifier && claim.eliminated_by.is_none())
                 || deadline_height.is_some_and(|deadline| deadline <= *height)
             {
                 continue;
             }
-            let (capacity, funds) = tokio::try_join!(
-                self.fetch_verifier_capacity(verifier, batch.machine_version),
-                self.fetch_challenge_funds(verifier)
-            )?;
-            let can_use_lien = funds < bond
-                && job.status != JobStatus::Disputed
-                && self.can_use_lien(verifier).await?;
+            let capacity = self.fetch_verifier_capacity(verifier, batch.machine_version).await?;
             reasons.extend(match capacity.max_machine_version {
                 None => Some(WaitReason::NoWatcher { verifier }),
                 Some(actual) if actual < batch.machine_version => {
                     let required = batch.machine_version;
                     Some(WaitReason::WatcherVersion { verifier, actual, required })
                 }
-                _ if funds < bond && !can_use_lien => {
-                    Some(WaitReason::VerifierFunds { verifier, funds, bond })
-                }
                 _ => deadline_height
                     .map(|deadline_height| WaitReason::Verification { verifier, deadline_height }),
             });
-            if can_use_lien && deadline_height.is_some() {
-                reasons.push(WaitReason::ChallengeFunds { verifier, funds, bond });
-            }
         }
         let close_height = job.window_deadline_height.filter(|deadline| deadline > height);
         reasons.extend(close_height.map(|close_height| WaitReason::Window { close_height }));

@@ -121,25 +121,24 @@ async fn a_submission_waits_for_bonded_funds_but_not_forever() {
 }
 
 #[tokio::test]
-async fn a_batch_is_refused_until_its_verifier_can_fund_a_bond() {
+async fn a_verifier_needs_no_balance_but_its_bond_must_cover_each_replay() {
     let network = Network::start().await;
     let (client, owner, signer) = (network.create_client(), create_signer(1), create_signer(0));
     let (verifier, submitter) = (signer.get_account(), owner.get_account());
     register_worker(&client, &signer, Role::Watcher).await;
     let consent = Action::AuthorizeSubmitter { submitter, is_authorized: true };
     client.submit_action(&signer, consent).await.unwrap();
-    let request = BatchRequest { verifiers: vec![verifier], ..create_request(10) };
-    let plan = client.plan_batch(submitter, &request, None).await.unwrap().unwrap();
+    reduce_balance(&network, &signer, Amount::ZERO).await;
+    let mut request = BatchRequest { verifiers: vec![verifier], ..create_request(10) };
+    client.plan_batch(submitter, &request, None).await.unwrap().unwrap();
 
-    let (required, funds) = (plan.funds.max_bond, plan.funds.max_bond - Amount(1));
-    reduce_balance(&network, &signer, funds).await;
+    request.jobs[3].step_limit = limits::MAX_STEP_LIMIT;
+    request.jobs[3].memory_bytes = 1 << 30;
     let balance = network.get_balance(submitter);
-    let outcome = client.submit_batch(&owner, &request, drop).await;
-    assert_eq!(outcome, Err(BatchError::UnfundedVerifier { verifier, funds, required }));
+    let error = client.submit_batch(&owner, &request, drop).await.unwrap_err();
+    let is_expected = matches!(&error, BatchError::ReplayShareTooHigh { name, .. } if *name == request.jobs[3].name);
+    assert!(is_expected, "{error}");
     assert_eq!(network.get_balance(submitter), balance);
-
-    add_funds(&client, &signer, Amount(1)).await;
-    client.submit_batch(&owner, &request, drop).await.unwrap();
 }
 
 #[tokio::test]

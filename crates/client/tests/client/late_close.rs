@@ -10,7 +10,11 @@ fn reduce_watch_cores(chain: &mut Chain) {
 }
 
 fn adopt_change(chain: &mut Chain, edit_change: impl FnOnce(&mut RuleChange)) {
-    let mut change = RuleChange::create_empty(0, chain.genesis.parameters);
+    let mut change = RuleChange::create_empty(
+        0,
+        chain.genesis.parameters,
+        create_genesis().compute_protocol_parameters(),
+    );
     edit_change(&mut change);
     let action = Action::ApproveRules(change.into());
     let (chain_id, expiry) =

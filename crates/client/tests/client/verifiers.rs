@@ -124,7 +124,7 @@ async fn a_verifier_that_has_claimed_every_job_needs_no_watcher() {
 }
 
 #[tokio::test]
-async fn a_job_waits_for_no_funds_of_a_confirmation() {
+async fn no_job_waits_for_the_funds_of_a_verifier() {
     let network = Network::start_with_genesis(create_genesis()).await;
     let (client, owner) = (network.create_client(), create_signer(0));
     register_worker(&client, &owner, Role::Watcher).await;
@@ -133,68 +133,15 @@ async fn a_job_waits_for_no_funds_of_a_confirmation() {
     let amount = network.get_balance(owner.get_account()) - Amount(100);
     client.submit_action(&owner, Action::Transfer { recipient: RECIPIENT, amount }).await.unwrap();
     let mut details = client.fetch_job_details(JobId { batch, index: 0 }).await.unwrap();
-    for (status, expected) in [(JobStatus::Claimed, false), (JobStatus::Disputed, true)] {
-        (details.job.status, details.job.first_claim_height) = (status, Some(details.height));
-        let reasons = client.fetch_wait_reasons(&details).await.unwrap();
-        let actual =
-            reasons.iter().any(|reason| matches!(reason, WaitReason::VerifierFunds { .. }));
-        assert_eq!(actual, expected, "{reasons:?}");
-        assert_eq!(
-            reasons.iter().any(|reason| reason.to_string().contains("a challenge")),
-            !expected
-        );
-    }
-    let record = client.fetch_batch(batch).await.unwrap();
-    for (status, deadline_height, expected) in [
-        (JobStatus::Claimed, u64::MAX, false),
-        (JobStatus::Claimed, 0, true),
-        (JobStatus::Queued, 0, false),
-        (JobStatus::Leased, 0, false),
-        (JobStatus::Disputed, u64::MAX, true),
-    ] {
-        (details.job.status, details.job.window_deadline_height) = (status, Some(deadline_height));
-        let jobs = [(details.id, &details.spec, &details.job)];
-        let reasons = client.fetch_shortages(batch, &record, &jobs).await.unwrap();
-        let actual =
-            reasons.iter().any(|reason| matches!(reason, WaitReason::VerifierFunds { .. }));
-        assert_eq!(actual, expected, "{reasons:?}");
-    }
-}
-
-#[tokio::test]
-async fn a_verifier_that_can_reclaim_a_bond_lacks_no_funds() {
-    use gerdt_types::{TraceReference, tables::Jobs};
-    let network = Network::start().await;
-    let (client, owner, executor) = (network.create_client(), create_signer(0), create_signer(1));
-    register_worker(&client, &executor, Role::Executor).await;
-    let other_verifier = create_signer(2);
-    let consent =
-        Action::AuthorizeSubmitter { submitter: owner.get_account(), is_authorized: true };
-    client.submit_action(&other_verifier, consent).await.unwrap();
-    for verifier in [&owner, &other_verifier] {
-        register_worker(&client, verifier, Role::Watcher).await;
-    }
-    let verifiers = vec![owner.get_account(), other_verifier.get_account()];
-    let request = BatchRequest { verifiers, ..create_request(1) };
-    let job = JobId {
-        batch: client.submit_batch(&owner, &request, drop).await.unwrap().number,
-        index: 0,
-    };
-    let mut rows = client.watch_rows::<Jobs>(&job);
-    while rows.wait_for_update().await.unwrap().value[0].1.lease.is_none() {}
-    let trace = TraceReference::Full(compute_trace(&request).into());
-    let claim = Action::Claim { job, trace, shards: None };
-    for claimant in [&executor, &owner] {
-        client.submit_action(claimant, claim.clone()).await.unwrap();
-    }
-    let amount = network.get_balance(owner.get_account()) - Amount(1000);
-    client.submit_action(&owner, Action::Transfer { recipient: RECIPIENT, amount }).await.unwrap();
-    // The confirmation's bond could back a challenge of an equal job.
-    let mut details = client.fetch_job_details(job).await.unwrap();
-    (details.id.index, details.job.status) = (1, JobStatus::Disputed);
-    details.claims.clear();
+    let (verifier, deadline_height) = (owner.get_account(), u64::MAX);
+    details.job.status = JobStatus::Disputed;
+    details.job.verification_deadline_height = Some(deadline_height);
     let reasons = client.fetch_wait_reasons(&details).await.unwrap();
-    let has_shortage =
-        reasons.iter().any(|reason| matches!(reason, WaitReason::VerifierFunds { .. }));
-    assert!(!has_shortage, "{reasons:?}");
+    assert_eq!(
+        reasons[..2],
+        [WaitReason::Dispute, WaitReason::Verification { verifier, deadline_height }]
+    );
+    let (record, jobs) =
+        (client.fetch_batch(batch).await.unwrap(), [(details.id, &details.spec, &details.job)]);
+    assert_eq!(client.fetch_shortages(batch, &record, &jobs).await.unwrap(), []);
 }

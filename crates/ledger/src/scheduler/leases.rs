@@ -153,7 +153,7 @@ impl Ledger<'_> {
     }
 
     /// Lets any account claim. Watchers that were waiting for this get time to do so.
-    pub(super) fn open_claims(&self, job: &mut JobEntry) {
+    pub fn open_claims(&self, job: &mut JobEntry) {
         let schedule = &mut job.state.schedule;
         if !std::mem::replace(&mut schedule.is_claimable, true) {
             let leases = schedule.runs.iter_mut().flat_map(|run| &mut run.leases);

@@ -142,6 +142,7 @@ fn meter_refused_claim(has_certificate: bool) -> u64 {
             start_hash,
             end_hash,
         });
+        chain.advance_blocks(1);
     }
     let trace = TraceReference::Digest(rival.compute_digest());
     let account = get_sybil(MAX_VERIFIER_COUNT);
@@ -165,10 +166,10 @@ fn the_refusal_of_a_claim_on_a_standing_trace_does_not_read_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue refused-claims-slow-blocks")]
+
 fn the_refusal_of_a_claim_on_a_refuted_trace_does_not_read_it() {
     let time_us = meter_refused_claim(true);
-    assert!(time_us <= MAX_REFUSAL_US, "known issue refused-claims-slow-blocks: {time_us} µs");
+    assert!(time_us <= MAX_REFUSAL_US, "the refusal took {time_us} µs");
 }
 
 #[test]
@@ -178,7 +179,7 @@ fn the_last_verifiers_claim_is_charged_for_the_settlement() {
     for account in [EXECUTOR].into_iter().chain((1..MAX_VERIFIER_COUNT).map(get_sybil)) {
         chain.apply_action(account, claim.clone());
     }
-    while !chain.get_job_state(JOB).is_window_expired {
+    while chain.get_job_state(JOB).stage == crate::stage::Stage::Open {
         chain.advance_blocks(1);
     }
     chain.apply_action(get_sybil(0), claim);

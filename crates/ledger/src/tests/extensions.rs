@@ -194,7 +194,11 @@ fn a_rule_change_keeps_the_extension_price_of_an_admitted_job() {
         parameters.min_bond = Amount(parameters.min_bond.0 * min_bond_percent / 100);
         parameters.slot_deposit += Amount(1);
         for index in 0..3 {
-            let change = RuleChange::create_empty(0, parameters);
+            let change = RuleChange::create_empty(
+                0,
+                parameters,
+                chain.genesis.compute_protocol_parameters(),
+            );
             let (recipient, amount) = (get_validator(index), Amount::from_units(10));
             let name = format!("fees-{index}");
             chain.apply_action(SUBMITTER, Action::NamedTransfer { name, recipient, amount });

@@ -67,6 +67,7 @@ impl Recorder {
             self.record_action(account, account, action);
         }
         let change = RuleChange {
+            protocol_parameters: ProtocolParameters { verifier_bond: Amount::from_units(20_000) },
             index: 0,
             parameters: Parameters { watch_cores: 7, ..self.chain.genesis.parameters },
             program_caps: [(program, Some(400))].into(),

@@ -98,22 +98,14 @@ fn a_leader_cannot_charge_for_a_copy_or_for_a_transaction_that_was_already_inval
 }
 
 #[test]
-fn a_verifier_pays_for_a_second_copy_of_the_leading_trace() {
-    let genesis = Genesis { parameters: Parameters::default(), ..create_genesis(1) };
-    let (elf, stride) = (create_program(10), genesis.parameters.min_stride_steps);
-    let spec = create_job_spec(0, hash_program(&elf), 1024 * stride);
-    let (mut chain, _) = TestChain::with_spec(genesis, &elf, spec, &[WATCHER, get_sybil(0)]);
-    let trace = create_synthetic_trace(1024 * stride, stride, 5);
-    chain.apply_action(EXECUTOR, create_claim(JOB, &trace));
-    let digest = TraceReference::Digest(trace.compute_digest());
-    let fees = [
-        (WATCHER, Action::Claim { job: JOB, trace: digest, shards: None }),
-        (get_sybil(0), create_claim(JOB, &trace)),
-    ]
-    .map(|(account, action)| {
-        chain.apply_action(account, action).reserved_funds - chain.get_terms().bond
-    });
-    assert_eq!(fees, [Amount::ZERO, Amount(31)]);
+fn an_owner_prepays_half_of_the_trace_copies_that_its_verifiers_can_send() {
+    let (rules, spec) = (create_genesis(0).parameters, create_job_spec(0, Hash([0; 32]), 1 << 16));
+    for verifier_count in 0..=limits::MAX_VERIFIER_COUNT {
+        let sent_kib = 32 * (1 + verifier_count as u64);
+        let prepaid_kib =
+            rules.compute_claim_fee(&spec, verifier_count).0 / rules.min_fee_per_kib.0;
+        assert!(2 * prepaid_kib >= sent_kib, "{verifier_count} verifiers: {prepaid_kib} KiB");
+    }
 }
 
 #[test]

@@ -41,6 +41,7 @@ mod support;
 mod throughput;
 
 mod validators;
+mod verifier_bonds;
 mod virtual_night;
 mod waiting_jobs;
 mod watermarks;
@@ -85,6 +86,16 @@ pub enum Fault {
     VerifierExecutes,
     /// C7 counts the verification deadline as a check.
     DeadlineVerifies,
+    /// W1 takes each claim's bond from the verifier's balance.
+    VerifierBondsEachClaim,
+    /// W2 lets the other claims of a barred key stand.
+    BarredClaimsStand,
+    /// W3 lets a job settle before its void claims are removed.
+    FinalityIgnoresVoidClaims,
+    /// W3 does not restart the verification deadline.
+    VerificationDeadlineStays,
+    /// W4 returns the bond of a key that has open claims.
+    BondReturnsEarly,
 }
 
 thread_local! {

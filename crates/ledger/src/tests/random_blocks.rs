@@ -257,7 +257,18 @@ impl RandomChain {
                 let program_caps = [(hash_program(&self.elf), Some(400))].into();
                 let default_owners = [(get_key(1), index.is_multiple_of(2))].into();
                 Action::ApproveRules(
-                    RuleChange { index, parameters, program_caps, default_owners }.into(),
+                    RuleChange {
+                        protocol_parameters: ProtocolParameters {
+                            verifier_bond: Amount::from_units(
+                                10_000 + 5000 * u64::from(self.chain.height as u8 % 2),
+                            ),
+                        },
+                        index,
+                        parameters,
+                        program_caps,
+                        default_owners,
+                    }
+                    .into(),
                 )
             }
             _ => {

@@ -54,7 +54,11 @@ impl TestChain {
                     serde_json::to_value(amount + amount).unwrap()
                 }
             };
-            let change = RuleChange::create_empty(index, serde_json::from_value(fields).unwrap());
+            let change = RuleChange::create_empty(
+                index,
+                serde_json::from_value(fields).unwrap(),
+                self.genesis.load_protocol_parameters(&self.state).unwrap(),
+            );
             if crate::rules::validate_rule_change(&self.genesis, &change).is_ok() {
                 let mut copy = self.clone();
                 let row = encode(&(index + 1, change.parameters));

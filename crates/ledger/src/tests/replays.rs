@@ -295,20 +295,25 @@ fn job_whose_claims_are_all_eliminated_is_replayed() {
 
 #[test]
 fn eliminated_verifier_claim_does_not_close_the_window() {
-    for is_replayed in [false, true] {
+    for has_second_key in [false, true] {
         let (mut chain, truth, players) = start_two_lies([200, 100]);
+        chain.advance_blocks(20);
         let (account, refutation) = chain.plan_refutations(&players).remove(0);
         chain.apply_action(account, refutation);
         assert!(matches!(chain.list_eliminations()[..], [None, Some(Evidence::Step { .. })]));
 
-        chain.advance_blocks(250);
+        chain.advance_blocks(chain.genesis.parameters.verification_blocks);
         assert_eq!((chain.get_job().settlement, chain.get_job().checked_height), (None, None));
-        assert_eq!(chain.get_account(WATCHER).slashed, chain.get_terms().bond);
-        if is_replayed {
+        assert_eq!(chain.list_replay_targets(), []);
+        if has_second_key {
+            chain.add_watcher(WATCHER, get_worker(0));
+            let claim = create_claim(JOB, &chain.create_trace(&truth));
+            chain.submit_worker_action(WATCHER, get_worker(0), claim).unwrap();
+            chain.advance_blocks(chain.get_terms().game_blocks + 1);
             chain.serve_replays(&truth);
             chain.assert_settles_to(&truth);
         }
-        assert_eq!(chain.wait_for_settlement().is_verified, is_replayed);
+        assert_eq!(chain.wait_for_settlement().is_verified, has_second_key);
         chain.advance_blocks(400 + chain.genesis.parameters.retention_blocks);
         assert!(chain.list_timers().is_empty() && chain.list_replay_targets().is_empty());
     }

@@ -115,12 +115,11 @@ fn a_late_verifier_takes_no_fee_from_an_executor_that_uploads() {
 #[test]
 fn a_verifier_without_funds_for_a_bond_replaces_a_bad_encoding_after_its_deadline() {
     let mut scenario = Scenario::new();
-    let amount = scenario.chain.get_account(WATCHER).balance - Amount(100);
-    scenario.chain.apply_action(WATCHER, Action::Transfer { recipient: SUBMITTER, amount });
     scenario.claim_as_executor(BAD_ROOT);
     scenario.chain.acknowledge_shards(&[0, 1, 2], 1);
     scenario.start_watcher(0);
-    // The confirmation needs no funds (S8), so it replaces the bad encoding at once.
+    scenario.chain.empty_account(WATCHER);
+    // The confirmation needs no funds (W1), so it replaces the bad encoding at once.
     let mut confirmed = scenario.clone();
     confirmed.claim_as_watcher(0).unwrap();
     assert!(confirmed.chain.wait_for_settlement().is_verified);
@@ -130,7 +129,9 @@ fn a_verifier_without_funds_for_a_bond_replaces_a_bad_encoding_after_its_deadlin
 
     scenario.chain.wait_for_settlement();
     scenario.wait_for_result_deadline();
-    scenario.start_watcher(0);
+    let registration = create_registration(Role::Watcher, 1, 1);
+    scenario.chain.submit_worker_action(WATCHER, get_worker(0), registration).unwrap();
+    scenario.chain.advance_blocks(1);
     scenario.assert_watcher_stores(0, 1);
 }
 
@@ -206,7 +207,11 @@ fn only_the_leasing_watcher_commits_and_only_to_the_final_trace() {
     chain.submit_worker_action(WATCHER, worker, create_shard_claim(JOB, &lie, 4, 3)).unwrap();
     assert_eq!(chain.list_tasks(worker), []);
     assert_eq!(chain.list_rows::<Encodings>(&()).len(), 1);
-    assert_eq!(chain.get_account(WATCHER).bonded, Amount::ZERO);
+    assert_eq!(chain.get_account(WATCHER).slashed, Amount::ZERO);
+    assert_eq!(
+        chain.list_rows::<Claims>(&JOB).iter().filter(|row| row.1.worker == worker).count(),
+        0
+    );
 }
 
 #[test]

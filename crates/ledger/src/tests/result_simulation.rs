@@ -121,6 +121,17 @@ impl Simulation {
     fn run_watcher(&mut self) {
         let worker = get_worker(self.watcher_index);
         if self.chain.find_row::<Workers>(&worker).is_none_or(|worker| worker.is_suspended) {
+            let amount = self.chain.genesis.compute_protocol_parameters().verifier_bond;
+            // Only a new key needs funds (W1).
+            if self.chain.find_row::<VerifierBonds>(&(WATCHER, worker)).is_none()
+                && self.chain.get_account(WATCHER).balance <= amount
+            {
+                self.send_action(
+                    SUBMITTER,
+                    SUBMITTER,
+                    Action::Transfer { recipient: WATCHER, amount },
+                );
+            }
             let authorization = Action::AuthorizeWorker { worker, is_authorized: true };
             self.send_action(WATCHER, WATCHER, authorization);
             self.send_action(WATCHER, worker, create_registration(Role::Watcher, 2, 1));

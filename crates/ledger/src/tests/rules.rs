@@ -4,7 +4,7 @@ use super::support::*;
 
 fn create_change(chain: &TestChain) -> RuleChange {
     let (index, parameters) = chain.genesis.load_parameters(&chain.state).unwrap();
-    RuleChange::create_empty(index, parameters)
+    RuleChange::create_empty(index, parameters, chain.genesis.compute_protocol_parameters())
 }
 
 fn approve_change(

@@ -13,6 +13,10 @@ use std::collections::BTreeMap;
 
 const JOB_COUNT: usize = 8;
 const SYBIL_COUNT: usize = 24;
+/// The histories of a job that sybils know.
+const HISTORY_COUNT: usize = 7;
+const FAULTY_KEY: WorkerId = get_worker(0);
+const HONEST_KEY: WorkerId = get_worker(1);
 
 struct Simulation {
     chain: TestChain,
@@ -27,6 +31,8 @@ struct Simulation {
     /// Signed watermarks that no block has included yet.
     watermarks: Vec<Transaction>,
     is_verifier: bool,
+    /// If present, the verifier has no balance and two keys, of which one miscomputes this job.
+    faulty_job: Option<JobId>,
     /// By job, the height at which a slow independent watcher has executed it. It extends the
     /// window until then, and sybils extend windows too (C10).
     execution_heights: Option<Vec<Height>>,
@@ -39,23 +45,31 @@ struct Simulation {
 
 impl Simulation {
     fn new(seed: u64) -> Self {
+        Self::with_options(seed, false)
+    }
+
+    fn with_options(seed: u64, has_faulty_key: bool) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut genesis =
             Genesis { validators: create_validators(7), ..create_genesis(SYBIL_COUNT) };
         genesis.parameters.dissection_arity = *[2, 3, 16].choose(&mut random).unwrap();
         genesis.parameters.min_stride_steps = *[1, 7, 16].choose(&mut random).unwrap();
         genesis.parameters.retention_blocks = random.random_range(1..30);
+        if has_faulty_key {
+            // Disputes outlast it, but a key that reacts within 10 blocks keeps it.
+            genesis.parameters.verification_blocks = 15;
+        }
         let (mut chain, elf) =
             (TestChain::new(genesis), create_result_program(random.random_range(1..70)));
         let specs: Vec<_> = (0..JOB_COUNT)
             .map(|index| create_job_spec(index, hash_program(&elf), 50 + 8 * index as u64))
             .collect();
-        let is_verifier = random.random();
+        let is_verifier = random.random::<bool>() || has_faulty_key;
         chain.apply_action(SUBMITTER, create_upload(&elf));
         chain.submit_batch(&specs, if is_verifier { &[WATCHER] } else { &[] });
         let histories = specs.iter().map(|spec| {
             let mut histories = vec![History::execute_job(&elf, spec)];
-            for salt in 0..6 {
+            for salt in 0..HISTORY_COUNT as u64 - 1 {
                 let (base, step_count) = (
                     histories.choose(&mut random).unwrap(),
                     random.random_range(0..=spec.step_limit),
@@ -81,6 +95,7 @@ impl Simulation {
             old_transactions: Vec::new(),
             watermarks: Vec::new(),
             is_verifier,
+            faulty_job: None,
             execution_heights: None,
             sybil_move_percent,
             honest_move_percent,
@@ -96,12 +111,49 @@ impl Simulation {
         simulation
     }
 
+    fn with_faulty_key(seed: u64) -> Self {
+        let mut simulation = Self::with_options(seed, true);
+        let Self { chain, random, histories, claimed_indexes, .. } = &mut simulation;
+        let id = get_job_id(random.random_range(0..JOB_COUNT));
+        let histories = &mut histories[id.index as usize];
+        let step_count = histories[0].get_step_count();
+        histories.push(histories[0].forge_run(random.random_range(1..=step_count), step_count, 99));
+        claimed_indexes.insert((FAULTY_KEY, id), HISTORY_COUNT);
+        chain.add_watcher(WATCHER, FAULTY_KEY);
+        chain.add_watcher(WATCHER, HONEST_KEY);
+        chain.empty_account(WATCHER);
+        simulation.faulty_job = Some(id);
+        simulation
+    }
+
+    /// Returns the key with which the watcher claims the job `id`, and the history that it computes.
+    fn get_watcher_run(&self, id: JobId) -> (WorkerId, &History) {
+        let key = match self.faulty_job {
+            None => WATCHER,
+            Some(_) if self.chain.is_barred(WATCHER, FAULTY_KEY) => HONEST_KEY,
+            // The result of a settled job is leased again (R8).
+            Some(_) if self.chain.get_row::<Jobs>(&id).has_ended() => HONEST_KEY,
+            Some(faulty_id) if id == faulty_id || !id.index.is_multiple_of(4) => FAULTY_KEY,
+            Some(_) => HONEST_KEY,
+        };
+        let index = self.claimed_indexes.get(&(key, id)).copied().unwrap_or(0);
+        (key, &self.histories[id.index as usize][index])
+    }
+
+    fn create_transaction(&mut self, key: PublicKey, action: Action) -> Transaction {
+        let account = if [FAULTY_KEY, HONEST_KEY].contains(&key) { WATCHER } else { key };
+        self.chain.create_transaction(account, key, action)
+    }
+
     fn get_true_digest(&self, id: JobId) -> Hash {
         self.chain.create_trace(&self.histories[id.index as usize][0]).compute_digest()
     }
 
     fn plan_honest_actions(&mut self) -> Vec<(AccountId, Action)> {
         let mut actions = Vec::new();
+        if self.chain.find_row::<Workers>(&HONEST_KEY).is_some_and(|worker| worker.is_suspended) {
+            actions.push((HONEST_KEY, create_registration(Role::Watcher, 1, 1)));
+        }
         for (id, job) in self.chain.list_rows::<Jobs>(&()) {
             let (truth, true_digest) =
                 (&self.histories[id.index as usize][0], self.get_true_digest(id));
@@ -119,9 +171,14 @@ impl Simulation {
                     claim.eliminated_by.is_none() && claim.trace_digest != true_digest
                 })
             {
-                actions.push((WATCHER, claim.clone()));
+                let (key, history) = self.get_watcher_run(id);
+                actions
+                    .push((key, create_shard_claim(id, &self.chain.create_trace(history), 7, 0)));
             }
-            if job.lease.is_some_and(|lease| lease.account == EXECUTOR) {
+            // Some honest party must notice the fault.
+            if job.lease.is_some_and(|lease| lease.account == EXECUTOR)
+                || self.faulty_job == Some(id)
+            {
                 actions.push((EXECUTOR, claim));
             }
             for ((_, target), replay) in self.chain.list_rows::<Replays>(&id) {
@@ -183,7 +240,7 @@ impl Simulation {
             let random_index = if self.random.random_ratio(1, 3) {
                 0
             } else {
-                self.random.random_range(0..histories.len())
+                self.random.random_range(0..HISTORY_COUNT)
             };
             let history =
                 &histories[*self.claimed_indexes.entry((account, id)).or_insert(random_index)];
@@ -222,7 +279,7 @@ impl Simulation {
 
     fn run_block(&mut self) {
         for (account, action) in self.plan_honest_actions() {
-            let transaction = self.chain.create_transaction(account, account, action);
+            let transaction = self.create_transaction(account, action);
             if let Ok(classification) = self.chain.check_transaction(&transaction) {
                 // A watcher may take all of `base_window_blocks` = 10 to react (C6).
                 let height = self.chain.height + self.random.random_range(0..=10);
@@ -234,13 +291,18 @@ impl Simulation {
             .choose(&mut self.random)
             .unwrap();
         let role = if registrant == WATCHER { Role::Watcher } else { Role::Executor };
+        // The faulty key comes and goes, but its bond must stay for its claims (W4).
+        let registrant = if registrant == WATCHER && self.faulty_job.is_some() {
+            FAULTY_KEY
+        } else {
+            registrant
+        };
         let registration =
             (registrant, create_registration(role, self.random.random_range(0..3), 1));
         let actions =
             [self.plan_sybil_claims(), self.plan_moves(), vec![registration]].concat().into_iter();
-        let mut transactions: Vec<_> = actions
-            .map(|(account, action)| self.chain.create_transaction(account, account, action))
-            .collect();
+        let mut transactions: Vec<_> =
+            actions.map(|(key, action)| self.create_transaction(key, action)).collect();
         self.old_transactions.extend(transactions.clone());
         transactions.retain(|_| self.random.random_ratio(4, 5));
         transactions.extend(self.old_transactions.sample(&mut self.random, 3).cloned());
@@ -268,12 +330,24 @@ impl Simulation {
 
     /// Runs until every job is settled and pruned. Returns the first violated property.
     fn find_violation(mut self) -> Option<&'static str> {
+        // A claim that the faulty key signs while it has no bond posts its own.
+        let mut own_bond = Amount::ZERO;
         for _ in 0..5000 {
             self.run_block();
+            for (_, claim) in
+                self.faulty_job.iter().flat_map(|id| self.chain.list_rows::<Claims>(id))
+            {
+                if claim.worker == FAULTY_KEY {
+                    own_bond = claim.bond;
+                }
+            }
             self.chain.assert_reconciles(SUBMITTER);
-            if [EXECUTOR, WATCHER]
-                .iter()
-                .any(|&account| self.chain.get_account(account).slashed > Amount::ZERO)
+            let max_loss = match self.chain.is_barred(WATCHER, FAULTY_KEY) {
+                true => self.chain.genesis.compute_protocol_parameters().verifier_bond + own_bond,
+                false => Amount::ZERO,
+            };
+            if self.chain.get_account(EXECUTOR).slashed > Amount::ZERO
+                || self.chain.get_account(WATCHER).slashed > max_loss
             {
                 return Some("P3");
             }
@@ -281,6 +355,14 @@ impl Simulation {
                 match job.settlement {
                     Some(settlement) if settlement.trace_digest != self.get_true_digest(id) => {
                         return Some("P5");
+                    }
+                    // The ledger refuses the faulty key's lie if a certificate already refutes it.
+                    Some(settlement)
+                        if self.faulty_job.is_some_and(|faulty_id| {
+                            id != faulty_id || self.chain.is_barred(WATCHER, FAULTY_KEY)
+                        }) && !settlement.is_verified =>
+                    {
+                        return Some("P10");
                     }
                     None if self.is_overdue(id, &job) => return Some("P2"),
                     _ => {}
@@ -302,11 +384,13 @@ impl Simulation {
         let terms = self.chain.genesis.compute_job_terms(&self.chain.get_row::<JobSpecs>(&id));
         let mut claims = self.chain.list_rows::<Claims>(&id).into_iter().map(|(_, claim)| claim);
         let claim = claims.find(|claim| {
-            claim.account == WATCHER || (claim.account == EXECUTOR && !self.is_verifier)
+            let is_final_key = self.faulty_job.is_none() || claim.worker == HONEST_KEY;
+            (claim.account == WATCHER && is_final_key)
+                || (claim.account == EXECUTOR && !self.is_verifier)
         });
-        let admission = self.chain.get_job_state(id).admission;
+        let state = self.chain.get_job_state(id);
         let extension_blocks =
-            u64::from(admission.extension_count) * 2 * admission.base_window_blocks;
+            u64::from(state.extension_count) * 2 * state.admission.base_window_blocks;
         let bound =
             terms.window_blocks + 2 * (terms.game_blocks + terms.replay_blocks) + extension_blocks;
         claim.is_some_and(|claim| self.chain.height > claim.height + bound)
@@ -353,5 +437,30 @@ fn random_adversary_finds_each_planted_fault() {
             "{fault:?} violates {expected} with seed {}",
             seed.expect("no seed finds the fault")
         );
+    }
+}
+
+#[test]
+fn random_adversary_violates_no_property_beside_a_key_that_is_faulty_once() {
+    let first_seed = read_setting("GERDT_SEED", 0);
+    for seed in first_seed..first_seed + read_setting("GERDT_SEED_COUNT", 100) {
+        assert_eq!(Simulation::with_faulty_key(seed).find_violation(), None, "GERDT_SEED={seed}");
+    }
+}
+
+#[test]
+fn random_adversary_finds_each_planted_fault_of_the_verifier_bond() {
+    for (fault, expected) in [
+        (Fault::VerifierBondsEachClaim, "P10"),
+        (Fault::VerificationDeadlineStays, "P5"),
+        (Fault::BarredClaimsStand, "invariant"),
+        (Fault::BondReturnsEarly, "invariant"),
+    ] {
+        PLANTED_FAULT.set(Some(fault));
+        let find_violation = |seed| {
+            std::panic::catch_unwind(|| Simulation::with_faulty_key(seed).find_violation())
+                .unwrap_or(Some("invariant"))
+        };
+        assert!((0..1000).any(|seed| find_violation(seed) == Some(expected)), "{fault:?}");
     }
 }

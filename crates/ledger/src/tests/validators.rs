@@ -217,7 +217,10 @@ fn create_other_approvals(chain: &TestChain) -> [Action; 2] {
     let parameters = Parameters { watch_cores: 7, ..chain.genesis.parameters };
     let issuance = Issuance { name: "a".into(), recipient: WATCHER, amount: Amount(5) };
     [
-        Action::ApproveRules(RuleChange::create_empty(0, parameters).into()),
+        Action::ApproveRules(
+            RuleChange::create_empty(0, parameters, chain.genesis.compute_protocol_parameters())
+                .into(),
+        ),
         Action::ApproveIssuance(issuance),
     ]
 }

@@ -104,6 +104,10 @@ define_tables! {
     SubmitterAuthorizations = 19: (AccountId, AccountId) => ();
     /// Both players' tasks in each game. Workers of release 0.3.0 could not decode them in [`Tasks`].
     GameTasks = 21: (WorkerId, JobId, TaskKey) => Task;
+    /// The bonds of each verifier's watcher keys, and its barred keys (W1, W2).
+    VerifierBonds = 22: (AccountId, WorkerId) => crate::VerifierBond;
+    /// Absent before the first rule change. See [`crate::Genesis::load_protocol_parameters`].
+    ActiveProtocolParameters = 23: () => crate::ProtocolParameters;
     /// The `timestamp_ms` of each block that created a batch or settled a job, since version 4.
     BlockTimes = 47: Height => u64;
 }
@@ -161,8 +165,6 @@ define_tables! {
     LaneHeights = 129: () => HeightsByLane;
     /// It has rows from protocol version 4 on. Its identifier also dates from when no client read it.
     WorkerStates = 144: WorkerId => WorkerState;
-    /// Since version 5, the bonds of each verifier's confirmations of undisputed jobs (S8).
-    ConfirmationBonds = 225: AccountId => crate::BondSums;
 }
 
 define_tables! {
@@ -195,8 +197,6 @@ define_tables! {
     /// By program and `machine_version`, the commitment with which a stored batch of version 2 or 3
     /// runs it. Only the migration writes these rows.
     RetiredCommitments = 121: (Hash, u32) => gerdt_vm::ProgramCommitment;
-    /// The part of its slashed bonds and penalties that each account has not paid yet (S8).
-    Debts = 127: AccountId => Amount;
 }
 
 #[cfg(test)]

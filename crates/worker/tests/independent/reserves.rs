@@ -106,7 +106,11 @@ fn change_min_bond(fixture: &Fixture, change_count: u32, min_bond: Amount) {
         let (recipient, amount) = (create_signer(seed).get_account(), Amount::from_units(10));
         let name = format!("fees-{seed}-{change_count}");
         fixture.apply_actions(OWNER, [Action::NamedTransfer { name, recipient, amount }]);
-        let change = RuleChange::create_empty(change_count, parameters);
+        let change = RuleChange::create_empty(
+            change_count,
+            parameters,
+            create_genesis().compute_protocol_parameters(),
+        );
         fixture.apply_actions(seed, [Action::ApproveRules(change.into())]);
     }
     let row = chain.lock().get_state().get_row::<tables::ActiveParameters>(&());

@@ -1,6 +1,5 @@
 //! `gerdt account`
 
-mod funds;
 mod issuance;
 mod statement;
 mod transfer;

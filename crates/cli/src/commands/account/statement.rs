@@ -1,12 +1,11 @@
 //! `gerdt account show` and `gerdt account statement`
 
-use super::funds::{Funds, fetch_funds};
 use crate::{context::Context, output::warn_without_quorum};
 use anyhow::Result;
-use gerdt_client::{Client, Verified};
+use gerdt_client::{Client, Verified, decode_rows};
 use gerdt_jobs_file::write_csv;
-use gerdt_types::tables::SubmitterAuthorizations;
-use gerdt_types::{AccountId, Height, Statement};
+use gerdt_types::tables::{Accounts, SubmitterAuthorizations, Table, VerifierBonds};
+use gerdt_types::{Account, AccountId, Amount, Conviction, Height, Statement, WorkerId};
 use serde::Serialize;
 
 const COLUMNS: [&str; 5] = ["height", "kind", "amount", "reference", "counterparty"];
@@ -16,18 +15,43 @@ struct AccountView {
     account: AccountId,
     height: Height,
     #[serde(flatten)]
-    funds: Funds,
+    funds: Account,
+    /// These two are always zero, and stay for the programs that read them.
+    lien: Amount,
+    debt: Amount,
+    verifier_bonds: Vec<KeyBond>,
     authorized_submitters: Vec<AccountId>,
 }
 
+/// The bond of one watcher key, which is part of `bonded`.
+#[derive(Serialize)]
+struct KeyBond {
+    worker: WorkerId,
+    amount: Amount,
+    conviction: Option<Conviction>,
+}
+
 pub async fn print_account(context: &Context, client: &Client, account: AccountId) -> Result<()> {
-    let Verified { height, value: funds } = fetch_funds(client, account).await?;
+    let ranges =
+        vec![Accounts::get_prefix_range(&account), VerifierBonds::get_prefix_range(&account)];
+    let Verified { height, value: rows } = client.read_consistent_ranges(ranges, 2).await?;
+    let funds = decode_rows::<Accounts>(&rows[0])?.pop().map(|row| row.1).unwrap_or_default();
+    let verifier_bonds = (decode_rows::<VerifierBonds>(&rows[1])?.into_iter())
+        .filter(|(_, bond)| bond.amount > Amount::ZERO || bond.conviction.is_some())
+        .map(|((_, worker), bond)| KeyBond {
+            worker,
+            amount: bond.amount,
+            conviction: bond.conviction,
+        })
+        .collect();
     let rows = client.scan_rows::<SubmitterAuthorizations>(&account).await?.value;
     let authorized_submitters = rows.into_iter().map(|((_, submitter), ())| submitter).collect();
-    let view = AccountView { account, height, funds, authorized_submitters };
+    let (lien, debt) = (Amount::ZERO, Amount::ZERO);
+    let view =
+        AccountView { account, height, funds, lien, debt, verifier_bonds, authorized_submitters };
     context.print_data(&view, |stdout| {
         writeln!(stdout, "account     {account}\nheight      {height}")?;
-        let Funds { record, lien, debt } = &view.funds;
+        let (record, currency) = (&view.funds, &client.get_genesis().currency);
         for (label, amount) in [
             ("balance", record.balance),
             ("bonded", record.bonded),
@@ -35,12 +59,19 @@ pub async fn print_account(context: &Context, client: &Client, account: AccountI
             ("fees paid", record.fees_paid),
             ("penalties", record.penalties),
             ("slashed", record.slashed),
-            ("lien", *lien),
-            ("debt", *debt),
         ] {
-            writeln!(stdout, "{label:<11} {amount} {}", client.get_genesis().currency)?;
+writeln!(stdout, "{label:<11} {amount} {currency}")?;
         }
-        view.authorized_submitters.iter().try_for_each(|key| writeln!(stdout, "submitter   {key}"))
+        for KeyBond { worker, amount, conviction } in &view.verifier_bonds {
+            match conviction {
+                None => writeln!(stdout, "watcher     {worker} bonds {amount} {currency}")?,
+                Some(Conviction { job, height, void_claim_count }) => writeln!(
+                    stdout,
+                    "watcher     {worker} is barred by job {job} at height {height}, with {void_claim_count} void claim(s)"
+                )?,
+            }
+        }
+view.authorized_submitters.iter().try_for_each(|key| writeln!(stdout, "submitter   {key}"))
     })?;
     warn_without_quorum(client).await;
     Ok(())

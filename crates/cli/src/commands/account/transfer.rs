@@ -1,13 +1,11 @@
 //! `gerdt account transfer` and `gerdt bond`
 
-use super::funds::fetch_funds;
 use crate::context::Context;
 use anyhow::{Result, anyhow, ensure};
 use gerdt_client::{Client, Signer, files::read_key};
 use gerdt_ledger::ChainStates;
 use gerdt_types::{
-    Account, AccountId, Action, Amount, Lane, Refusal, TransferRecord, get_encoded_length,
-    tables::Accounts,
+    Account, AccountId, Action, Amount, Lane, TransferRecord, get_encoded_length, tables::Accounts,
 };
 use std::path::PathBuf;
 
@@ -35,7 +33,7 @@ pub enum BondCommand {
     },
     /// Move unlocked funds from a bond account to the configured one; safe to interrupt and repeat
     Withdraw {
-        /// A decimal amount [default: all that no claim, worker or lien locks]
+        /// A decimal amount [default: all that no claim or worker locks]
         amount: Option<String>,
         #[command(flatten)]
         arguments: BondArguments,
@@ -88,22 +86,18 @@ impl BondCommand {
 }
 
 impl TransferId {
-    /// Returns the balance of `sender` less its lien and the fee, or on a retry the amount already withdrawn.
+    /// Returns the balance of `sender` less the fee, or on a retry the amount already withdrawn.
     async fn fetch_withdrawal_amount(&self, client: &Client, sender: &Signer) -> Result<Amount> {
         let account = sender.get_account();
-        let funds = fetch_funds(client, account).await?.value;
-        let Account { balance, bonded, .. } = funds.record;
+        let Account { balance, bonded, .. } =
+            client.get_row::<Accounts>(&account).await?.value.unwrap_or_default();
         if let Some(record) = client.fetch_transfer(account, &self.transfer_id).await? {
             return Ok(record.amount);
         }
         let amount = balance.checked_sub(self.fetch_max_fee(client, sender).await?);
-        amount.filter(|amount| *amount > funds.lien).map(|amount| amount - funds.lien).ok_or_else(
-            || {
-                funds.explain_shortfall(anyhow!(
-                    "nothing to withdraw: the balance is {balance}, and {bonded} is bonded"
-                ))
-            },
-        )
+        amount.filter(|amount| *amount > Amount::ZERO).ok_or_else(|| {
+            anyhow!("nothing to withdraw: the balance is {balance}, and {bonded} is bonded")
+        })
     }
 
     /// Returns the transfer's fee (B3). The surcharge of a full lane may rise before the transfer is
@@ -127,19 +121,7 @@ impl TransferId {
         amount: Amount,
     ) -> Result<()> {
         ensure!(recipient != sender.get_account(), "sender and recipient are both {recipient}");
-        let record = match client.transfer_funds(sender, &self.transfer_id, recipient, amount).await
-        {
-            Err(error)
-                if matches!(error.get_refusal(), Some(Refusal::InsufficientFunds { .. })) =>
-            {
-                // A failed read must not hide the outcome of the transfer.
-                return Err(match fetch_funds(client, sender.get_account()).await {
-                    Ok(funds) => funds.value.explain_shortfall(error.into()),
-                    Err(_) => error.into(),
-                });
-            }
-            result => result?,
-        };
+        let record = client.transfer_funds(sender, &self.transfer_id, recipient, amount).await?;
         let (TransferRecord { name, height, .. }, currency) =
             (&record, &client.get_genesis().currency);
         context.print_data(&record, |stdout| {

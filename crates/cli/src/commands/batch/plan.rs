@@ -20,13 +20,13 @@ pub fn write_plan(output: &mut dyn Write, plan: &BatchPlan, currency: &str) -> i
     writeln!(output, "fees    {total_fees} {currency}")?;
     writeln!(
         output,
-        "bonds   up to {max_bond} {currency} a job and {total_bond} in all, from the executors and from each verifier"
+        "bonds   up to {max_bond} {currency} a job and {total_bond} in all, from the executors"
     )?;
     let cause = match plan.limited_by {
         Bottleneck::Window => "the window of the longest job",
         Bottleneck::ExecutorCores => "the executors' cores",
         Bottleneck::VerifierCores => "a verifier's cores",
-        Bottleneck::VerifierFunds => "a verifier's funds for bonds",
+
         Bottleneck::WatchCores => "the chain parameter watch_cores",
     };
     write!(output, "finish  in about {}", format_duration(plan.duration_s))?;

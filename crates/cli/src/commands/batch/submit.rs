@@ -5,10 +5,9 @@ use crate::{
     commands::payment::EventArguments, context::Context, output::print_message, progress::Progress,
 };
 use anyhow::{Result, bail};
-use gerdt_client::{BatchError, BatchRequest, Client, FundsEstimate, SubmittedBatch};
+use gerdt_client::{BatchError, BatchRequest, SubmittedBatch};
 use gerdt_jobs_file::{JobList, JobsFileOptions};
 use gerdt_sample::choose_rates;
-use gerdt_types::{AccountId, Amount, tables::Accounts};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -90,8 +89,6 @@ impl Arguments {
         } else if !self.allow_late_close {
             client.validate_resumed_close(account, &request).await?;
         }
-        let low_funds =
-            plan.map(|plan| plan.funds).filter(|funds| funds.available < funds.max_required);
         if let Some(data) = data {
             print_message(format_args!(
                 "replicating the data file ({} bytes)",
@@ -105,28 +102,11 @@ impl Arguments {
                 progress.set_count(count.into())
             });
         let batch = result.await?;
-        if let Some(FundsEstimate { bond, .. }) = low_funds {
-            warn_without_bond(&client, account, bond).await;
-        }
         let SubmittedBatch { batch_id, job_count, total_limit, height, .. } = &batch;
         let currency = &client.get_genesis().currency;
         context.print_data(&batch, |stdout| {
             write!(stdout, "batch {batch_id} is saved at height {height}: ")?;
             writeln!(stdout, "{job_count} jobs, total limit {total_limit} {currency}")
         })
-    }
-}
-
-/// Warns if raised fees have left `account` less than one `bond`. The batch is saved already, so a
-/// failed read is no error.
-async fn warn_without_bond(client: &Client, account: AccountId, bond: Amount) {
-    let record = client.get_row::<Accounts>(&account).await.ok().and_then(|reply| reply.value);
-    if let Some(funds) = record.map(|record| record.balance + record.bonded)
-        && funds < bond
-    {
-        print_message(format_args!(
-            "warning: fees have left {funds}, but the account's watchers need a bond of {bond} to \
-             verify the jobs; add funds"
-        ));
     }
 }

@@ -116,12 +116,11 @@ async fn missing_funds_block_a_batch() {
     let (_server, url) = start_dashboard(&network, &format_cutoff(-3600)).await;
     let overview = fetch_json(&url, "batches/0").await;
     assert_eq!(overview["projection"]["verdict"], "blocked");
-    for (field, expected) in
-        [("blockers", "No executor has the funds"), ("warnings", "has funds of 49.99, but needs")]
-    {
-        assert!(overview[field].to_string().contains(expected), "{overview}");
-    }
-    assert!(!overview["blockers"].to_string().contains("has funds of"), "{overview}");
+    let blockers = overview["blockers"].to_string();
+    assert!(
+        blockers.contains("No executor has the funds") && !blockers.contains("Verifier"),
+        "{overview}"
+    );
 }
 
 #[tokio::test]

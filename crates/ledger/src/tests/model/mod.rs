@@ -1,4 +1,4 @@
-//! Exhaustive search of the real ledger on one tiny job, for P1-P3, P5 and the money supply.
+//! Exhaustive search of the real ledger on one tiny job, for P1-P3, P5, P10, W1-W4 and the money supply.
 //!
 //! The job runs 5 steps in 3 segments, with k = 2. One account is honest, but the adversary decides
 //! whether and when each of its transactions lands, which covers crashes, eviction and held moves.
@@ -7,13 +7,15 @@
 //!
 //! `GERDT_MODEL_SYBIL_COUNT` and `GERDT_MODEL_LIE_COUNT` (up to 5) enlarge the search.
 
+mod faulty_watcher;
 mod state;
 mod transitions;
 
 use super::Fault;
 use super::support::*;
+use faulty_watcher::{FAULTY_KEY, HONEST_KEY};
 use state::ModelState;
-use stateright::{Checker, HasDiscoveries, Model, Property};
+use stateright::{Checker, Expectation, HasDiscoveries, Model, Property};
 use transitions::ModelAction;
 
 /// The role of the honest account.
@@ -25,6 +27,8 @@ enum HonestRole {
     Watcher,
     /// Never finishes its execution, and extends the window instead (C10).
     SlowWatcher,
+    /// A verifier without a balance. One of its two keys is honest, and the other is faulty once.
+    VerifierWithFaultyKey,
 }
 
 struct LedgerModel {
@@ -32,6 +36,10 @@ struct LedgerModel {
     role: HonestRole,
     fault: Option<Fault>,
     honest_account: AccountId,
+    /// The key that signs the honest claim.
+    honest_key: WorkerId,
+    /// The refutation that convicts [`FAULTY_KEY`] on another job.
+    conviction: Option<Action>,
     /// In the order in which they claim. They are interchangeable, so one order suffices.
     sybils: Vec<AccountId>,
     /// The true history, then the lies.
@@ -52,13 +60,18 @@ impl LedgerModel {
             base_replay_blocks: 1,
             base_widening_blocks: 0,
             verification_blocks: 2,
+            // The other jobs of a faulty key are slow, and their replay shares must fit its bond.
+            steps_per_minor_unit: 1 << 20,
             ..genesis.parameters
         };
         let elf = create_program(5);
         let spec = JobSpec { expected_steps: 5, ..create_job_spec(0, hash_program(&elf), 8) };
         let fabricated = History::execute_job(&create_program(6), &spec);
-        let verifiers = if role == HonestRole::Verifier { &[WATCHER][..] } else { &[] };
+        let has_faulty_key = role == HonestRole::VerifierWithFaultyKey;
+        let verifiers =
+            if role == HonestRole::Verifier || has_faulty_key { &[WATCHER][..] } else { &[] };
         let (mut initial_chain, truth) = TestChain::with_spec(genesis, &elf, spec, verifiers);
+        let conviction = has_faulty_key.then(|| faulty_watcher::add_keys(&mut initial_chain, &elf));
         initial_chain.is_audited = false;
         initial_chain.state.retain(|key, _| ![Receipts::ID, ProgramChunks::ID].contains(&key[0]));
 
@@ -80,12 +93,22 @@ impl LedgerModel {
         };
         let sybils = [first_sybil].into_iter().chain((1..sybil_count).map(get_sybil)).collect();
         let true_digest = initial_chain.create_trace(&truth).compute_digest();
-        Self { initial_chain, role, fault, honest_account, sybils, histories, true_digest }
+        let honest_key = if has_faulty_key { HONEST_KEY } else { honest_account };
+        Self {
+            initial_chain,
+            role,
+            fault,
+            honest_account,
+            honest_key,
+            conviction,
+            sybils,
+            histories,
+            true_digest,
+        }
     }
 
     fn find_honest_claim(&self, chain: &TestChain) -> Option<Claim> {
-        let index = chain.find_claim_index(self.honest_account)?;
-        chain.find_row::<Claims>(&(JOB, index))
+        find_key_claim(chain, self.honest_key)
     }
 
     fn is_wrong_trace_final(&self, state: &ModelState) -> bool {
@@ -119,6 +142,14 @@ impl LedgerModel {
     }
 }
 
+fn find_key_claim(chain: &TestChain, key: WorkerId) -> Option<Claim> {
+    chain
+        .list_rows::<Claims>(&JOB)
+        .into_iter()
+        .map(|(_, claim)| claim)
+        .find(|claim| claim.worker == key)
+}
+
 fn has_evidence(state: &ModelState, predicate: fn(&Evidence) -> bool) -> bool {
     state.chain.list_eliminations().iter().flatten().any(predicate)
 }
@@ -141,7 +172,7 @@ impl Model for LedgerModel {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
+        let mut properties = vec![
             Property::<Self>::always("P1", |model, state| {
                 model.find_honest_claim(&state.chain).is_none()
                     || !model.is_wrong_trace_final(state)
@@ -156,10 +187,17 @@ impl Model for LedgerModel {
                     <= terms.window_blocks + 2 * (terms.game_blocks + terms.replay_blocks)
             }),
             Property::<Self>::always("P3", |model, state| {
-                state.chain.get_account(model.honest_account).slashed == Amount::ZERO
+                let chain = &state.chain;
+                let is_barred = chain.is_barred(WATCHER, FAULTY_KEY);
+                let verifier_bond = chain.genesis.compute_protocol_parameters().verifier_bond;
+                chain.get_account(model.honest_account).slashed
+                    == if is_barred { verifier_bond } else { Amount::ZERO }
+                    && !chain.is_barred(model.honest_account, model.honest_key)
             }),
             Property::<Self>::always("P5", |model, state| {
-                model.role == HonestRole::LeaseHolder || !model.is_wrong_trace_final(state)
+                model.role == HonestRole::LeaseHolder
+                    || !model.is_wrong_trace_final(state)
+                    || faulty_watcher::has_undetected_lie(model, &state.chain)
             }),
             Property::<Self>::always("money and indexes", |_, state| {
                 std::panic::catch_unwind(|| state.chain.assert_invariants()).is_ok()
@@ -179,7 +217,11 @@ impl Model for LedgerModel {
                     .find_job_state(JOB)
                     .is_some_and(|job| job.schedule.runs[0].expiry_count > 0)
             }),
-        ]
+        ];
+        if self.role == HonestRole::VerifierWithFaultyKey {
+            properties.extend(faulty_watcher::list_properties());
+        }
+        properties
     }
 }
 
@@ -188,17 +230,33 @@ fn assert_properties_hold(role: HonestRole) {
         [read_setting("GERDT_MODEL_SYBIL_COUNT", 2), read_setting("GERDT_MODEL_LIE_COUNT", 1)];
     for [sybil_count, lie_count] in [[1, 5], size] {
         let model = LedgerModel::new(role, None, sybil_count as usize, lie_count as usize);
-        let builder = model.checker().threads(read_setting("GERDT_MODEL_THREAD_COUNT", 2) as usize);
-        // A breadth-first frontier of whole ledger states takes gigabytes.
-        let checker = builder.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
-        println!("{} states, {} transitions", checker.unique_state_count(), checker.state_count());
-        checker.assert_properties();
+        assert_model_holds(model);
     }
+}
+
+fn assert_model_holds(model: LedgerModel) {
+    let builder = model.checker().threads(read_setting("GERDT_MODEL_THREAD_COUNT", 2) as usize);
+    // A breadth-first frontier of whole ledger states takes gigabytes.
+    let checker = builder.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+    println!("{} states, {} transitions", checker.unique_state_count(), checker.state_count());
+    // A failure ends the search, so report it before the examples that are then missing.
+    for property in checker.model().properties() {
+        if property.expectation == Expectation::Always {
+            checker.assert_no_discovery(property.name);
+        }
+    }
+    checker.assert_properties();
 }
 
 fn assert_fault_violates(fault: Fault, property: &'static str) {
     let model = match fault {
         Fault::LastExtensionCloses => LedgerModel::new(HonestRole::SlowWatcher, Some(fault), 1, 1),
+        Fault::VerifierBondsEachClaim
+        | Fault::BarredClaimsStand
+        | Fault::FinalityIgnoresVoidClaims
+        | Fault::VerificationDeadlineStays => {
+            LedgerModel::new(HonestRole::VerifierWithFaultyKey, Some(fault), 1, 1)
+        }
         _ => LedgerModel::new(HonestRole::Watcher, Some(fault), 2, 1),
     };
     let builder = model.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
@@ -223,11 +281,7 @@ fn properties_hold_for_an_honest_watcher() {
 
 #[test]
 fn no_wrong_trace_is_final_beside_a_watcher_that_never_finishes() {
-    let model = LedgerModel::new(HonestRole::SlowWatcher, None, 2, 1);
-    let checker =
-        model.checker().threads(2).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
-    println!("{} states, {} transitions", checker.unique_state_count(), checker.state_count());
-    checker.assert_properties();
+    assert_model_holds(LedgerModel::new(HonestRole::SlowWatcher, None, 2, 1));
 }
 
 #[test]
@@ -253,4 +307,32 @@ fn expiry_at_f_plus_one_watermarks_violates_p5() {
 #[test]
 fn step_that_eliminates_the_trace_violates_p3() {
     assert_fault_violates(Fault::StepEliminatesTrace, "P3");
+}
+
+#[test]
+fn properties_hold_for_a_verifier_without_a_balance_whose_key_is_faulty_once() {
+    let sybil_count = read_setting("GERDT_MODEL_SYBIL_COUNT", 2) as usize;
+    let lie_count = read_setting("GERDT_MODEL_LIE_COUNT", 1) as usize;
+    let model = LedgerModel::new(HonestRole::VerifierWithFaultyKey, None, sybil_count, lie_count);
+    assert_model_holds(model);
+}
+
+#[test]
+fn bond_for_each_claim_of_a_verifier_violates_p10() {
+    assert_fault_violates(Fault::VerifierBondsEachClaim, "P10");
+}
+
+#[test]
+fn claims_that_outlast_their_key_violate_w3() {
+    assert_fault_violates(Fault::BarredClaimsStand, "W3: finality");
+}
+
+#[test]
+fn finality_before_a_removal_violates_w3() {
+    assert_fault_violates(Fault::FinalityIgnoresVoidClaims, "W3: finality");
+}
+
+#[test]
+fn verification_deadline_that_never_restarts_violates_p5() {
+    assert_fault_violates(Fault::VerificationDeadlineStays, "P5");
 }

@@ -1,5 +1,6 @@
 //! A state of the model, and which states count as equal.
 
+use super::faulty_watcher::FAULTY_KEY;
 use crate::schema::*;
 use crate::tests::support::*;
 
@@ -35,10 +36,10 @@ impl ModelState {
         let chain = &self.chain;
         let (job, state) = (chain.get_job(), chain.get_job_state(JOB));
         let claims = chain
-            .list_rows::<Claims>(&())
+            .list_rows::<Claims>(&JOB)
             .into_iter()
-            .map(|(_, claim)| (claim.account, claim.trace_digest, claim.game, claim.eliminated_by));
-        let mut bytes = encode(&Vec::from_iter(claims));
+            .map(|(_, claim)| (claim.worker, claim.trace_digest, claim.game, claim.eliminated_by));
+        let mut bytes = encode(&(Vec::from_iter(claims), chain.is_barred(WATCHER, FAULTY_KEY)));
         if let Some(settlement) = job.settlement {
             return encode(&(bytes, settlement.trace_digest));
         }
@@ -52,14 +53,14 @@ impl ModelState {
         )));
         bytes.extend(encode(&(
             state.schedule.is_claimable,
+            job.claim_count == 0 && state.schedule.runs[0].expiry_count > 0,
             state.leader,
-            state.is_window_expired,
-            state.is_window_closed(),
+            state.stage,
         )));
         bytes.extend(encode(&(
             state.segment_cost_steps,
             state.is_job_replay_requested,
-            state.admission.extension_count,
+            state.extension_count,
             &state.certificates,
         )));
         bytes.extend(
@@ -79,18 +80,20 @@ impl ModelState {
         };
         let earliest_close_height = job.window_deadline_height.unwrap_or(0);
         append_deadline(vec![u8::from(state.schedule.is_unserved)], earliest_close_height, &[]);
-        for timer in chain.list_timers() {
+        for timer in chain.list_timers().into_iter().filter(|timer| timer.job == JOB) {
             append_deadline(encode(&timer.event), timer.height, timer.queue.get_lanes());
         }
-        if let Some(height) = job.first_claim_height.filter(|_| !state.have_verifiers_claimed()) {
-            append_deadline(Vec::new(), height + chain.genesis.parameters.verification_blocks, &[]);
+        if let Some(height) =
+            job.verification_deadline_height.filter(|_| !state.have_verifiers_claimed())
+        {
+            append_deadline(Vec::new(), height, &[]);
         }
-        for (key, challenge) in chain.list_rows::<Challenges>(&()) {
+        for (key, challenge) in chain.list_rows::<Challenges>(&JOB) {
             let deadline =
                 challenge.escalation_height.map_or(0, |height| height + state.terms.replay_blocks);
             append_deadline(encode(&(key, challenge.segment)), deadline, &[]);
         }
-        bytes.extend(encode(&chain.list_rows::<RivalOrder>(&())));
+        bytes.extend(encode(&chain.list_rows::<RivalOrder>(&JOB)));
         bytes
     }
 }

@@ -1,12 +1,14 @@
 //! Everything that can happen next in the model.
 
-use super::{HonestRole, LedgerModel, ModelState};
+use super::faulty_watcher::FAULTY_KEY;
+use super::{HonestRole, LedgerModel, ModelState, find_key_claim};
+use crate::schema::BarredKeys;
 use crate::tests::support::*;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum ModelAction {
-    /// A transaction lands in the open block.
-    Submit(AccountId, Action),
+    /// A transaction of this key lands in the open block.
+    Submit(PublicKey, Action),
     /// The Byzantine validator attests a false statement, then f+1 honest ones this one.
     Certify(ReplayStatement),
     /// The block ends with watermarks for every lane: of the Byzantine validator, and of an honest
@@ -16,10 +18,12 @@ pub enum ModelAction {
     EndHonestBlock,
     /// The block ends with no watermark.
     EndCongestedBlock,
+    /// An honest block whose budget for void claims other keys have spent (W3).
+    EndBackloggedBlock,
 }
 
 impl LedgerModel {
-    fn create_honest_claim(&self, chain: &TestChain) -> Action {
+    pub fn create_honest_claim(&self, chain: &TestChain) -> Action {
         let deadline_height = chain.get_job().window_deadline_height.unwrap();
         match self.role {
             HonestRole::SlowWatcher => Action::ExtendWindow { job: JOB, deadline_height },
@@ -42,17 +46,27 @@ impl LedgerModel {
         let may_send = self.role != HonestRole::SlowWatcher
             || self.find_extensible_deadline(chain).is_some_and(|height| height <= chain.height);
         if self.find_honest_claim(chain).is_none() && may_send {
-            actions.push(Submit(self.honest_account, self.create_honest_claim(chain)));
+            actions.push(Submit(self.honest_key, self.create_honest_claim(chain)));
+        }
+        let traces = || self.histories.iter().map(|history| chain.create_trace(history));
+        if let Some(conviction) = &self.conviction {
+            if !chain.list_rows::<BarredKeys>(&()).is_empty() {
+                actions.push(EndBackloggedBlock);
+            } else if !chain.is_barred(WATCHER, FAULTY_KEY) {
+                actions.push(Submit(SUBMITTER, conviction.clone()));
+            }
+            if find_key_claim(chain, FAULTY_KEY).is_none() {
+                actions.extend(traces().map(|trace| Submit(FAULTY_KEY, create_claim(JOB, &trace))));
+            }
         }
         let mut sybils = self.sybils.iter().copied();
         if let Some(sybil) = sybils.find(|&sybil| chain.find_claim_index(sybil).is_none()) {
-            let traces = self.histories.iter().map(|history| chain.create_trace(history));
-            actions.extend(traces.map(|trace| Submit(sybil, create_claim(JOB, &trace))));
+            actions.extend(traces().map(|trace| Submit(sybil, create_claim(JOB, &trace))));
         }
-        for ((account, ..), task) in chain.list_rows::<GameTasks>(&()) {
-            actions.extend(
-                self.create_refutation(account, &task).map(|action| Submit(account, action)),
-            );
+        for ((key, ..), task) in
+            chain.list_rows::<GameTasks>(&()).into_iter().filter(|row| row.0.1 == JOB)
+        {
+            actions.extend(self.create_refutation(key, &task).map(|action| Submit(key, action)));
         }
         for target in chain.list_replay_targets() {
             // The first history that contains a state holds its true successor.
@@ -67,7 +81,7 @@ impl LedgerModel {
     fn create_refutation(&self, signer: AccountId, task: &Task) -> Option<Action> {
         let Task::Play(pairing) = task else { return None };
         let mut assertion = self.histories[0].create_assertion(0);
-        if signer != self.honest_account {
+        if signer != self.honest_key {
             assertion.end_hash = Hash([0; 32]);
         }
         let witness = self.histories[0].get_witness(0)?;
@@ -76,10 +90,15 @@ impl LedgerModel {
 
     pub fn apply_action(&self, mut state: ModelState, action: ModelAction) -> Option<ModelState> {
         match action {
-            ModelAction::Submit(account, action) => {
+            ModelAction::Submit(key, action) => {
+                let account = if key == self.honest_key || key == FAULTY_KEY {
+                    self.honest_account
+                } else {
+                    key
+                };
                 let old_deadline = self.find_extensible_deadline(&state.chain);
-                state.chain.submit_action(account, action).ok()?;
-                if account == self.honest_account
+                state.chain.submit_worker_action(account, key, action).ok()?;
+                if key == self.honest_key
                     || self.find_extensible_deadline(&state.chain) != old_deadline
                 {
                     state = ModelState::new(state.chain);
@@ -99,6 +118,12 @@ impl LedgerModel {
                 let drained = create_bits(state.pending_lane.as_slice());
                 self.end_block(&mut state, &[1], drained);
             }
+            ModelAction::EndBackloggedBlock => {
+                let key = BarredKeys::encode_key(&(WATCHER, FAULTY_KEY));
+                let value = state.chain.state.remove(&key)?;
+                state = self.apply_action(state, ModelAction::EndHonestBlock)?;
+                state.chain.state.insert(key, value);
+            }
         }
         Some(state)
     }
@@ -116,10 +141,15 @@ impl LedgerModel {
         if deadline != old_deadline {
             (state.is_claim_due, state.pending_lane) = (false, None);
         }
+        // The honest key is leased the job only while the verifier has no claim.
+        if find_key_claim(chain, FAULTY_KEY).is_some_and(|claim| claim.eliminated_by.is_none()) {
+            (state.is_claim_due, state.is_claim_sent, state.pending_lane) = (false, false, None);
+            return;
+        }
         state.is_claim_sent = state.is_claim_due;
         state.is_claim_due |= match self.role {
             HonestRole::LeaseHolder => false,
-            HonestRole::Verifier => true,
+            HonestRole::Verifier | HonestRole::VerifierWithFaultyKey => true,
             HonestRole::SlowWatcher => deadline.is_some_and(|height| height <= chain.height),
             HonestRole::Watcher => chain.list_rows::<Claims>(&()).iter().any(|(_, claim)| {
                 claim.eliminated_by.is_none() && claim.trace_digest != self.true_digest
@@ -128,7 +158,7 @@ impl LedgerModel {
         if state.is_claim_sent {
             let claim = chain.create_transaction(
                 self.honest_account,
-                self.honest_account,
+                self.honest_key,
                 self.create_honest_claim(chain),
             );
             state.pending_lane =

@@ -96,7 +96,9 @@ impl TestChain {
     ) {
         for &verifier in verifiers {
             let action = Action::AuthorizeSubmitter { submitter: owner, is_authorized: true };
-            self.apply_action(verifier, action);
+            if self.find_row::<SubmitterAuthorizations>(&(verifier, owner)).is_none() {
+                self.apply_action(verifier, action);
+            }
         }
         let batch = self.get_row::<ChainStates>(&()).batch_count;
         let spec = create_batch_spec(&format!("batch-{batch}"), jobs, verifiers);
@@ -116,6 +118,34 @@ impl TestChain {
     pub fn add_worker(&mut self, account: AccountId, worker: WorkerId, registration: Action) {
         self.apply_action(account, Action::AuthorizeWorker { worker, is_authorized: true });
         self.submit_worker_action(account, worker, registration).unwrap();
+    }
+
+    /// Registers `worker` as a watcher of `account`, which posts its bond.
+    pub fn add_watcher(&mut self, account: AccountId, worker: WorkerId) {
+        self.add_worker(account, worker, create_registration(Role::Watcher, 1, 1));
+    }
+
+    /// Transfers the whole balance of `account` to [`SUBMITTER`].
+    pub fn empty_account(&mut self, account: AccountId) {
+        let amount = self.get_account(account).balance - self.genesis.parameters.min_fee_per_kib;
+        let name = format!("empty-{}", self.next_salt);
+        self.apply_action(account, Action::NamedTransfer { name, recipient: SUBMITTER, amount });
+        assert_eq!(self.get_account(account).balance, Amount::ZERO);
+    }
+
+    /// Lets any account claim the job `id`, as failed leases would (C5).
+    pub fn open_claims(&mut self, id: JobId) {
+        let mut ledger = Ledger::new(&self.genesis, &self.state, self.height).unwrap();
+        let mut job = ledger.load_job(id).unwrap();
+        ledger.open_claims(&mut job);
+        ledger.save_job(job).unwrap();
+        let changes = ledger.into_changes();
+        commit_changes(&mut self.state, changes);
+    }
+
+    pub fn is_barred(&self, account: AccountId, worker: WorkerId) -> bool {
+        self.find_row::<VerifierBonds>(&(account, worker))
+            .is_some_and(|bond| bond.conviction.is_some())
     }
 
     pub fn create_transaction(

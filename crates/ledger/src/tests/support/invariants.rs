@@ -18,19 +18,20 @@ impl TestChain {
         let states = self.list_job_states();
         if states.iter().all(|(id, state)| unsettled.contains(id) || state.review.is_none()) {
             self.assert_bonds(&unsettled);
-            self.assert_liens(&unsettled);
-            self.assert_confirmation_bonds(&unsettled);
+            self.assert_verifier_bonds(&unsettled);
             self.assert_no_orphan_rows(&unsettled);
             for (id, _) in states {
-                self.assert_run_claims(id);
                 let claims = self.list_rows::<Claims>(&id);
                 // A job that is leased again after its pruning has a state but no claims (R8).
                 if claims.is_empty() && !unsettled.contains(&id) {
                     continue;
                 }
-                let count =
-                    claims.iter().filter(|(_, claim)| claim.eliminated_by.is_some()).count();
-                assert_eq!(self.get_row::<Jobs>(&id).eliminated_claim_count as usize, count);
+                let evidence = claims.iter().filter_map(|(_, claim)| claim.eliminated_by);
+                let (void, eliminated): (Vec<_>, Vec<_>) =
+                    evidence.partition(|evidence| *evidence == Evidence::KeyBarred);
+                let job = self.get_row::<Jobs>(&id);
+                assert_eq!(job.eliminated_claim_count as usize, eliminated.len());
+                assert_eq!(job.void_claim_count as usize, void.len());
             }
         }
     }
@@ -76,22 +77,6 @@ impl TestChain {
         }
     }
 
-    /// The claims whose rows the ledger does not read are what the job's state says.
-    fn assert_run_claims(&self, id: JobId) {
-        let ledger = crate::ledger::Ledger::new(&self.genesis, &self.state, self.height).unwrap();
-        let job = ledger.load_job(id).unwrap();
-        for ((_, index), claim) in self.list_rows::<Claims>(&id) {
-            if let Some(account) = job.find_run_account(index) {
-                // `assert_liens` checks the bond of a confirmation that has posted none.
-                let has_lien = job.state.is_verifier(account) && claim.bond == Amount::ZERO;
-                assert!(claim.bond == job.state.terms.bond || has_lien);
-                assert_eq!(claim.account, account);
-                assert_eq!(Some(claim.trace_digest), job.state.get_leading_digest());
-                assert_eq!((claim.game, claim.eliminated_by), (None, None));
-            }
-        }
-    }
-
     fn assert_escrow(&self, unsettled: &BTreeSet<JobId>) {
         for (number, batch) in self.list_rows::<Batches>(&()) {
             let mut expected = self.find_row::<UnallocatedLimits>(&number).unwrap_or_default();
@@ -111,84 +96,56 @@ impl TestChain {
             }
         }
         for (id, account) in self.list_rows::<Accounts>(&()) {
-            let reclaimed = self.find_row::<ConfirmationBonds>(&id).unwrap_or_default().reclaimed;
-            assert_eq!(account.bonded + reclaimed, expected.remove(&id).unwrap_or_default());
+            let key_bonds =
+                self.list_rows::<VerifierBonds>(&id).into_iter().map(|(_, bond)| bond.amount);
+            assert_eq!(account.bonded, expected.remove(&id).unwrap_or_default() + key_bonds.sum());
             let penalties = self.list_rows::<Penalties>(&id).into_iter();
             let losses = penalties.map(|(_, penalty)| penalty.slashed_bond + penalty.expired_lease);
             assert_eq!(account.slashed + account.penalties, losses.sum());
         }
     }
 
-    /// S8: the whole bond of every standing claim is posted or under a lien, and no debtor has a balance.
-    fn assert_liens(&self, unsettled: &BTreeSet<JobId>) {
-        let mut expected = BTreeMap::<AccountId, u128>::new();
+    /// Each open claim has the job's bond, or is a verifier's and is backed by its key's (W1, W4).
+    fn assert_verifier_bonds(&self, unsettled: &BTreeSet<JobId>) {
+        let mut expected = BTreeSet::new();
         for &id in unsettled {
-            for ((_, index), claim) in self.list_rows::<Claims>(&id) {
-                let state = self.get_job_state(id);
-                if claim.eliminated_by.is_none() && claim.bond != state.terms.bond {
-                    assert!(state.is_verifier(claim.account) && index > 0);
-                    // Only a later dispute of its job leaves a partial bond. `list_locked_bonds`
-                    // has the amount.
-                    let job = self.get_row::<Jobs>(&id);
+            let (state, mut verifier_claims) = (self.get_job_state(id), BTreeMap::new());
+            let claims = self.list_rows::<Claims>(&id).into_iter();
+            for ((_, index), claim) in claims.filter(|(_, claim)| claim.eliminated_by.is_none()) {
+                if state.is_verifier(claim.account) {
+                    assert_eq!(verifier_claims.insert(claim.account, index), None);
+                }
+                if claim.bond != state.terms.bond {
+                    assert!(claim.bond == Amount::ZERO && state.is_verifier(claim.account));
+                    let key = (claim.account, claim.worker);
+                    let bond = self
+                        .find_row::<VerifierBonds>(&key)
+                        .expect("W4: an open claim has no bond");
                     assert!(
-                        claim.bond == Amount::ZERO
-                            || (job.first_challenge_height >= Some(claim.height)
-                                || job.eliminated_claim_count > 0)
-                                && claim.game.is_none()
+                        bond.amount > Amount::ZERO || self.find_row::<BarredKeys>(&key).is_some()
                     );
-                    *expected.entry(claim.account).or_default() +=
-                        u128::from((state.terms.bond - claim.bond).0);
+                    expected.insert((key, id));
                 }
             }
-        }
-        for (id, sums) in self.list_rows::<ConfirmationBonds>(&()) {
-            if sums.reclaimed > Amount::ZERO {
-                *expected.entry(id).or_default() += u128::from(sums.reclaimed.0);
+            for verifier in state.verifiers {
+                assert_eq!(verifier.claim, verifier_claims.get(&verifier.account).copied());
             }
         }
-        assert_eq!(self.list_rows::<Liens>(&()), Vec::from_iter(expected));
-        for (id, debt) in self.list_rows::<Debts>(&()) {
-            let account = self.get_account(id);
-            assert!(account.balance == Amount::ZERO && debt <= account.slashed + account.penalties);
+        let pages = self.list_rows::<VerifierClaims>(&()).into_iter();
+        let actual = pages.flat_map(|(((account, worker, batch), page_index), bitmap)| {
+            bitmap
+                .list_indexes(page_index)
+                .map(move |index| ((account, worker), JobId { batch, index }))
+        });
+        assert_eq!(BTreeSet::from_iter(actual), expected);
+        for (key, bond) in self.list_rows::<VerifierBonds>(&()) {
+            let is_in_use = self.find_row::<Workers>(&key.1).is_some()
+                || expected.iter().any(|row| row.0 == key);
+            assert!(
+                is_in_use || bond.amount == Amount::ZERO,
+                "W4: an unused bond has not returned"
+            );
         }
-    }
-
-    /// S8: only the bonds of verifiers' confirmations of undisputed jobs are reclaimable.
-    fn assert_confirmation_bonds(&self, unsettled: &BTreeSet<JobId>) {
-        let mut expected = BTreeMap::<AccountId, Amount>::new();
-        for ((id, index), claim) in self.list_rows::<Claims>(&()) {
-            if index > 0
-                && claim.bond > Amount::ZERO
-                && unsettled.contains(&id)
-                && self.has_reclaimable_bonds(id)
-                && self.get_row::<Batches>(&id.batch).spec.verifiers.contains(&claim.account)
-            {
-                assert_eq!((claim.game, claim.eliminated_by), (None, None));
-                assert_eq!(Some(claim.trace_digest), self.get_job_state(id).get_leading_digest());
-                *expected.entry(claim.account).or_default() += claim.bond;
-            }
-        }
-        let rows = self.list_rows::<ConfirmationBonds>(&()).into_iter();
-        assert_eq!(
-            BTreeMap::from_iter(rows.map(|(id, sums)| (id, sums.posted + sums.reclaimed))),
-            expected
-        );
-    }
-
-    /// S8: after a challenge, that needs a single standing trace and a loser's replay share.
-    fn has_reclaimable_bonds(&self, id: JobId) -> bool {
-        let state = self.get_job_state(id);
-        if self.get_row::<Jobs>(&id).first_challenge_height.is_none() {
-            return true;
-        }
-        let is_resolved = state.admission.is_dispute_resolved;
-        let may_be_resolved = state.rival_count == 0
-            && state.review.is_none()
-            && self.list_rows::<Replays>(&id).is_empty()
-            && !state.is_job_replay_requested
-            && state.signer_reward >= state.terms.replay_share;
-        assert_eq!(is_resolved, may_be_resolved);
-        is_resolved
     }
 
     fn assert_no_orphan_rows(&self, unsettled: &BTreeSet<JobId>) {

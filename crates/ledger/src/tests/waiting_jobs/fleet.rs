@@ -50,6 +50,11 @@ impl Fleet {
         self.fund_fees(account);
         self.chain
             .apply_action(account, Action::AuthorizeWorker { worker: id, is_authorized: true });
+        if role == Role::Watcher {
+            // The key's bond comes on top of the account's chosen funds.
+            let amount = self.chain.genesis.compute_protocol_parameters().verifier_bond;
+            self.chain.apply_action(SUBMITTER, Action::Transfer { recipient: account, amount });
+        }
         _ = self.chain.submit_worker_action(account, id, action.clone());
         self.workers.insert(id, (account, action));
         id

@@ -56,6 +56,7 @@ impl RecordingClient {
             }),
             Action::ApproveIssuance(Issuance { name: name.clone(), recipient, amount: Amount(1) }),
             Action::ApproveRules(Box::new(RuleChange {
+                protocol_parameters: self.client.get_genesis().compute_protocol_parameters(),
                 index: 0,
                 parameters: genesis.parameters,
                 program_caps: Default::default(),

@@ -18,6 +18,7 @@ impl RecordingClient {
             sleep(CHANGE_INTERVAL).await;
             let (index, old_parameters) = self.wait_for_rules().await;
             let change = RuleChange {
+                protocol_parameters: self.client.get_genesis().compute_protocol_parameters(),
                 index,
                 parameters: derive_parameters(load.genesis.parameters, index.into()),
                 program_caps: Default::default(),

@@ -1,0 +1,62 @@
+//! The deadlines that close a job's window (C6), and the one that bounds its dispute (D6).
+
+use crate::job::{JobEntry, JobState};
+use crate::stage::{Stage, StageEvent};
+use crate::timers::{TimerEvent, TimerQueue};
+use gerdt_types::{Height, Job};
+
+impl JobEntry {
+    /// Keeps the window open until at least `height`.
+    pub fn extend_window(&mut self, height: Height) {
+        self.record.window_deadline_height = self.record.window_deadline_height.max(Some(height));
+    }
+
+    /// Closes a window whose deadline has expired, if no verifier's claim is missing.
+    pub fn close_verified_window(&mut self) {
+        if self.state.stage == Stage::Verifying && self.state.have_verifiers_claimed() {
+            self.state.apply_event(StageEvent::VerificationEnded);
+        }
+    }
+}
+
+/// Returns the deadlines of the window and of the dispute of an unsettled job.
+pub fn list_window_timers(
+    record: &Job,
+    state: &JobState,
+) -> impl Iterator<Item = (TimerQueue, Height, TimerEvent)> {
+    let (window_height, verification_height) = (
+        record.window_deadline_height.unwrap_or(0),
+        record.verification_deadline_height.unwrap_or(0),
+    );
+    // A challenged job also waits for the dispute lane, until past its first challenge (T4).
+    let (window_queue, verification_queue, min_height) = match record.first_challenge_height {
+        None => (TimerQueue::Window, TimerQueue::Lease, window_height),
+        Some(height) => {
+            (TimerQueue::ChallengedWindow, TimerQueue::ChallengedLease, height.max(window_height))
+        }
+    };
+    let close_timer = match state.stage {
+        Stage::Open => Some((window_queue, min_height, TimerEvent::Window)),
+        // It is never before the window's deadline and waits for the claim lane, so a verifier can
+        // use that lane for as long as the window is open.
+        Stage::Verifying => Some((
+            verification_queue,
+            verification_height.max(min_height),
+            TimerEvent::Verification,
+        )),
+        _ => None,
+    };
+    let needs_replay_timer = matches!(state.stage, Stage::Open | Stage::Verifying | Stage::Closed)
+        && record.first_challenge_height.is_some()
+        && !state.is_job_replay_requested;
+    let replay_timer = needs_replay_timer.then(|| {
+        let checked_height = match state.have_verifiers_claimed() {
+            true => record.checked_height.unwrap_or(0).min(verification_height),
+            false => verification_height,
+        };
+        let dispute_blocks = state.terms.game_blocks + state.terms.replay_blocks;
+        let height = window_height.max(checked_height) + dispute_blocks;
+        (TimerQueue::Escalation, height, TimerEvent::JobReplay)
+    });
+    close_timer.into_iter().chain(replay_timer)
+}
