@@ -3,6 +3,7 @@
 import json
 import math
 import os
+import warnings
 from collections.abc import Sequence
 from datetime import date
 from decimal import Decimal
@@ -276,11 +277,15 @@ class Client:
 
     def release_all_duplicates(self, batch_id: str) -> DecisionSummary:
         """Let the next run pay again every job in the state `duplicate`."""
-        return self._decide_payments(batch_id, {"state": "duplicate"}, "release_unverified_duplicate")
+        return self._decide_payments(
+            batch_id, {"state": "duplicate"}, "release_unverified_duplicate"
+        )
 
     def release_all_ambiguous(self, batch_id: str) -> DecisionSummary:
         """Let the next run pay in full every job in the state `ambiguous`."""
-        return self._decide_payments(batch_id, {"state": "ambiguous"}, "release_unverified_duplicate")
+        return self._decide_payments(
+            batch_id, {"state": "ambiguous"}, "release_unverified_duplicate"
+        )
 
     def hold_all_ambiguous(self, batch_id: str) -> DecisionSummary:
         """Keep every job in the state `ambiguous` out of future runs."""

@@ -23,7 +23,12 @@ class NativeClient:
     def export_payments(self, request_json: str) -> str: ...
     def decide_payments(self, batch_id: str, selection_json: str, decision_json: str) -> str: ...
     def declare_event(
-        self, batch_id: str, event: str | None, retry_of: str | None, corrects: str | None, distinct_from: Sequence[str]
+        self,
+        batch_id: str,
+        event: str | None,
+        retry_of: str | None,
+        corrects: str | None,
+        distinct_from: Sequence[str],
     ) -> int: ...
     def export_evidence(self, batch_id: str) -> bytes: ...
 
