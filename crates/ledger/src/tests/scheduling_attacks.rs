@@ -345,7 +345,7 @@ fn sybil_owners_delay_a_listed_owner_by_at_most_one_rotation() {
     add_sybil_owners(&mut chain, program, owner_count);
     let amount = Amount::from_units(100_000);
     chain.apply_action(SUBMITTER, Action::Transfer { recipient: owner, amount });
-    for (account, machine_version) in [(OUTSIDER, 1), (EXECUTOR, 2)] {
+    for (account, machine_version) in [(OUTSIDER, 1), (EXECUTOR, gerdt_vm::MACHINE_VERSION)] {
         let owners = [owner].into();
         let action = Action::RegisterWorker(Registration {
             owners,
