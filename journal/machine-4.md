@@ -53,6 +53,28 @@ with 4 instructions each. The engine has only page protection: a signal per load
 file that ends on a page boundary would give `mmap` an unaligned address. The sample now refuses such a load at the exact byte, and a production chain needs the digest.
 Binaries of the old SDK keep their own checks.
 
+A design that would close the gap: keep the last page inaccessible to translated code, mirror it at another address, and let each load that the profile has seen
+in the data file select the mirror for addresses below the exact end. Any other load from that page faults, and must then cause a new translation instead of
+leaving the rest of the run to the interpreter. It needs the checker to know the mirror, and is not built.
+
+The first runtime loaded the data file's length in every `read`. The sample takes that load for a use of the file, so it refused a model without one whose sampled jobs paid nothing.
+
+## Real models and speed
+
+SWMM and LISFLOOD-FP were built with the SDK, with a wrapper of `fopen` in place of a directory. Of the 35 inputs of SWMM's regression suite, 27 ran to their end with no
+declaration but the one assumed for a text, and 8 failed on a further file that they name. LISFLOOD-FP ran a synthetic slope with five solver settings: three ended, and two were stopped after 10^9 steps.
+None broke a rule of arithmetic. Outputs were not compared with native builds. SFINCS and Rust were not tried.
+
+CPU seconds of one process on a busy machine, alternating, without the first run. No translation was rejected.
+
+| Program | Machine 3 | Machine 4 |
+|---|---|---|
+| SWMM, 5 x 10^9 steps | 1.41, 0.97, 1.35 | 1.39, 1.44, 1.11 |
+| LISFLOOD-FP, 5 x 10^9 steps | 1.07, 0.61, 1.12 | 0.87, 1.08, 1.02 |
+| 2 x 10^8 dependent remainders | 0.97, 0.92, 0.91 | 0.91, 0.90, 0.90 |
+
+The noise in the first two rows exceeds any difference.
+
 ## Checks that were dropped
 
 | Check | Reason |

@@ -271,10 +271,11 @@ static bool is_buffer_size(size_t byte_count) {
  * buffer is too short for the program reads again, and then gets nothing. */
 void validate_read(unsigned descriptor, size_t byte_count, const size_t *offset) {
     struct open_file *open_file = get_open_file(descriptor);
-    if (!open_file || (long)byte_count <= 0 || (offset && (long)*offset < 0))
+    /* The sample takes a load of the data file's length for a use of that file, so the file is tested first. */
+    if (!open_file || !has_unexpected_end(open_file->file) || (long)byte_count <= 0 || (offset && (long)*offset < 0))
         return;
     size_t start = offset ? *offset : open_file->offset, length = GERDT_INPUT->data_length;
-    if (start + (is_buffer_size(byte_count) ? 1 : byte_count) > length && has_unexpected_end(open_file->file))
+    if (start + (is_buffer_size(byte_count) ? 1 : byte_count) > length)
         fail_job(END_OF_FILE, length);
 }
 

@@ -1,7 +1,7 @@
 //! False executions, for the lying workers of a test network.
 
 use gerdt_types::{Hash, Trace, hash_value};
-use gerdt_vm::{Status, TerminalState, VERSION_3_HASH_TAG};
+use gerdt_vm::{Status, TerminalState};
 
 /// A lie about a run: every state from one step on has a fabricated hash, and the payout is wrong.
 ///
@@ -38,10 +38,7 @@ impl Alteration {
 
     fn alter_terminal_state(&self, honest: &TerminalState) -> TerminalState {
         const EXCESS_MINOR_UNITS: u64 = 100_000_000;
-        let mut machine_hash = self.derive_hash(honest.step_count);
-        if honest.has_version_3_tag() {
-            machine_hash.0[28..].copy_from_slice(&VERSION_3_HASH_TAG);
-        }
+        let machine_hash = self.derive_hash(honest.step_count);
         TerminalState {
             status: Status::Halted,
             // A raised payout could be capped to the honest one (C2), so a due payout is denied.

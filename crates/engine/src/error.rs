@@ -27,7 +27,7 @@ pub enum EngineError {
         "the translator needs Linux on an x86-64 processor with BMI2 and FMA; use the interpreter"
     )]
     UnsupportedHost,
-    #[error("{}: {}", describe_mapping_error(.0), .0)]
+    #[error("{} ({})", describe_mapping_error(.0), .0.kind())]
     Mapping(#[from] std::io::Error),
 }
 

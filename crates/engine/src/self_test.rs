@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// The digest of the correct traces.
-const EXPECTED_DIGEST: &str = "6abb370fb0617d9481e658913980f0a337293eef83bc4e3d9cd8c86400c38ecb";
+const EXPECTED_DIGEST: &str = "d1adb9223c55e164973f9b938eff11e94c3b38523ae944e0351b3317a59a3a05";
 
 /// Runs known jobs on `engine` and compares their traces with the recorded ones.
 ///

@@ -66,16 +66,6 @@ pub enum ElfError {
     RetiredMachine,
 }
 
-impl ElfError {
-    /// Returns the message for a chain that admits only machine version 1.
-    pub fn format_for_version_1(&self) -> String {
-        match (self, self.to_string().strip_suffix(COMPILER_FLAGS)) {
-            (Self::Malformed(_), _) | (_, None) => self.to_string(),
-            (_, Some(start)) => format!("{start}-march=rv64im -mabi=lp64 -static"),
-        }
-    }
-}
-
 impl From<elf::ParseError> for ElfError {
     fn from(error: elf::ParseError) -> Self {
         Self::Malformed(error.to_string())

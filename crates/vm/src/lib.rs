@@ -68,10 +68,7 @@ pub use program::{Program, ProgramCommitment};
 pub use proof::LeafProof;
 pub use rules::raises_invalid_flag;
 pub use runtime::{AbsentBytes, Violation, read_standard_error};
-pub use state::{
-    Cpu, Extension, FileEnds, Outcome, OutcomeError, Status, TerminalState, Trap,
-    VERSION_3_HASH_TAG,
-};
+pub use state::{Cpu, Extension, FileEnds, Outcome, OutcomeError, Status, TerminalState, Trap};
 pub use step::{EXIT_SYSCALL, Memory, execute_step, split_access};
 pub use transfer::{
     ImportedState, StateError, compute_max_state_bytes, export_state, import_state, write_state,

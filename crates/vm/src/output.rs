@@ -6,7 +6,8 @@ use crate::merkle::{
     LeafTree, MemoryTree, NodeCache, ROOT_LEVEL, get_level, get_zero_hash, pad_to_pages,
 };
 use crate::proof::{LeafProof, PartialMemory};
-use crate::{Cpu, Hash, MachineVersion, Memory, Status, TerminalState, VERSION_3_HASH_TAG};
+use crate::state::VERSION_3_HASH_TAG;
+use crate::{Cpu, Hash, MachineVersion, Memory, Status, TerminalState};
 
 const RESULT_KEY: DomainKey = create_domain_key("gerdt machine 1 result");
 

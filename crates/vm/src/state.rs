@@ -23,7 +23,7 @@ const VERSION_2_MARKER: u8 = 0x82;
 const VERSION_3_MARKER: u8 = 0x83;
 const VERSION_4_MARKER: u8 = 0x84;
 /// Ends the `machine_hash` of a terminal state of version 3.
-pub const VERSION_3_HASH_TAG: [u8; 4] = *b"GDT3";
+pub(crate) const VERSION_3_HASH_TAG: [u8; 4] = *b"GDT3";
 
 /// Why a guest failed. The pc stays at the instruction that trapped.
 #[derive(
@@ -91,16 +91,6 @@ pub enum Status {
     Trapped(Trap),
     /// The guest executed `step_limit` instructions without exiting.
     StepLimit,
-}
-
-impl Status {
-    /// Returns the first machine version that has this status.
-    pub fn get_min_version(self) -> MachineVersion {
-        match self {
-            Self::Trapped(Trap::StackOverflow | Trap::Runtime(_)) => MachineVersion::V2,
-            _ => MachineVersion::V1,
-        }
-    }
 }
 
 impl fmt::Display for Status {
@@ -377,11 +367,6 @@ impl TerminalState {
     /// Computes the state hash, which is a trace's last checkpoint.
     pub fn compute_hash(&self) -> Hash {
         hash_value(&TERMINAL_KEY, self)
-    }
-
-    /// Whether version 3 computed this state. An earlier release runs the same program on version 2.
-    pub fn has_version_3_tag(&self) -> bool {
-        self.machine_hash.0.ends_with(&VERSION_3_HASH_TAG)
     }
 
     /// Validates the fields and returns those that the ledger settles.

@@ -86,14 +86,6 @@ impl Witness {
             .filter(|_| !proofs.is_empty())
             .map(|(bits, _)| bits)
     }
-
-    /// Returns the first machine version that has this witness's encoding.
-    pub fn get_min_version(&self) -> MachineVersion {
-        match self {
-            Self::Running { cpu, .. } => cpu.get_version().max(cpu.status.get_min_version()),
-            Self::Terminal(state) => state.status.get_min_version(),
-        }
-    }
 }
 
 /// Returns the proof of the leaf at `index`, or a placeholder if `proofs` has none.

@@ -83,6 +83,11 @@ fn load_data_address(register: u8) -> u32 {
 fn a_program_with_a_fallback_or_without_data_needs_no_file() {
     validate_jobs(FLOOD_ELF, &["0.1 250000 100", "3.2 250000 10000"], None, false).unwrap();
     validate_jobs(&build_program(&[]), &[""], None, false).unwrap();
+    // It reads its input, and pays nothing.
+    let arguments = [(A7, 63), (A0, 0), (A1, get_data_address(1) + 16), (A2, 8)];
+    let read_input = arguments.map(|(register, value)| load_immediate(register, value)).concat();
+    let elf = build_program(&[&read_input, &[ecall(), addi(A1, ZERO, 0)]]);
+    validate_jobs(&elf, &["x"], None, false).unwrap();
 }
 
 #[test]

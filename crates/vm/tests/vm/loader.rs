@@ -137,10 +137,7 @@ fn an_extension_selects_the_latest_version_and_keeps_its_refusal_in_version_1() 
         let commitment = Program::compute_commitment(elf, MachineVersion::V2).unwrap();
         assert_eq!(commitment.get_machine_version(), MachineVersion::V2);
         let error = Program::compute_commitment(elf, MachineVersion::V1).unwrap_err();
-        let expected = format!(
-            "program uses the unsupported RISC-V extension {name:?}; compile it and its libraries with -march=rv64im -mabi=lp64 -static"
-        );
-        assert_eq!(error.format_for_version_1(), expected);
+        assert_eq!(error, ElfError::UnsupportedExtension(name.to_string()));
     }
 }
 
