@@ -15,7 +15,7 @@ async fn a_model_in_each_language_settles_beside_a_liar() {
     let mut network = create_network(Parameters::for_devnet(), &liars).await;
     network.devnet.start_network().await.unwrap();
     let jobs = "job_id,beneficiary,limit,step_limit,input\nwet,a,250000,1000000,3.2 250000 5000\n\
-        dry,b,80000,1000000,1 80000 5000\nnan,c,80000,1000000,nan 80000 5000\n";
+        dry,b,80000,1000000,1 80000 5000\nunreadable,c,80000,1000000,high 80000 5000\n";
     fs::write(network.get_file_path("jobs.csv"), jobs).unwrap();
     fs::copy(format!("{GUESTS_DIRECTORY}/examples/sites.txt"), network.get_file_path("sites.txt"))
         .unwrap();
@@ -31,7 +31,7 @@ async fn a_model_in_each_language_settles_beside_a_liar() {
         let submission = format!("batch submit jobs.csv --batch-id {language} --program gauge.elf");
         let error = network.run_failing_command(&submission).await;
         assert!(error.contains("--data"), "{error}");
-        network.run_command(&format!("{submission} --data sites.txt --allow-failures")).await;
+        network.run_command(&format!("{submission} --data sites.txt")).await;
     }
     let mut eliminated_count = 0;
     for (language, _) in languages {
