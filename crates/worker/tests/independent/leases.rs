@@ -18,6 +18,16 @@ async fn run_executor(runtime: Arc<WorkerRuntime>) {
     run_daemon(runtime, signer, Some(capacity), HonestHooks, drain_request).await.unwrap();
 }
 
+/// Submits a job that takes hours in the interpreter, as the batch `batch` with the declared `rate`.
+fn submit_endless_job(fixture: &Fixture, (owner, batch): (u8, BatchNumber), rate: u64) {
+    let (program, upload) = create_upload(build_elf(&[jal(ZERO, 0)], &[]));
+    let spec = JobSpec { program, step_limit: 1 << 42, ..fixture.create_spec(0, "a") };
+    let mut actions = create_batch_actions(batch, &[spec]);
+    let Action::CreateBatch(spec) = actions[0].clone() else { unreachable!() };
+    actions[0] = Action::CreateRatedBatch { spec, rates: [(program, rate)].into() };
+    fixture.apply_actions(owner, [upload].into_iter().chain(actions));
+}
+
 /// Starts an executor whose only core computes an endless dispute move. Also returns the number of
 /// executions that the move has completed.
 async fn start_executor(
@@ -58,15 +68,7 @@ async fn a_lease_loads_its_program_during_a_later_round_of_a_game() {
 async fn a_late_lease_has_the_whole_core_until_it_ends() {
     let fixture = Fixture::start().await;
     let (_executor, run_count) = start_executor(&fixture, Priority::Urgent([0; 3])).await;
-    let elf = build_elf(&[jal(ZERO, 0)], &[]);
-    let program = hash_program(&elf);
-    let upload = Action::UploadProgram { program, chunk_index: 0, chunk_count: 1, bytes: elf };
-    // The job takes hours in the interpreter, but its declared rate makes it late at once.
-    let spec = JobSpec { program, step_limit: 1 << 42, ..fixture.create_spec(0, "a") };
-    let mut actions = create_batch_actions(0, &[spec]);
-    let Action::CreateBatch(spec) = actions[0].clone() else { unreachable!() };
-    actions[0] = Action::CreateRatedBatch { spec, rates: [(program, 1 << 46)].into() };
-    fixture.apply_actions(OWNER, [upload].into_iter().chain(actions));
+    submit_endless_job(&fixture, (OWNER, 0), 1 << 46);
     let (chain, worker) = (&fixture.network.chain, create_signer(EXECUTOR).get_account());
     let get_worker = || chain.lock().get_state().get_row::<tables::Workers>(&worker).unwrap();
     while !get_worker().unwrap().is_suspended {
@@ -105,4 +107,18 @@ async fn a_restarted_executor_claims_its_lease_although_it_cannot_pay_to_registe
     let _executor = AbortOnDropHandle::new(tokio::spawn(run_executor(create_runtime(&fixture))));
     fixture.include_next(|action| matches!(action, Action::Claim { .. })).await;
     assert_eq!(fixture.get_job(JOB).claim_count, 1);
+}
+
+/// The job is declared as 18 minutes, and the drain may take 10.
+#[tokio::test]
+async fn a_drain_with_a_timeout_returns_a_longer_lease_and_ends() {
+    let fixture = Fixture::start().await;
+    submit_endless_job(&fixture, (OWNER, 0), 1 << 30);
+    assert_eq!(fixture.get_job(JOB).status, JobStatus::Leased);
+    let capacity = Capacity { role: Role::Executor, slot_count: 1, core_count: 1, owners: [].into() };
+    let (signer, drain_request) = (create_signer(EXECUTOR), async { Some(Duration::from_secs(600)) });
+    let daemon = run_daemon(create_runtime(&fixture), signer, Some(capacity), HonestHooks, drain_request);
+    fixture.network.chain.lock().is_stopped = false;
+    run_with_timeout(daemon).await.unwrap();
+    assert_eq!(fixture.get_job(JOB).status, JobStatus::Queued);
 }
