@@ -8,7 +8,7 @@ use futures::future::{AbortHandle, BoxFuture, OptionFuture, abortable};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use gerdt_client::{ClientError, RangeWatch, Signer, Verified, decode_rows};
 use gerdt_types::tables::{GameTasks, Table, Tasks, Workers};
-use gerdt_types::{Action, Height, JobId, JobSpec, KeyRange, Row, Task, TaskKey};
+use gerdt_types::{Action, Height, JobId, JobSpec, KeyRange, Refusal, Row, Task, TaskKey};
 
 use crate::cpu_time::Corrections;
 use crate::plan::{Effect, WorkerPlan, plan_actions};
@@ -16,6 +16,9 @@ use crate::requests::{RETRY_DELAY, fetch_specs, register_worker, send_actions, s
 use crate::results::store_result;
 use crate::view::{IDLE_TICK_INTERVAL, Progress, TICK_INTERVAL, TaskId, View};
 use crate::{Capacity, TaskContext, TaskOutput, WorkerError, WorkerHooks, WorkerRuntime};
+
+/// The time in which a barred key returns its leases.
+const BARRED_DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The completion of one of the daemon's futures.
 enum Event {
@@ -37,6 +40,8 @@ struct Daemon<'a, H> {
     view: View,
     futures: FuturesUnordered<BoxFuture<'a, Option<Event>>>,
     running_tasks: BTreeMap<TaskId, AbortHandle>,
+    /// What the daemon returns after its drain.
+    exit_error: Option<WorkerError>,
 }
 
 /// Answers the tasks of `signer`'s key until `drain_request` has completed and none is left, or the
@@ -63,6 +68,7 @@ pub async fn run_daemon(
         view: View::new(capacity, &runtime.client.get_genesis().parameters),
         futures: FuturesUnordered::new(),
         running_tasks: BTreeMap::new(),
+        exit_error: None,
     };
     daemon.start_poll(runtime.client.watch_ranges(daemon.ranges.clone()));
     daemon.push_future(drain_request.map(Event::DrainRequested));
@@ -77,7 +83,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
             self.view.correction_ms = self.runtime.cpu_meter.get_total_ms();
             match plan_actions(&self.view) {
                 WorkerPlan::Act(effects) => self.apply_effects(effects),
-                WorkerPlan::Finished => return Ok(()),
+                WorkerPlan::Finished => return self.exit_error.take().map_or(Ok(()), Err),
                 WorkerPlan::Wait(reason) => {
                     if last_reason.replace(reason) != Some(reason) {
                         tracing::debug!(?reason, task_count = self.view.tasks.len(), "waiting");
@@ -125,9 +131,14 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
             }
             Event::Registered(result, corrections) => {
                 (self.view.is_registering, self.view.is_version_checked) = (false, true);
-                match result? {
-                    Some(height) => self.view.registration_height = Some(height),
-                    None => self.runtime.cpu_meter.add_corrections(corrections),
+                match result {
+                    Ok(Some(height)) => self.view.registration_height = Some(height),
+                    Ok(None) => self.runtime.cpu_meter.add_corrections(corrections),
+                    Err(error @ WorkerError::RegistrationRefused(Refusal::KeyBarred(_))) => {
+                        (self.view.is_barred, self.exit_error) = (true, Some(error));
+                        self.start_drain(Some(BARRED_DRAIN_TIMEOUT));
+                    }
+                    Err(error) => return Err(error),
                 }
             }
             Event::FetchedSpecs(result) => {
@@ -142,13 +153,15 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                     .and_modify(|state| state.progress = Progress::Done(output));
             }
             Event::Sent => self.view.active_send_count -= 1,
-            Event::DrainRequested(timeout) => {
-                self.view.is_draining = true;
-                self.view.drain_deadline =
-                    timeout.and_then(|timeout| Instant::now().checked_add(timeout));
-            }
+            Event::DrainRequested(timeout) => self.start_drain(timeout),
         }
         Ok(())
+    }
+
+    fn start_drain(&mut self, timeout: Option<Duration>) {
+        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        (self.view.is_draining, self.view.drain_deadline) =
+            (true, self.view.drain_deadline.or(deadline));
     }
 
     fn apply_update(&mut self, update: Verified<Vec<Vec<Row>>>) -> Result<(), ClientError> {

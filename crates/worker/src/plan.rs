@@ -154,7 +154,7 @@ fn create_action(view: &View, job: JobId, state: &TaskState) -> Option<Action> {
         (
             TaskOutput::Trace(trace, shards),
             Task::Execute { is_claimable: true, leading_trace, .. },
-        ) if view.is_version_checked => {
+        ) if view.is_version_checked && !view.is_barred => {
             let trace = match leading_trace.filter(|digest| *digest == trace.compute_digest()) {
                 Some(digest) => TraceReference::Digest(digest),
                 None => TraceReference::Full(trace.clone()),
@@ -241,7 +241,7 @@ fn plan_return(view: &View) -> Vec<Effect> {
         let run_blocks = declared_ms / view.block_interval.as_millis().max(1) as u64;
         let is_done = matches!(state.progress, Progress::Done(_));
         let finish_height = if is_done { 0 } else { assigned_height + run_blocks };
-        (!is_done || !is_claimable).then_some((
+        (!is_done || !is_claimable || view.is_barred).then_some((
             is_done,
             assigned_height,
             late_height,
@@ -254,7 +254,8 @@ fn plan_return(view: &View) -> Vec<Effect> {
     for (index, (.., id, finish_height)) in leases.into_iter().enumerate() {
         let state = &view.tasks[&id];
         let finish_height = finish_height.max(view.estimate_height(view.now));
-        if (end_height.is_some_and(|height| finish_height >= height)
+        if (view.is_barred
+            || end_height.is_some_and(|height| finish_height >= height)
             || (is_shared && index >= capacity.core_count as usize && view.is_overdue(state)))
             && let Some(due_attempt) = view.get_due_attempt(state)
         {

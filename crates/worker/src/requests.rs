@@ -56,9 +56,11 @@ pub(crate) async fn register_worker(
             Ok(Some(height))
         }
         Err(error) => match error.get_confirmed_refusal() {
-            Some(refusal @ (Refusal::WrongMachineVersion { .. } | Refusal::OutOfRange { .. })) => {
-                Err(WorkerError::RegistrationRefused(refusal.clone()))
-            }
+            Some(
+                refusal @ (Refusal::WrongMachineVersion { .. }
+                | Refusal::OutOfRange { .. }
+                | Refusal::KeyBarred(_)),
+            ) => Err(WorkerError::RegistrationRefused(refusal.clone())),
             _ => {
                 tracing::warn!(%error, "cannot register; retrying");
                 tokio::time::sleep(RETRY_DELAY).await;

@@ -47,6 +47,8 @@ pub(crate) struct View {
     pub is_draining: bool,
     /// When a drain ends even if tasks are left.
     pub drain_deadline: Option<Instant>,
+    /// Whether the ledger has barred the key, and so refuses all of its claims.
+    pub is_barred: bool,
     /// The magnitude of the measured time that no registration has reported.
     pub correction_ms: u64,
     /// The height of the state that `worker` and `tasks` mirror, and the time of its arrival.
@@ -100,6 +102,7 @@ impl View {
             now: Instant::now(),
             is_draining: false,
             drain_deadline: None,
+            is_barred: false,
             correction_ms: 0,
             height: 0,
             read_time: Instant::now(),

@@ -151,6 +151,16 @@ fn shared_worker_returns_the_overdue_leases_that_it_has_not_started() {
     }
 }
 
+#[test]
+fn barred_key_claims_nothing_and_returns_every_lease() {
+    let mut view = create_busy_view(2);
+    finish_execution(&mut view, 1);
+    view.worker.as_mut().unwrap().slot_count = 0;
+    (view.is_barred, view.is_draining) = (true, true);
+    view.drain_deadline = Some(view.now + view.block_interval * 1000);
+    assert_eq!(plan_actions(&view), WorkerPlan::Act(create_return(0..2, 0)));
+}
+
 /// Each lease is declared as 100 blocks.
 #[test]
 fn drain_with_a_timeout_returns_the_leases_that_would_outlast_it() {

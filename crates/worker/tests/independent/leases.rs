@@ -115,9 +115,12 @@ async fn a_drain_with_a_timeout_returns_a_longer_lease_and_ends() {
     let fixture = Fixture::start().await;
     submit_endless_job(&fixture, (OWNER, 0), 1 << 30);
     assert_eq!(fixture.get_job(JOB).status, JobStatus::Leased);
-    let capacity = Capacity { role: Role::Executor, slot_count: 1, core_count: 1, owners: [].into() };
-    let (signer, drain_request) = (create_signer(EXECUTOR), async { Some(Duration::from_secs(600)) });
-    let daemon = run_daemon(create_runtime(&fixture), signer, Some(capacity), HonestHooks, drain_request);
+    let capacity =
+        Capacity { role: Role::Executor, slot_count: 1, core_count: 1, owners: [].into() };
+    let (signer, drain_request) =
+        (create_signer(EXECUTOR), async { Some(Duration::from_secs(600)) });
+    let daemon =
+        run_daemon(create_runtime(&fixture), signer, Some(capacity), HonestHooks, drain_request);
     fixture.network.chain.lock().is_stopped = false;
     run_with_timeout(daemon).await.unwrap();
     assert_eq!(fixture.get_job(JOB).status, JobStatus::Queued);

@@ -37,11 +37,11 @@ async fn handle_query(genesis: Genesis, body: Bytes) -> Vec<u8> {
 
 /// Runs a worker whose only configured validator refuses every transaction. Returns its error, or
 /// `None` once it has sent a second registration.
-async fn run_refused_worker(validator_count: u8) -> Option<WorkerError> {
+async fn run_refused_worker(validator_count: u8, refusal: Refusal) -> Option<WorkerError> {
     let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
     let refuse_submission = async move |body: Bytes| {
         sender.send(decode::<Submission>(&body).unwrap().transactions).ok();
-        encode(&vec![Admission::Refused(REFUSAL)])
+        encode(&vec![Admission::Refused(refusal)])
     };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let validator_urls = vec![format!("http://{}", listener.local_addr().unwrap())];
@@ -72,12 +72,19 @@ async fn run_refused_worker(validator_count: u8) -> Option<WorkerError> {
 
 #[tokio::test]
 async fn a_worker_with_another_machine_version_stops_and_names_both_versions() {
-    let error = run_refused_worker(1).await;
+    let error = run_refused_worker(1, REFUSAL).await;
     assert!(matches!(error, Some(WorkerError::RegistrationRefused(REFUSAL))), "{error:?}");
 }
 
 #[tokio::test]
 async fn one_of_four_validators_cannot_stop_a_worker() {
-    let error = run_refused_worker(4).await;
+    let error = run_refused_worker(4, REFUSAL).await;
     assert!(error.is_none(), "{error:?}");
+}
+
+#[tokio::test]
+async fn a_barred_key_stops_and_names_the_remedy() {
+    let error =
+        run_refused_worker(1, Refusal::KeyBarred(JobId { batch: 3, index: 7 })).await.unwrap();
+    assert!(error.to_string().contains("check its machine, then use a new key"), "{error}");
 }
