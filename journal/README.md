@@ -110,6 +110,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [The verifying client](client.md)
 - [Serving readers](serving-readers.md)
 - [TLS for the API](https.md)
+- [Authenticated connections](authenticated-connections.md)
 - [The Python package and the OpenAPI document](python.md)
 
 ## Testing

@@ -14,7 +14,7 @@ With 15 ranges per query the lie still became final: nothing told the watcher's 
 are shared by address, then by funded account, then by URL. That covers every endpoint, also mailbox polls, which the same limits closed.
 Under 4,500 narrow queries a second the watcher challenged after 45 of 150 blocks (a development build, one run).
 
-**What remains** (`funded-sybils-close-reads`). Each funded account is a group. With so many on the watcher's address that each holds fewer of the
+**What remained** (`funded-sybils-close-reads`). Each funded account is a group. With so many on the watcher's address that each holds fewer of the
 8,192 connections than the watcher, it loses its own again. A unit test shows that; no real network was tried. A reader without a credential, such as a watcher of 0.4.0,
 still has the original bug (`read-flood-finalizes-lie`).
 
@@ -24,7 +24,7 @@ Serving the newest first: it starves honest workers behind one address.
 **Cost.** An address that uses both queues gets twice the turns at small proofs. A worker's request has 340 more bytes and reads up to three rows,
 and its connection costs one signature check.
 
-**Tests.** `a_read_whose_task_has_started_outlasts_a_newer_connection`, `a_backlog_of_wide_proofs_delays_a_small_one_of_its_address_by_one_task`.
-`a_queued_read_survives_connections_from_its_address`, `accounts_take_turns_within_the_turns_of_their_address`,
-`a_long_poll_of_an_account_survives_the_request_limit_of_its_address`. `a_queued_read_survives_as_many_funded_accounts_as_connections` and
-`a_queued_read_without_a_credential_survives_connections_from_its_address` are expected to fail.
+**Final fix.** [Established connections](../authenticated-connections.md) replaced this mechanism. An account with equal funds displaces none, and an anonymous read outlasts idle connections.
+
+**Tests.** `a_queued_read_survives_connections_from_its_address`, `a_queued_read_survives_as_many_funded_accounts_as_connections`,
+`a_queued_read_without_a_credential_survives_connections_from_its_address`.

@@ -46,6 +46,7 @@ EXCHANGES = {
     "/v1/validator-changes": (0, 200),
     "/v1/validator-changes/upload": ([], 200),
     "/v1/status": (None, 200),
+    "/v1/connection": (None, 200),
     "/v1/start-state": (STATE_CHUNK, 200),
     "/v1/results/offer": ({"min_height": 0, "number": 2**40}, 200),
     "/v1/results/upload": ({"min_height": 0, "number": 2**40, "result": [1]}, 404),

@@ -48,6 +48,8 @@ impl ClientConfig {
             validator_urls: self.validator_urls.clone(),
             height_file: self.height_file.clone(),
             retries_refused_reads: true,
+            // Reading needs no key, and a command that signs reports why it cannot load one.
+            credential_signer: self.load_signer().ok(),
             ..ClientOptions::default()
         };
         Client::new(files::load_genesis(&self.genesis)?, options)

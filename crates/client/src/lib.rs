@@ -11,6 +11,7 @@ mod change_log;
 mod config;
 mod credentials;
 mod error;
+mod established;
 pub mod files;
 mod finality;
 mod hedging;
@@ -66,8 +67,10 @@ pub struct ClientOptions {
     pub timeout: Duration,
     /// Whether a read asks a starting or overloaded validator again, until `timeout`.
     pub retries_refused_reads: bool,
-    /// Signs a credential for each request, which validators then queue apart from others of this address.
+    /// Signs a credential for each request, which validators then queue apart from anonymous ones.
     pub credential_signer: Option<Signer>,
+    /// Whether it keeps an established connection to each validator. This needs `credential_signer`.
+    pub holds_connections: bool,
 }
 
 impl Default for ClientOptions {
@@ -80,6 +83,7 @@ impl Default for ClientOptions {
             timeout: Duration::from_secs(20),
             retries_refused_reads: false,
             credential_signer: None,
+            holds_connections: false,
         }
     }
 }
@@ -97,6 +101,7 @@ struct SharedState {
     retries_refused_reads: bool,
     transport: transport::Transport,
     credentials: Option<credentials::CredentialCache>,
+    established: Option<established::EstablishedConnections>,
     certificates: Mutex<finality::CertificateCache>,
     floor: height::HeightFloor,
     /// When a storage request to each URL last timed out.
@@ -118,6 +123,7 @@ impl Client {
             timeout,
             retries_refused_reads,
             credential_signer,
+            holds_connections,
         } = options;
         gerdt_types::validate_live_version(genesis.protocol_version)
             .map_err(|error| ClientError::InvalidConfig(error.to_string()))?;
@@ -137,6 +143,7 @@ impl Client {
             transport: transport::Transport::new(&validator_urls, &genesis.validators)?,
             credentials: credential_signer
                 .map(|signer| credentials::CredentialCache::new(chain_id, signer)),
+            established: holds_connections.then(Default::default),
             certificates: certificates.into(),
             floor: height::HeightFloor::new(height_file.transpose()?),
             last_cross_check: Mutex::default(),

@@ -5,12 +5,12 @@ use bytes::Bytes;
 use gerdt_dns::NameResolver;
 use gerdt_types::{
     DecodeError, ValidatorSet,
-    api::{BINARY_CONTENT_TYPE, CREDENTIAL_HEADER, NodeStatus, STATUS_PATH},
+    api::{BINARY_CONTENT_TYPE, CANCEL_HEADER, CREDENTIAL_HEADER, NodeStatus, STATUS_PATH},
 };
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
-use reqwest::{Method, RequestBuilder, Response};
+use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use rustix::process::{Resource, getrlimit};
 use std::{
     net::SocketAddr,
@@ -19,12 +19,12 @@ use std::{
 };
 use tokio::sync::Semaphore;
 
-/// Closes the connections left by a fan-out, so that an idle client holds only one.
+/// Closes the HTTP/1.1 connections left by a fan-out.
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Result uploads, and idle connections, each get this share of the open file limit.
 const DESCRIPTOR_SHARE_DIVISOR: u64 = 4;
 const MAX_CONNECTION_COUNT: u64 = 8192;
-const HTTPS_PREFIX: &str = "https://";
+pub(crate) const HTTPS_PREFIX: &str = "https://";
 /// The minimum time between two loads of the root certificates.
 const CERTIFICATE_RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -81,6 +81,7 @@ impl Transport {
             (descriptor_count / DESCRIPTOR_SHARE_DIVISOR).clamp(1, MAX_CONNECTION_COUNT) as usize;
         let max_idle_count_per_host = connection_count.div_ceil(validators.0.len().max(1));
         let http = configure_client(max_idle_count_per_host)
+            .http1_only()
             .tls_certs_only([])
             .build()
             .map_err(|error| ClientError::InvalidConfig(error.to_string()))?;
@@ -100,23 +101,19 @@ impl Transport {
         })
     }
 
-    fn create_request(
-        &self,
-        method: Method,
-        rpc_url: &str,
-        path: &str,
-    ) -> Result<RequestBuilder, ReplyError> {
-        let url = format!("{}{path}", rpc_url.trim_end_matches('/'));
+    fn open_http1_client(&self, rpc_url: &str) -> Result<reqwest::Client, ReplyError> {
         if !rpc_url.starts_with(HTTPS_PREFIX) {
-            return Ok(self.http.request(method, url));
+            return Ok(self.http.clone());
         }
         let mut https = self.https.lock();
         let (_, client) = match &mut *https {
             Some(entry) => entry,
-            absent => absent
-                .insert((Instant::now(), configure_client(self.max_idle_count_per_host).build()?)),
+            absent => {
+                let client = configure_client(self.max_idle_count_per_host).http1_only().build()?;
+                absent.insert((Instant::now(), client))
+            }
         };
-        Ok(client.request(method, url))
+        Ok(client.clone())
     }
 
     /// After a failed HTTPS connection the root certificates are loaded again, in case they changed.
@@ -190,17 +187,19 @@ impl Transport {
 }
 
 impl Client {
-    fn create_request(
+    pub(crate) fn create_request(
         &self,
+        http: &reqwest::Client,
         method: Method,
         rpc_url: &str,
         path: &str,
-    ) -> Result<RequestBuilder, ReplyError> {
-        let request = self.shared.transport.create_request(method, rpc_url, path)?;
-        Ok(match &self.shared.credentials {
+    ) -> RequestBuilder {
+        let url = format!("{}{path}", rpc_url.trim_end_matches('/'));
+        let request = http.request(method, url).header(CANCEL_HEADER, "1");
+        match &self.shared.credentials {
             Some(credentials) => request.header(CREDENTIAL_HEADER, credentials.get_header(rpc_url)),
             None => request,
-        })
+        }
     }
 
     /// Returns the URL of the validator that currently receives every request first.
@@ -216,7 +215,8 @@ impl Client {
 
     /// Returns the unproven report of the validator at `url` about itself.
     pub async fn fetch_node_status_from(&self, url: &str) -> Result<NodeStatus, ReplyError> {
-        let request = self.create_request(Method::GET, url, STATUS_PATH)?;
+        let http = self.shared.transport.open_http1_client(url)?;
+        let request = self.create_request(&http, Method::GET, url, STATUS_PATH);
         let response = self.shared.transport.send_request(request.timeout(STATUS_TIMEOUT)).await?;
         let body = read_reply(response, MAX_STATUS_BYTES).await?;
         serde_json::from_slice(&body).map_err(|error| DecodeError(error.to_string()).into())
@@ -231,9 +231,24 @@ impl Client {
         body: Bytes,
         max_bytes: usize,
     ) -> Result<Vec<u8>, ReplyError> {
-        let request = self.create_request(Method::POST, rpc_url, path)?;
-        let request = request.header(reqwest::header::CONTENT_TYPE, BINARY_CONTENT_TYPE);
-        read_reply(self.shared.transport.send_request(request.body(body)).await?, max_bytes).await
+        let create_request = |http: &reqwest::Client| {
+            let request = self.create_request(http, Method::POST, rpc_url, path);
+            request.header(reqwest::header::CONTENT_TYPE, BINARY_CONTENT_TYPE).body(body.clone())
+        };
+        if let Some(connections) = &self.shared.established {
+            connections.start_task(&self.shared);
+            if let Some(http) = connections.get_client(rpc_url, path) {
+                match create_request(&http).send().await {
+                    Ok(response) if response.status() != StatusCode::FORBIDDEN => {
+                        return read_reply(response, max_bytes).await;
+                    }
+                    // Every request is safe to repeat.
+                    _ => connections.record_failure(rpc_url),
+                }
+            }
+        }
+        let request = create_request(&self.shared.transport.open_http1_client(rpc_url)?);
+        read_reply(self.shared.transport.send_request(request).await?, max_bytes).await
     }
 }
 
@@ -266,7 +281,7 @@ impl Resolve for HostResolver {
     }
 }
 
-fn configure_client(max_idle_count_per_host: usize) -> reqwest::ClientBuilder {
+pub(crate) fn configure_client(max_idle_count_per_host: usize) -> reqwest::ClientBuilder {
     reqwest::Client::builder()
         .no_proxy()
         .dns_resolver(HostResolver(NameResolver::default()))
@@ -276,7 +291,10 @@ fn configure_client(max_idle_count_per_host: usize) -> reqwest::ClientBuilder {
         .pool_max_idle_per_host(max_idle_count_per_host)
 }
 
-async fn read_reply(mut response: Response, max_bytes: usize) -> Result<Vec<u8>, ReplyError> {
+pub(crate) async fn read_reply(
+    mut response: Response,
+    max_bytes: usize,
+) -> Result<Vec<u8>, ReplyError> {
     if response.content_length() > Some(max_bytes as u64) {
         return Err(ReplyError::TooLarge { max_bytes });
     }

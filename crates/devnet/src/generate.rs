@@ -180,6 +180,7 @@ impl Generator<'_> {
             data_dir: "data".into(),
             peer_address: (listen_ip, peer_port).into(),
             rpc_address: (listen_ip, rpc_port).into(),
+            api: Default::default(),
             tls: None,
             bootstrap_urls: Vec::new(),
             thread_count: self.options.validator_thread_count,

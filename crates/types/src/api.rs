@@ -10,6 +10,11 @@ use std::collections::BTreeMap;
 pub use crate::component_states::ComponentStates;
 pub use crate::credential::{CREDENTIAL_HEADER, Credential};
 
+/// The header by which a client asks that the end of its stream cancel its request.
+pub const CANCEL_HEADER: &str = "gerdt-cancel-on-close";
+/// `GET`, returns an empty body. It opens an established connection, and keeps it from being idle.
+pub const CONNECTION_PATH: &str = "/v1/connection";
+
 /// Selects the canonical encoding for a request and its reply.
 pub const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
 /// `POST` [`Query`], returns [`QueryReply`].

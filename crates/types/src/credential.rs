@@ -1,4 +1,4 @@
-//! The request header by which validators tell an account's requests from others of its address.
+//! The request header by which validators tell an account's requests from anonymous ones.
 
 use crate::{AccountId, ChainId, Hash, PublicKey, SecretKey, Signature};
 use crate::{compute_signing_digest, decode, encode, hash_value};
@@ -7,12 +7,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// The optional header that holds a [`Credential`].
 pub const CREDENTIAL_HEADER: &str = "gerdt-credential";
 
-/// Selects the quota of a request. It grants no access.
+/// Selects whose share of a validator a request uses. It authorizes no transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Credential {
     pub account: AccountId,
-    /// The hash of the validator's URL. Each has its own quota, so a Byzantine validator cannot
-    /// exhaust a client's quota at another one by replaying the credential that it has received.
+    /// The hash of the validator's URL. Others ignore the credential, so a Byzantine one cannot replay it.
     pub audience: Hash,
     /// The key of `account`, or one of its worker keys.
     pub signer: PublicKey,
@@ -21,9 +20,13 @@ pub struct Credential {
 
 impl Credential {
     pub fn new(chain_id: &ChainId, key: &SecretKey, account: AccountId, rpc_url: &str) -> Self {
-        let audience = hash_value("credential audience", &rpc_url);
+        let audience = Self::compute_audience(rpc_url);
         let signature = key.sign_digest(&compute_digest(chain_id, account, audience));
         Self { account, audience, signer: key.get_public_key(), signature }
+    }
+
+    pub fn compute_audience(rpc_url: &str) -> Hash {
+        hash_value("credential audience", &rpc_url.trim_end_matches('/'))
     }
 
     pub fn format_header(&self) -> String {

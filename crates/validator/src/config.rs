@@ -39,6 +39,9 @@ pub struct ValidatorConfig {
     /// Limits on result shards and data files.
     #[serde(default)]
     pub storage: crate::StorageConfig,
+    /// Who may use the HTTP API.
+    #[serde(default)]
+    pub api: crate::ApiConfig,
     /// Makes `rpc_address` serve HTTPS in place of HTTP.
     pub tls: Option<crate::TlsConfig>,
 }

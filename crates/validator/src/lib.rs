@@ -51,6 +51,6 @@ pub use replay::{
     serve_replay_requests,
 };
 pub use results::{HolderPosition, RepairPlan, RepairPlanner, ShardStore, StorageConfig};
-pub use rpc::{TlsConfig, serve_connections};
+pub use rpc::{ApiConfig, TlsConfig, serve_connections};
 pub use start::{NodeConfig, RunningNode, start_node};
 pub use sync::{MIN_RETAINED_BLOCK_COUNT, Offer, PartId, SyncReply};

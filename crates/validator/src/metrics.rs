@@ -1,9 +1,6 @@
 //! Prometheus metrics. `docs/guides/monitoring.md` lists them.
 
-use crate::{
-    Node,
-    rpc::{ApiError, PollExemption},
-};
+use crate::{Node, rpc::ApiError};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, extract::State, http::header::CONTENT_TYPE, routing::get};
 use gerdt_types::api::NodeStatus;
@@ -53,9 +50,7 @@ pub(crate) fn create_metrics_route(node: Node) -> Router {
 
 /// The lock limits scrapes to one blocking thread.
 async fn handle_scrape(State(node): State<Arc<Mutex<Node>>>) -> Result<Response, ApiError> {
-    let exemption = PollExemption::new();
     let node = node.lock_owned().await;
-    drop(exemption);
     let task = tokio::task::spawn_blocking(move || {
         let mut metrics = convert_status(node.get_status());
         let offset_s = node.get_consensus().get_status().clock_offset_ms.unsigned_abs() / 1000;

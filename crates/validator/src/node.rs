@@ -6,6 +6,7 @@ use crate::mempool::{Mempool, Origin};
 use crate::results::DataFileStore;
 use crate::{CertifiedState, NodeConfig, ValidatorHooks};
 use anyhow::ensure;
+use gerdt_client::{Client, ClientError, ClientOptions};
 use gerdt_consensus::{ConsensusHandle, VotingState, describe_clock_offset};
 use gerdt_store::{Snapshot, Store};
 use gerdt_types::api::{Admission, ComponentStates, NodeStatus, Query, QueryReply};
@@ -84,6 +85,13 @@ impl Node {
 
     pub fn get_operator_key(&self) -> &SecretKey {
         &self.0.operator_key
+    }
+
+    /// Creates a client whose requests other validators serve from this one's reserved share.
+    pub(crate) fn create_client(&self) -> Result<Client, ClientError> {
+        let credential_signer = Some(self.get_operator_key().clone().into());
+        let options = ClientOptions { credential_signer, ..ClientOptions::default() };
+        Client::new((**self.get_genesis()).clone(), options)
     }
 
     pub fn get_consensus(&self) -> &ConsensusHandle {

@@ -71,7 +71,11 @@ pub fn run_validator_until(
             data_dir.clone(),
             min_free_bytes,
         )?;
-        server.serve_node(running.node.clone(), running.service_routes.clone().merge(routes));
+        server.serve_node(
+            running.node.clone(),
+            config.api,
+            running.service_routes.clone().merge(routes),
+        );
         let height = running.node.get_executed_state().get_height();
         tracing::info!(height, %peer_address, %rpc_address, "the validator started");
         let (node, urls) = (running.node.clone(), &config.bootstrap_urls);

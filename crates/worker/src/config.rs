@@ -104,6 +104,7 @@ impl WorkerConfig {
             syncs_height_file: false,
             requires_height_file: false,
             credential_signer: Some(self.load_signer()?),
+            holds_connections: true,
             ..ClientOptions::default()
         })
     }

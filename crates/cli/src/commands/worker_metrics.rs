@@ -30,8 +30,11 @@ struct WorkerRows {
 
 impl WorkerReader {
     pub fn new(config: &WorkerConfig) -> Result<Self> {
-        let options =
-            ClientOptions { retries_refused_reads: true, ..config.create_client_options()? };
+        let options = ClientOptions {
+            retries_refused_reads: true,
+            holds_connections: false,
+            ..config.create_client_options()?
+        };
         let client = Client::new(load_genesis(&config.genesis)?, options)?;
         let signer = read_key(&config.key_file)?.get_public_key();
         Ok(Self { client, signer, account: config.account.unwrap_or(signer) })

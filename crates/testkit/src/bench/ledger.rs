@@ -8,7 +8,7 @@ use super::{
 };
 use crate::adversary::set_censors;
 use anyhow::Result;
-use gerdt_client::{Client, Signer, WriteOutcome};
+use gerdt_client::{Client, ClientOptions, Signer, WriteOutcome};
 use gerdt_devnet::{DevnetOptions, NodeRole};
 use gerdt_types::limits::MAX_TRANSACTION_LIFETIME_BLOCKS;
 use gerdt_types::{
@@ -84,10 +84,17 @@ pub async fn run_ledger(options: LedgerOptions) -> Result<BenchReport<LedgerFigu
     let network =
         BenchNetwork::start(&options.network, shape, |devnet| set_censors(devnet, options.censors))
             .await?;
-    let create_client = |_| network.devnet.create_client();
-    let clients =
-        (0..CLIENT_COUNT).into_par_iter().map(create_client).collect::<Result<Vec<_>>>()?;
     let senders = fund_senders(&network).await?;
+    // With HTTP/1.1 each pending request takes a descriptor, and an open-loop load has no bound on them.
+    let create_client = |sender: &Signer| {
+        let credential_signer = Some(sender.clone());
+        let options =
+            ClientOptions { credential_signer, holds_connections: true, ..Default::default() };
+        Client::new(network.client.get_genesis().clone(), options)
+    };
+    let clients: Vec<_> =
+        senders[..CLIENT_COUNT].par_iter().map(create_client).collect::<Result<_, _>>()?;
+    futures::future::try_join_all(clients.iter().map(Client::fetch_height)).await?;
     let transactions = sign_transfers(&network.client, &senders, &options);
 
     info!("offering {} transactions at {} per second", transactions.len(), options.rate);

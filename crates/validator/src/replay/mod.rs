@@ -20,7 +20,7 @@ pub use subprocess::{SubprocessRunner, serve_replay_requests};
 
 use crate::{CertifiedState, Node, RunningNode};
 use assignment::ReplayAssignment;
-use gerdt_client::{Client, ClientOptions};
+use gerdt_client::Client;
 use gerdt_consensus::runtime::{Runtime, run_blocking};
 use gerdt_types::tables::{ActiveValidators, Replays, Table};
 use gerdt_types::{StateRead, StorageError};
@@ -73,7 +73,7 @@ impl RunningNode {
         );
         let routes = routes::create_routes(node.clone(), inbox.clone());
         self.service_routes = std::mem::take(&mut self.service_routes).merge(routes);
-        let client = Client::new((**node.get_genesis()).clone(), ClientOptions::default())?;
+        let client = node.create_client()?;
         context.child("replays").spawn(move |context| async move {
             let service = Arc::new(ReplayService {
                 context,

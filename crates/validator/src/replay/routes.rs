@@ -2,16 +2,17 @@
 
 use super::inbox::Inbox;
 use crate::Node;
-use crate::rpc::{ApiError, MemoryBudget, PollExemption, STATE_CHUNK_THREAD_COUNT, decode_request};
+use crate::rpc::{
+    ApiError, Caller, MemoryBudget, STATE_CHUNK_THREAD_COUNT, WorkQueue, decode_request,
+};
 use axum::extract::{Request, State};
-use axum::{Router, response::Response, routing::post};
+use axum::{Extension, Router, response::Response, routing::post};
 use gerdt_types::start_state::{
     START_STATE_PATH, StateChunk, StateChunkReply, compute_supply_digest,
 };
 use gerdt_types::tables::{Replays, Tasks};
 use gerdt_types::{Height, Refusal, ReplayTarget, StorageError, TableRead, Task, TaskKey};
 use std::sync::Arc;
-use tokio::sync::Semaphore;
 
 const REQUEST_BUDGET_BYTES: usize = 32 << 20;
 
@@ -20,13 +21,13 @@ struct Endpoint {
     node: Node,
     inbox: Arc<Inbox>,
     budget: Arc<MemoryBudget>,
-    threads: Arc<Semaphore>,
+    queue: WorkQueue,
 }
 
 pub fn create_routes(node: Node, inbox: Arc<Inbox>) -> Router {
     let budget = Arc::new(MemoryBudget::new(REQUEST_BUDGET_BYTES));
-    let threads = Arc::new(Semaphore::new(STATE_CHUNK_THREAD_COUNT));
-    let endpoint = Arc::new(Endpoint { node, inbox, budget, threads });
+    let queue = WorkQueue::new(STATE_CHUNK_THREAD_COUNT);
+    let endpoint = Arc::new(Endpoint { node, inbox, budget, queue });
     Router::new().route(START_STATE_PATH, post(handle_chunk)).with_state(endpoint)
 }
 
@@ -71,18 +72,13 @@ impl Endpoint {
 
 async fn handle_chunk(
     State(endpoint): State<Arc<Endpoint>>,
+    Extension(caller): Extension<Caller>,
     request: Request,
 ) -> Result<Response, ApiError> {
     let mut reservation = endpoint.budget.create_reservation();
     let (chunk, encoding) = decode_request(request, &mut reservation).await?;
-    let exemption = PollExemption::new();
-    let permit = reservation.run_evictable_wait(endpoint.threads.clone().acquire_owned()).await?;
-    drop(exemption);
-    let accept_chunk = move || {
-        let _permit = permit;
-        (endpoint.accept_chunk(&chunk), reservation)
-    };
-    let task = tokio::task::spawn_blocking(accept_chunk);
-    let (reply, reservation) = task.await.map_err(ApiError::from_unavailable)?;
+    let task_endpoint = endpoint.clone();
+    let acceptance = endpoint.queue.run_task(&caller, move || task_endpoint.accept_chunk(&chunk));
+    let reply = reservation.run_evictable_wait(acceptance).await?;
     encoding.create_response(&reply?, reservation).await
 }

@@ -27,19 +27,18 @@ pub(crate) use data_files::DataFileStore;
 pub use repair_planner::{RepairPlan, RepairPlanner};
 pub use shard_store::{HolderPosition, ShardStore};
 
-use crate::{Node, rpc::CONCURRENT_READ_COUNT};
+use crate::{Node, rpc::CONCURRENT_READ_COUNT, rpc::FairQueue};
 use admission::Reservations;
 use anyhow::Context;
 use faults::run_until_fault;
-use gerdt_client::{Client, ClientOptions, ShardSender, StorageClient};
+use gerdt_client::{Client, ShardSender, StorageClient};
 use gerdt_store::{Snapshot, SystemDisk};
 use gerdt_types::storage::{ShardHolder, hash_data_commitment};
 use gerdt_types::tables::{DataFiles, ShardHolders};
-use gerdt_types::{AccountId, Height, TableRead};
+use gerdt_types::{Height, TableRead};
 use gerdt_vm::{DataCommitment, SharedData};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
@@ -49,8 +48,6 @@ use tokio::sync::Semaphore;
 use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::task::AbortOnDropHandle;
 
-/// Enough for 16 addresses, so that a few whose replies wait for memory do not delay the others.
-const ACCOUNT_DOWNLOAD_COUNT: usize = 16 * CONCURRENT_READ_COUNT;
 /// On a contended core, a consensus or execution thread gets nine times the CPU time of this service.
 const STORAGE_NICENESS: i32 = 10;
 /// The final blocks that may await execution when an upload or a repair starts.
@@ -101,9 +98,8 @@ struct Service {
     data_files: Arc<DataFileStore>,
     /// Bounds the downloads that are read from disk but not yet charged to a memory budget.
     read_permits: Semaphore,
-    /// Bounds each account's downloads that hold or await `read_permits`. `None` stands for those
-    /// without a credential.
-    download_positions: Mutex<HashMap<Option<AccountId>, Arc<Semaphore>>>,
+    /// Bounds each caller's downloads that hold or await `read_permits`.
+    download_queue: FairQueue,
     /// The holders as of a height.
     holders: Mutex<(Height, Option<Arc<Holders>>)>,
 }
@@ -120,7 +116,7 @@ pub(crate) fn start_storage(
         node: node.clone(),
         config,
         data_dir: data_dir.to_owned(),
-        client: Client::new((**node.get_genesis()).clone(), ClientOptions::default())?,
+        client: node.create_client()?,
         shard_window: Semaphore::new(uploads::SHARD_WINDOW_BYTES).into(),
         shard_reservations: Reservations::default(),
         result_reservations: Reservations::default(),
@@ -129,7 +125,7 @@ pub(crate) fn start_storage(
         shards: ShardStore::open(open_disk("shards")?).context("cannot open the shard log")?,
         data_files: DataFileStore::open(open_disk("data_files")?)?.into(),
         read_permits: Semaphore::new(CONCURRENT_READ_COUNT),
-        download_positions: Mutex::default(),
+        download_queue: FairQueue::new(CONCURRENT_READ_COUNT),
         holders: Mutex::default(),
     });
     node.get_data_files().get_or_init(|| service.data_files.clone());
@@ -197,17 +193,6 @@ impl Service {
             }
             self.node.wait_for_execution(min_height).await;
         }
-    }
-
-    fn open_download_positions(&self, account: Option<AccountId>) -> Arc<Semaphore> {
-        let mut semaphores = self.download_positions.lock();
-        if semaphores.len() == semaphores.capacity() {
-            semaphores.retain(|_, semaphore| Arc::strong_count(semaphore) > 1);
-        }
-        semaphores
-            .entry(account)
-            .or_insert_with(|| Semaphore::new(ACCOUNT_DOWNLOAD_COUNT).into())
-            .clone()
     }
 
     /// Returns the time that `repair_mib_per_s` allots to a download of `size_bytes`.

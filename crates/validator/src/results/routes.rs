@@ -9,7 +9,7 @@ use super::uploads::{
 };
 use super::{Holders, Service};
 use crate::rpc::{
-    ApiError, Encoding, EvictionScope, MemoryBudget, SourceQuota, decode_limited_request,
+    ApiError, Caller, Encoding, EvictionScope, MemoryBudget, decode_limited_request,
     wait_for_min_height,
 };
 use axum::routing::{MethodRouter, post};
@@ -142,7 +142,7 @@ where
     F: Future<Output = Result<Output, HandlerError>> + Send + 'static,
 {
     let budget = Arc::new(MemoryBudget::new(ENDPOINT_BUDGET_BYTES));
-    post(move |Extension(quota): Extension<Arc<SourceQuota>>, request: Request| async move {
+    post(move |Extension(caller): Extension<Caller>, request: Request| async move {
         let mut reservation = budget.create_reservation();
         let (input, _) =
             decode_limited_request::<Input>(request, &mut reservation, max_body_bytes).await?;
@@ -151,8 +151,10 @@ where
         if let Some(min_height) = input.get_upload_height() {
             wait_for_min_height(&service.node, &reservation, min_height, UPLOAD_TIMEOUT).await?;
         }
-        let positions =
-            Input::IS_DOWNLOAD.then(|| service.open_download_positions(quota.get_account()));
+        let _position = match Input::IS_DOWNLOAD {
+            true => Some(service.download_queue.acquire_position(&caller).await),
+            false => None,
+        };
         let create_response = async move {
             let outcome = handle_request(service.clone(), input).await;
             match outcome {
@@ -171,17 +173,11 @@ where
                 }
             }
         };
-        let task = async {
-            let task = runtime.spawn(create_response);
-            // Only the budget bounds the tasks that outlive a cancelled request.
-            match input_bytes > 2 * UNMETERED_BYTES {
-                true => task.await,
-                false => AbortOnDropHandle::new(task).await,
-            }
-        };
-        let outcome = match positions {
-            Some(positions) => quota.run_download(&positions, task).await,
-            None => task.await,
+        let task = runtime.spawn(create_response);
+        // Only the budget bounds the tasks that outlive a cancelled request.
+        let outcome = match input_bytes > 2 * UNMETERED_BYTES {
+            true => task.await,
+            false => AbortOnDropHandle::new(task).await,
         };
         outcome.map_err(ApiError::from_unavailable)?
     })

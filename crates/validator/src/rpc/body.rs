@@ -1,11 +1,11 @@
 //! Request and reply bodies in JSON or the canonical encoding, within a memory budget.
 
-use super::ApiError;
 use super::body_timeout::require_progress;
-use super::budget::{EvictionScope, Requester, Reservation, create_overload_error};
+use super::budget::{EvictionScope, Reservation, create_overload_error};
+use super::{ApiError, Caller};
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
-use axum::http::{StatusCode, header::CONTENT_TYPE};
+use axum::http::{StatusCode, header::CONTENT_LENGTH, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -14,12 +14,13 @@ pub use gerdt_types::api::UNMETERED_BYTES;
 use gerdt_types::api::{BINARY_CONTENT_TYPE, MAX_REQUEST_BYTES};
 use gerdt_types::{decode, encode, get_encoded_length};
 use serde::{Serialize, de::DeserializeOwned};
-use std::pin::pin;
+use std::{pin::pin, sync::Arc};
 use tokio_util::sync::CancellationToken;
 
 /// A buffer grows toward its body's declared length by this factor. Doubling would copy each byte
 /// once more, and trusting the length would let a header alone allocate it.
 pub(super) const GROWTH_FACTOR: usize = 16;
+const REPLY_PART_BYTES: usize = 32 << 10;
 
 /// The encoding of a request, which its reply shares.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,22 +29,26 @@ pub enum Encoding {
     Json,
 }
 
-/// A reply that holds its reservation until the connection has written or dropped it.
-struct ReservedBytes {
-    bytes: Vec<u8>,
-    _reservation: Reservation,
-}
-
-impl AsRef<[u8]> for ReservedBytes {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
+/// Returns a body that holds `reservation` until it is sent. It lends the connection only copies of its
+/// parts, so that an eviction can end it without closing a connection that has other requests.
+fn create_evictable_body(bytes: Vec<u8>, reservation: Reservation) -> Body {
+    let (eviction, offsets) =
+        (CancellationToken::new(), (0..bytes.len()).step_by(REPLY_PART_BYTES));
+    reservation.allow_eviction(&eviction);
+    let reply = Arc::new((bytes, reservation));
+    let (weak_reply, release_guard) = (Arc::downgrade(&reply), eviction.clone().drop_guard());
+    tokio::spawn(async move { (eviction.cancelled().await, drop(reply)) });
+    Body::from_stream(futures::stream::iter(offsets).map(move |offset| {
+        let _ = &release_guard;
+        let reply = weak_reply.upgrade().ok_or("the reply was evicted")?;
+        let end = reply.0.len().min(offset + REPLY_PART_BYTES);
+        Ok::<_, &str>(Bytes::copy_from_slice(&reply.0[offset..end]))
+    }))
 }
 
 impl Encoding {
-    /// Encodes `value`, and makes `reservation` cover the body until it is sent. An eviction closes
-    /// the connection. The reply may evict those of its own address, whose unread replies would
-    /// otherwise keep a watcher on that address from reading a large row.
+    /// Encodes `value`, and makes `reservation` cover the body until it is sent. The reply may evict
+    /// the unread ones of its own holder, which would otherwise keep it from reading a large row.
     pub async fn create_response(
         self,
         value: &(impl BorshSerialize + Serialize),
@@ -60,9 +65,13 @@ impl Encoding {
         if !reservation.reserve_bytes(bytes.len(), EvictionScope::LargerSourcesAndOwn).await {
             return Err(ApiError::from_unsent_replies());
         }
-        reservation.allow_eviction(&reservation.requester.disconnection);
-        let body = Bytes::from_owner(ReservedBytes { bytes, _reservation: reservation });
-        Ok(([(CONTENT_TYPE, content_type)], body).into_response())
+        let headers =
+            [(CONTENT_TYPE, content_type.into()), (CONTENT_LENGTH, bytes.len().to_string())];
+        let body = match bytes.len() > UNMETERED_BYTES {
+            true => create_evictable_body(bytes, reservation),
+            false => bytes.into(),
+        };
+        Ok((headers, body).into_response())
     }
 }
 
@@ -82,7 +91,7 @@ pub async fn decode_limited_request<T: BorshDeserialize + BorshSerialize + Deser
 ) -> Result<(T, Encoding), ApiError> {
     let is_binary =
         request.headers().get(CONTENT_TYPE).is_some_and(|value| value == BINARY_CONTENT_TYPE);
-    reservation.requester = request.extensions().get::<Requester>().cloned().unwrap_or_default();
+    reservation.holder = request.extensions().get::<Caller>().map(|caller| caller.identity.holder);
     let bytes = read_body(request.into_body(), reservation, max_bytes).await?;
     if is_binary {
         return Ok((decode(&bytes).map_err(ApiError::from_bad_request)?, Encoding::Binary));
@@ -103,7 +112,6 @@ async fn read_body(
 ) -> Result<Vec<u8>, ApiError> {
     let declared_bytes = max_bytes.min(body.size_hint().lower() as usize);
     let length_bytes = body.size_hint().upper().map_or(max_bytes, |_| declared_bytes);
-    let buffer_slot = reservation.wait_for_buffer_slot(declared_bytes).await;
     let mut received_bytes = 0;
     let chunks = body.into_data_stream().map(|chunk| {
         let chunk = chunk.map_err(ApiError::from_bad_request)?;
@@ -137,7 +145,7 @@ async fn read_body(
         }
         buffer.extend_from_slice(&chunk);
     }
-    drop((buffer, buffer_slot));
+    drop(buffer);
     reservation.forbid_eviction();
     reservation.try_resize(0);
     while chunks.try_next().await?.is_some() {}
@@ -148,10 +156,8 @@ async fn read_body(
 mod tests {
     use super::*;
     use crate::rpc::MemoryBudget;
-    use crate::rpc::connections::{
-        ConnectionTable, MAX_BUFFERING_CONNECTION_COUNT, MAX_UNCOUNTED_BYTES,
-    };
-    use std::{sync::Arc, time::Duration};
+    use crate::rpc::identity::Holder;
+    use std::time::Duration;
 
     #[tokio::test]
     async fn the_budget_covers_the_decoded_size_of_a_body() {
@@ -169,116 +175,37 @@ mod tests {
         assert_eq!(result.err().map(|error| error.0), Some(StatusCode::SERVICE_UNAVAILABLE));
     }
 
-    /// A body stays in memory until its connection is closed.
-    #[tokio::test(start_paused = true)]
-    async fn the_budget_covers_many_small_bodies() {
-        const BUDGET_BYTES: usize = 1 << 20;
-        let (budget, table) = (MemoryBudget::new(BUDGET_BYTES), ConnectionTable::default());
-        let (source, mut bodies) = ([127, 0, 0, 1].into(), Vec::new());
-        let sizes = [[MAX_UNCOUNTED_BYTES; 5632].as_slice(), &[UNMETERED_BYTES; 8192]].concat();
-        for (number, size_bytes) in (0..).zip(sizes) {
-            let (disconnection, thread_count) =
-                (CancellationToken::new(), std::num::NonZeroUsize::MIN);
-            let (connection, _) =
-                table.add_connection(source, number, disconnection.clone(), thread_count);
-            let requester = Requester { source: Some(source), disconnection, connection };
-            let mut reservation = budget.create_reservation_for(requester);
-            let buffer = read_body(vec![0; size_bytes].into(), &mut reservation, MAX_REQUEST_BYTES);
-            bodies.push((buffer.await.unwrap().capacity(), reservation));
-        }
-        bodies.retain(|(_, reservation)| !reservation.requester.disconnection.is_cancelled());
-        let size_bytes: usize = bodies.iter().map(|body| body.0).sum();
-        assert!(size_bytes <= 128 << 20, "{size_bytes}");
-        assert_eq!(bodies.len(), 8192);
+    /// Returns an unread reply that takes a quarter of `budget`. Holders from 100 are accounts.
+    async fn hold_reply(budget: &MemoryBudget, holder_number: u8) -> Result<Response, ApiError> {
+        let mut reservation = budget.create_reservation();
+        reservation.holder = Some(match holder_number {
+            100.. => Holder::Account(gerdt_types::PublicKey([holder_number; 32])),
+            _ => Holder::Address([127, 0, 0, holder_number].into()),
+        });
+        let value = vec![0u8; UNMETERED_BYTES + METERED_BYTES - 4];
+        Encoding::Binary.create_response(&value, reservation).await
     }
 
-    /// Reads a body of 30,000 bytes on the new connection `number`.
-    async fn upload_body(table: &ConnectionTable, source_index: u32, number: u32) -> Reservation {
-        let (source, disconnection) = (source_index.to_be_bytes().into(), CancellationToken::new());
-        let thread_count = std::num::NonZeroUsize::MIN;
-        let (connection, _) =
-            table.add_connection(source, number.into(), disconnection.clone(), thread_count);
-        let requester = Requester { source: Some(source), disconnection, connection };
-        let mut reservation = MemoryBudget::new(0).create_reservation_for(requester);
-        read_body(vec![0; 30_000].into(), &mut reservation, MAX_REQUEST_BYTES).await.unwrap();
-        reservation
-    }
+    const METERED_BYTES: usize = 100 << 10;
 
     #[tokio::test(start_paused = true)]
-    async fn bodies_beyond_the_slot_limit_wait_for_those_in_progress() {
-        for source_count in [1, 2000] {
-            let table = Arc::new(ConnectionTable::default());
-            let uploads = tokio::task::JoinSet::from_iter((0..4000).map(|number| {
-                let table = table.clone();
-                async move {
-                    let reservation = upload_body(&table, number % source_count, number).await;
-                    tokio::time::sleep(Duration::from_millis(1500)).await;
-                    usize::from(reservation.requester.disconnection.is_cancelled())
-                }
-            }));
-            let eviction_count: usize = uploads.join_all().await.into_iter().sum();
-            assert_eq!(eviction_count, 0, "{source_count} sources");
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn at_most_4096_concurrent_bodies_wait_or_hold_a_slot() {
-        let table = Arc::new(ConnectionTable::default());
-        let mut uploads = tokio::task::JoinSet::from_iter((0..8000).map(|number| {
-            let table = table.clone();
-            async move {
-                let reservation = upload_body(&table, number % 2000, number).await;
-                reservation.requester.disconnection.cancelled().await;
+    async fn a_reply_beyond_the_budget_ends_the_oldest_one_of_the_largest_holder() {
+        for (holder_numbers, expected) in [
+            ([1, 2, 2, 2, 3, 2], [true, false, false, true, true, true]),
+            ([100, 100, 100, 1, 101, 1], [true, true, true, false, true, false]),
+            ([100, 100, 100, 100, 101, 102], [false, false, true, true, true, true]),
+        ] {
+            let (budget, mut replies) = (MemoryBudget::new(4 * METERED_BYTES), Vec::new());
+            for holder_number in holder_numbers {
+                replies.push(hold_reply(&budget, holder_number).await);
             }
-        }));
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        while uploads.try_join_next().is_some() {}
-        assert_eq!(uploads.len(), 4096);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn an_address_that_holds_every_slot_does_not_delay_another() {
-        let (table, mut reservations) = (ConnectionTable::default(), Vec::new());
-        for number in 0..MAX_BUFFERING_CONNECTION_COUNT as u32 {
-            reservations.push(upload_body(&table, 0, number).await);
+            let actual = futures::future::join_all(replies.into_iter().map(async |reply| {
+                let Ok(reply) = reply else { return false };
+                axum::body::to_bytes(reply.into_body(), usize::MAX).await.is_ok()
+            }));
+            assert_eq!(actual.await, expected, "{holder_numbers:?}");
         }
-        let start = tokio::time::Instant::now();
-        upload_body(&table, 1, u32::MAX).await;
-        assert_eq!(start.elapsed(), Duration::ZERO);
-        assert!(reservations[0].requester.disconnection.is_cancelled());
-    }
-
-    /// Holds a reply of `size_bytes` until the returned token closes its connection.
-    async fn hold_reply(
-        budget: &MemoryBudget,
-        host_number: u8,
-        size_bytes: usize,
-    ) -> Result<CancellationToken, ApiError> {
-        let (source, disconnection) = ([127, 0, 0, host_number].into(), CancellationToken::new());
-        let requester = Requester {
-            source: Some(source),
-            disconnection: disconnection.clone(),
-            ..Default::default()
-        };
-        let (value, reservation) =
-            (vec![0u8; size_bytes - 4], budget.create_reservation_for(requester));
-        let response = Encoding::Binary.create_response(&value, reservation).await?;
-        let closure = disconnection.clone().cancelled_owned();
-        tokio::spawn(async move { (closure.await, drop(response)) });
-        Ok(disconnection)
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_reply_beyond_the_budget_closes_the_oldest_connection_of_the_largest_address() {
-        const METERED_BYTES: usize = 100 << 10;
-        let (budget, mut connections) = (MemoryBudget::new(4 * METERED_BYTES), Vec::new());
-        for host_number in [1, 2, 2, 2, 3, 2] {
-            let reply = hold_reply(&budget, host_number, UNMETERED_BYTES + METERED_BYTES);
-            connections.push(reply.await.unwrap());
-        }
-        let actual = Vec::from_iter(connections.iter().map(CancellationToken::is_cancelled));
-        assert_eq!(actual, [false, true, true, false, false, false]);
-        let error = hold_reply(&budget, 4, 5 * METERED_BYTES).await.unwrap_err();
+        let error = hold_reply(&MemoryBudget::new(METERED_BYTES - 1), 4).await.unwrap_err();
         assert_eq!(error.0, StatusCode::SERVICE_UNAVAILABLE);
     }
 

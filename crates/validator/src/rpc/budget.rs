@@ -1,28 +1,17 @@
-//! Memory for large bodies, and its division among source addresses.
+//! Memory for large bodies, and its division among holders.
 
-use super::ApiError;
-use super::connections::{BufferSlot, Connection, MAX_UNCOUNTED_BYTES};
-use super::polling::{PollExemption, register_eviction};
+use super::{ApiError, Caller, identity::Holder};
 use futures::future::join;
 use gerdt_types::api::UNMETERED_BYTES;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::{net::IpAddr, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 /// How long a body waits for the bodies that it has evicted to free their buffers.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// The origin of a request, and an extension of it.
-#[derive(Clone, Default)]
-pub struct Requester {
-    pub source: Option<IpAddr>,
-    /// Cancelling it closes the connection.
-    pub disconnection: CancellationToken,
-    pub connection: Connection,
-}
 
 /// Memory that all connections share for large bodies.
 #[derive(Clone)]
@@ -34,7 +23,7 @@ pub struct MemoryBudget {
 }
 
 struct BodyEntry {
-    source: Option<IpAddr>,
+    holder: Option<Holder>,
     held_bytes: usize,
     eviction: CancellationToken,
 }
@@ -42,19 +31,19 @@ struct BodyEntry {
 /// Whose bodies a reservation may evict.
 #[derive(Clone, Copy, PartialEq)]
 pub enum EvictionScope {
-    /// Those of the addresses that hold more than its own then would.
+    /// Those of the holders that hold more than its own then would. Anonymous bodies always yield to
+    /// authenticated ones, and never evict them.
     LargerSources,
-    /// Those, and the bodies of its own address.
+    /// Those, and the bodies of its own holder.
     LargerSourcesAndOwn,
 }
 
 /// A share of a [`MemoryBudget`]. Dropping it returns the share.
 pub struct Reservation {
     pub(super) permit: OwnedSemaphorePermit,
-    pub(super) requester: Requester,
+    pub(super) holder: Option<Holder>,
     budget: MemoryBudget,
     number: u64,
-    buffer_slot: Option<BufferSlot>,
 }
 
 impl MemoryBudget {
@@ -62,48 +51,53 @@ impl MemoryBudget {
         Self { free_bytes: Semaphore::new(capacity_bytes).into(), evictable_bodies: Arc::default() }
     }
 
-    /// Returns a reservation that covers [`UNMETERED_BYTES`]. Decoding a request sets its requester.
+    /// Returns a reservation that covers [`UNMETERED_BYTES`]. Decoding a request sets its holder.
     pub fn create_reservation(&self) -> Reservation {
-        self.create_reservation_for(Requester::default())
-    }
-
-    pub(super) fn create_reservation_for(&self, requester: Requester) -> Reservation {
         static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
         let permit = self.free_bytes.clone().try_acquire_many_owned(0);
         Reservation {
             permit: permit.expect("the semaphore stays open"),
-            requester,
+            holder: None,
             budget: self.clone(),
             number: NEXT_NUMBER.fetch_add(1, Ordering::Relaxed),
-            buffer_slot: None,
         }
     }
 
-    /// Returns the tokens that free `additional_bytes` for `source`: those of the oldest bodies of
-    /// the largest addresses in `scope`. Returns `None`, and takes nothing, if those do not suffice.
+    pub(super) fn create_reservation_for(&self, caller: &Caller) -> Reservation {
+        let mut reservation = self.create_reservation();
+        reservation.holder = Some(caller.identity.holder);
+        reservation
+    }
+
+    /// Returns the tokens that free `additional_bytes` for `holder`: those of the oldest bodies of
+    /// the largest holders in `scope`. Returns `None`, and takes nothing, if those do not suffice.
     fn take_eviction_tokens(
         &self,
-        source: Option<IpAddr>,
+        holder: Option<Holder>,
         additional_bytes: usize,
         scope: EvictionScope,
     ) -> Option<Vec<CancellationToken>> {
         let mut bodies = self.evictable_bodies.lock();
-        let mut sources = HashMap::<_, (usize, Vec<u64>)>::new();
+        let mut holders = HashMap::<_, (usize, Vec<u64>)>::new();
         for (&number, body) in bodies.iter().rev() {
-            let (total_bytes, numbers) = sources.entry(body.source).or_default();
+            let (total_bytes, numbers) = holders.entry(body.holder).or_default();
             *total_bytes += body.held_bytes;
             numbers.push(number);
         }
-        let share_bytes = sources.get(&source).map_or(0, |entry| entry.0) + additional_bytes;
-        let get_retained_bytes = |other| match scope {
-            EvictionScope::LargerSourcesAndOwn if other == source => 0,
+        let share_bytes = holders.get(&holder).map_or(0, |entry| entry.0) + additional_bytes;
+        let is_anonymous = |holder: Option<Holder>| holder.is_none_or(Holder::is_anonymous);
+        let get_retained_bytes = |other| match (is_anonymous(holder), is_anonymous(other)) {
+            (true, false) => usize::MAX,
+            (false, true) => 0,
+            _ if other == holder && scope == EvictionScope::LargerSourcesAndOwn => 0,
             _ => share_bytes,
         };
         let (mut free_bytes, mut evicted_numbers) = (self.free_bytes.available_permits(), vec![]);
         while free_bytes < additional_bytes {
             let candidates =
-                sources.iter_mut().filter(|(other, entry)| entry.0 > get_retained_bytes(**other));
-            let (_, (total_bytes, numbers)) = candidates.max_by_key(|(_, entry)| entry.0)?;
+                holders.iter_mut().filter(|(other, entry)| entry.0 > get_retained_bytes(**other));
+            let (_, (total_bytes, numbers)) =
+                candidates.max_by_key(|(other, entry)| (is_anonymous(**other), entry.0))?;
             let number = numbers.pop().expect("total_bytes is positive");
             *total_bytes -= bodies[&number].held_bytes;
             free_bytes += bodies[&number].held_bytes;
@@ -114,21 +108,8 @@ impl MemoryBudget {
 }
 
 impl Reservation {
-    /// Waits until the connection may buffer a body of `size_bytes`.
-    pub(super) async fn wait_for_buffer_slot(&self, size_bytes: usize) -> Option<BufferSlot> {
-        match size_bytes > MAX_UNCOUNTED_BYTES {
-            true => Some(self.requester.connection.wait_for_buffer_slot().await),
-            false => None,
-        }
-    }
-
     /// Makes the reservation cover `size_bytes`, and returns false if the budget is exhausted.
     pub fn try_resize(&mut self, size_bytes: usize) -> bool {
-        if size_bytes <= MAX_UNCOUNTED_BYTES {
-            self.buffer_slot = None;
-        } else if self.buffer_slot.is_none() {
-            self.buffer_slot = Some(self.requester.connection.acquire_buffer_slot());
-        }
         let (required, held) =
             (size_bytes.saturating_sub(UNMETERED_BYTES), self.permit.num_permits());
         if required <= held {
@@ -146,12 +127,10 @@ impl Reservation {
             return true;
         }
         let additional_bytes = size_bytes - UNMETERED_BYTES - self.permit.num_permits();
-        let Some(tokens) =
-            self.budget.take_eviction_tokens(self.requester.source, additional_bytes, scope)
+        let Some(tokens) = self.budget.take_eviction_tokens(self.holder, additional_bytes, scope)
         else {
             return false;
         };
-        let _exemption = PollExemption::new();
         // It queues first, so that no other request takes the bytes that the evictions free.
         let acquisition = join(
             self.budget.free_bytes.clone().acquire_many_owned(additional_bytes as u32),
@@ -176,9 +155,7 @@ impl Reservation {
     /// free its buffer and the reservation.
     pub(super) fn allow_eviction(&self, eviction: &CancellationToken) {
         if let held_bytes @ 1.. = self.permit.num_permits() {
-            register_eviction(eviction);
-            let (source, eviction) = (self.requester.source, eviction.clone());
-            let entry = BodyEntry { source, held_bytes, eviction };
+            let entry = BodyEntry { holder: self.holder, held_bytes, eviction: eviction.clone() };
             self.budget.evictable_bodies.lock().insert(self.number, entry);
         }
     }

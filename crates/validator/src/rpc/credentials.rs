@@ -1,82 +1,122 @@
-//! Decides which requests count as an account's, apart from the others of their address.
+//! Decides whose credentials count, and with which funds.
 
-use super::connections::ConnectionTable;
+use super::identity::{Holder, Identity};
 use gerdt_store::Snapshot;
 use gerdt_types::api::Credential;
 use gerdt_types::tables::{Accounts, Authorizations};
-use gerdt_types::{AccountId, ChainId, Genesis, Hash, PublicKey, StorageError, TableRead};
-use hyper::header::HeaderValue;
-use std::{collections::HashSet, net::IpAddr, sync::Arc, time::Duration};
+use gerdt_types::{AccountId, Amount, ChainId, Genesis, Hash, Height};
+use gerdt_types::{PublicKey, StorageError, TableRead};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
-/// A level of the tree in which siblings share capacity equally: addresses, their accounts, and
-/// each account's audiences.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum GroupKey {
-    Address(IpAddr),
-    /// `None` stands for the requests without a credential.
-    Account(Option<AccountId>),
-    Audience(Hash),
+/// The `[api]` table of a validator's configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApiConfig {
+    /// Whether queries, mailboxes and downloads are served without a credential.
+    pub public_reads: bool,
+    /// The signing keys that need no funds, and whose connections no account displaces.
+    pub reserved_keys: Vec<PublicKey>,
+    /// The URLs, beside its `rpc_url`, by which clients reach this validator.
+    pub other_urls: Vec<String>,
 }
 
-/// Returns the path from an address to the group of `credential`.
-pub(super) fn list_group_keys(credential: &Credential) -> [GroupKey; 2] {
-    [GroupKey::Account(Some(credential.account)), GroupKey::Audience(credential.audience)]
+impl Default for ApiConfig {
+    fn default() -> Self {
+        Self { public_reads: true, reserved_keys: Vec::new(), other_urls: Vec::new() }
+    }
+}
+
+/// Why a request is anonymous.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(super) enum CredentialError {
+    #[error("the request has no gerdt-credential header with a valid signature")]
+    Invalid,
+    #[error("the credential's URL is neither this validator's rpc_url nor in its api.other_urls")]
+    OtherAudience,
+    #[error("the account {account} has not authorized the key {signer}")]
+    UnauthorizedKey { account: AccountId, signer: PublicKey },
+    #[error("the account's balance, bonds and paid fees total {total}; min_bond is {min_bond}")]
+    InsufficientFunds { total: Amount, min_bond: Amount },
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+/// The inputs of a check that depend on the state, but not on the credential.
+struct ChainRules {
+    height: Height,
+    min_bond: Amount,
+    audiences: Vec<Hash>,
+    reserved_keys: HashSet<PublicKey>,
 }
 
 pub(super) struct CredentialVerifier {
     genesis: Arc<Genesis>,
-    chain_id: ChainId,
+    pub chain_id: ChainId,
+    operator_key: PublicKey,
+    pub config: ApiConfig,
     get_state: Box<dyn Fn() -> Snapshot + Send + Sync>,
+    rules: Mutex<Option<Arc<ChainRules>>>,
 }
 
 impl CredentialVerifier {
     pub fn new(
         genesis: Arc<Genesis>,
+        operator_key: PublicKey,
+        config: ApiConfig,
         get_state: impl Fn() -> Snapshot + Send + Sync + 'static,
     ) -> Self {
-        Self { chain_id: genesis.compute_chain_id(), genesis, get_state: Box::new(get_state) }
+        let (chain_id, get_state) = (genesis.compute_chain_id(), Box::new(get_state));
+        Self { genesis, chain_id, operator_key, config, get_state, rules: Mutex::default() }
     }
 
-    /// Returns the credential in `header` if it counts. `last_verified` is the connection's last one
-    /// with a valid signature, which is not verified again.
-    pub fn verify_header(
-        &self,
-        header: &HeaderValue,
-        last_verified: &mut Option<Credential>,
-    ) -> Option<Credential> {
-        if last_verified.is_none_or(|credential| credential.format_header() != *header) {
-            *last_verified = Credential::verify_header(&self.chain_id, header.as_bytes());
+    pub fn get_block_interval(&self) -> Duration {
+        Duration::from_millis(self.genesis.parameters.block_interval_ms)
+    }
+
+    /// Returns the identity of `credential`, whose signature the caller has verified.
+    pub fn resolve_identity(&self, credential: &Credential) -> Result<Identity, CredentialError> {
+        let (state, Credential { account, signer, .. }) = ((self.get_state)(), *credential);
+        let rules = self.load_rules(&state)?;
+        // A Byzantine validator could otherwise take a watcher's share at every other validator.
+        if !rules.audiences.contains(&credential.audience) {
+            return Err(CredentialError::OtherAudience);
         }
-        // The request's own reads report a storage error.
-        last_verified.filter(|credential| {
-            self.is_eligible(credential.account, credential.signer).unwrap_or(false)
-        })
-    }
-
-    /// Removes the ineligible credentials from `table` once per block interval. One `min_bond` could
-    /// otherwise move through many accounts, whose connections would all keep their groups.
-    pub async fn recheck_credentials(self: Arc<Self>, table: ConnectionTable) {
-        let interval = Duration::from_millis(self.genesis.parameters.block_interval_ms);
-        loop {
-            tokio::time::sleep(interval).await;
-            let mut ineligible_signers = HashSet::new();
-            for (account, signer) in table.list_signers() {
-                if matches!(self.is_eligible(account, signer), Ok(false)) {
-                    ineligible_signers.insert((account, signer));
-                }
-                tokio::task::consume_budget().await;
-            }
-            table.remove_credentials(&ineligible_signers);
+        if rules.reserved_keys.contains(&signer) {
+            let holder = Holder::ReservedKey(signer);
+            return Ok(Identity { holder, signer: Some(signer), funds: rules.min_bond });
         }
+        if account != signer && state.get_row::<Authorizations>(&(account, signer))?.is_none() {
+            return Err(CredentialError::UnauthorizedKey { account, signer });
+        }
+        // Keys are free, so an account must hold, or have paid as fees, enough for a challenge.
+        let record = state.get_row::<Accounts>(&account)?.unwrap_or_default();
+        let (funds, min_bond) = (record.balance + record.bonded, rules.min_bond);
+        let total = Amount(funds.0.saturating_add(record.fees_paid.0));
+        if total < min_bond {
+            return Err(CredentialError::InsufficientFunds { total, min_bond });
+        }
+        Ok(Identity { holder: Holder::Account(account), signer: Some(signer), funds })
     }
 
-    /// Keys are free, so an account must hold, or have paid as fees, enough for a challenge.
-    fn is_eligible(&self, account: AccountId, signer: PublicKey) -> Result<bool, StorageError> {
-        let state = (self.get_state)();
-        let Some(record) = state.get_row::<Accounts>(&account)? else { return Ok(false) };
-        let total = (record.balance + record.bonded).0.saturating_add(record.fees_paid.0);
-        Ok(total >= self.genesis.load_parameters(&state)?.1.min_bond.0
-            && (account == signer
-                || state.get_row::<Authorizations>(&(account, signer))?.is_some()))
+    fn load_rules(&self, state: &Snapshot) -> Result<Arc<ChainRules>, StorageError> {
+        let (mut cached, height) = (self.rules.lock(), state.get_height());
+        if let Some(rules) = cached.as_ref().filter(|rules| rules.height >= height) {
+            return Ok(rules.clone());
+        }
+        let validators = &self.genesis.load_validators(state)?.1.0;
+        // A client that has not seen a change of the URL still signs for that of the genesis.
+        let entries = validators.iter().chain(&self.genesis.validators.0);
+        let own_entries = entries.filter(|entry| entry.operator_key == self.operator_key);
+        let urls = own_entries.map(|entry| &entry.rpc_url).chain(&self.config.other_urls);
+        let operator_keys = validators.iter().map(|entry| entry.operator_key);
+        let rules = ChainRules {
+            height,
+            min_bond: self.genesis.load_parameters(state)?.1.min_bond,
+            audiences: urls.map(|url| Credential::compute_audience(url)).collect(),
+            reserved_keys: operator_keys.chain(self.config.reserved_keys.clone()).collect(),
+        };
+        Ok(cached.insert(rules.into()).clone())
     }
 }

@@ -3,24 +3,27 @@
 mod body;
 mod body_timeout;
 mod budget;
-mod connections;
+mod connection;
 mod credentials;
 mod error;
 mod fairness;
-mod handshakes;
+mod identity;
 mod listener;
 mod moves;
 mod openapi;
-mod polling;
+mod request;
 mod routes;
+mod slots;
+mod stream;
 mod tls;
 
 pub(crate) use body::{Encoding, decode_limited_request, decode_request};
 pub(crate) use budget::{EvictionScope, MemoryBudget};
+pub use credentials::ApiConfig;
 pub(crate) use error::ApiError;
-pub(crate) use fairness::{CONCURRENT_READ_COUNT, SourceQuota};
+pub(crate) use fairness::{FairQueue, WorkQueue};
 pub use listener::serve_connections;
-pub(crate) use polling::PollExemption;
+pub(crate) use request::Caller;
 pub(crate) use routes::wait_for_min_height;
 pub use tls::TlsConfig;
 
@@ -33,7 +36,9 @@ use std::{net::SocketAddr, num::NonZeroUsize};
 use tokio::runtime::Runtime;
 
 /// The threads that accept chunks of start states for replays.
-pub(crate) const STATE_CHUNK_THREAD_COUNT: usize = 2;
+pub(crate) const STATE_CHUNK_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(2).unwrap();
+/// The downloads that read from disk at once, and those of one holder that may queue for it.
+pub(crate) const CONCURRENT_READ_COUNT: usize = 2;
 const MAX_CONNECTION_COUNT: u64 = 8192;
 /// Half of them cover 512 peer handshakes, the peers, evicted connections, and the files of the store and the journals.
 const MIN_DESCRIPTOR_COUNT: u64 = 4096;
@@ -44,7 +49,7 @@ const RPC_NICENESS: i32 = 4;
 pub(crate) struct RpcServer {
     runtime: Runtime,
     listener: Option<tokio::net::TcpListener>,
-    acceptor: Option<handshakes::HandshakeAcceptor>,
+    acceptor: Option<tokio_rustls::TlsAcceptor>,
     thread_count: NonZeroUsize,
     max_connection_count: usize,
 }
@@ -63,12 +68,13 @@ impl RpcServer {
             descriptor_count >= MIN_DESCRIPTOR_COUNT,
             "the hard limit on open files is {descriptor_count}, but a validator needs {MIN_DESCRIPTOR_COUNT}; raise `ulimit -Hn` or LimitNOFILE"
         );
-        let work_thread_count: usize = fairness::count_work_threads(thread_count).iter().sum();
+        // Claims, other admissions, small proofs and moves; and large proofs.
+        let work_thread_count = 4 * thread_count.get() + thread_count.get().div_ceil(2);
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(thread_count.get())
             // One more serves metrics. Unlimited, the pool grows threefold, and each of its threads
             // keeps megabytes of free memory (journal/validator-memory.md).
-            .max_blocking_threads(work_thread_count + STATE_CHUNK_THREAD_COUNT + 1)
+            .max_blocking_threads(work_thread_count + STATE_CHUNK_THREAD_COUNT.get() + 1)
             .thread_name("rpc")
             // Linux applies this to the calling thread. It fails only if the priority is lower already.
             .on_thread_start(|| _ = rustix::process::setpriority_process(None, RPC_NICENESS))
@@ -81,12 +87,19 @@ impl RpcServer {
     }
 
     /// Starts serving the API of `node` and `service_routes`.
-    pub fn serve_node(&mut self, node: Node, service_routes: Router) {
+    pub fn serve_node(&mut self, node: Node, config: ApiConfig, service_routes: Router) {
         let state_node = node.clone();
-        let verifier =
-            credentials::CredentialVerifier::new(node.get_genesis().clone(), move || {
-                state_node.get_executed_state()
-            });
+        let verifier = credentials::CredentialVerifier::new(
+            node.get_genesis().clone(),
+            node.get_operator_key().get_public_key(),
+            config,
+            move || state_node.get_executed_state(),
+        );
+        let pool = connection::ConnectionPool::new(
+            Some(verifier),
+            self.max_connection_count,
+            self.thread_count,
+        );
         let router = routes::create_routes(node.clone(), self.thread_count)
             .merge(moves::create_routes(node, self.thread_count))
             .merge(openapi::create_routes())
@@ -101,14 +114,7 @@ impl RpcServer {
                 )
             });
         let listener = self.listener.take().expect("a server serves one node");
-        self.runtime.spawn(listener::serve_streams(
-            listener,
-            self.acceptor.take(),
-            Some(verifier.into()),
-            router,
-            self.max_connection_count,
-            self.thread_count,
-        ));
+        self.runtime.spawn(listener::serve_streams(listener, self.acceptor.take(), pool, router));
     }
 }
 

@@ -1,10 +1,9 @@
 //! The handlers through which players exchange the moves of their games (D2).
 
-use super::ApiError;
 use super::body::{UNMETERED_BYTES, decode_request};
 use super::budget::MemoryBudget;
-use super::fairness::{SourceQuota, WorkKind, WorkQueues};
 use super::routes::{compute_content_bytes, limit_wait, validate_limit};
+use super::{ApiError, Caller, WorkQueue};
 use crate::{Node, relay::Relay};
 use axum::extract::{Request, State};
 use axum::{Extension, Router, response::Response, routing::post};
@@ -18,20 +17,20 @@ struct RelayApi {
     node: Node,
     relay: Relay,
     budget: MemoryBudget,
-    queues: WorkQueues,
+    queue: WorkQueue,
 }
 
 pub fn create_routes(node: Node, thread_count: NonZeroUsize) -> Router {
-    let (budget, queues) = (MemoryBudget::new(BUDGET_BYTES), WorkQueues::new(thread_count));
+    let (budget, queue) = (MemoryBudget::new(BUDGET_BYTES), WorkQueue::new(thread_count));
     Router::new()
         .route(MOVES_PATH, post(handle_messages))
         .route(MAILBOX_PATH, post(handle_mailbox_query))
-        .with_state(Arc::new(RelayApi { relay: Relay::new(node.clone()), node, budget, queues }))
+        .with_state(Arc::new(RelayApi { relay: Relay::new(node.clone()), node, budget, queue }))
 }
 
 async fn handle_messages(
     State(api): State<Arc<RelayApi>>,
-    Extension(quota): Extension<Arc<SourceQuota>>,
+    Extension(caller): Extension<Caller>,
     request: Request,
 ) -> Result<Vec<u8>, ApiError> {
     let mut reservation = api.budget.create_reservation();
@@ -46,7 +45,7 @@ async fn handle_messages(
             false => Err(ApiError::from_bad_request(Refusal::InvalidSignature)),
         }
     };
-    let acceptance = api.queues.run_task(WorkKind::Relay, &quota, accept_messages);
+    let acceptance = api.queue.run_task(&caller, accept_messages);
     reservation.run_evictable_wait(acceptance).await?
 }
 

@@ -9,9 +9,9 @@ use gerdt_types::game::{MAILBOX_PATH, MOVES_PATH, MailboxPage, MailboxQuery, Sig
 use gerdt_types::{
     Hash, PROTOCOL_VERSION, PendingReceipt,
     api::{
-        Admission, BINARY_CONTENT_TYPE, ErrorReply, NodeStatus, QUERY_PATH, Query, QueryReply,
-        RECEIPT_PATH, STATUS_PATH, Submission, TRANSACTIONS_PATH, VALIDATOR_CHANGES_PATH,
-        VALIDATOR_CHANGES_UPLOAD_PATH,
+        Admission, BINARY_CONTENT_TYPE, CONNECTION_PATH, ErrorReply, NodeStatus, QUERY_PATH, Query,
+        QueryReply, RECEIPT_PATH, STATUS_PATH, Submission, TRANSACTIONS_PATH,
+        VALIDATOR_CHANGES_PATH, VALIDATOR_CHANGES_UPLOAD_PATH,
     },
     certificate::FinalityProof,
     start_state::{START_STATE_PATH, StateChunk, StateChunkReply},
@@ -104,6 +104,14 @@ const ENDPOINTS: &[Endpoint] = &[
         request: None,
         reply: describe_json::<NodeStatus>,
         reply_description: "An unproven report",
+    },
+    Endpoint {
+        path: CONNECTION_PATH,
+        operation_id: "refresh_connection",
+        summary: "Establish this connection with a credential, or keep it from being idle",
+        request: None,
+        reply: describe_binary,
+        reply_description: "Empty",
     },
     Endpoint {
         path: START_STATE_PATH,

@@ -1,10 +1,8 @@
 //! The handlers for queries, submissions and the status.
 
-use super::ApiError;
 use super::body::{Encoding, UNMETERED_BYTES, decode_request};
-use super::budget::{EvictionScope, MemoryBudget, Requester, Reservation};
-use super::connections::{ClaimStage, advance_claim_stage};
-use super::fairness::{SourceQuota, WorkKind, WorkQueues};
+use super::budget::{EvictionScope, MemoryBudget, Reservation};
+use super::{ApiError, Caller, WorkQueue};
 use crate::Node;
 use crate::bootstrap::{adopt_changes, select_change_page};
 use axum::extract::{Request, State};
@@ -12,7 +10,7 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use gerdt_types::api::{
-    Admission, NodeStatus, QUERY_PATH, Query, RECEIPT_PATH, STATUS_PATH, Submission,
+    CONNECTION_PATH, NodeStatus, QUERY_PATH, Query, RECEIPT_PATH, STATUS_PATH, Submission,
     TRANSACTIONS_PATH, VALIDATOR_CHANGES_PATH, VALIDATOR_CHANGES_UPLOAD_PATH,
 };
 use gerdt_types::limits::{
@@ -34,7 +32,6 @@ const ADMISSION_CHUNK_SIZE: usize = 64;
 const EXECUTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A larger reply is proven again on its own threads, so that bulk readers delay no worker.
 const SMALL_PROOF_BYTES: usize = 256 << 10;
-const MIN_WIDE_PROOF_RANGE_COUNT: usize = 16;
 /// Block execution looks up each range of each waiting query. A query's ranges beyond
 /// [`UNMETERED_RANGE_COUNT`] count toward this total.
 const MAX_WATCHED_RANGE_COUNT: usize = 32_768;
@@ -46,7 +43,11 @@ struct ApiState {
     /// Separate, because a query keeps its reservation while it waits.
     query_budget: MemoryBudget,
     reply_budget: MemoryBudget,
-    queues: WorkQueues,
+    /// Claims race a deadline that a backlog of other transactions would not pause.
+    claim_admissions: WorkQueue,
+    admissions: WorkQueue,
+    small_proofs: WorkQueue,
+    large_proofs: WorkQueue,
     watched_ranges: Semaphore,
 }
 
@@ -56,7 +57,10 @@ pub fn create_routes(node: Node, thread_count: NonZeroUsize) -> Router {
         request_budget: MemoryBudget::new(REQUEST_BUDGET_BYTES),
         query_budget: MemoryBudget::new(REQUEST_BUDGET_BYTES),
         reply_budget: MemoryBudget::new(REPLY_BUDGET_BYTES),
-        queues: WorkQueues::new(thread_count),
+        claim_admissions: WorkQueue::new(thread_count),
+        admissions: WorkQueue::new(thread_count),
+        small_proofs: WorkQueue::new(thread_count),
+        large_proofs: WorkQueue::new(thread_count.div_ceil(NonZeroUsize::new(2).unwrap())),
         watched_ranges: Semaphore::new(MAX_WATCHED_RANGE_COUNT),
     };
     Router::new()
@@ -65,16 +69,17 @@ pub fn create_routes(node: Node, thread_count: NonZeroUsize) -> Router {
         .route(RECEIPT_PATH, post(handle_receipt))
         .route(VALIDATOR_CHANGES_PATH, post(handle_validator_changes))
         .route(VALIDATOR_CHANGES_UPLOAD_PATH, post(handle_change_upload))
+        .route(CONNECTION_PATH, get(async || Vec::<u8>::new()))
         .route(STATUS_PATH, get(handle_status))
         .with_state(Arc::new(state))
 }
 
 async fn handle_status(
     State(api): State<Arc<ApiState>>,
-    Extension(quota): Extension<Arc<SourceQuota>>,
+    Extension(caller): Extension<Caller>,
 ) -> Result<Json<NodeStatus>, ApiError> {
     let node = api.node.clone();
-    api.queues.run_task(WorkKind::SmallProof, &quota, move || Ok(Json(node.get_status()))).await
+    api.small_proofs.run_task(&caller, move || Ok(Json(node.get_status()))).await
 }
 
 /// Proofs of changes verify themselves, so a validator that is catching up serves them too.
@@ -90,14 +95,14 @@ async fn handle_validator_changes(
 
 async fn handle_change_upload(
     State(api): State<Arc<ApiState>>,
-    Extension(quota): Extension<Arc<SourceQuota>>,
+    Extension(caller): Extension<Caller>,
     request: Request,
 ) -> Result<Response, ApiError> {
     let (mut reservation, node) = (api.request_budget.create_reservation(), api.node.clone());
     let (changes, encoding) = decode_request(request, &mut reservation).await?;
     let adopt_upload =
         move || adopt_changes(node.get_consensus(), changes).map_err(ApiError::from_bad_request);
-    let adoption = api.queues.run_task(WorkKind::LargeProof, &quota, adopt_upload);
+    let adoption = api.large_proofs.run_task(&caller, adopt_upload);
     let known_count = reservation.run_evictable_wait(adoption).await??;
     encoding.create_response(&known_count, reservation).await
 }
@@ -116,7 +121,7 @@ pub(super) fn compute_content_bytes(reply_bytes: usize, encoding: Encoding) -> u
 
 async fn handle_query(
     State(api): State<Arc<ApiState>>,
-    Extension(quota): Extension<Arc<SourceQuota>>,
+    Extension(caller): Extension<Caller>,
     request: Request,
 ) -> Result<Response, ApiError> {
     let mut request_reservation = api.query_budget.create_reservation();
@@ -129,9 +134,8 @@ async fn handle_query(
 
     let query = Arc::new(query);
     request_reservation.run_evictable_wait(wait_for_query(&api, query.clone())).await?;
-    let requester = &request_reservation.requester;
     let prove_page = |limit_bytes| {
-        let proof = prove_query(&api, &quota, requester, &query, encoding, limit_bytes);
+        let proof = prove_query(&api, &caller, &query, encoding, limit_bytes);
         request_reservation.run_evictable_wait(proof)
     };
     if let Some(response) = prove_page(SMALL_PROOF_BYTES).await?? {
@@ -155,22 +159,17 @@ async fn wait_for_query(api: &ApiState, mut query: Arc<Query>) {
 /// Returns `None` if a `limit_bytes` below [`MAX_QUERY_BYTES`] truncates the reply.
 async fn prove_query(
     api: &ApiState,
-    quota: &SourceQuota,
-    requester: &Requester,
+    caller: &Caller,
     query: &Arc<Query>,
     encoding: Encoding,
     limit_bytes: usize,
 ) -> Result<Option<Response>, ApiError> {
     let (node, query, is_small) = (api.node.clone(), query.clone(), limit_bytes < MAX_QUERY_BYTES);
-    let kind = match is_small {
-        true if query.ranges.len() >= MIN_WIDE_PROOF_RANGE_COUNT => WorkKind::WideProof,
-        true => WorkKind::SmallProof,
-        false => WorkKind::LargeProof,
-    };
-    let mut reservation = api.reply_budget.create_reservation_for(requester.clone());
+    let queue = if is_small { &api.small_proofs } else { &api.large_proofs };
+    let mut reservation = api.reply_budget.create_reservation_for(caller);
     // It waits for memory on its thread, which bounds the replies that no reservation covers yet.
     let create_response = async move {
-        // An address that holds its share of the budget gets smaller pages, not errors.
+        // A holder that has its share of the budget gets smaller pages, not errors.
         let is_reserved =
             reservation.reserve_bytes(limit_bytes, EvictionScope::LargerSources).await;
         let reply_bytes = if is_reserved { limit_bytes } else { UNMETERED_BYTES };
@@ -181,7 +180,7 @@ async fn prove_query(
         }
         encoding.create_response(&reply, reservation).await.map(Some)
     };
-    api.queues.run_task(kind, quota, move || Handle::current().block_on(create_response)).await
+    queue.run_task(caller, move || Handle::current().block_on(create_response)).await
 }
 
 /// Waits until `node` has executed `min_height`, while others may claim the request's `reservation`.
@@ -202,7 +201,7 @@ pub(crate) async fn wait_for_min_height(
 
 async fn handle_submission(
     State(api): State<Arc<ApiState>>,
-    Extension(quota): Extension<Arc<SourceQuota>>,
+    Extension(caller): Extension<Caller>,
     request: Request,
 ) -> Result<Response, ApiError> {
     let mut reservation = api.request_budget.create_reservation();
@@ -213,31 +212,23 @@ async fn handle_submission(
 
     let has_claim =
         transactions.iter().any(|transaction| transaction.body.action.get_job().is_some());
-    let kind = if has_claim { WorkKind::ClaimAdmission } else { WorkKind::Admission };
+    let queue = if has_claim { &api.claim_admissions } else { &api.admissions };
     let mut admissions = Vec::with_capacity(transactions.len());
     let mut transactions = transactions.into_iter();
     while transactions.len() > 0 {
-        // One transaction shows cheaply whether the connection deserves to outlast a flood.
-        let is_first_task = has_claim && admissions.is_empty();
-        let chunk_size = if is_first_task { 1 } else { ADMISSION_CHUNK_SIZE };
-        let (node, chunk) = (api.node.clone(), transactions.by_ref().take(chunk_size).collect());
+        let (node, chunk) =
+            (api.node.clone(), transactions.by_ref().take(ADMISSION_CHUNK_SIZE).collect());
         let admit_chunk =
             move || node.submit_transactions(chunk).map_err(ApiError::from_unavailable);
-        let admission = api.queues.run_task(kind, &quota, admit_chunk);
+        let admission = queue.run_task(&caller, admit_chunk);
         admissions.extend(reservation.run_evictable_wait(admission).await??);
-        if is_first_task {
-            advance_claim_stage(match admissions[0] {
-                Admission::Pending => ClaimStage::AfterValidTransaction,
-                _ => ClaimStage::AfterOtherTransaction,
-            });
-        }
     }
     encoding.create_response(&admissions, reservation).await
 }
 
 async fn handle_receipt(
     State(api): State<Arc<ApiState>>,
-    Extension(quota): Extension<Arc<SourceQuota>>,
+    Extension(caller): Extension<Caller>,
     request: Request,
 ) -> Result<Response, ApiError> {
     let (mut reservation, node) = (api.request_budget.create_reservation(), api.node.clone());
@@ -245,7 +236,7 @@ async fn handle_receipt(
     // The identifier has a fixed size, whatever the padding of its body.
     reservation.try_resize(0);
     let sign_receipt = move || node.sign_receipt(&id).map_err(ApiError::from_unavailable);
-    let receipt = api.queues.run_task(WorkKind::ClaimAdmission, &quota, sign_receipt).await?;
+    let receipt = api.claim_admissions.run_task(&caller, sign_receipt).await?;
     encoding.create_response(&receipt, reservation).await
 }
 

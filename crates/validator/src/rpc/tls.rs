@@ -1,12 +1,11 @@
 //! The certificate of the HTTP API.
 
-use super::handshakes::HandshakeAcceptor;
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use std::{path::PathBuf, sync::Arc};
-use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::crypto::aws_lc_rs::{Ticketer, default_provider};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem, pem::PemObject};
+use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 
 /// The `[tls]` table of a validator's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,7 +18,7 @@ pub struct TlsConfig {
 }
 
 impl TlsConfig {
-    pub(crate) fn load_acceptor(&self) -> Result<HandshakeAcceptor> {
+    pub(crate) fn load_acceptor(&self) -> Result<TlsAcceptor> {
         let (certificate_path, key_path) =
             (self.certificate_file.display(), self.key_file.display());
         let chain = CertificateDer::pem_file_iter(&self.certificate_file)
@@ -41,7 +40,9 @@ impl TlsConfig {
         .with_context(|| format!("cannot use the key {key_path} with {certificate_path}"))?;
         // Thousands of workers reconnect after each idle period. The default cache resumes only 256.
         config.ticketer = Ticketer::new()?;
-        Ok(HandshakeAcceptor::new(Arc::new(config).into()))
+        // HTTP/2 needs a credential, so only a client that offers nothing else gets it.
+        config.alpn_protocols = ["http/1.1", "http/1.0", "h2"].map(Vec::from).into();
+        Ok(Arc::new(config).into())
     }
 }
 

@@ -74,6 +74,7 @@ impl Cluster {
                 data_dir: directory.path().join(format!("data-{index}")),
                 peer_address,
                 rpc_address,
+                api: Default::default(),
                 tls: None,
                 bootstrap_urls: Vec::new(),
                 thread_count: ValidatorConfig::get_default_thread_count(),

@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, TEST_TIMEOUT, wait_until};
 use crate::fixture::*;
-use gerdt_types::api::{BINARY_CONTENT_TYPE, CREDENTIAL_HEADER, Credential};
+use gerdt_types::api::{BINARY_CONTENT_TYPE, CANCEL_HEADER, CREDENTIAL_HEADER, Credential};
 use gerdt_types::storage::{CHUNK_DOWNLOAD_PATH, ChunkId, DataManifest};
 use gerdt_types::*;
 use gerdt_validator::ValidatorHooks;
@@ -40,6 +40,14 @@ enum Backlog {
     OneAccount,
 }
 
+#[derive(PartialEq)]
+enum Downloader {
+    Anonymous,
+    Account,
+    /// The client of a configuration file, as in `result get`.
+    Owner,
+}
+
 /// Returns once the validator's handler of downloads has received the request.
 async fn request_chunk(
     cluster: &Cluster,
@@ -59,7 +67,7 @@ async fn request_chunk(
     let (mut stream, body) = (socket.connect(address).await.unwrap(), encode(&id));
     let head = format!(
         "POST {CHUNK_DOWNLOAD_PATH} HTTP/1.1\r\nhost: test\r\nconnection: close\r\n\
-         expect: 100-continue\r\n\
+         expect: 100-continue\r\n{CANCEL_HEADER}: 1\r\n\
          {credential_header}content-type: {BINARY_CONTENT_TYPE}\r\ncontent-length: {}\r\n\r\n",
         body.len()
     );
@@ -71,7 +79,7 @@ async fn request_chunk(
 }
 
 /// Queues a backlog, and returns how much of it is read before a download from `source_host`.
-async fn count_earlier_reads(kind: Backlog, source_host: u8, has_credential: bool) -> usize {
+async fn count_earlier_reads(kind: Backlog, source_host: u8, downloader: Downloader) -> usize {
     let (release, receiver) = mpsc::channel();
     let recorder =
         Arc::new(ReadRecorder { first_bytes: Mutex::default(), release: receiver.into() });
@@ -102,9 +110,23 @@ async fn count_earlier_reads(kind: Backlog, source_host: u8, has_credential: boo
             assert!(stream.read_u8().await.is_err());
         }
     }
-    backlog.push(request_chunk(&cluster, source_host, ids[1], has_credential.then_some(0)).await);
-    cluster.wait_for_blocks(0, 10).await;
-    drop(release);
+    let download = async {
+        if downloader != Downloader::Owner {
+            let account_index = (downloader == Downloader::Account).then_some(0);
+            return backlog.push(request_chunk(&cluster, source_host, ids[1], account_index).await);
+        }
+        let key_file = cluster.configs[0].genesis.with_file_name("owner.key");
+        gerdt_client::files::write_key(&key_file, &get_account_key(0)).unwrap();
+        let (genesis, key_file) = (cluster.configs[0].genesis.clone(), Some(key_file));
+        let config = gerdt_client::ClientConfig { genesis, key_file, ..Default::default() };
+        let (client, url) = (config.create_client().unwrap(), cluster.get_url(0, ""));
+        let body = encode(&ids[1]).into();
+        client.post_bytes(&url, CHUNK_DOWNLOAD_PATH, body, 1000).await.unwrap();
+    };
+    tokio::join!(download, async {
+        cluster.wait_for_blocks(0, 10).await;
+        drop(release);
+    });
     for mut stream in backlog {
         let mut status = [0; 12];
         stream.read_exact(&mut status).await.unwrap();
@@ -115,39 +137,39 @@ async fn count_earlier_reads(kind: Backlog, source_host: u8, has_credential: boo
 
 #[tokio::test]
 async fn cancelled_downloads_leave_the_queue() {
-    assert_eq!(count_earlier_reads(Backlog::Cancelled, 2, false).await, 1);
+    assert_eq!(count_earlier_reads(Backlog::Cancelled, 2, Downloader::Anonymous).await, 1);
 }
 
 #[tokio::test]
 async fn a_download_does_not_wait_for_the_backlog_of_another_address() {
-    let read_count = count_earlier_reads(Backlog::OneAddress, 3, false).await;
+    let read_count = count_earlier_reads(Backlog::OneAddress, 3, Downloader::Anonymous).await;
     assert!(read_count < BACKLOG_COUNT / 2, "{read_count}");
 }
 
 #[tokio::test]
 async fn a_download_with_a_credential_does_not_wait_for_many_addresses() {
     for kind in [Backlog::ManyAddresses, Backlog::FullAddresses] {
-        let read_count = count_earlier_reads(kind, 3, true).await;
+        let read_count = count_earlier_reads(kind, 3, Downloader::Account).await;
         assert!(read_count < BACKLOG_COUNT / 2, "{read_count}");
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue many-addresses-fill-download-queue")]
-async fn a_download_without_a_credential_does_not_wait_for_many_addresses() {
-    let read_count = count_earlier_reads(Backlog::ManyAddresses, 3, false).await;
-    assert!(read_count < BACKLOG_COUNT / 2, "known issue many-addresses-fill-download-queue");
+async fn the_download_of_an_owner_does_not_wait_for_many_addresses() {
+    let read_count = count_earlier_reads(Backlog::ManyAddresses, 3, Downloader::Owner).await;
+    assert!(read_count < BACKLOG_COUNT / 2, "{read_count}");
 }
 
 #[tokio::test]
 async fn a_download_with_a_credential_does_not_wait_for_those_of_its_address_without_one() {
     let last_host = 9 + (BACKLOG_COUNT / 2) as u8;
-    let read_count = count_earlier_reads(Backlog::FullAddresses, last_host, true).await;
+    let read_count =
+        count_earlier_reads(Backlog::FullAddresses, last_host, Downloader::Account).await;
     assert!(read_count < BACKLOG_COUNT / 2, "{read_count}");
 }
 
 #[tokio::test]
 async fn a_download_does_not_wait_for_one_account_on_many_addresses() {
-    let read_count = count_earlier_reads(Backlog::OneAccount, 3, true).await;
+    let read_count = count_earlier_reads(Backlog::OneAccount, 3, Downloader::Account).await;
     assert!(read_count < BACKLOG_COUNT / 2, "{read_count}");
 }

@@ -5,6 +5,7 @@ mod back_pressure;
 mod bootstrap;
 mod cluster;
 mod downloads;
+mod established;
 mod fixture;
 mod fuzzing;
 mod replication;

@@ -1,8 +1,10 @@
 use super::*;
-use crate::rpc::fairness::{WorkKind, WorkQueues};
-use crate::rpc::handshakes::MAX_BURST_TIME;
-use crate::rpc::{EvictionScope, MemoryBudget, decode_request};
+use crate::rpc::connection::IDLE_TIMEOUT;
+use crate::rpc::credentials::{ApiConfig, CredentialVerifier};
+use crate::rpc::request::MAX_ANONYMOUS_REQUEST_COUNT;
+use crate::rpc::{Caller, MemoryBudget, WorkQueue, decode_request};
 use gerdt_store::{MemoryDisk, Store, StoreConfig};
+use gerdt_types::api::{CREDENTIAL_HEADER, Credential, QUERY_PATH};
 use gerdt_types::tables::{Accounts, Authorizations, Table};
 use gerdt_types::{Account, Amount, Changes, Genesis, SecretKey, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -15,6 +17,10 @@ const WATCHER_WORKER: u8 = 2;
 const OTHER_ACCOUNT: u8 = 3;
 const UNDERFUNDED_ACCOUNT: u8 = 4;
 const SYBIL_ACCOUNTS: [u8; 4] = [5, 6, 7, 8];
+/// Has only bonded funds, and more than the others.
+const VERIFIER: u8 = 20;
+const RESERVED_KEY: u8 = 21;
+const OWN_URL: &str = "http://127.0.0.1:2";
 
 fn create_key(seed: u8) -> SecretKey {
     SecretKey::from_seed([seed; 32])
@@ -24,9 +30,29 @@ fn create_genesis() -> Genesis {
     crate::fixture::create_genesis(&[[1, 2]])
 }
 
-fn create_verifier() -> CredentialVerifier {
-    let state = create_store().get_snapshot();
-    CredentialVerifier::new(create_genesis().into(), move || state.clone())
+fn create_verifier(store: Arc<Store>, public_reads: bool) -> CredentialVerifier {
+    let (genesis, other_urls) = (create_genesis(), vec!["http://alias/".to_owned()]);
+    let operator_key = genesis.validators.0[0].operator_key;
+    let reserved_keys = vec![create_key(RESERVED_KEY).get_public_key()];
+    let config = ApiConfig { public_reads, reserved_keys, other_urls };
+    CredentialVerifier::new(genesis.into(), operator_key, config, move || store.get_snapshot())
+}
+
+fn create_pool(max_connection_count: usize) -> ConnectionPool {
+    let verifier = create_verifier(create_store().into(), true);
+    ConnectionPool::new(Some(verifier), max_connection_count, NonZeroUsize::MIN)
+}
+
+fn start_server(pool: ConnectionPool, router: Router) -> std::net::SocketAddr {
+    crate::rpc::raise_descriptor_limit(4 * crate::rpc::MIN_DESCRIPTOR_COUNT).unwrap();
+    let listener = crate::rpc::create_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(serve_streams(listener, None, pool, router));
+    address
+}
+
+fn sign_credential(seed: u8) -> Option<Credential> {
+    Some(create_credential(seed, seed, OWN_URL))
 }
 
 fn create_store() -> Store {
@@ -39,7 +65,10 @@ fn create_store() -> Store {
     };
     let seeds = [WATCHER, OTHER_ACCOUNT, UNDERFUNDED_ACCOUNT].into_iter().chain(SYBIL_ACCOUNTS);
     let authorization = Authorizations::encode_key(&(get_id(WATCHER), get_id(WATCHER_WORKER)));
-    let rows = seeds.map(create_account_row).chain([(authorization, Some(Vec::new()))]).collect();
+    let verifier = Account { bonded: genesis.parameters.min_bond, ..Account::default() };
+    let verifier_row = (Accounts::encode_key(&get_id(VERIFIER)), Some(encode(&verifier)));
+    let rows = seeds.map(create_account_row);
+    let rows = rows.chain([(authorization, Some(Vec::new())), verifier_row]).collect();
     let store = Store::open_on_disk(MemoryDisk::default(), StoreConfig::default()).unwrap();
     store.commit(0, &rows, &Changes::new()).unwrap();
     store
@@ -94,29 +123,26 @@ async fn a_host_that_opens_too_many_connections_displaces_only_its_own() {
     assert_eq!(actual, [true, false, false, false, true, true, true]);
 }
 
-/// Returns whether a queued request of `kind` gets HTTP 200 after its address has exceeded the connection limit.
+/// Returns whether a queued request gets HTTP 200 after its address has exceeded the connection limit.
 async fn is_served_after_connection_flood(
-    kind: WorkKind,
     credential: Option<Credential>,
     flood_credentials: [Option<Credential>; 4],
 ) -> bool {
-    let queues = Arc::new(WorkQueues::new(NonZeroUsize::MIN));
+    let queues = Arc::new(WorkQueue::new(NonZeroUsize::MIN));
     let (thread_release, blocker) = oneshot::channel::<()>();
-    let blocker_quota = SourceQuota::new(NonZeroUsize::MIN);
+    let other_caller =
+        Caller::from(crate::rpc::identity::Identity::from_address([127, 0, 0, 9].into()));
     let block_thread = move || Ok(blocker.blocking_recv());
-    let mut busy_thread = Box::pin(queues.run_task(kind, &blocker_quota, block_thread));
+    let mut busy_thread = Box::pin(queues.run_task(&other_caller, block_thread));
     assert!(futures::poll!(&mut busy_thread).is_pending());
     let (arrival_sender, mut arrivals) = tokio::sync::mpsc::unbounded_channel();
     let route_queues = queues.clone();
-    let admit_challenge = async move |axum::Extension::<Arc<SourceQuota>>(quota)| {
+    let admit_challenge = async move |axum::Extension::<Caller>(caller)| {
         arrival_sender.send(()).unwrap();
-        route_queues.run_task(kind, &quota, || Ok(())).await
+        route_queues.run_task(&caller, || Ok(())).await
     };
     let router = Router::new().route("/challenge", axum::routing::get(admit_challenge));
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap();
-    let (verifier, max_count) = (Some(create_verifier().into()), flood_credentials.len());
-    tokio::spawn(serve_streams(listener, None, verifier, router, max_count, NonZeroUsize::MIN));
+    let address = start_server(create_pool(flood_credentials.len()), router);
     let mut challenge = TcpStream::connect(address).await.unwrap();
     challenge.write_all(format_request("/challenge", credential).as_bytes()).await.unwrap();
     arrivals.recv().await.unwrap();
@@ -125,51 +151,138 @@ async fn is_served_after_connection_flood(
         flood.push(TcpStream::connect(address).await.unwrap());
         assert!(is_served_with_credential(flood.last_mut().unwrap(), credential).await);
     }
-    drop(thread_release);
+    drop((thread_release, busy_thread));
     let mut status_line = [0; 12];
     challenge.read_exact(&mut status_line).await.is_ok() && &status_line == b"HTTP/1.1 200"
 }
 
 #[tokio::test]
-async fn a_request_that_waits_for_a_thread_survives_connections_from_its_address() {
-    assert!(is_served_after_connection_flood(WorkKind::ClaimAdmission, None, [None; 4]).await);
-}
-
-#[tokio::test]
 async fn a_queued_read_survives_connections_from_its_address() {
-    let credential = create_credential(WATCHER_WORKER, WATCHER, "http://honest");
-    let mut forged = create_credential(OTHER_ACCOUNT, WATCHER, "http://honest");
+    let credential = create_credential(WATCHER_WORKER, WATCHER, OWN_URL);
+    let mut forged = create_credential(OTHER_ACCOUNT, WATCHER, OWN_URL);
     forged.signer = credential.signer;
     for flood in [
         [None; 4],
         [Some(forged); 4],
         [Some(create_credential(WATCHER_WORKER, WATCHER, "http://byzantine")); 4],
         ["a", "b", "c", "d"].map(|url| Some(create_credential(OTHER_ACCOUNT, OTHER_ACCOUNT, url))),
-        [10, 11, 12, 13].map(|seed| Some(create_credential(seed, seed, "http://honest"))),
+        [10, 11, 12, 13].map(sign_credential),
+        [sign_credential(WATCHER); 4],
+        [sign_credential(VERIFIER); 4],
     ] {
-        for kind in [WorkKind::SmallProof, WorkKind::Relay] {
-            assert!(
-                is_served_after_connection_flood(kind, Some(credential), flood).await,
-                "{flood:?}"
-            );
-        }
+        assert!(is_served_after_connection_flood(Some(credential), flood).await, "{flood:?}");
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue read-flood-finalizes-lie")]
 async fn a_queued_read_without_a_credential_survives_connections_from_its_address() {
-    let is_served = is_served_after_connection_flood(WorkKind::SmallProof, None, [None; 4]).await;
-    assert!(is_served, "known issue read-flood-finalizes-lie");
+    assert!(is_served_after_connection_flood(None, [None; 4]).await);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue funded-sybils-close-reads")]
 async fn a_queued_read_survives_as_many_funded_accounts_as_connections() {
-    let sign_credential = |seed| Some(create_credential(seed, seed, "http://honest"));
     let (credential, flood) = (sign_credential(WATCHER), SYBIL_ACCOUNTS.map(sign_credential));
-    let is_served = is_served_after_connection_flood(WorkKind::SmallProof, credential, flood).await;
-    assert!(is_served, "known issue funded-sybils-close-reads");
+    assert!(is_served_after_connection_flood(credential, flood).await);
+}
+
+#[tokio::test]
+async fn bonded_funds_and_reserved_keys_get_a_connection_when_all_are_taken() {
+    let (address, mut streams) = (start_server(create_pool(4), Router::new()), Vec::new());
+    let credentials = SYBIL_ACCOUNTS.into_iter().chain([VERIFIER, RESERVED_KEY]);
+    for credential in credentials.map(sign_credential).chain([None; 8]) {
+        streams.push((TcpStream::connect(address).await.unwrap(), credential));
+        assert!(is_served_with_credential(&mut streams.last_mut().unwrap().0, credential).await);
+    }
+    let checks =
+        streams.iter_mut().map(|(stream, value)| is_served_with_credential(stream, *value));
+    let actual = futures::future::join_all(checks.take(6)).await;
+    assert_eq!(actual, [true, false, false, false, true, true]);
+}
+
+#[tokio::test]
+async fn a_long_poll_of_an_account_survives_the_limit_of_anonymous_requests() {
+    let (release, (arrival_sender, mut arrivals)) =
+        (tokio_util::sync::CancellationToken::new(), tokio::sync::mpsc::unbounded_channel());
+    let route_release = release.clone();
+    let router = Router::new().fallback(async move || {
+        arrival_sender.send(()).unwrap();
+        route_release.cancelled().await;
+    });
+    let (address, mut streams) = (start_server(create_pool(8192), router), Vec::new());
+    let flood = std::iter::repeat_n(None, MAX_ANONYMOUS_REQUEST_COUNT + 1);
+    for credential in [sign_credential(WATCHER)].into_iter().chain(flood) {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(format_request("/", credential).as_bytes()).await.unwrap();
+        arrivals.recv().await.unwrap();
+        streams.push(stream);
+    }
+    release.cancel();
+    for (stream, expected) in streams.iter_mut().zip([200, 429, 200]) {
+        assert_eq!(read_status(stream).await, expected);
+    }
+}
+
+async fn read_status(stream: &mut TcpStream) -> u16 {
+    let mut line = [0; 12];
+    stream.read_exact(&mut line).await.unwrap();
+    str::from_utf8(&line[9..]).unwrap().parse().unwrap()
+}
+
+#[tokio::test]
+async fn a_client_that_half_closes_after_its_request_gets_its_reply() {
+    let router =
+        Router::new().fallback(async || tokio::time::sleep(Duration::from_millis(50)).await);
+    let mut stream = TcpStream::connect(start_server(create_pool(4), router)).await.unwrap();
+    stream.write_all(format_request("/", None).as_bytes()).await.unwrap();
+    stream.shutdown().await.unwrap();
+    assert_eq!(read_status(&mut stream).await, 200);
+}
+
+#[tokio::test]
+async fn without_public_reads_only_queries_with_a_credential_are_served() {
+    let verifier = create_verifier(create_store().into(), false);
+    let pool = ConnectionPool::new(Some(verifier), 8, NonZeroUsize::MIN);
+    let address = start_server(pool, Router::new().fallback(async || ()));
+    for (path, credential, expected) in [
+        (QUERY_PATH, None, 403),
+        (QUERY_PATH, sign_credential(UNDERFUNDED_ACCOUNT), 403),
+        (QUERY_PATH, sign_credential(WATCHER), 200),
+        (gerdt_types::api::TRANSACTIONS_PATH, None, 200),
+    ] {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(format_request(path, credential).as_bytes()).await.unwrap();
+        assert_eq!(read_status(&mut stream).await, expected, "{path} {credential:?}");
+    }
+}
+
+#[tokio::test]
+async fn only_an_established_connection_is_multiplexed() {
+    let barrier = Arc::new(tokio::sync::Barrier::new(100));
+    let router = Router::new().fallback(async move || _ = barrier.wait().await);
+    let url = format!("http://{}", start_server(create_pool(2), router));
+    let create_client = || reqwest::Client::builder().no_proxy().http2_prior_knowledge().build();
+    let (watcher, stranger) = (create_client().unwrap(), create_client().unwrap());
+    let header = sign_credential(WATCHER).unwrap().format_header();
+    let requests = (0..100).map(|_| watcher.get(&url).header(CREDENTIAL_HEADER, &header).send());
+    for response in futures::future::join_all(requests).await {
+        assert_eq!(response.unwrap().status(), 200);
+    }
+    let response = stranger.get(&url).send().await.unwrap();
+    assert_eq!(response.status(), 403);
+    assert!(response.text().await.unwrap().contains("no gerdt-credential header"));
+    assert!(!stranger.get(&url).send().await.is_ok_and(|response| response.status() == 200));
+}
+
+#[tokio::test]
+async fn a_connection_without_a_request_is_closed() {
+    let address = start_server(create_pool(4), Router::new());
+    let [mut silent, mut idle] =
+        [TcpStream::connect(address).await.unwrap(), TcpStream::connect(address).await.unwrap()];
+    assert!(is_served(&mut idle).await);
+    tokio::time::pause();
+    tokio::time::sleep(2 * IDLE_TIMEOUT).await;
+    tokio::time::resume();
+    assert!(!is_served(&mut silent).await && !is_served(&mut idle).await);
 }
 
 /// Connects from 127.0.0.`host` and sends `requests`, which does not need a running server.
@@ -189,8 +302,8 @@ async fn count_flood_requests(get_host: fn(u8) -> u8, max_connection_count: usiz
     let (path_sender, mut paths) = tokio::sync::mpsc::unbounded_channel();
     let router = Router::new().fallback(async move |uri: hyper::Uri| _ = path_sender.send(uri));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let credential = create_credential(WATCHER, WATCHER, "a");
-    let mut forged = create_credential(OTHER_ACCOUNT, WATCHER, "a");
+    let credential = create_credential(WATCHER, WATCHER, OWN_URL);
+    let mut forged = create_credential(OTHER_ACCOUNT, WATCHER, OWN_URL);
     forged.signer = credential.signer;
     let (flood, mut streams) = (format_request("/flood", Some(forged)).repeat(64), Vec::new());
     for index in 0..FLOOD_CONNECTION_COUNT {
@@ -198,15 +311,7 @@ async fn count_flood_requests(get_host: fn(u8) -> u8, max_connection_count: usiz
     }
     let reads = format_request("/read", Some(credential)).repeat(10);
     streams.push(send_requests(&listener, 1, &reads).await);
-    let (verifier, thread_count) = (Some(create_verifier().into()), NonZeroUsize::MIN);
-    tokio::spawn(serve_streams(
-        listener,
-        None,
-        verifier,
-        router,
-        max_connection_count,
-        thread_count,
-    ));
+    tokio::spawn(serve_streams(listener, None, create_pool(max_connection_count), router));
     let (mut flood_count, mut counts) = (0, Vec::new());
     while counts.len() < 10 {
         match timeout(IDLE_TIMEOUT, paths.recv()).await.unwrap().unwrap().path() {
@@ -252,26 +357,6 @@ async fn a_new_connection_that_makes_progress_outlasts_an_idle_one() {
     assert!(is_served(&mut new_stream).await && !is_served(&mut idle_stream).await);
 }
 
-#[tokio::test]
-async fn a_request_in_a_work_queue_needs_no_poll_permit() {
-    use futures::FutureExt;
-    let quota = Arc::new(SourceQuota::new(NonZeroUsize::MIN));
-    let queues = WorkQueues::new(NonZeroUsize::MIN);
-    let ((start_sender, start), (release, blocker)) =
-        (oneshot::channel(), oneshot::channel::<()>());
-    let block_thread = move || Ok((start_sender.send(()), blocker.blocking_recv()));
-    let request = pin!(queues.run_task(WorkKind::SmallProof, &quota, block_thread));
-    let mut connection = pin!(poll_with_permits(request, || Some(quota.clone())));
-    tokio::select! {
-        _ = &mut connection => panic!("the task ended before its release"),
-        result = start => result.unwrap(),
-    }
-    let acquire_permits = || quota.acquire_poll_permits().now_or_never();
-    let _all_permits = Vec::from_iter(std::iter::from_fn(acquire_permits));
-    drop(release);
-    assert!(timeout(IDLE_TIMEOUT, connection).await.unwrap().is_ok());
-}
-
 /// The runtime has one thread, so the count does not depend on its speed.
 #[tokio::test]
 async fn a_new_connection_does_not_wait_behind_those_without_a_credential() {
@@ -283,13 +368,13 @@ async fn a_new_connection_does_not_wait_behind_those_without_a_credential() {
     for _ in 0..2 * FLOOD_CONNECTION_COUNT {
         streams.push(send_requests(&listener, 1, &flood).await);
     }
-    let (address, verifier) = (listener.local_addr().unwrap(), Some(create_verifier().into()));
-    tokio::spawn(serve_streams(listener, None, verifier, router, 1000, NonZeroUsize::MIN));
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(serve_streams(listener, None, create_pool(1000), router));
     let mut receive_uri = async || timeout(IDLE_TIMEOUT, paths.recv()).await.unwrap().unwrap();
     for _ in 0..2 * streams.len() {
         receive_uri().await;
     }
-    let request = format_request("/read", Some(create_credential(WATCHER, WATCHER, "a")));
+    let request = format_request("/read", Some(create_credential(WATCHER, WATCHER, OWN_URL)));
     let mut stream = std::net::TcpStream::connect(address).unwrap();
     std::io::Write::write_all(&mut stream, request.as_bytes()).unwrap();
     let mut flood_count = 0;
@@ -299,7 +384,7 @@ async fn a_new_connection_does_not_wait_behind_those_without_a_credential() {
     assert!(flood_count < streams.len() / 2, "{flood_count}");
 }
 
-fn create_acceptor() -> (HandshakeAcceptor, rcgen::Certificate) {
+fn create_acceptor() -> (TlsAcceptor, rcgen::Certificate) {
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, identity.cert.pem() + &identity.signing_key.serialize_pem()).unwrap();
@@ -311,8 +396,8 @@ fn create_acceptor() -> (HandshakeAcceptor, rcgen::Certificate) {
 }
 
 /// Returns whether a watcher's first request over TLS is served before its address's busy connections
-/// have had one request each, if other handshakes have just taken `handshake_time`.
-async fn is_handshake_served_early(handshake_time: Duration) -> bool {
+/// have had one request each, if `handshake_count` other handshakes have just ended.
+async fn is_handshake_served_early(handshake_count: usize) -> bool {
     use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs::default_provider};
     // A blocking task keeps the paused clock from advancing.
     let (_release, blocker) = oneshot::channel::<()>();
@@ -328,9 +413,8 @@ async fn is_handshake_served_early(handshake_time: Duration) -> bool {
     let router = Router::new().fallback(async move |uri: hyper::Uri| _ = path_sender.send(uri));
     crate::rpc::raise_descriptor_limit(crate::rpc::MIN_DESCRIPTOR_COUNT).unwrap();
     let listener = crate::rpc::create_listener(([127, 0, 0, 1], 0).into()).unwrap();
-    let (address, verifier) = (listener.local_addr().unwrap(), Some(create_verifier().into()));
-    let tls = Some(acceptor.clone());
-    tokio::spawn(serve_streams(listener, tls, verifier, router, 8192, NonZeroUsize::MIN));
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(serve_streams(listener, Some(acceptor), create_pool(8192), router));
     let open_stream = async || {
         let stream = TcpStream::connect(address).await.unwrap();
         stream.set_nodelay(true).unwrap();
@@ -339,6 +423,9 @@ async fn is_handshake_served_early(handshake_time: Duration) -> bool {
     };
     let mut streams =
         futures::future::join_all((0..FLOOD_CONNECTION_COUNT).map(|_| open_stream())).await;
+    for _ in 0..handshake_count {
+        open_stream().await;
+    }
     for stream in &mut streams {
         stream.write_all(format_request("/flood", None).repeat(64).as_bytes()).await.unwrap();
     }
@@ -346,9 +433,7 @@ async fn is_handshake_served_early(handshake_time: Duration) -> bool {
     for _ in 0..2 * streams.len() {
         receive_uri().await;
     }
-    let request = format_request("/read", Some(create_credential(WATCHER, WATCHER, "a")));
-    acceptor.refill_exempt_time();
-    acceptor.charge_exempt_time(handshake_time);
+    let request = format_request("/read", Some(create_credential(WATCHER, WATCHER, OWN_URL)));
     let mut stream = open_stream().await;
     stream.write_all(request.as_bytes()).await.unwrap();
     let mut flood_count = 0;
@@ -360,145 +445,24 @@ async fn is_handshake_served_early(handshake_time: Duration) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn a_handshake_does_not_wait_behind_connections_without_a_credential() {
-    assert!(is_handshake_served_early(MAX_BURST_TIME / 2).await);
+    assert!(is_handshake_served_early(0).await);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue handshake-flood-delays-watcher")]
 async fn a_handshake_does_not_wait_after_many_others_of_its_address() {
-    let is_served_early = is_handshake_served_early(MAX_BURST_TIME).await;
-    assert!(is_served_early, "known issue handshake-flood-delays-watcher");
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_accepted_connection_loses_its_exemption_with_the_exempt_time() {
-    let acceptor = create_acceptor().0;
-    let mut selector = GroupSelector { acceptor: Some(acceptor.clone()), ..create_selector() };
-    assert!(selector.prepare_poll().is_none());
-    acceptor.charge_exempt_time(MAX_BURST_TIME);
-    assert!(selector.prepare_poll().is_some());
-}
-
-#[tokio::test(start_paused = true)]
-async fn exempt_time_is_a_quarter_of_the_elapsed_time_up_to_a_burst() {
-    let acceptor = create_acceptor().0;
-    for (elapsed_ms, expected_ms) in [(0, 100), (40, 10), (400, 100), (10_000, 100)] {
-        tokio::time::advance(Duration::from_millis(elapsed_ms)).await;
-        for _ in 0..expected_ms {
-            assert!(acceptor.has_exempt_time());
-            acceptor.charge_exempt_time(Duration::from_millis(1));
-        }
-        assert!(!acceptor.has_exempt_time());
-    }
-}
-
-fn create_selector() -> GroupSelector {
-    GroupSelector {
-        verifier: None,
-        acceptor: None,
-        connection: Connection::default(),
-        address_quota: SourceQuota::new(NonZeroUsize::MIN).into(),
-        last_verified: None,
-        last_group: None,
-        exempt_poll_count: 2,
-    }
-}
-
-#[test]
-fn exempt_polls_end_at_their_limit_or_the_first_request() {
-    for (has_request, expected) in [(false, [true, true, false]), (true, [false; 3])] {
-        let mut selector = create_selector();
-        if has_request {
-            selector.select_quota(None);
-        }
-        assert_eq!([(); 3].map(|()| selector.prepare_poll().is_none()), expected);
-    }
-}
-
-/// Polls `request` as a connection until it is pending. Then runs both it and `other_request`, while
-/// the former's group has no poll permit, and returns the latter's output.
-async fn run_beside_blocked_group<T>(
-    request: impl Future,
-    other_request: impl Future<Output = T>,
-) -> T {
-    use futures::FutureExt;
-    let quota = Arc::new(SourceQuota::new(NonZeroUsize::MIN));
-    let (start_sender, start) = oneshot::channel();
-    let request = pin!(async {
-        start_sender.send(()).unwrap();
-        request.await;
-        std::future::pending::<Infallible>().await
-    });
-    let run_other_request = async {
-        start.await.unwrap();
-        let acquire_permits = || quota.acquire_poll_permits().now_or_never();
-        let _all_permits = Vec::from_iter(std::iter::from_fn(acquire_permits));
-        other_request.await
-    };
-    tokio::select! {
-        biased;
-        output = run_other_request => output,
-        never = poll_with_permits(request, || Some(quota.clone())) => match never {},
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_body_does_not_wait_for_the_poll_permit_of_another_in_the_slot_queue() {
-    use crate::rpc::connections::MAX_BUFFERING_CONNECTION_COUNT;
-    let (table, mut numbers) = (ConnectionTable::default(), 0..);
-    let mut add_connection = |host: u8| {
-        let (source, number) = ([127, 0, 0, host].into(), numbers.next().unwrap());
-        table.add_connection(source, number, CancellationToken::new(), NonZeroUsize::MIN).0
-    };
-    let slots = Vec::from_iter(
-        (0..MAX_BUFFERING_CONNECTION_COUNT).map(|_| add_connection(2).acquire_buffer_slot()),
-    );
-    let (blocked_connection, start) = (add_connection(2), tokio::time::Instant::now());
-    let upload = async {
-        drop(slots);
-        add_connection(1).wait_for_buffer_slot().await
-    };
-    run_beside_blocked_group(blocked_connection.wait_for_buffer_slot(), upload).await;
-    assert_eq!(start.elapsed(), Duration::ZERO);
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_evicted_body_frees_its_memory_without_a_poll_permit() {
-    let budget = MemoryBudget::new(1000);
-    let [mut evicted, mut other] = [(); 2].map(|()| budget.create_reservation());
-    assert!(evicted.try_resize(UNMETERED_BYTES + 1000));
-    let request = async move { evicted.run_evictable_wait(std::future::pending::<()>()).await };
-    let growth = other.reserve_bytes(UNMETERED_BYTES + 1, EvictionScope::LargerSourcesAndOwn);
-    assert!(run_beside_blocked_group(request, growth).await);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_body_leaves_the_memory_queue_without_a_poll_permit() {
-    let budget = MemoryBudget::new(1000);
-    let [mut evicted, mut queued, mut other] = [(); 3].map(|()| budget.create_reservation());
-    assert!(evicted.try_resize(UNMETERED_BYTES + 500));
-    evicted.allow_eviction(&CancellationToken::new());
-    let request = queued.reserve_bytes(UNMETERED_BYTES + 1000, EvictionScope::LargerSourcesAndOwn);
-    let growth = async {
-        tokio::time::sleep(IDLE_TIMEOUT).await;
-        other.try_resize(UNMETERED_BYTES + 500)
-    };
-    assert!(run_beside_blocked_group(request, growth).await);
+    assert!(is_handshake_served_early(1000).await);
 }
 
 #[tokio::test]
-async fn an_account_that_has_moved_its_bond_loses_its_group() {
+async fn an_account_that_has_moved_its_bond_loses_its_established_connection() {
     let (store, genesis) = (Arc::new(create_store()), create_genesis());
     let block_interval = Duration::from_millis(genesis.parameters.block_interval_ms);
-    let verifier_store = store.clone();
-    let verifier = CredentialVerifier::new(genesis.into(), move || verifier_store.get_snapshot());
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (address, verifier) = (listener.local_addr().unwrap(), Some(verifier.into()));
-    tokio::spawn(serve_streams(listener, None, verifier, Router::new(), 6, NonZeroUsize::MIN));
+    let verifier = Some(create_verifier(store.clone(), true));
+    let address = start_server(ConnectionPool::new(verifier, 6, NonZeroUsize::MIN), Router::new());
     let mut streams = Vec::new();
-    for seed in [WATCHER; 2].into_iter().chain(SYBIL_ACCOUNTS) {
+    for seed in SYBIL_ACCOUNTS {
         streams.push(TcpStream::connect(address).await.unwrap());
-        let credential = Some(create_credential(seed, seed, "a"));
+        let credential = sign_credential(seed);
         assert!(is_served_with_credential(streams.last_mut().unwrap(), credential).await);
     }
     let delete_account = |seed| (Accounts::encode_key(&create_key(seed).get_public_key()), None);
@@ -507,56 +471,39 @@ async fn an_account_that_has_moved_its_bond_loses_its_group() {
     tokio::time::pause();
     tokio::time::sleep(2 * block_interval).await;
     tokio::time::resume();
-    assert!(is_served(&mut TcpStream::connect(address).await.unwrap()).await);
-    assert!(is_served(&mut streams[0]).await && is_served(&mut streams[1]).await);
+    for _ in 0..6 {
+        streams.push(TcpStream::connect(address).await.unwrap());
+        assert!(is_served(streams.last_mut().unwrap()).await);
+    }
+    assert_eq!(futures::future::join_all(streams[..4].iter_mut().map(is_served)).await, [false; 4]);
 }
 
 #[test]
-fn a_credential_needs_a_signature_an_authorized_key_and_min_bond() {
-    let (verifier, mut last_verified) = (create_verifier(), None);
-    let valid = create_credential(WATCHER, WATCHER, "a");
-    let mut redirected = valid;
-    redirected.audience = create_credential(WATCHER, WATCHER, "b").audience;
+fn a_credential_needs_a_signature_this_audience_an_authorized_key_and_min_bond() {
+    let verifier = create_verifier(create_store().into(), true);
+    let mut redirected = create_credential(WATCHER, WATCHER, "http://byzantine");
+    redirected.audience = Credential::compute_audience(OWN_URL);
+    let operator = SecretKey::from_seed(crate::fixture::get_validator_seed(0));
     for (credential, is_accepted) in [
-        (valid, true),
-        (valid, true),
+        (create_credential(WATCHER, WATCHER, OWN_URL), true),
+        (create_credential(WATCHER, WATCHER, "http://alias"), true),
+        (create_credential(WATCHER, WATCHER, "http://byzantine"), false),
         (redirected, false),
-        (create_credential(WATCHER_WORKER, WATCHER, "a"), true),
-        (create_credential(OTHER_ACCOUNT, WATCHER, "a"), false),
-        (create_credential(UNDERFUNDED_ACCOUNT, UNDERFUNDED_ACCOUNT, "a"), false),
+        (create_credential(WATCHER_WORKER, WATCHER, OWN_URL), true),
+        (create_credential(OTHER_ACCOUNT, WATCHER, OWN_URL), false),
+        (create_credential(UNDERFUNDED_ACCOUNT, UNDERFUNDED_ACCOUNT, OWN_URL), false),
+        (create_credential(VERIFIER, VERIFIER, OWN_URL), true),
+        (create_credential(RESERVED_KEY, RESERVED_KEY, OWN_URL), true),
+        (Credential::new(&verifier.chain_id, &operator, operator.get_public_key(), OWN_URL), true),
     ] {
-        let header = credential.format_header().try_into().unwrap();
-        let actual = verifier.verify_header(&header, &mut last_verified);
-        assert_eq!(actual, is_accepted.then_some(credential));
+        let header = credential.format_header();
+        let verified = Credential::verify_header(&verifier.chain_id, header.as_bytes());
+        let actual = verified.is_some_and(|value| verifier.resolve_identity(&value).is_ok());
+        assert_eq!(actual, is_accepted, "{credential:?}");
     }
     for text in ["", "00", "text"] {
-        assert_eq!(
-            verifier.verify_header(&HeaderValue::from_static(text), &mut last_verified),
-            None
-        );
+        assert_eq!(Credential::verify_header(&verifier.chain_id, text.as_bytes()), None);
     }
-}
-
-#[tokio::test]
-async fn a_read_whose_task_has_started_outlasts_a_newer_connection() {
-    let (table, queues) = (ConnectionTable::default(), WorkQueues::new(NonZeroUsize::MIN));
-    let disconnections = [(); 2].map(|()| CancellationToken::new());
-    let [(connection, quota), (newer_connection, _)] = [0, 1].map(|index| {
-        let disconnection = disconnections[index].clone();
-        table.add_connection([127, 0, 0, 1].into(), index as u64, disconnection, NonZeroUsize::MIN)
-    });
-    let read = async {
-        newer_connection.run_request(async {}).await;
-        // The start times must differ at any clock resolution.
-        tokio::time::sleep(Duration::from_millis(1)).await;
-        let evict_connection = move || {
-            table.evict_connection();
-            Ok(())
-        };
-        queues.run_task(WorkKind::SmallProof, &quota, evict_connection).await
-    };
-    connection.run_request(read).await.unwrap();
-    assert_eq!(disconnections.map(|token| token.is_cancelled()), [false, true]);
 }
 
 #[tokio::test]
@@ -588,14 +535,6 @@ async fn an_unread_reply_loses_its_memory_and_its_connection_to_another_address(
     let unread_stream = start_download(2, BUDGET_BYTES).await;
     assert!(count_bytes(start_download(3, 1 << 20).await).await > 1 << 20);
     assert!(count_bytes(unread_stream).await < BUDGET_BYTES);
-}
-
-#[test]
-fn an_ipv6_prefix_is_one_source_and_mapped_ipv4_addresses_are_not() {
-    let parse_source = |text: &str| get_source(text.parse().unwrap());
-    assert_eq!(parse_source("2001:db8::1"), parse_source("2001:db8::ffff:2"));
-    assert_ne!(parse_source("2001:db8::1"), parse_source("2001:db8:0:1::1"));
-    assert_ne!(parse_source("::ffff:192.0.2.1"), parse_source("::ffff:192.0.2.2"));
 }
 
 /// A runtime that shuts down can cancel a connection's task while the listener still runs.

@@ -1,0 +1,160 @@
+//! The established connections of a worker: one to each validator, with HTTP/2.
+//!
+//! A validator cannot tell a new connection from a flood until it has read the credential. So a
+//! worker opens them before it needs them, and sends all its concurrent requests through them.
+
+use crate::transport::{HTTPS_PREFIX, configure_client, read_reply};
+use crate::{Client, ReplyError, SharedState};
+use gerdt_types::api::{CONNECTION_PATH, QUERY_PATH, RECEIPT_PATH, TRANSACTIONS_PATH};
+use gerdt_types::game::{MAILBOX_PATH, MOVES_PATH};
+use gerdt_types::{api::VALIDATOR_CHANGES_PATH, start_state::START_STATE_PATH, storage};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc, sync::Weak, time::Duration};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+/// A third of the time after which a validator closes an idle connection.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(20);
+/// Doubles with each failure, up to [`REFRESH_INTERVAL`].
+const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// An established connection with a request sends a ping after this time without a frame.
+const PING_INTERVAL: Duration = Duration::from_secs(2);
+/// It is replaced if the ping has no answer. All requests would otherwise wait for TCP's timeout.
+const PING_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds the downloaded bytes that can precede a reply on an established connection.
+const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_REFUSAL_BYTES: usize = 4 << 10;
+/// Results and shards use other connections, so that no challenge or move waits behind them.
+const MULTIPLEXED_PATHS: [&str; 8] = [
+    QUERY_PATH,
+    TRANSACTIONS_PATH,
+    RECEIPT_PATH,
+    MOVES_PATH,
+    MAILBOX_PATH,
+    VALIDATOR_CHANGES_PATH,
+    START_STATE_PATH,
+    storage::CHUNK_DOWNLOAD_PATH,
+];
+
+#[derive(Default)]
+pub(crate) struct EstablishedConnections {
+    /// The HTTP/2 client of each URL that has confirmed its connection.
+    clients: Mutex<BTreeMap<String, reqwest::Client>>,
+    task: Mutex<Option<JoinHandle<()>>>,
+}
+
+impl EstablishedConnections {
+    pub fn get_client(&self, rpc_url: &str, path: &str) -> Option<reqwest::Client> {
+        self.clients.lock().get(rpc_url).filter(|_| MULTIPLEXED_PATHS.contains(&path)).cloned()
+    }
+
+    /// Makes requests to `rpc_url` use HTTP/1.1 until its connection is established again.
+    pub fn record_failure(&self, rpc_url: &str) {
+        self.clients.lock().remove(rpc_url);
+    }
+
+    /// Starts the task that holds the connections, unless it runs. It ends with the client or the runtime.
+    pub fn start_task(&self, shared: &Arc<SharedState>) {
+        let mut task = self.task.lock();
+        if task.as_ref().is_none_or(JoinHandle::is_finished) {
+            *task = Some(tokio::spawn(hold_connections(Arc::downgrade(shared))));
+        }
+    }
+}
+
+/// Runs [`hold_connection`] for each URL of the changing validator set.
+async fn hold_connections(shared: Weak<SharedState>) {
+    let (mut tasks, factory) = (BTreeMap::new(), Arc::new(ClientFactory::default()));
+    while let Some(state) = shared.upgrade() {
+        let urls = state.transport.get_urls();
+        tasks.retain(|url, _| urls.contains(url));
+        if let Some(connections) = &state.established {
+            connections.clients.lock().retain(|url, _| urls.contains(url));
+        }
+        for url in urls {
+            tasks.entry(url).or_insert_with_key(|url| {
+                let task = hold_connection(shared.clone(), factory.clone(), url.clone());
+                AbortOnDropHandle::new(tokio::spawn(task))
+            });
+        }
+        drop(state);
+        sleep(REFRESH_INTERVAL).await;
+    }
+}
+
+async fn hold_connection(shared: Weak<SharedState>, factory: Arc<ClientFactory>, rpc_url: String) {
+    let (mut retry_interval, mut has_logged_refusal) = (MIN_RETRY_INTERVAL, false);
+    // A failed request need not mean a failed connection, so only a failed probe drops `last_http`.
+    let (mut refresh_time, mut last_http) = (Instant::now(), None);
+    while let Some(client) = shared.upgrade().map(|shared| Client { shared }) {
+        let Some(connections) = &client.shared.established else { return };
+        let mut interval = MIN_RETRY_INTERVAL;
+        let is_established = connections.clients.lock().contains_key(&rpc_url);
+        if !is_established || refresh_time.elapsed() > REFRESH_INTERVAL {
+            match probe_connection(&client, last_http.take(), &factory, &rpc_url).await {
+                Ok(http) => {
+                    connections
+                        .clients
+                        .lock()
+                        .insert(rpc_url.clone(), last_http.insert(http).clone());
+                    (refresh_time, retry_interval) = (Instant::now(), MIN_RETRY_INTERVAL);
+                }
+                Err(error) => {
+                    connections.record_failure(&rpc_url);
+                    (interval, retry_interval) =
+                        (retry_interval, REFRESH_INTERVAL.min(2 * retry_interval));
+                    if let ReplyError::Status { status: 403, message } = error
+                        && !std::mem::replace(&mut has_logged_refusal, true)
+                    {
+                        tracing::warn!(
+                            rpc_url,
+                            reason = message,
+                            "the validator refuses an established connection, so other traffic can delay this worker"
+                        );
+                    }
+                }
+            }
+        }
+        drop(client);
+        sleep(interval).await;
+    }
+}
+
+/// Returns `http`, or else a new client, once the validator has confirmed its connection.
+async fn probe_connection(
+    client: &Client,
+    http: Option<reqwest::Client>,
+    factory: &ClientFactory,
+    rpc_url: &str,
+) -> Result<reqwest::Client, ReplyError> {
+    let http = http.map_or_else(|| factory.open_client(rpc_url), Ok)?;
+    let request = client.create_request(&http, reqwest::Method::GET, rpc_url, CONNECTION_PATH);
+    read_reply(request.timeout(PROBE_TIMEOUT).send().await?, MAX_REFUSAL_BYTES).await?;
+    Ok(http)
+}
+
+/// Shares a client among the attempts of one [`REFRESH_INTERVAL`], because each loads the root
+/// certificates. Later attempts see changed ones, while established connections keep their client.
+#[derive(Default)]
+struct ClientFactory(Mutex<[Option<(Instant, reqwest::Client)>; 2]>);
+
+impl ClientFactory {
+    fn open_client(&self, rpc_url: &str) -> reqwest::Result<reqwest::Client> {
+        let is_https = rpc_url.starts_with(HTTPS_PREFIX);
+        let entry = &mut self.0.lock()[usize::from(is_https)];
+        entry.take_if(|(load_time, _)| load_time.elapsed() > REFRESH_INTERVAL);
+        if let Some((_, http)) = entry {
+            return Ok(http.clone());
+        }
+        let builder = configure_client(1)
+            .pool_idle_timeout(3 * REFRESH_INTERVAL)
+            .http2_prior_knowledge()
+            .http2_initial_connection_window_size(RECEIVE_WINDOW_BYTES)
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .http2_keep_alive_timeout(PING_TIMEOUT);
+        let http = if is_https { builder } else { builder.tls_certs_only([]) }.build()?;
+        Ok(entry.insert((Instant::now(), http)).1.clone())
+    }
+}
