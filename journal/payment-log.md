@@ -50,6 +50,14 @@ only cause a needless question.
 Random keys kept one path of the state tree each in a validator's memory. So a key starts with four bytes that related jobs share: the
 id without its last three characters, or the program and data file. The exporter sends keys in order.
 
+## Wrong guesses
+
+- A name was to answer for every other batch. But a batch without a name can pay an id between a named batch's submission and its export,
+  and may be its retry with a rebuilt program. Such a batch can only be the id's first payer, so the index already shows it.
+- Every job of an older version was to be `superseded`. A later batch of the same event with a new reading was then withheld in silence.
+  It now asks, unless it equals an earlier version.
+- Three tests of the mempool needed a small transaction with a costly check, and only the old declaration was one. They use chunks of jobs now.
+
 ## Rejected
 
 - Several half-sent runs at once. An index row would have to list them all, and a limit on that list lets crashed exports block a new one.

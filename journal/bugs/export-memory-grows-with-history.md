@@ -1,6 +1,6 @@
 # A validator's memory during an export grows with the number of paid jobs
 
-**Found by** a model that tested operations. **Open.**
+**Found by** a model that tested operations.
 
 **How it showed.** With nights of 20,000 jobs, the peak rose from 150 MiB to 460 in 13 nights.
 
@@ -33,8 +33,9 @@ night 3, probably because lagging execution holds more states. The indexing afte
 
 A validator needs at least the certified, the executed and a proposed state. So neither bound suffices alone.
 
-**To try.** Both bounds together, or states that share nodes across a checkpoint. Measure a real validator with a year's rows.
+**Fix.** The [payment log](../payment-log.md) writes at most two rows per payment instead of five, and none for an id that was paid before.
+Related keys share a prefix and arrive in order, and the cost estimate limits a block to 9,216 of them. A real validator with a year's rows
+is not measured yet.
 
-**Tests.** Both are expected to fail. `the_paid_job_rows_of_one_block_fit_a_validators_memory` counts a block's rows.
-`the_tree_nodes_of_one_export_block_need_no_checkpoint` commits a 128th of each block's keys to a store with that part of a year's rows and of the limit,
-and fails because one block's nodes reach the memory at which a checkpoint is due.
+**Tests.** `the_index_rows_of_one_block_fit_a_validators_memory` counts a block's rows. `the_tree_nodes_of_one_export_block_need_no_checkpoint` commits
+a 128th of a block's keys, all random, to a store with that part of a year's rows and of the limit.
