@@ -76,9 +76,7 @@ class BatchPlan:
     executor_core_count: int
     is_default_owner: bool
     duration_s: float
-    limited_by: Literal[
-        "window", "executor_cores", "verifier_cores", "watch_cores"
-    ]
+    limited_by: Literal["window", "executor_cores", "verifier_cores", "watch_cores"]
     machine_version: int
     added_count: int | None = None
 
@@ -203,6 +201,7 @@ class ExportSummary:
     """An exported run, and the number of the batch's jobs in no run by state.
 
     `is_repeat` is false for at most one export of a run. With `is_preview`, nothing was recorded.
+    Unless `is_complete`, jobs that have no hold may be owed something, and need a later run.
     """
 
     run_id: str
@@ -228,6 +227,8 @@ class ExportSummary:
     recoverable_count: int
     recoverable_total: Decimal
     is_file_written: bool
+    is_complete: bool
+    abort_held_count: int
 
 
 @dataclass(frozen=True, slots=True)

@@ -49,6 +49,7 @@ def test_pain001_equals_that_of_the_command_and_reconciles(client, devnet, tmp_p
         "paid", "morning", output_path, execution_date=date(2030, 1, 2), **options
     )
     assert (run.is_repeat, run.payment_count, run.held_count) == (False, len(other_ids), 1)
+    assert run.is_complete
     assert run.total == sum(row.payout for row in client.fetch_payments("paid") if row.run_id)
     command = "payment export paid --run-id=morning --format=pain001 --debtor=exchange"
     paths = ["--output", copy_path, "--bank-details", bank_path]

@@ -46,7 +46,10 @@ fn main() -> ExitCode {
         }
         Err(error) => {
             output::print_fatal_error(format_args!("{error:#}"));
-            ExitCode::FAILURE
+            match error.is::<commands::PartialExport>() {
+                true => commands::PartialExport::EXIT_STATUS.into(),
+                false => ExitCode::FAILURE,
+            }
         }
     }
 }

@@ -26,7 +26,7 @@ impl<S: RowSource<Error = EvidenceError>> Source for S {}
 /// The verified content of a bundle of any format version.
 pub struct BatchEvidence {
     pub summary: EvidenceSummary,
-    /// In order of index, like `report` and `payments`.
+    /// In order of index, like `payments`.
     pub jobs: Vec<JobEvidence>,
     pub report: Vec<ReportRow>,
     pub payments: Vec<Payment>,
@@ -135,9 +135,13 @@ pub(crate) async fn read_records(
     batch_id: &str,
 ) -> Result<BatchEvidence, EvidenceError> {
     let (number, batch) = read_settled_batch(source, owner, batch_id).await?;
-    let rows = source.read_jobs(number, &batch).await?;
+    let mut rows = source.read_jobs(number, &batch).await?;
     validate_jobs(&batch, &rows)?;
     let counts = source.scan_rows::<ExecutionCounts>(&number).await?.value;
+    let report = gerdt_client::create_report(&batch, &rows, counts);
+    let submission_state =
+        SubmissionState::classify_batch(&batch, rows.iter().map(|(_, (spec, job))| (spec, job)));
+    rows.retain(|(_, (spec, _))| !gerdt_client::is_placeholder(spec));
     // Events are read first, so that `pruned_claim_count` also reveals their pruning.
     let events = source.scan_rows::<DisputeEvents>(&number).await?.value;
     let claims = source.scan_rows::<Claims>(&number).await?;
@@ -172,10 +176,7 @@ pub(crate) async fn read_records(
         owner,
         batch_id: batch.spec.name.clone(),
         height,
-        submission_state: SubmissionState::classify_batch(
-            &batch,
-            rows.iter().map(|(_, (spec, job))| (spec, job)),
-        ),
+        submission_state,
         job_count: rows.len(),
         aborted_count: count_jobs(|job| job.status == JobStatus::Aborted),
         failed_count: count_jobs(Job::has_failed),
@@ -188,7 +189,6 @@ pub(crate) async fn read_records(
         runs: runs.iter().map(RunEvidence::create_summary).collect(),
         models: ModelSummary::list_models(rows.iter().map(|(_, (spec, _))| spec)),
     };
-    let report = gerdt_client::create_report(&batch, &rows, counts);
     let jobs = Vec::from_iter(rows.into_iter().map(|(id, (spec, job))| JobEvidence {
         id,
         spec,

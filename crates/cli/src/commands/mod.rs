@@ -28,6 +28,8 @@ mod watch;
 mod worker;
 mod worker_metrics;
 
+pub use payment::PartialExport;
+
 use crate::context::{Context, block_on};
 use crate::process::{disable_core_dumps, exit_on_panic, exit_on_signal};
 use anyhow::Result;

@@ -160,7 +160,7 @@ async fn dashboard_shows_payments_and_never_another_job_or_batch() {
     fs::write(network.get_file_path("flood.elf"), program).unwrap();
     for arguments in [
         "batch submit night.csv --program flood.elf --batch-id night",
-        "batch submit night.csv --program flood.elf --batch-id copy",
+        "batch submit night.csv --program flood.elf --batch-id copy --retry-of night",
         "batch wait night",
         "payment hold night job-1 job-4",
         "payment export night --run-id morning --output morning.csv",

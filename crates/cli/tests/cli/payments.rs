@@ -23,6 +23,20 @@ async fn export_run(network: &TestNetwork, run_id: &str, file_name: &str) -> Vec
     read_payments(network, file_name)
 }
 
+/// Runs an export that must write its file and exit with status 3 because of `omissions`.
+async fn run_partial_export(network: &TestNetwork, arguments: &str, omissions: &str) -> Value {
+    let output = network.create_command(&format!("{arguments} --json")).output().await.unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        output.status.code() == Some(3) && stderr.contains(omissions),
+        "{}: {stderr}",
+        output.status
+    );
+    let summary: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(summary["is_complete"], false);
+    summary
+}
+
 /// The kernel kills the export when its file reaches a size limit within the first payment.
 async fn kill_export_within_its_write(network: &TestNetwork, run_id: &str) {
     // Above the size of the height file.
@@ -123,7 +137,9 @@ async fn unverified_payments_need_a_release_and_a_late_job_holds_back_no_other()
     .await;
     let expected =
         list_expected_payments(&network.run_json::<Vec<_>>("batch run-local short.csv").await);
-    assert_eq!(export_run(&network, "early", "early.csv").await, expected[..0]);
+    let command = "payment export night --run-id early --output early.csv";
+    run_partial_export(&network, command, "1 unsettled, 6 unverified").await;
+    assert_eq!(read_payments(&network, "early.csv"), expected[..0]);
     network.run_command("payment release night --all-unverified").await;
 
     let command = "payment export night --run-id bank --format pain001 --bank-details bank.csv --debtor us --output";
@@ -145,10 +161,11 @@ async fn unverified_payments_need_a_release_and_a_late_job_holds_back_no_other()
         format!("{details}payee,A & B,GB82WEST12345698765432"),
     )
     .unwrap();
-    let summary: Value = network.run_json(&format!("{command} bank.xml")).await;
+    let summary = run_partial_export(&network, &format!("{command} bank.xml"), "1 unsettled").await;
     assert_eq!(summary["unsettled_count"], 1);
     let xml = fs::read_to_string(network.get_file_path("bank.xml")).unwrap();
     assert_eq!(xml.matches("GB82WEST12345698765432").count(), expected.len());
+    network.run_command("payment hold night late").await;
     assert_eq!(export_run(&network, "bank", "bank-run.csv").await, expected);
 }
 
@@ -274,18 +291,24 @@ async fn failed_and_unverified_jobs_have_their_own_state_and_count() {
     let command = "batch submit night.csv --program flood.elf --batch-id";
     network.run_command(&format!("{command} checked")).await;
     network.run_command(&format!("{command} unchecked --no-verifier")).await;
-    let get_counts = async |command: String| {
-        let summary: Value = network.run_json(&command).await;
+    let get_counts = |summary: Value| {
         ["failed_count", "unverified_count"].map(|name| summary[name].as_u64().unwrap())
     };
     for (batch_id, states, wait_counts, export_counts) in [
         ("checked", ["no_payout", "failed"], [1, 0], [1, 0]),
         ("unchecked", ["unverified", "unverified"], [1, 2], [0, 2]),
     ] {
-        assert_eq!(get_counts(format!("batch wait {batch_id}")).await, wait_counts);
+        assert_eq!(
+            get_counts(network.run_json(&format!("batch wait {batch_id}")).await),
+            wait_counts
+        );
         assert_eq!(list_states(&network, batch_id).await, states);
         let command = format!("payment export {batch_id} --run-id a --output {batch_id}.csv");
-        assert_eq!(get_counts(command).await, export_counts);
+        let summary = match batch_id {
+            "checked" => network.run_json(&command).await,
+            _ => run_partial_export(&network, &command, "2 unverified").await,
+        };
+        assert_eq!(get_counts(summary), export_counts);
     }
     let text = network.run_command("batch wait unchecked").await;
     assert!(text.contains("1 failed, 2 unverified"), "{text}");

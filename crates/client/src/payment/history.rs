@@ -26,7 +26,8 @@ pub struct LogReader<'a, S> {
 }
 
 pub fn create_job_facts(jobs: &[SavedJob]) -> Vec<JobFacts> {
-    jobs.iter().map(|(id, (spec, job))| JobFacts::new(id.index, spec, Some(job))).collect()
+    let jobs = jobs.iter().filter(|(_, (spec, _))| !crate::is_placeholder(spec));
+    jobs.map(|(id, (spec, job))| JobFacts::new(id.index, spec, Some(job))).collect()
 }
 
 impl<'a, S: RowSource> LogReader<'a, S> {

@@ -19,6 +19,8 @@ pub struct ExportSummary {
     pub is_repeat: bool,
     /// The export recorded nothing, and its file must not be paid.
     pub is_preview: bool,
+    /// Whether every job that may be owed something is in a run, apart from the owner's own holds.
+    pub is_complete: bool,
     /// False if the output path had exactly this file already.
     pub is_file_written: bool,
     pub payment_count: usize,
@@ -28,6 +30,8 @@ pub struct ExportSummary {
     pub unsettled_count: usize,
     pub unverified_count: usize,
     pub held_count: usize,
+    /// The part of `held_count` that only the abort of the batch holds.
+    pub abort_held_count: usize,
     pub payable_count: usize,
     pub failed_count: usize,
     /// Jobs that another batch of the event has paid.
@@ -75,7 +79,13 @@ impl ExportSummary {
             .runs
             .iter()
             .filter(|run| run.header.name != export.run_id && !run.payments.is_empty());
-        Self {
+        let rows = batch.jobs.iter().zip(&payments);
+        let abort_held_count = rows
+            .filter(|(job, row)| row.state == PaymentState::Held && batch.is_held_by_abort(job))
+            .count();
+        let mut summary = Self {
+            is_complete: false,
+            abort_held_count,
             height,
             is_repeat,
             is_preview,
@@ -101,6 +111,23 @@ impl ExportSummary {
             run_id: export.run_id,
             message_id: export.message_id,
             currency: export.currency,
-        }
+        };
+        summary.is_complete = summary.describe_omissions().is_none();
+        summary
+    }
+
+    /// Counts the jobs that may be owed something, are in no run, and have no hold of their own.
+    pub fn describe_omissions(&self) -> Option<String> {
+        let counts = [
+            (self.unsettled_count, "unsettled"),
+            (self.unverified_count, "unverified (`payment release --all-unverified`)"),
+            (self.abort_held_count, "held by the batch's abort (`payment release --all-finished`)"),
+            (self.payable_count, "payable"),
+            (self.ambiguous_count, "ambiguous"),
+        ];
+        let counts = counts.into_iter().filter(|(count, _)| *count > 0);
+        counts
+            .map(|(count, state)| format!("{count} {state}"))
+            .reduce(|first, second| format!("{first}, {second}"))
     }
 }

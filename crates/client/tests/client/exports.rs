@@ -137,8 +137,12 @@ async fn an_aborted_batch_exports_nothing_without_a_later_release() {
     exchange.assert_stops("night", "was aborted").await;
     exchange.decide_payments(0, select_jobs(&[1]), Release).await.unwrap();
     assert_eq!(exchange.export_amounts("night", "first").await, [2]);
+    let export = exchange.create_export("night", "first");
+    let summary = exchange.export_run(&export).await.unwrap();
+    assert_eq!((summary.is_complete, summary.held_count, summary.abort_held_count), (false, 2, 1));
     exchange.decide_payments(0, JobSelection::Finished, Release).await.unwrap();
     assert_eq!(exchange.export_amounts("night", "second").await, [1]);
+    assert!(exchange.export_run(&export).await.unwrap().is_complete);
     assert_eq!(exchange.fetch_states(0).await, [Exported, Exported, Held, Aborted]);
 }
 
@@ -213,17 +217,17 @@ async fn a_run_is_bound_to_the_bank_details_of_its_first_file() {
 async fn a_partial_batch_takes_no_run_until_it_is_cancelled() {
     let (exchange, request) =
         (Exchange::start(create_genesis()).await, create_night("night", 0, &[1, 2, 3, 4], None));
-    create_partial_batch(&exchange.client, &request, &[0, 1]).await;
-    exchange.settle_jobs(0, [0, 1], true);
+    create_partial_batch(&exchange.client, &request, &[0, 2]).await;
+    exchange.settle_jobs(0, [0, 2], true);
     exchange.assert_stops("night", "only 2 of 4 jobs").await;
     exchange.client.cancel_batch(&create_signer(0), 0).await.unwrap();
-    assert_eq!(exchange.export_amounts("night", "run").await, [1, 2]);
+    assert_eq!(exchange.export_amounts("night", "run").await, [1, 3]);
     // The whole file has every id of its cancelled original, so none has changed.
     exchange
         .settle_batch(&create_night("retry", 0, &[1, 2, 3, 4], create_retry("night")))
         .await
         .unwrap();
-    assert_eq!(exchange.export_amounts("retry", "run").await, [3, 4]);
+    assert_eq!(exchange.export_amounts("retry", "run").await, [2, 4]);
 }
 
 #[tokio::test]

@@ -1,12 +1,13 @@
 //! `gerdt payment export`
 
 use crate::{commands::batch::BatchArgument, context::Context, output::print_message};
-use anyhow::{Result, bail};
+use anyhow::Result;
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use gerdt_client::{ExportRequest, ExportSummary, SubmissionState, export_payments};
 use gerdt_payments::PaymentFormat;
 use gerdt_types::PayoutUnit;
 use std::{
+    fmt,
     io::{self, Write},
     path::{Path, PathBuf},
 };
@@ -42,6 +43,31 @@ pub struct Arguments {
     /// Make every check and write a preview that cannot be paid, but record no run
     #[arg(long)]
     dry_run: bool,
+}
+
+/// The file is written, but jobs that may be owed something are in no run.
+#[derive(Debug)]
+pub struct PartialExport {
+    omissions: String,
+    ambiguity: Option<String>,
+}
+
+impl PartialExport {
+    /// Differs from the status of a failure (1) and of invalid arguments (2).
+    pub const EXIT_STATUS: u8 = 3;
+}
+
+impl std::error::Error for PartialExport {}
+
+impl fmt::Display for PartialExport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { omissions, ambiguity } = self;
+        write!(
+            formatter,
+            "the file is written and can be paid, but these jobs need a later run: {omissions}"
+        )?;
+        ambiguity.iter().try_for_each(|question| write!(formatter, ". {question}"))
+    }
 }
 
 pub fn create_unit_parser() -> impl TypedValueParser<Value = PayoutUnit> {
@@ -82,20 +108,12 @@ impl Arguments {
         }
         context
             .print_data(&summary, |stdout| write_summary(stdout, &summary, &request.output_path))?;
-        if summary.unverified_count > 0 {
-            print_message(format_args!(
-                "warning: {} unverified job(s) stay unpaid until `gerdt payment release --all-unverified`",
-                summary.unverified_count
-            ));
-        }
-        match summary.ambiguity {
-            Some(reason) if summary.is_repeat => print_message(format_args!("warning: {reason}")),
-            Some(reason) => {
-                bail!("the file is written and can be paid, but it omits jobs: {reason}")
+        match summary.describe_omissions().filter(|_| !summary.is_preview) {
+            Some(omissions) => {
+                Err(PartialExport { omissions, ambiguity: summary.ambiguity }.into())
             }
-            None => {}
+            None => Ok(()),
         }
-        Ok(())
     }
 }
 

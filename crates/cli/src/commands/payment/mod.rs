@@ -5,7 +5,7 @@ mod declare;
 mod export;
 
 pub use declare::EventArguments;
-pub use export::create_unit_parser;
+pub use export::{PartialExport, create_unit_parser};
 
 use super::batch::BatchArgument;
 use crate::{
@@ -18,7 +18,7 @@ use gerdt_jobs_file::write_csv;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Record a payment run on the ledger and write its file; safe to interrupt and repeat
+    /// Record a payment run on the ledger and write its file; safe to interrupt and repeat. Exit status 3: it is written, but jobs remain
     Export(export::Arguments),
     /// Print each job's payment state and run as CSV
     List(BatchArgument),

@@ -146,7 +146,7 @@ async fn the_age_covers_duplicates_and_a_halt() {
     let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
     let mut network = TestNetwork::start(options).await;
     network.submit_jobs("night", 2, 1_000_000).await;
-    network.run_command("batch submit night.csv --batch-id copy").await;
+    network.run_command("batch submit night.csv --batch-id copy --retry-of night").await;
     network.run_command("batch wait night").await;
     network.run_command("batch wait copy").await;
     let (_server, url) = start_dashboard(&network, &format_cutoff(-3600)).await;
