@@ -102,7 +102,9 @@ impl RandomChain {
         };
         let role = [Role::Watcher, Role::Executor][role_index];
         let (slot_count, core_count) = (self.random.random_range(0..3), 1);
-        let machine_version = self.choose_item(&[1, 1, 1, 1, 2, 2, 3]).unwrap();
+        let machine_version = self
+            .choose_item(&[1, 1, 1, 1, gerdt_vm::MACHINE_VERSION, gerdt_vm::MACHINE_VERSION, 3])
+            .unwrap();
         let mut registration = Registration::new(role, slot_count, core_count, machine_version);
         if role == Role::Executor && self.random.random_ratio(1, 4) {
             registration.owners.insert(self.choose_account());
@@ -128,7 +130,9 @@ impl RandomChain {
         let keys = SECRET_KEYS[..ACCOUNT_COUNT].sample(&mut self.random, verifier_count);
         let verifiers = Vec::from_iter(keys.map(SecretKey::get_public_key));
         let spec = BatchSpec {
-            machine_version: self.choose_item(&[1, 1, 1, 1, 1, 1, 2, 3]).unwrap(),
+            machine_version: self
+                .choose_item(&[1, 1, 1, 1, 1, 1, gerdt_vm::MACHINE_VERSION, 3])
+                .unwrap(),
             ..create_batch_spec(&format!("batch-{}", self.chain.height), &jobs, &verifiers)
         };
         let creation = match self.random.random_ratio(1, 4) {

@@ -111,12 +111,12 @@ fn a_busy_executor_keeps_no_job_from_an_idle_one_or_from_the_verifier() {
 
 #[test]
 fn a_batch_of_a_later_machine_version_blocks_neither_pool() {
-    for (executor_version, watcher_version) in [(2, 1), (1, 1)] {
+    for (executor_version, watcher_version) in [(gerdt_vm::MACHINE_VERSION, 1), (1, 1)] {
         assert_stall_ends(2, || {
             let mut fleet = Fleet::new(&[]);
             fleet.start_worker(EXECUTOR, Role::Executor, 1, executor_version);
             fleet.start_worker(WATCHER, Role::Watcher, 8, watcher_version);
-            fleet.submit_batch(SUBMITTER, &[SMALL_BOND], &[WATCHER], 2);
+            fleet.submit_batch(SUBMITTER, &[SMALL_BOND], &[WATCHER], gerdt_vm::MACHINE_VERSION);
             fleet.submit_batch(SUBMITTER, &[SMALL_BOND; 2], &[WATCHER], 1);
             fleet
         });

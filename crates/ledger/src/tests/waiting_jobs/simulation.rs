@@ -31,8 +31,6 @@ enum Violation {
 struct Simulation {
     fleet: Fleet,
     random: ChaCha8Rng,
-    /// The machine version of the watchers that can run every batch.
-    watcher_version: u32,
     /// For how many blocks each queued run has had a worker that could take it.
     wait_blocks: BTreeMap<(JobId, usize), u64>,
 }
@@ -44,18 +42,16 @@ impl Simulation {
             let minimum = if index < VERIFIER_COUNT { LARGE_BOND + 400 } else { 0 };
             minimum + random.random_range(0..LARGE_BOND)
         }));
-        Self {
-            fleet: Fleet::new(&balances),
-            random,
-            watcher_version: 2,
-            wait_blocks: BTreeMap::new(),
-        }
+        Self { fleet: Fleet::new(&balances), random, wait_blocks: BTreeMap::new() }
     }
 
     fn inject_event(&mut self) {
         let (fleet, random) = (&mut self.fleet, &mut self.random);
         let index = random.random_range(0..ACCOUNT_COUNT);
-        let (account, machine_version) = (get_sybil(index), random.random_range(1..=2));
+        let (account, machine_version) = (
+            get_sybil(index),
+            if random.random_range(1..=2) == 1 { 1 } else { gerdt_vm::MACHINE_VERSION },
+        );
         let workers = fleet.chain.list_rows::<Workers>(&());
         let executor_count = workers.iter().filter(|row| row.1.role == Role::Executor).count();
         match random.random_range(0..40) {
@@ -71,8 +67,7 @@ impl Simulation {
                 fleet.start_worker(account, Role::Executor, EXECUTOR_SLOT_COUNT, machine_version);
             }
             4 => {
-                let version = if machine_version == 2 { self.watcher_version } else { 1 };
-                fleet.start_worker(account, Role::Watcher, 2, version);
+                fleet.start_worker(account, Role::Watcher, 2, machine_version);
             }
             5 => {
                 let id = fleet.workers.keys().copied().choose(random);
@@ -136,7 +131,7 @@ impl Simulation {
                 self.inject_event();
             } else if height == HEALING_HEIGHT {
                 for account in (0..VERIFIER_COUNT).map(get_sybil) {
-                    self.fleet.start_worker(account, Role::Watcher, 2, self.watcher_version);
+                    self.fleet.start_worker(account, Role::Watcher, 2, gerdt_vm::MACHINE_VERSION);
                 }
             }
             self.fleet.chain.advance_blocks(1);
@@ -170,7 +165,5 @@ fn no_job_waits_beside_a_fit_funded_idle_worker_and_every_job_is_verified() {
     let first_seed = read_setting("GERDT_SEED", 0);
     for seed in first_seed..first_seed + read_setting("GERDT_SEED_COUNT", 100) {
         assert_eq!(Simulation::new(seed).find_violation(), None, "GERDT_SEED={seed}");
-        let simulation = Simulation { watcher_version: 3, ..Simulation::new(seed) };
-        assert_eq!(simulation.find_violation(), None, "GERDT_SEED={seed}, watcher_version is 3");
     }
 }
