@@ -8,9 +8,9 @@ from conftest import TIMEOUT_S, create_job
 
 from gerdt import Client, errors, verify_evidence
 
-BANK_DETAILS = """beneficiary,name,iban
-exchange,Exchange AG,DE89370400440532013000
-policy,A & B,GB82WEST12345698765432
+BANK_DETAILS = """beneficiary,name,iban,address_town,address_country
+exchange,Exchange AG,DE89370400440532013000,Bonn,DE
+policy,A & B,GB82WEST12345698765432,,
 """
 
 

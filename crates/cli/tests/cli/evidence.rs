@@ -35,7 +35,8 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
     network.run_command("batch wait own").await;
     network.run_command("payment export own --run-id morning --output paid.csv").await;
     let bank_details = format!(
-        "beneficiary,name,iban,bic\nus,Us,{0},\na,A & <Söhne>,{0},COBADEFF\nb,B,{1},\n",
+        "beneficiary,name,iban,bic,address_town,address_country\n\
+         us,Us,{0},,Köln,DE\na,A & <Söhne>,{0},COBADEFF,,\nb,B,{1},,,\n",
         IBANS[0], IBANS[1]
     );
     fs::write(network.get_file_path("bank.csv"), bank_details).unwrap();

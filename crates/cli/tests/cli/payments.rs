@@ -143,7 +143,8 @@ async fn unverified_payments_need_a_release_and_a_late_job_holds_back_no_other()
     network.run_command("payment release night --all-unverified").await;
 
     let command = "payment export night --run-id bank --format pain001 --bank-details bank.csv --debtor us --output";
-    let details = "beneficiary,name,iban\nus,Exchange,DE89370400440532013000\n";
+    let details = "beneficiary,name,iban,address_town,address_country\n\
+                   us,Exchange,DE89370400440532013000,Köln,DE\n";
     fs::write(network.get_file_path("bank.csv"), details).unwrap();
     for (path, reason) in
         [("bank.xml", "no row for \"payee\""), ("absent/bank.xml", "absent/bank.xml")]
@@ -158,7 +159,7 @@ async fn unverified_payments_need_a_release_and_a_late_job_holds_back_no_other()
 
     fs::write(
         network.get_file_path("bank.csv"),
-        format!("{details}payee,A & B,GB82WEST12345698765432"),
+        format!("{details}payee,A & B,GB82WEST12345698765432,,\n"),
     )
     .unwrap();
     let summary = run_partial_export(&network, &format!("{command} bank.xml"), "1 unsettled").await;
