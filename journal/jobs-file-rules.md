@@ -34,10 +34,23 @@ So the manual states this once, and offers two declarations in place of guesses:
 | Signs in headings | A table of 22 byte sequences | Decoding with `encoding_rs`, which also covers Big5 |
 | Archive bombs | The sizes that a ZIP file states can be false | Decompress once into a counter, up to 1 GiB. Cells count toward the same limit, which bounds shared strings and run lengths |
 
+## Measurements
+
+Reading 400,000 rows of five columns from pandas, once, in a development build on a loaded machine. The two libraries were not
+optimized, so these are upper bounds. No release build was timed.
+
+| Format | File | CPU time | Peak memory |
+|---|---|---|---|
+| CSV | 26 MB | 8.5 s | 229 MB |
+| Parquet | 6 MB | 10.9 s | 217 MB |
+| `.xlsx` | 16 MB | 17.1 s | 243 MB |
+
+Of 127 generated variants of two jobs files, 84 give the clean file's result, against 81 before. None is newly refused.
+
 ## Wrong guesses and costs
 
 - That half the code would do. Every simpler rule for titles, splits or dates in inputs either refused a file that the old tests accept or
-  passed one that they refuse. The CSV rules shrank little, and the new rules and formats added more than that.
+  passed one that they refuse. With the new rules, the reader grew from 1,410 lines to 2,260, of which 260 read the two formats.
 - One old refusal is gone: `Flood,Rhine,2027` above the header is now a title even if a job is called `Storm`.
 - The Parquet library panics on some damaged pages (seed 1991 of the fuzz test). Python and tests catch that. The release build aborts
   with the library's message, before it has spent anything. It also trusts a page's own size, up to 2 GiB.
