@@ -73,6 +73,7 @@ impl Ledger<'_> {
                 total_payout: Amount::ZERO,
                 end_index: spec.job_count,
                 termination: None,
+                allows_late_close: false,
             };
             ledger.chain.batch_count += 1;
             ledger.put_row::<Batches>(&number, &batch);

@@ -56,6 +56,7 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         Action::AuthorizeWorker { .. } => 30 + MAX_WORKER_US,
         Action::CreateBatch(_)
         | Action::CancelBatch { .. }
+        | Action::AllowLateClose { .. }
         | Action::RegisterData(_)
         | Action::Watermark(_) => 30,
         Action::CreateRatedBatch { rates, .. } => 30 + 2 * rates.len() as u64,

@@ -237,6 +237,7 @@ impl Ledger<'_> {
                 self.plan_named_transfer(account, name, recipient, amount)
             }
             Action::ApproveIssuance(ref issuance) => self.plan_issuance(body.signer, issuance),
+            Action::AllowLateClose { batch } => self.plan_late_close(account, batch),
             Action::CancelBatch { batch } => self.plan_cancellation(account, batch),
             Action::Attest(ref statement) => self.plan_attestation(body.signer, statement),
             Action::Watermark(watermark) => self.plan_watermark(body.signer, watermark),
@@ -296,7 +297,8 @@ impl Ledger<'_> {
 
     pub fn write_receipt(&mut self, body: &TransactionBody, id: &Hash, refusal: Option<Refusal>) {
         if let Some(expiry) = body.expiry {
-            let receipt = Receipt { height: self.height, refusal };
+            let receipt =
+                Receipt { height: self.height, refusal: refusal.map(Refusal::remove_wording) };
             self.put_row::<Receipts>(&(expiry.height, *id), &receipt);
         }
     }

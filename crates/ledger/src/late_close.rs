@@ -1,15 +1,18 @@
 //! The refusal of late windows that an owner could not foresee when it signed its jobs (C6).
 
 use crate::job::JobState;
-use crate::ledger::{Ledger, PlanError, Result};
-use gerdt_types::late_close::{
-    ALL_PROGRAMS, LATE_CLOSE_REASON, MAX_UNCONFIRMED_CLOSE_S, format_confirmation_id,
-};
-use gerdt_types::tables::{OutstandingWork, ProgramCaps, RuleChangeHeights, Transfers};
-use gerdt_types::{Amount, Batch, BatchNumber, JobSpec, Refusal, RuleChange, hash_name};
+use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result};
+use gerdt_types::late_close::{ALL_PROGRAMS, MAX_UNCONFIRMED_CLOSE_S};
+use gerdt_types::tables::{Batches, OutstandingWork, ProgramCaps, RuleChangeHeights};
+use gerdt_types::{AccountId, Amount, Batch, BatchNumber, JobSpec, Refusal, RuleChange};
 use std::collections::BTreeSet;
 
 impl Ledger<'_> {
+    pub fn plan_late_close(&self, owner: AccountId, number: BatchNumber) -> PlanResult<'static> {
+        let batch = Batch { allows_late_close: true, ..self.get_owned_batch(owner, number)? };
+        Ok(Plan::new(move |ledger| ledger.ensure_row::<Batches>(&number, &batch)))
+    }
+
     /// Records the programs whose windows `change` can delay. Call it before `change` is stored.
     pub fn record_window_changes(&mut self, change: &RuleChange) -> Result<()> {
         let (old, new) = (self.genesis.load_parameters(&self.state)?.1, change.parameters);
@@ -44,7 +47,7 @@ impl Ledger<'_> {
     pub fn validate_job_closes(
         &self,
         number: BatchNumber,
-        &Batch { owner, created_height, .. }: &Batch,
+        &Batch { owner, created_height, allows_late_close, .. }: &Batch,
         specs: &[JobSpec],
         states: &[JobState],
     ) -> Result<(), PlanError> {
@@ -53,8 +56,7 @@ impl Ledger<'_> {
         for program in BTreeSet::from_iter(programs) {
             change_height = change_height.max(self.get_row::<RuleChangeHeights>(&program)?);
         }
-        let confirmation_key = (owner, owner, hash_name(&format_confirmation_id(number)));
-        if change_height < Some(created_height) || self.has_row::<Transfers>(&confirmation_key)? {
+        if change_height < Some(created_height) || allows_late_close {
             return Ok(());
         }
         let mut queue_ms = self.get_row::<OutstandingWork>(&owner)?.unwrap_or(0);
@@ -64,8 +66,7 @@ impl Ledger<'_> {
             let close_s = close_blocks.saturating_mul(self.rules.block_interval_ms) / 1000;
             // The placeholders of a cancellation have limit 0.
             if close_s > MAX_UNCONFIRMED_CLOSE_S && spec.limit > Amount::ZERO {
-                let (name, reason) = (spec.name.clone(), LATE_CLOSE_REASON.into());
-                Err(Refusal::InvalidJob { name, reason })?;
+                Err(Refusal::LateClose(number))?;
             }
             queue_ms = queue_ms.saturating_add(check_ms);
         }

@@ -4,9 +4,9 @@ use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result, get_key_range};
 use crate::schema::{FallenTraces, JobStates, RivalOrder, RivalTraces, TraceClaims};
 use crate::timers::Timer;
+use gerdt_types::StateRead;
 use gerdt_types::limits::{MAX_BLOCK_BYTES, RECEIPT_RETENTION_BLOCKS, UNINDEXED_CLAIM_COUNT};
 use gerdt_types::tables::{AccountClaims, Claims, DisputeEvents, Receipts, Table, Traces};
-use gerdt_types::{JobId, StateRead};
 
 /// More than a block can create, because a key and a signature alone take 96 bytes.
 const RECEIPT_BUDGET: usize = MAX_BLOCK_BYTES / 96;
@@ -29,7 +29,7 @@ impl Ledger<'_> {
                 self.delete_row::<Traces>(&(job.id, settlement.trace_digest));
                 job.record.claim_count as usize + 1
             }
-            _ => self.delete_job_rows(&job.id, max_rows)?,
+            _ => self.delete_job_rows(job, max_rows)?,
         };
         if row_count == max_rows {
             return Ok(row_count);
@@ -39,18 +39,20 @@ impl Ledger<'_> {
         Ok(row_count + 1)
     }
 
-    fn delete_job_rows(&mut self, id: &JobId, max_rows: usize) -> Result<usize> {
-        let mut row_count = 0;
-        for range in [
-            Claims::get_prefix_range(id),
+    /// A job with an eliminated claim keeps its claims and its timeline, which show who lied and how that
+    /// was decided. The burned half of that bond has paid for them.
+    fn delete_job_rows(&mut self, job: &JobEntry, max_rows: usize) -> Result<usize> {
+        let (id, mut row_count) = (&job.id, 0);
+        let history = [Claims::get_prefix_range(id), DisputeEvents::get_prefix_range(id)];
+        let history = history.into_iter().filter(|_| job.record.eliminated_claim_count == 0);
+        for range in history.chain([
             AccountClaims::get_prefix_range(id),
             Traces::get_prefix_range(id),
-            DisputeEvents::get_prefix_range(id),
             TraceClaims::get_prefix_range(id),
             RivalTraces::get_prefix_range(id),
             RivalOrder::get_prefix_range(id),
             FallenTraces::get_prefix_range(id),
-        ] {
+        ]) {
             let rows = self.state.scan_bytes(&range, max_rows - row_count)?;
             row_count += rows.len();
             self.delete_rows(rows);

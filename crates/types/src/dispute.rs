@@ -91,8 +91,8 @@ wire_types! {
     #[serde(rename_all = "snake_case")]
     pub enum DisputeEventKind {
         Challenged { claim: ClaimIndex, game: Game },
-/// The ledger records none, but old evidence bundles hold them.
-Selected { claim: ClaimIndex, interval: Interval },
+        /// The ledger records none, but old evidence bundles hold them.
+        Selected { claim: ClaimIndex, interval: Interval },
         /// `instruction` is absent when the step fetched none.
         StepExecuted { step: u64, pc: u64, instruction: Option<u32>, is_defender_right: bool },
         ReplayRequested { target: ReplayTarget },

@@ -40,20 +40,22 @@ wire_types! {
         /// Funds held for the limits and fees of unsettled jobs.
         pub escrow: Amount,
         pub total_payout: Amount,
-/// Every job's index is below it. A cancellation lowers `spec.job_count` to `added_count`, but not this.
-pub end_index: u32,
-pub termination: Option<Termination>,
-}
+        /// Every job's index is below it. A cancellation lowers `spec.job_count` to `added_count`, but not this.
+        pub end_index: u32,
+        pub termination: Option<Termination>,
+        /// Whether the owner accepts windows that a rule change has made longer than a day (C6).
+        pub allows_late_close: bool,
+    }
 
-/// How an owner has withdrawn a batch, or a part of it.
-#[derive(Copy)]
-#[serde(rename_all = "snake_case")]
-pub enum Termination {
-/// The jobs that had not been added will never be (B5).
-Cancelled,
-/// The owner has sent an abort, even if every job had a claim by then (S7). It overrides a cancellation.
-Aborted,
-}
+    /// How an owner has withdrawn a batch, or a part of it.
+    #[derive(Copy)]
+    #[serde(rename_all = "snake_case")]
+    pub enum Termination {
+        /// The jobs that had not been added will never be (B5).
+        Cancelled,
+        /// The owner has sent an abort, even if every job had a claim by then (S7). It overrides a cancellation.
+        Aborted,
+    }
 
     /// What a submitter fixes for one job (C1).
     pub struct JobSpec {
@@ -118,10 +120,10 @@ Aborted,
         pub eliminated_claim_count: u32,
         /// An aborted job never has one.
         pub settlement: Option<Settlement>,
-/// The window waits for the verifiers until then, and at least until its own deadline (C6).
-pub verification_deadline_height: Option<Height>,
-/// The claims that were removed because their keys were barred on other jobs (W3).
-pub void_claim_count: u32,
+        /// The window waits for the verifiers until then, and at least until its own deadline (C6).
+        pub verification_deadline_height: Option<Height>,
+        /// The claims that were removed because their keys were barred on other jobs (W3).
+        pub void_claim_count: u32,
     }
 }
 

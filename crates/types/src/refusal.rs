@@ -14,9 +14,9 @@ wire_types! {
         Duplicate,
         #[error("the action needs {required}, but the balance is {available}")]
         InsufficientFunds { required: Amount, available: Amount },
-        #[error("{field} is {value}, expected {min} to {max}")]
+        #[error("{} is {value}, expected {min} to {max}", describe_field(field))]
         OutOfRange { field: String, value: u64, min: u64, max: u64 },
-        #[error("{field} {name:?} has a control character, outer whitespace or a leading = + - @")]
+        #[error("{} {name:?} has a control character, outer whitespace or a leading = + - @", describe_field(field))]
         InvalidName { field: String, name: String },
         #[error("the action is not idempotent, so it needs an expiry")]
         MissingExpiry,
@@ -32,7 +32,7 @@ wire_types! {
         WorkerConflict,
         #[error("machine_version is {actual}, but the chain runs version {expected}")]
         WrongMachineVersion { expected: u32, actual: u32 },
-        #[error("the uploaded program was discarded: {reason}")]
+        #[error("the uploaded program was discarded{}", describe_reason(reason))]
         InvalidProgram { reason: String },
         #[error("program {0} is not on the ledger")]
         UnknownProgram(Hash),
@@ -48,7 +48,7 @@ wire_types! {
         UnknownBatch(BatchNumber),
         #[error("the batch or claim belongs to account {owner}")]
         NotOwner { owner: AccountId },
-        #[error("job {name:?} is invalid: {reason}")]
+        #[error("job {name:?} is invalid{}", describe_reason(reason))]
         InvalidJob { name: String, reason: String },
         #[error("job {0} does not exist")]
         UnknownJob(JobId),
@@ -60,7 +60,7 @@ wire_types! {
         WindowClosed,
         #[error("trace {0} is not on the ledger")]
         UnknownTrace(Hash),
-        #[error("the trace is malformed (C3): {reason}")]
+        #[error("the trace is malformed (C3){}", describe_reason(reason))]
         InvalidTrace { reason: String },
         #[error("a replay certificate refutes segment {segment_index} of the trace (D5)")]
         RefutedTrace { segment_index: u32 },
@@ -68,7 +68,7 @@ wire_types! {
         UnknownTurn,
         #[error("the game has ended")]
         GameEnded,
-        #[error("the witness is invalid: {reason}")]
+        #[error("the witness is invalid{}", describe_reason(reason))]
         InvalidWitness { reason: String },
         #[error("{0} is not a validator's operator key")]
         NotValidator(PublicKey),
@@ -80,7 +80,7 @@ wire_types! {
         JobConflict(JobId),
         #[error("validator set {set_index} is not current, or already has an approved successor")]
         ApprovalsClosed { set_index: u32 },
-        #[error("the validator set was discarded: {reason}")]
+        #[error("the validator set was discarded{}", describe_reason(reason))]
         InvalidValidators { reason: String },
         #[error("transfer id {0:?} is taken by a transfer with another recipient or amount")]
         TransferConflict(String),
@@ -104,12 +104,37 @@ wire_types! {
         KeyBarred(JobId),
         #[error("a barred key's claim on the job has not been removed yet")]
         VoidClaimPending,
+        #[error("the rules have changed since batch {0} was created, and its windows could not close within a day; repeat the submission with --allow-late-close")]
+        LateClose(BatchNumber),
         #[error("the replay share of job {job} is {replay_share}, but verifier_bond covers at most {max}")]
         ReplayShareTooHigh { job: JobId, replay_share: Amount, max: Amount },
     }
 }
 
+fn describe_field(field: &str) -> &str {
+    if field.is_empty() { "a value" } else { field }
+}
+
+fn describe_reason(reason: &str) -> String {
+    if reason.is_empty() { String::new() } else { format!(": {reason}") }
+}
+
 impl Refusal {
+    /// Returns what a receipt stores: the variant, its numbers, and any name that the transaction has
+    /// chosen. The wording of a field or reason may change, so it must not reach the state root.
+    pub fn remove_wording(mut self) -> Self {
+        match &mut self {
+            Self::OutOfRange { field: text, .. }
+            | Self::InvalidName { field: text, .. }
+            | Self::InvalidProgram { reason: text }
+            | Self::InvalidJob { reason: text, .. }
+            | Self::InvalidTrace { reason: text }
+            | Self::InvalidWitness { reason: text }
+            | Self::InvalidValidators { reason: text } => text.clear(),
+            _ => {}
+        }
+        self
+    }
     /// Returns whether sending the transaction again is pointless. Otherwise a later state may
     /// admit it.
     pub fn is_permanent(&self) -> bool {

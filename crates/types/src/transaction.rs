@@ -76,6 +76,8 @@ wire_types! {
         AbortJobs { batch: BatchNumber, first_index: u32, job_count: u32 } = 25,
         /// A validator's approval of a change. It replaces the signer's earlier approval (V5).
         ApproveRules(Box<RuleChange>) = 41,
+        /// Lets the account's batch admit jobs that a rule change has made close after over a day (C6).
+        AllowLateClose { batch: BatchNumber } = 40,
         /// A validator approves new money, in place of its earlier approval (B6).
         ApproveIssuance(crate::Issuance) = 27,
         /// Lets deadlines expire (T4).

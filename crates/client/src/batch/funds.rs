@@ -5,7 +5,7 @@
 use super::order::{list_missing_ranges, plan_index_ranges};
 use super::{BatchError, BatchRequest, pricing::Pricing};
 use crate::{Client, ClientError, EventDeclaration, Signer, program::CHUNK_BYTES};
-use gerdt_types::late_close::{LATE_CLOSE_REASON, format_confirmation_id};
+
 use gerdt_types::storage::{DataManifest, hash_data_commitment};
 use gerdt_types::tables::{Accounts, DataFiles, DataUploads, Programs};
 use gerdt_types::{
@@ -168,15 +168,10 @@ impl Client {
             {
                 Err(BatchError::Write(error)) => match error.get_refusal() {
                     Some(&Refusal::InsufficientFunds { required, .. }) => required,
-                    Some(Refusal::InvalidJob { reason, .. })
-                        if reason == LATE_CLOSE_REASON
-                            && late_refusal_count < MAX_LATE_REFUSAL_COUNT =>
-                    {
+                    Some(Refusal::LateClose(_)) if late_refusal_count < MAX_LATE_REFUSAL_COUNT => {
                         late_refusal_count += 1;
                         if allows_late_close {
-                            let id = format_confirmation_id(batch);
-                            self.transfer_funds(signer, &id, signer.get_account(), Amount(1))
-                                .await?;
+                            self.submit_action(signer, Action::AllowLateClose { batch }).await?;
                         }
                         tokio::time::sleep(super::RETRY_DELAY).await;
                         continue;

@@ -60,7 +60,7 @@ impl JobDetails {
         entries
     }
 
-    /// Without this entry, a pruned history would lead from a liar's lease straight to the payout.
+    /// Earlier releases pruned every dispute. Without this entry, such a history would lead from a liar's lease straight to the payout.
     fn describe_pruned_dispute(&self) -> Option<(Height, String)> {
         let (job, count) = (&self.job, self.job.eliminated_claim_count);
         let height = job.last_elimination_height.or(job.settlement.as_ref().map(|row| row.height));

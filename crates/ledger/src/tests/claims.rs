@@ -173,7 +173,7 @@ fn claims_are_classified_by_sender_and_job_state() {
 }
 
 #[test]
-fn pruning_keeps_only_the_specification_settlement_and_penalties() {
+fn pruning_keeps_only_the_specification_settlement_and_record_of_lies() {
     let (mut chain, truth) = TestChain::with_job(create_genesis(400), &create_program(300), &[]);
     let list_tables = |chain: &TestChain| BTreeSet::from_iter(chain.state.keys().map(|key| key[0]));
     let initial_tables = list_tables(&chain);
@@ -190,15 +190,23 @@ fn pruning_keeps_only_the_specification_settlement_and_penalties() {
     // Its rows take several blocks, during which only the supply can be audited.
     chain.is_audited = false;
     chain.advance_blocks(1);
-    assert_ne!(chain.list_rows::<DisputeEvents>(&JOB), []);
+    assert!(chain.find_job_state(JOB).is_some());
     chain.advance_blocks(4);
     chain.assert_invariants();
 
     let tables = list_tables(&chain);
     assert_eq!(
         &tables - &initial_tables,
-        [BlockTimes::ID, ExecutionFeeTotals::ID, Penalties::ID, LaneHeights::ID, Reputations::ID]
-            .into()
+        [
+            Claims::ID,
+            DisputeEvents::ID,
+            BlockTimes::ID,
+            ExecutionFeeTotals::ID,
+            Penalties::ID,
+            LaneHeights::ID,
+            Reputations::ID
+        ]
+        .into()
     );
     assert_eq!(
         &initial_tables - &tables,
@@ -210,4 +218,31 @@ fn pruning_keeps_only_the_specification_settlement_and_penalties() {
         create_claim(JOB, &chain.create_trace(&truth)),
         Refusal::JobSettled(JOB),
     );
+}
+
+#[test]
+fn a_disputed_job_keeps_who_lied_and_the_proof_after_its_retention() {
+    let (mut chain, truth) = TestChain::with_default_job(&[]);
+    let players = [
+        chain.claim_history(EXECUTOR, &truth.forge_run(100, 300, 0)),
+        chain.claim_history(WATCHER, &truth),
+    ];
+    chain.play_games(&players);
+    chain.assert_settles_to(&truth);
+    let expected = (chain.list_rows::<Claims>(&JOB), chain.list_rows::<DisputeEvents>(&JOB));
+    chain.advance_blocks(chain.genesis.parameters.retention_blocks + 1);
+    assert!(chain.find_job_state(JOB).is_none() && chain.list_rows::<Traces>(&JOB).is_empty());
+    assert_eq!((chain.list_rows::<Claims>(&JOB), chain.list_rows::<DisputeEvents>(&JOB)), expected);
+    assert!(matches!(chain.list_eliminations()[..], [Some(Evidence::Step { .. }), None]));
+}
+
+#[test]
+fn a_receipt_stores_the_numbers_of_a_refusal_but_not_its_wording() {
+    let mut chain = TestChain::new(create_genesis(0));
+    let action = Action::Transfer { recipient: WATCHER, amount: Amount::ZERO };
+    let transaction = chain.create_transaction(SUBMITTER, SUBMITTER, action);
+    chain.end_block_with(vec![transaction]);
+    let refusal = chain.list_rows::<Receipts>(&()).remove(0).1.refusal.unwrap();
+    assert_eq!(refusal, create_range_refusal("", 0, 1, u64::MAX));
+    assert!(refusal.to_string().starts_with("a value is 0, expected 1 to"), "{refusal}");
 }

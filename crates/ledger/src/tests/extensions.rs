@@ -107,7 +107,7 @@ fn the_last_extension_leaves_the_job_to_a_replay_for_one_bond_in_total() {
     chain.assert_settles_to(&truth);
     assert_eq!(chain.list_eliminations(), [Some(Evidence::JobReplay)]);
     chain.advance_blocks(chain.genesis.parameters.retention_blocks + 2);
-    assert_eq!(chain.list_rows::<DisputeEvents>(&()), []);
+    assert!(chain.find_job_state(JOB).is_none());
 }
 
 #[test]

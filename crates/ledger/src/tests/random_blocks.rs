@@ -158,6 +158,7 @@ impl RandomChain {
         let name = format!("name-{}", self.random.random_range(0..20));
         let actions = [
             Action::CancelBatch { batch },
+            Action::AllowLateClose { batch },
             Action::AbortJobs { batch, first_index: index, job_count: 1 },
             self.plan_payment_action(record.owner, batch),
             Action::Transfer { recipient: other, amount: Amount(500) },

@@ -56,8 +56,9 @@ impl Simulation {
         genesis.parameters.min_stride_steps = *[1, 7, 16].choose(&mut random).unwrap();
         genesis.parameters.retention_blocks = random.random_range(1..30);
         if has_faulty_key {
-            // Disputes outlast it, but a key that reacts within 10 blocks keeps it.
-            genesis.parameters.verification_blocks = 15;
+            // Disputes outlast it. It covers two reactions of 10 blocks, because the faulty key can be barred
+            // just before its claim arrives.
+            genesis.parameters.verification_blocks = 25;
         }
         let (mut chain, elf) =
             (TestChain::new(genesis), create_result_program(random.random_range(1..70)));

@@ -100,6 +100,7 @@ mod tests {
             total_payout: Amount::ZERO,
             end_index: job_count,
             termination: None,
+            allows_late_close: false,
         };
         for (job_count, settled_count, height, expected) in [
             (31, 0, 100, None),

@@ -1,4 +1,4 @@
-//! Jobs that wait for funds or for a fit worker hold up no other job, and bonds never deadlock (S5, S8).
+//! Jobs that wait for funds or for a fit worker hold up no other job, and bonds never deadlock (S5, P10).
 
 mod equal_loads;
 mod fleet;

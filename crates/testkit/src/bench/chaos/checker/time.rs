@@ -58,7 +58,12 @@ impl Checker<'_> {
             let is_late = match reply {
                 Observation::Claims { batch, height, claims } => claims.iter().any(|claim| {
                     let height = height.saturating_sub(MAX_PRUNING_DELAY_BLOCKS);
+                    // A job with an eliminated claim keeps all its claims.
+                    let has_lie = |other: &super::super::history::ObservedClaim| {
+                        other.job_index == claim.job_index && other.eliminated_by.is_some()
+                    };
                     self.may_be_pruned(*batch, claim.job_index, height)
+                        && !claims.iter().any(has_lie)
                 }),
                 Observation::OldestEncoding { age_blocks } => {
                     age_blocks.saturating_sub(MAX_PRUNING_DELAY_BLOCKS)
