@@ -112,6 +112,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [TLS for the API](https.md)
 - [Authenticated connections](authenticated-connections.md)
 - [The Python package and the OpenAPI document](python.md)
+- [A verifier's bond](verifier-bond.md)
 
 ## Testing
 
