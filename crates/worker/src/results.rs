@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use gerdt_client::{ResultSender, compute_shard_commitment};
 use gerdt_engine::{JobOutput, Priority};
-use gerdt_types::{JobId, JobSpec, storage::EncodingNumber};
+use gerdt_types::{JobId, JobSpec, limits::MAX_RESULT_BYTES, storage::EncodingNumber};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{TaskContext, TaskOutput, WorkerError, WorkerRuntime};
@@ -17,6 +17,9 @@ use hold::ResultHold;
 /// Behind every lease, because the ledger's deadlines count the core as idle.
 const RECOMPUTATION_PRIORITY: Priority = Priority::Background([u64::MAX; 3]);
 
+/// The recomputed results that are in memory for an upload, besides one for each thread that waits.
+const RECOMPUTED_BYTES: usize = MAX_RESULT_BYTES as usize;
+
 /// The results of one worker process that are not stored yet.
 pub(crate) struct ResultBuffer {
     pub cache: Arc<ResultCache>,
@@ -24,6 +27,8 @@ pub(crate) struct ResultBuffer {
     /// Started by the first upload.
     sender: OnceLock<ResultSender>,
     recomputation_permits: Semaphore,
+    /// In bytes, so that small results share their requests and their wait for the ledger.
+    recomputed_capacity: Semaphore,
 }
 
 impl ResultBuffer {
@@ -33,6 +38,7 @@ impl ResultBuffer {
             hold: ResultHold::default(),
             sender: OnceLock::new(),
             recomputation_permits: Semaphore::new(thread_count),
+            recomputed_capacity: Semaphore::new(RECOMPUTED_BYTES),
         }
     }
 }
@@ -63,8 +69,10 @@ pub(crate) async fn store_result(
     number: EncodingNumber,
 ) -> Result<TaskOutput, WorkerError> {
     let (buffer, client) = (&runtime.results, &runtime.client);
-    let result_bytes = buffer_result(runtime, job, spec).await?.size_bytes;
-    buffer.hold.wait_for_release(client, job.batch, result_bytes).await?;
+    // A result that the cache has lost is part of a backlog, which a hold would only lengthen.
+    if let Some(result_bytes) = buffer.cache.find_size(job) {
+        Box::pin(buffer.hold.wait_for_release(client, job.batch, result_bytes)).await?;
+    }
     let (sender, mut attempt_index) =
         (buffer.sender.get_or_init(|| ResultSender::start(client)), 0);
     loop {
@@ -75,9 +83,8 @@ pub(crate) async fn store_result(
 }
 
 pub(crate) struct BufferedResult<'a> {
-    size_bytes: usize,
     pub loader: Arc<dyn Fn() -> Option<Vec<u8>> + Send + Sync>,
-    /// Bounds the number of results that a `loader` owns.
+    /// Covers the bytes that `loader` owns.
     _permit: Option<SemaphorePermit<'a>>,
 }
 
@@ -89,20 +96,18 @@ pub(crate) async fn buffer_result<'a>(
     spec: &JobSpec,
 ) -> Result<BufferedResult<'a>, WorkerError> {
     let cache = runtime.results.cache.clone();
-    if let Some(size_bytes) = cache.find_size(job) {
+    if cache.find_size(job).is_some() {
         let loader = Arc::new(move || cache.load_result(job));
-        return Ok(BufferedResult { size_bytes, loader, _permit: None });
+        return Ok(BufferedResult { loader, _permit: None });
     }
-    let _permit = runtime.results.recomputation_permits.acquire().await.ok();
-    let execution = runtime.load_execution(job, spec).await?;
+    let _thread_permit = runtime.results.recomputation_permits.acquire().await;
+    let execution = Box::pin(runtime.load_execution(job, spec)).await?;
     let run = runtime.pool.run_work(RECOMPUTATION_PRIORITY, move |cancellation| {
         execution.compute_trace(cancellation)
     });
     let result = run.await?.result;
+    let size_bytes = result.len().min(RECOMPUTED_BYTES) as u32;
+    let _permit = runtime.results.recomputed_capacity.acquire_many(size_bytes).await.ok();
     cache.insert_result(job, result.clone());
-    Ok(BufferedResult {
-        size_bytes: result.len(),
-        loader: Arc::new(move || Some(result.clone())),
-        _permit,
-    })
+    Ok(BufferedResult { loader: Arc::new(move || Some(result.clone())), _permit })
 }

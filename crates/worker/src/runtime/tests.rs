@@ -117,6 +117,16 @@ async fn a_recomputed_result_outlives_its_cache_entry() {
 }
 
 #[tokio::test]
+async fn one_thread_recomputes_many_results_before_any_is_stored() {
+    let ((runtime, _listener), spec) = (create_runtime(), create_spec(1000));
+    let results = (0..100)
+        .map(|index| crate::results::buffer_result(&runtime, JobId { batch: 0, index }, &spec));
+    let results = futures::future::try_join_all(results);
+    let results = tokio::time::timeout(Duration::from_secs(60), results).await;
+    assert!(results.unwrap().unwrap().iter().all(|result| (result.loader)().is_some()));
+}
+
+#[tokio::test]
 async fn the_upload_of_a_cached_result_loads_no_data_file() {
     let (runtime, _listener) = create_runtime();
     let data = Some(SharedData::new(vec![1; 100]).unwrap().get_commitment());
