@@ -30,7 +30,8 @@ fn main() {
             created_height: 0,
             uploaders: Vec::new(),
             is_overdue: false,
-            stored_height: None,
+            dispersed_height: None,
+            validated_height: None,
         };
         let shards = encode_result(&result, encoding.shards).expect("the commitment matches");
         print_median_time("commit (worker)", || compute_shard_commitment(&result, shard_count));

@@ -6,9 +6,10 @@
 use crate::ledger::{Ledger, Result};
 use crate::settlement::IMMEDIATE_CLAIM_COUNT;
 use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_SERVED_OWNER_COUNT};
-use gerdt_types::storage::list_group_members;
+use gerdt_types::storage::{count_holder_bits, list_group_members};
 use gerdt_types::tables::{
-    AcknowledgementGroups, Batches, JobSpecs, Jobs, Replays, Table, Traces, WorkerStates,
+    AcknowledgementGroups, Batches, EncodingChecks, JobSpecs, Jobs, Replays, Table, Traces,
+    WorkerStates,
 };
 use gerdt_types::{
     AccountId, Action, Hash, JobId, Lane, MAX_VALIDATOR_COUNT, TraceReference, Transaction,
@@ -87,7 +88,11 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         Action::Attest(_) | Action::ConfirmHandover { .. } => 30,
         // It reads the waiver of every validator, and may copy the successor.
         Action::WaiveHandover { .. } => 400 + 2 * MAX_VALIDATOR_COUNT as u64,
-        Action::AcknowledgeShards { groups } => 30 + 15 * groups.len() as u64,
+        Action::AcknowledgeShards { groups, .. } => 30 + 15 * groups.len() as u64,
+        Action::WithdrawAcknowledgements(withdrawal) => {
+            30 + 15 * withdrawal.groups.len() as u64 + 100 * withdrawal.manifest_ids.len() as u64
+        }
+        Action::AttestEncodings { .. } => 45,
         Action::ApproveValidators { validators, .. } => {
             POSSESSION_PROOF_US * validators.0.len() as u64
         }
@@ -130,7 +135,10 @@ impl Ledger<'_> {
                 }
                 LEASE_UPDATE_US * lease_count
             }
-            Action::AcknowledgeShards { groups } => {
+            &Action::AttestEncodings { group_index, valid_bits, invalid_bits } => {
+                self.estimate_verdicts_us(group_index, valid_bits | invalid_bits)?
+            }
+            Action::AcknowledgeShards { groups, .. } => {
                 groups.iter().map(|group| self.estimate_tally_us(*group)).sum::<Result<_>>()?
             }
             _ => 0,
@@ -184,5 +192,18 @@ impl Ledger<'_> {
             (1000 * ENCODING_US).div_ceil(missing_count.max(1) as u64)
         });
         Ok(shares_ns.sum::<u64>() / 1000)
+    }
+
+    /// Charges each missing verdict an equal share of storing or deleting its encoding.
+    fn estimate_verdicts_us(&self, group_index: u64, bits: u64) -> Result<u64> {
+        let group = self.get_row::<EncodingChecks>(&group_index)?.unwrap_or_default();
+        let shares_us = list_group_members(group_index, bits & group.pending_bits).map(|number| {
+            let verdict_count = count_holder_bits(&group.valid_bits, number)
+                .max(count_holder_bits(&group.invalid_bits, number));
+            let missing_count =
+                self.validators.get_max_faulty_count().saturating_sub(verdict_count);
+            ENCODING_US.div_ceil(missing_count as u64 + 1)
+        });
+        Ok(shares_us.sum())
     }
 }

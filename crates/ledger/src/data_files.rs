@@ -48,9 +48,18 @@ impl Ledger<'_> {
         Ok(Plan { debit: fee, conflict_key: Some(id), ..plan })
     }
 
-    pub fn plan_data_acknowledgement(&self, signer: PublicKey, id: Hash) -> PlanResult<'static> {
+    pub fn plan_data_acknowledgement(
+        &self,
+        signer: PublicKey,
+        generation: u64,
+        id: Hash,
+        deadline_height: Height,
+    ) -> PlanResult<'static> {
         self.validators.find_index(&signer).ok_or(Refusal::NotValidator(signer))?;
-        let mut upload = self.get_row::<DataUploads>(&id)?.ok_or(Refusal::UnknownData(id))?;
+        self.validate_generation(signer, generation)?;
+        let mut upload = (self.get_row::<DataUploads>(&id)?)
+            .filter(|upload| upload.deadline_height == deadline_height)
+            .ok_or(Refusal::UnknownData(id))?;
         require_condition(!upload.acknowledgers.contains(&signer), Refusal::Duplicate)?;
         let plan = Plan::new(move |ledger| {
             upload.acknowledgers.retain(|key| ledger.validators.find_index(key).is_some());

@@ -219,13 +219,18 @@ impl Ledger<'_> {
                 self.plan_extension(account, job, deadline_height)
             }
             Action::Refute(ref refutation) => self.plan_refutation(refutation),
-            Action::AcknowledgeShards { ref groups } => {
-                self.plan_shard_acknowledgement(body.signer, groups)
+            Action::AcknowledgeShards { generation, ref groups } => {
+                self.plan_shard_acknowledgement(body.signer, generation, groups)
+            }
+            Action::WithdrawAcknowledgements(ref withdrawal) => {
+                self.plan_withdrawal(body.signer, withdrawal)
+            }
+            Action::AttestEncodings { group_index, valid_bits, invalid_bits } => {
+                self.plan_encoding_attestation(body.signer, group_index, valid_bits, invalid_bits)
             }
             Action::RegisterData(ref manifest) => self.plan_data_registration(account, manifest),
-            Action::AcknowledgeData { manifest_id } => {
-                self.plan_data_acknowledgement(body.signer, manifest_id)
-            }
+            Action::AcknowledgeData { generation, manifest_id, deadline_height } => self
+                .plan_data_acknowledgement(body.signer, generation, manifest_id, deadline_height),
             Action::ApproveValidators { set_index, ref validators } => {
                 self.plan_validator_approval(body, *id, set_index, validators)
             }

@@ -111,7 +111,7 @@ impl Ledger<'_> {
         if let Some(settlement) = &record.settlement {
             if state.review.is_none() {
                 let height = match state.schedule.has_open_run() {
-                    true => self.compute_result_end_height(record),
+                    true => self.rules.compute_result_end_height(record),
                     false => settlement.height + self.rules.retention_blocks,
                 };
                 visit(TimerQueue::Pruning, height, TimerEvent::Pruning);

@@ -59,6 +59,7 @@ mod verifier_bonds;
 mod window;
 
 mod validators;
+mod withdrawals;
 mod workers;
 
 pub use audit::{AuditError, audit_supply};

@@ -5,25 +5,20 @@
 
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Plan, PlanResult, Result, get_key_range, require_condition};
-use crate::results::list_storing_uploaders;
+use crate::results::list_dispersed_uploaders;
 use crate::scheduler::Pool;
 use crate::schema::{JobStates, ResultDeadlines};
 use crate::traces::validate_trace;
 use gerdt_types::storage::{ShardCommitment, Uploader};
 use gerdt_types::tables::{Batches, Jobs, ResultRuns, Table, Tasks};
 use gerdt_types::{
-    Height, Job, JobId, Lane, Refusal, StateRead, TaskKey, TraceReference, hash_value,
-    validate_range,
+    Height, JobId, Lane, Refusal, StateRead, TaskKey, TraceReference, hash_value, validate_range,
 };
 
 /// The deadlines that are applied in one block.
 const DEADLINE_BUDGET: usize = 256;
 
 impl Ledger<'_> {
-    pub fn compute_result_end_height(&self, record: &Job) -> Height {
-        self.rules.compute_result_end_height(record)
-    }
-
     /// Ends the runs of a job that has just settled. A verifier that is not in `uploaders` gets a
     /// new one at the result's deadline.
     pub fn settle_runs(&mut self, job: &mut JobEntry, uploaders: &[Uploader]) -> Result<()> {
@@ -38,7 +33,7 @@ impl Ledger<'_> {
     fn list_uncommitted_pools(&self, job: &JobEntry, uploaders: &[Uploader]) -> Vec<Pool> {
         let settlement = job.record.settlement.as_ref();
         if settlement.is_none_or(|settlement| settlement.outcome.result_bytes == 0)
-            || self.height >= self.compute_result_end_height(&job.record)
+            || self.height >= self.rules.compute_result_end_height(&job.record)
         {
             return Vec::new();
         }
@@ -94,9 +89,8 @@ impl Ledger<'_> {
     /// Gives `uploader` the task of its pending encoding, beside that encoding's first uploader.
     pub fn start_late_upload(&mut self, id: JobId, uploader: Uploader) -> Result<()> {
         for (number, encoding) in self.list_encodings(id)? {
-            let is_pending = encoding.stored_height.is_none();
-            if is_pending && encoding.uploaders.contains(&uploader) {
-                self.start_upload(uploader.worker, id, number);
+            if encoding.dispersed_height.is_none() && encoding.uploaders.contains(&uploader) {
+                self.start_upload(uploader.worker, id, number)?;
             }
         }
         Ok(())
@@ -147,13 +141,13 @@ impl Ledger<'_> {
     }
 
     /// Marks the pending encodings of the settled job `id` as overdue, and leases it to each
-    /// verifier that has no stored one.
+    /// verifier that has no dispersed one.
     fn apply_result_deadline(&mut self, id: JobId) -> Result<()> {
         let encodings = self.list_encodings(id)?;
         for (number, _) in encodings.iter().filter(|row| row.1.awaits_first_uploader()) {
             self.update_encoding(*number, |encoding| encoding.is_overdue = true)?;
         }
-        if !self.queue_result_runs(id, &list_storing_uploaders(&encodings))?.is_empty() {
+        if !self.queue_result_runs(id, &list_dispersed_uploaders(&encodings))?.is_empty() {
             self.schedule_deadline_if_settled(id)?;
         }
         Ok(())
@@ -166,7 +160,7 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// Ends the runs that `uploaders` have for the result of job `id`, which is stored now.
+    /// Ends the runs that `uploaders` have for the result of job `id`, which is dispersed now.
     pub fn end_result_runs(&mut self, id: JobId, uploaders: &[Uploader]) -> Result<()> {
         if !self.has_row::<ResultRuns>(&id)? {
             return Ok(());

@@ -2,7 +2,9 @@
 //!
 //! Nothing here changes a job's record, so finality never waits for a result's bytes (C8).
 
+mod checks;
 mod retention;
+mod uploads;
 
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};
@@ -10,11 +12,10 @@ use crate::schema::UnpaidFees;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::MAX_VERIFIER_COUNT;
 use gerdt_types::storage::{EncodingNumber, ResultEncoding, ShardCommitment, Uploader};
-use gerdt_types::tables::{EncodingCounts, Encodings, JobEncodings, Tasks, ValidatorChanges};
-use gerdt_types::{
-    AccountId, Amount, Hash, JobId, MAX_VALIDATOR_COUNT, TableRead, TableRow, Task, TaskKey,
-    WorkerId,
+use gerdt_types::tables::{
+    Batches, EncodingCounts, Encodings, JobEncodings, Jobs, ValidatorChanges,
 };
+use gerdt_types::{AccountId, Amount, Hash, JobId, MAX_VALIDATOR_COUNT, TableRead, TableRow};
 use gerdt_vm::{Outcome, TerminalState};
 use std::ops::RangeInclusive;
 
@@ -54,7 +55,12 @@ impl Ledger<'_> {
         {
             return Ok(());
         }
-        self.add_uploader(job.id, encodings, uploader, (result_root, result_bytes, shards))
+        self.add_uploader(
+            job.id,
+            encodings,
+            (uploader, is_verifier),
+            (result_root, result_bytes, shards),
+        )
     }
 
     /// Records a verifier's commitment to the final result, in place of its earlier one (R8).
@@ -65,16 +71,14 @@ impl Ledger<'_> {
         outcome: &Outcome,
         shards: ShardCommitment,
     ) -> Result<()> {
-        if let Some(mut fee) = self.get_row::<UnpaidFees>(&job)?
-            && !fee.candidates.contains(&uploader.account)
-        {
-            fee.candidates.push(uploader.account);
-            self.put_row::<UnpaidFees>(&job, &fee);
-        }
         let content = (outcome.result_root, outcome.result_bytes, shards);
+        let Some(mut fee) = self.get_row::<UnpaidFees>(&job)? else {
+            return self.replace_commitment(job, uploader, content);
+        };
+        if !fee.candidates.contains(&uploader.account) {
+            fee.candidates.push(uploader.account);
+        }
         // The deletion of the earlier encoding must not release the fee before the new one exists.
-        let fee = self.get_row::<UnpaidFees>(&job)?;
-        let Some(fee) = fee else { return self.replace_commitment(job, uploader, content) };
         self.delete_row::<UnpaidFees>(&job);
         self.replace_commitment(job, uploader, content)?;
         self.put_row::<UnpaidFees>(&job, &fee);
@@ -92,7 +96,7 @@ impl Ledger<'_> {
             let Some(index) = uploaders.position(|old| old.account == uploader.account) else {
                 continue;
             };
-            if encoding.stored_height.is_some() {
+            if encoding.dispersed_height.is_some() {
                 return Ok(());
             } else if encoding.shards == shards {
                 return self
@@ -103,7 +107,7 @@ impl Ledger<'_> {
                 self.update_encoding(number, |encoding| _ = encoding.uploaders.remove(index))?;
             }
         }
-        self.add_uploader(job, self.list_encodings(job)?, uploader, content)
+        self.add_uploader(job, self.list_encodings(job)?, (uploader, true), content)
     }
 
     /// The tolerance admits a claim that was signed before a change of the validator set.
@@ -117,12 +121,18 @@ impl Ledger<'_> {
         &mut self,
         job: JobId,
         encodings: Vec<TableRow<Encodings>>,
-        uploader: Uploader,
+        (uploader, is_verifier): (Uploader, bool),
         content: (Hash, u64, ShardCommitment),
     ) -> Result<()> {
         for (number, encoding) in encodings {
             if (encoding.result_root, encoding.result_bytes, encoding.shards) == content {
-                return self.update_encoding(number, |encoding| encoding.uploaders.push(uploader));
+                let is_agreed = self.is_agreed(&encoding, uploader.account, is_verifier)?;
+                let validated_height =
+                    encoding.validated_height.or(is_agreed.then_some(self.height));
+                return self.update_encoding(number, |encoding| {
+                    encoding.uploaders.push(uploader);
+                    encoding.validated_height = validated_height;
+                });
             }
         }
         let (result_root, result_bytes, shards) = content;
@@ -134,14 +144,31 @@ impl Ledger<'_> {
             created_height: self.height,
             uploaders: vec![uploader],
             is_overdue: false,
-            stored_height: None,
+            dispersed_height: None,
+            validated_height: None,
         };
         let number = self.get_row::<EncodingCounts>(&())?.unwrap_or(0);
         self.put_row::<EncodingCounts>(&(), &(number + 1));
         self.put_row::<Encodings>(&number, &encoding);
         self.put_row::<JobEncodings>(&(job, number), &());
-        self.start_upload(uploader.worker, job, number);
+        self.start_upload(uploader.worker, job, number)?;
         self.set_pending_bit(number, true)
+    }
+
+    /// Returns whether `account` and an earlier uploader are a verifier and another account (R12).
+    /// The result itself rests on no more, so validators need not decode it.
+    fn is_agreed(
+        &self,
+        encoding: &ResultEncoding,
+        account: AccountId,
+        is_verifier: bool,
+    ) -> Result<bool> {
+        let mut others = encoding.uploaders.iter().filter(|other| other.account != account);
+        if is_verifier {
+            return Ok(others.next().is_some());
+        }
+        let verifiers = self.get_existing_row::<Batches>(&encoding.job.batch)?.spec.verifiers;
+        Ok(others.any(|other| verifiers.contains(&other.account)))
     }
 
     pub fn list_encodings(&self, job: JobId) -> Result<Vec<TableRow<Encodings>>> {
@@ -167,38 +194,50 @@ impl Ledger<'_> {
         for (number, encoding) in encodings.extract_if(.., is_false) {
             self.delete_encoding(number, &encoding)?;
         }
+        for (number, _) in encodings.iter().filter(|row| row.1.is_unchecked()) {
+            self.set_check_bit(*number, true)?;
+        }
         if let (0, Some(recipient)) = (outcome.result_bytes, fee.candidates.first()) {
             self.pay_earnings(recipient, fee.amount)?;
         } else if !self.try_release_fee(&fee, &encodings)? {
             self.put_row::<UnpaidFees>(&job, &fee);
         }
-        if encodings.iter().any(|row| row.1.stored_height.is_none()) {
+        if encodings.iter().any(|row| row.1.dispersed_height.is_none()) {
             self.schedule_result_deadline(job, self.height)?;
         }
-        Ok(list_storing_uploaders(&encodings))
+        Ok(list_dispersed_uploaders(&encodings))
     }
 
     /// Applies `update`, and ends the upload of each worker that it removes. If it marks the
-    /// encoding as stored, all uploads end.
+    /// encoding as dispersed, all uploads end.
     pub fn update_encoding(
         &mut self,
         number: EncodingNumber,
         update: impl FnOnce(&mut ResultEncoding),
     ) -> Result<()> {
-        let mut encoding = self.get_existing_row::<Encodings>(&number)?;
-        let (old_uploaders, was_stored) = (encoding.uploaders.clone(), encoding.stored_height);
+        let old = self.get_existing_row::<Encodings>(&number)?;
+        let mut encoding = old.clone();
         update(&mut encoding);
         self.put_row::<Encodings>(&number, &encoding);
-        let is_newly_stored = encoding.stored_height != was_stored;
-        for uploader in old_uploaders {
-            if is_newly_stored || !encoding.uploaders.contains(&uploader) {
+        let is_newly_dispersed = encoding.dispersed_height != old.dispersed_height;
+        for uploader in &old.uploaders {
+            if is_newly_dispersed || !encoding.uploaders.contains(uploader) {
                 self.end_upload(uploader.worker, encoding.job, number)?;
             }
         }
-        if is_newly_stored && encoding.is_overdue {
+        if is_newly_dispersed && encoding.is_overdue {
             self.end_result_runs(encoding.job, &encoding.uploaders)?;
         }
-        if is_newly_stored { self.review_unpaid_fee(encoding.job) } else { Ok(()) }
+        // Before finality a verifier may still agree, or the result may turn out false.
+        if encoding.is_unchecked() != old.is_unchecked() {
+            let is_open = encoding.is_unchecked()
+                && self.get_existing_row::<Jobs>(&encoding.job)?.settlement.is_some();
+            self.set_check_bit(number, is_open)?;
+        }
+        if encoding.is_stored() && !old.is_stored() {
+            self.review_unpaid_fee(encoding.job)?;
+        }
+        Ok(())
     }
 
     pub fn delete_encoding(
@@ -208,27 +247,17 @@ impl Ledger<'_> {
     ) -> Result<()> {
         self.delete_row::<Encodings>(&number);
         self.delete_row::<JobEncodings>(&(encoding.job, number));
-        if encoding.stored_height.is_some() {
+        if encoding.is_stored() {
             return Ok(());
+        } else if encoding.is_unchecked() {
+            self.set_check_bit(number, false)?;
+        } else {
+            for uploader in &encoding.uploaders {
+                self.end_upload(uploader.worker, encoding.job, number)?;
+            }
+            self.set_pending_bit(number, false)?;
         }
-        for uploader in &encoding.uploaders {
-            self.end_upload(uploader.worker, encoding.job, number)?;
-        }
-        self.set_pending_bit(number, false)?;
         self.review_unpaid_fee(encoding.job)
-    }
-
-    pub fn start_upload(&mut self, worker: WorkerId, job: JobId, number: EncodingNumber) {
-        self.put_row::<Tasks>(&(worker, job, TaskKey::Store), &Task::Store { number });
-    }
-
-    /// Most uploaders never get the task, and a write would wake their long polls.
-    fn end_upload(&mut self, worker: WorkerId, job: JobId, number: EncodingNumber) -> Result<()> {
-        let key = (worker, job, TaskKey::Store);
-        if self.get_row::<Tasks>(&key)? == Some(Task::Store { number }) {
-            self.delete_row::<Tasks>(&key);
-        }
-        Ok(())
     }
 
     pub fn review_unpaid_fee(&mut self, job: JobId) -> Result<()> {
@@ -240,7 +269,7 @@ impl Ledger<'_> {
     }
 
     /// Pays `fee` to the first candidate with one of `encodings`, or refunds it if there is none.
-    /// Returns false while that candidate's encoding is pending and has no substitute (R4).
+    /// Returns false while that candidate's encoding is not stored and has no substitute (R4).
     fn try_release_fee(
         &mut self,
         fee: &UnpaidFee,
@@ -252,7 +281,7 @@ impl Ledger<'_> {
         };
         match fee.candidates.iter().find_map(find_encoding) {
             Some((_, encoding))
-                if encoding.stored_height.is_none()
+                if !encoding.is_stored()
                     && !self.has_stored_substitute(encoding, fee, encodings)? =>
             {
                 return Ok(false);
@@ -272,7 +301,7 @@ impl Ledger<'_> {
         encodings: &[TableRow<Encodings>],
     ) -> Result<bool> {
         let substitutes = encodings.iter().map(|row| &row.1).filter(|encoding| {
-            encoding.stored_height.is_some()
+            encoding.is_stored()
                 && encoding.shards.shard_count != pending.shards.shard_count
                 && fee.candidates.iter().any(|account| encoding.has_uploader(account))
         });
@@ -287,8 +316,8 @@ impl Ledger<'_> {
     }
 }
 
-/// Returns the uploaders of those `encodings` that are stored.
-pub fn list_storing_uploaders(encodings: &[TableRow<Encodings>]) -> Vec<Uploader> {
-    let stored_rows = encodings.iter().filter(|row| row.1.stored_height.is_some());
-    stored_rows.flat_map(|row| row.1.uploaders.clone()).collect()
+/// Returns the uploaders of those `encodings` that are dispersed.
+pub fn list_dispersed_uploaders(encodings: &[TableRow<Encodings>]) -> Vec<Uploader> {
+    let dispersed_rows = encodings.iter().filter(|row| row.1.dispersed_height.is_some());
+    dispersed_rows.flat_map(|row| row.1.uploaders.clone()).collect()
 }

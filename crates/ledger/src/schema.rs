@@ -93,3 +93,10 @@ define_tables! {
     RuleProposals = 230: gerdt_types::PublicKey => gerdt_types::RuleChange;
     IssuanceProposals = 231: gerdt_types::PublicKey => gerdt_types::Issuance;
 }
+
+define_tables! {
+    /// The number of each worker's upload tasks.
+    UploadCounts = 64: WorkerId => u32;
+    /// The uploads that wait because their worker has the most upload tasks (R3).
+    QueuedUploads = 65: (WorkerId, gerdt_types::storage::EncodingNumber) => JobId;
+}

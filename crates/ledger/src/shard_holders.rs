@@ -5,7 +5,7 @@
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result};
 use gerdt_types::storage::{
     AcknowledgementGroup, EncodingNumber, GROUP_SIZE, MAX_ACKNOWLEDGED_GROUP_COUNT, ShardHolder,
-    can_survive_faults, get_group_bit, list_group_members,
+    can_survive_faults, get_group_bit, list_group_members, set_holder_bits,
 };
 use gerdt_types::tables::{AcknowledgementGroups, Encodings, ShardHolders};
 use gerdt_types::{
@@ -30,8 +30,7 @@ fn assign_holders(old_holders: &[ShardHolder], validators: &ValidatorSet) -> Vec
 }
 
 impl Ledger<'_> {
-    /// Follows the validator set. An index that changes its holder loses its acknowledgements,
-    /// and the tallies of missing shards start again.
+    /// Follows the validator set. An index that changes its holder loses its acknowledgements.
     pub fn update_shard_holders(&mut self) -> Result<()> {
         let old_holders = self.get_row::<ShardHolders>(&())?.unwrap_or_default();
         let holders = assign_holders(&old_holders, &self.validators);
@@ -48,10 +47,9 @@ impl Ledger<'_> {
                     *bits = 0;
                 }
             }
-
-            // Before version 5, a smaller set has a smaller quorum, which the remaining bits may already reach.
-            self.tally_group(group_index, &group, group.pending_bits)?;
+            self.put_row::<AcknowledgementGroups>(&group_index, &group);
         }
+        self.restart_checks()?;
         self.put_row::<ShardHolders>(&(), &holders);
         self.shard_holders = holders.into();
         Ok(())
@@ -77,14 +75,7 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// Checks the size of a statement about `groups`, and returns the holder index of `signer`.
-    pub fn validate_holder_statement(
-        &self,
-        signer: PublicKey,
-        groups: &[(u64, u64)],
-    ) -> Result<usize, PlanError> {
-        let max_count = MAX_ACKNOWLEDGED_GROUP_COUNT as u64;
-        validate_range("the number of groups", groups.len() as u64, 1..=max_count)?;
+    pub fn require_holder_index(&self, signer: PublicKey) -> Result<usize, PlanError> {
         Ok(self.find_holder_index(signer)?.ok_or(Refusal::NotValidator(signer))?.into())
     }
 
@@ -103,9 +94,13 @@ impl Ledger<'_> {
     pub fn plan_shard_acknowledgement<'t>(
         &self,
         signer: PublicKey,
+        generation: u64,
         groups: &'t [(u64, u64)],
     ) -> PlanResult<'t> {
-        let holder_index = self.validate_holder_statement(signer, groups)?;
+        let max_count = MAX_ACKNOWLEDGED_GROUP_COUNT as u64;
+        validate_range("the number of groups", groups.len() as u64, 1..=max_count)?;
+        let holder_index = self.require_holder_index(signer)?;
+        self.validate_generation(signer, generation)?;
         for &(group_index, bits) in groups {
             let group = self.get_row::<AcknowledgementGroups>(&group_index)?.unwrap_or_default();
             if bits & group.get_awaited_bits(holder_index) != 0 {
@@ -131,12 +126,11 @@ impl Ledger<'_> {
         if new_bits == 0 {
             return Ok(());
         }
-        group.holder_bits.resize(group.holder_bits.len().max(holder_index + 1), 0);
-        group.holder_bits[holder_index] |= new_bits;
+        set_holder_bits(&mut group.holder_bits, holder_index, new_bits);
         self.tally_group(group_index, &group, new_bits)
     }
 
-    /// Writes `group`, and marks those of `candidate_bits` as stored that have a quorum.
+    /// Writes `group`, and marks those of `candidate_bits` as dispersed that have a quorum.
     fn tally_group(
         &mut self,
         group_index: u64,
@@ -149,19 +143,21 @@ impl Ledger<'_> {
         if holder_count < self.validators.get_quorum_count() {
             return Ok(());
         }
-        let stored_height = Some(self.height);
+        let dispersed_height = Some(self.height);
         for number in list_group_members(group_index, candidate_bits) {
             if group.count_acknowledgements(number) >= self.validators.get_quorum_count()
-                && (self.admit_encoding(number, group)?)
+                && self.admit_encoding(number, group)?
             {
                 self.set_pending_bit(number, false)?;
-                self.update_encoding(number, |encoding| encoding.stored_height = stored_height)?;
+                self.update_encoding(number, |encoding| {
+                    encoding.dispersed_height = dispersed_height
+                })?;
             }
         }
         Ok(())
     }
 
-    /// Returns whether the quorum that has acknowledged encoding `number` stores it (R2, R11).
+    /// Returns whether the quorum that has acknowledged encoding `number` disperses it (R2, R11).
     fn admit_encoding(
         &mut self,
         number: EncodingNumber,
@@ -178,7 +174,7 @@ impl Ledger<'_> {
         Ok(is_redundant && self.admit_stored_bytes(indexes, can_survive)?)
     }
 
-    /// Stores the encodings that a handover has kept pending (R11).
+    /// Disperses the encodings that a handover has kept pending (R11).
     pub fn review_shard_tallies(&mut self) -> Result<()> {
         for (group_index, group) in
             self.state.scan_rows::<AcknowledgementGroups>(&(), usize::MAX)?

@@ -25,7 +25,7 @@ pub const CHUNK_DOWNLOAD_PATH: &str = "/v1/data/download";
 
 /// Encodings in one [`ShardOffer`].
 pub const MAX_OFFERED_COUNT: usize = 256;
-/// The shards of one [`ShardUpload`]. Release 0.3.0 fills [`SHARD_BATCH_BYTES`] with small ones.
+/// The shards of one [`ShardUpload`].
 const MAX_UPLOADED_SHARD_COUNT: usize = 16_384;
 /// A [`ShardUpload`] may hold this much besides its last shard.
 pub const SHARD_BATCH_BYTES: usize = 1 << 20;
@@ -37,6 +37,10 @@ pub const MAX_DOWNLOAD_BYTES: u64 = 8 << 20;
 pub const GROUP_SIZE: u64 = u64::BITS as u64;
 /// Groups in one [`crate::Action::AcknowledgeShards`] .
 pub const MAX_ACKNOWLEDGED_GROUP_COUNT: usize = 64;
+/// Data files in one [`Withdrawal`].
+pub const MAX_WITHDRAWN_FILE_COUNT: usize = 16;
+/// The upload tasks that a worker has at a time. Further ones wait on the ledger.
+pub const MAX_UPLOAD_TASK_COUNT: u32 = 4096;
 /// The size of every chunk of a data file but the last.
 pub const DATA_CHUNK_BYTES: usize = 1 << 20;
 /// How long a registered data file may take to reach 2f+1 validators.
@@ -73,7 +77,7 @@ wire_types! {
         pub worker: WorkerId,
     }
 
-    /// Shards that validators store for a job. Only decoding shows that they match `result_root`.
+    /// Shards that validators hold for a job. It is *stored* once it is dispersed and validated.
     pub struct ResultEncoding {
         pub job: JobId,
         pub result_root: Hash,
@@ -85,16 +89,39 @@ wire_types! {
         /// Whether it was still pending at a deadline (R8).
         pub is_overdue: bool,
         /// The height at which 2f+1 validators had acknowledged their shards (R2).
-        pub stored_height: Option<Height>,
+        pub dispersed_height: Option<Height>,
+        /// The height at which the shards were known to encode the result (R12).
+        pub validated_height: Option<Height>,
     }
 
     /// Bit i of each word refers to encoding number `group index * GROUP_SIZE + i`.
     #[derive(Default)]
     pub struct AcknowledgementGroup {
-        /// The encodings that are not stored yet.
+        /// The encodings that are not dispersed yet.
         pub pending_bits: u64,
         /// The acknowledgements by holder index. Missing trailing words are zero.
         pub holder_bits: Vec<u64>,
+    }
+
+    /// The verdicts on the encodings of one group, with the bits of [`AcknowledgementGroup`] (R12).
+    #[derive(Default)]
+    pub struct EncodingCheckGroup {
+        /// The height at which the latest check started.
+        pub opened_height: Height,
+        /// The encodings that await f+1 equal verdicts.
+        pub pending_bits: u64,
+        /// By holder index. Missing trailing words are zero.
+        pub valid_bits: Vec<u64>,
+        pub invalid_bits: Vec<u64>,
+    }
+
+    /// A validator no longer holds these pending bytes (R13).
+    pub struct Withdrawal {
+        /// The signer's current generation, which this ends.
+        pub generation: u64,
+        /// Encodings by group index and bitmap.
+        pub groups: Vec<(u64, u64)>,
+        pub manifest_ids: Vec<Hash>,
     }
 
     /// A validator, in the list that assigns shard indexes (R6).
@@ -264,21 +291,30 @@ impl ResultEncoding {
         self.uploaders.iter().any(|uploader| uploader.account == *account)
     }
 
-    /// Returns whether the encoding is neither stored nor overdue.
+    /// Returns the height from which the encoding is both dispersed and validated.
+    pub fn get_stored_height(&self) -> Option<Height> {
+        Some(self.dispersed_height?.max(self.validated_height?))
+    }
+
+    pub fn is_stored(&self) -> bool {
+        self.get_stored_height().is_some()
+    }
+
+    /// Returns whether the encoding is dispersed but not validated.
+    pub fn is_unchecked(&self) -> bool {
+        self.dispersed_height.is_some() && self.validated_height.is_none()
+    }
+
+    /// Returns whether the encoding is neither dispersed nor overdue.
     pub fn awaits_first_uploader(&self) -> bool {
-        self.stored_height.is_none() && !self.is_overdue
+        self.dispersed_height.is_none() && !self.is_overdue
     }
 }
 
 impl AcknowledgementGroup {
-    /// Returns the awaited encodings that the holder at `holder_index` has not set in `reports`.
-    pub fn get_reportable_bits(&self, reports: &[u64], holder_index: usize) -> u64 {
-        self.get_awaited_bits(holder_index) & !reports.get(holder_index).unwrap_or(&0)
-    }
-
     /// Returns how many holders have acknowledged encoding `number` of this group.
     pub fn count_acknowledgements(&self, number: EncodingNumber) -> usize {
-        self.holder_bits.iter().filter(|&bits| bits & get_group_bit(number) != 0).count()
+        count_holder_bits(&self.holder_bits, number)
     }
 
     /// Returns the indexes of the holders that have acknowledged encoding `number` of this group.
@@ -290,6 +326,27 @@ impl AcknowledgementGroup {
     /// Returns the pending encodings that the holder at `holder_index` has not acknowledged.
     pub fn get_awaited_bits(&self, holder_index: usize) -> u64 {
         self.pending_bits & !self.holder_bits.get(holder_index).unwrap_or(&0)
+    }
+}
+
+impl EncodingCheckGroup {
+    /// Returns the pending encodings on which the holder at `holder_index` has given no verdict.
+    pub fn get_awaited_bits(&self, holder_index: usize) -> u64 {
+        let get_bits = |words: &[u64]| words.get(holder_index).copied().unwrap_or(0);
+        self.pending_bits & !get_bits(&self.valid_bits) & !get_bits(&self.invalid_bits)
+    }
+}
+
+/// Returns how many holders have the bit of encoding `number` in their one of `words`.
+pub fn count_holder_bits(words: &[u64], number: EncodingNumber) -> usize {
+    words.iter().filter(|&bits| bits & get_group_bit(number) != 0).count()
+}
+
+/// Sets `bits` in the word of the holder at `holder_index`.
+pub fn set_holder_bits(words: &mut Vec<u64>, holder_index: usize, bits: u64) {
+    if bits != 0 {
+        words.resize(words.len().max(holder_index + 1), 0);
+        words[holder_index] |= bits;
     }
 }
 

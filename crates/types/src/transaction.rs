@@ -50,12 +50,8 @@ wire_types! {
         Claim { job: JobId, trace: TraceReference, shards: Option<ShardCommitment> } = 7,
         /// A validator's signature on the result of a replay (D5, D6).
         Attest(ReplayStatement) = 11,
-        /// A validator has synced its shards of these encodings, by group index and bitmap (R2).
-        AcknowledgeShards { groups: Vec<(u64, u64)> } = 12,
         /// Pays for a data file, whose chunks validators then accept (R7).
         RegisterData(DataManifest) = 13,
-        /// A validator has synced the whole data file and checked its commitment (R7).
-        AcknowledgeData { manifest_id: Hash } = 14,
         /// Grants or revokes the right of `submitter` to name the account as a verifier.
         AuthorizeSubmitter { submitter: AccountId, is_authorized: bool } = 15,
         /// A validator's approval of the successor of the set at `set_index`. It replaces the
@@ -87,6 +83,15 @@ wire_types! {
         /// Pays to move the deadline of a claimed job's window, while that is still
         /// `deadline_height` (C10).
         ExtendWindow { job: JobId, deadline_height: Height } = 30,
+        /// A validator has synced its shards of these encodings, by group index and bitmap (R2).
+        /// `generation` is its number of withdrawals (R13).
+        AcknowledgeShards { generation: u64, groups: Vec<(u64, u64)> } = 70,
+        /// A validator has synced the whole data file and checked its commitment (R7).
+        /// `deadline_height` tells this upload of the file from an abandoned one.
+        AcknowledgeData { generation: u64, manifest_id: Hash, deadline_height: Height } = 71,
+        WithdrawAcknowledgements(crate::storage::Withdrawal) = 72,
+        /// A validator has decoded these encodings and encoded them again (R12).
+        AttestEncodings { group_index: u64, valid_bits: u64, invalid_bits: u64 } = 73,
         /// A validator holds its part of everything that was stored up to `height` (R11).
         ConfirmHandover { height: Height } = 33,
         /// A validator's standing approval of the set with `digest` needs no handover (R11).
@@ -150,6 +155,8 @@ impl Action {
             self,
             Self::AcknowledgeShards { .. }
                 | Self::AcknowledgeData { .. }
+                | Self::WithdrawAcknowledgements(_)
+                | Self::AttestEncodings { .. }
                 | Self::ConfirmHandover { .. }
         )
     }

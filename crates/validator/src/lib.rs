@@ -50,7 +50,9 @@ pub use replay::{
     InlineRunner, ReplayOutput, ReplayRequest, ReplayRunner, SubprocessRunner,
     serve_replay_requests,
 };
-pub use results::{HolderPosition, RepairPlan, RepairPlanner, ShardStore, StorageConfig};
+pub use results::{
+    CheckPlanner, HolderPosition, RepairPlan, RepairPlanner, ShardStore, StorageConfig,
+};
 pub use rpc::{ApiConfig, TlsConfig, serve_connections};
 pub use start::{NodeConfig, RunningNode, start_node};
 pub use sync::{MIN_RETAINED_BLOCK_COUNT, Offer, PartId, SyncReply};

@@ -5,9 +5,11 @@ use crate::results::create_options;
 use crate::support::{TestNetwork, wait_until};
 use gerdt_client::encode_result;
 use gerdt_devnet::{DevnetOptions, NodeRole};
-use gerdt_types::storage::{SHARD_UPLOAD_PATH, ShardUpload};
-use gerdt_types::tables::{AcknowledgementGroups, Encodings};
-use gerdt_types::{Parameters, encode};
+use gerdt_types::storage::{
+    CHUNK_UPLOAD_PATH, ChunkUpload, DataManifest, SHARD_UPLOAD_PATH, ShardUpload,
+};
+use gerdt_types::tables::{AcknowledgementGroups, DataUploads, Encodings};
+use gerdt_types::{Action, Parameters, encode};
 
 /// Starts a network in which only the first 2f validators have free space, one below the quorum.
 async fn start_without_storage_quorum(options: DevnetOptions) -> TestNetwork {
@@ -41,7 +43,6 @@ async fn start_with_pending_encoding(
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue wiped-acknowledgements-count")]
 async fn acknowledgements_of_lost_shards_do_not_make_an_encoding_stored() {
     let mut network = start_with_pending_encoding(4, 4).await;
     network.run_command("result get night job-0 --output result.bin").await;
@@ -69,8 +70,33 @@ async fn acknowledgements_of_lost_shards_do_not_make_an_encoding_stored() {
     let encoding = client.get_row::<Encodings>(&0).await.unwrap().value.unwrap();
     let arguments = "result get night job-0 --output result.bin --no-recompute";
     let output = network.create_command(arguments).output().await.unwrap();
-    assert!(
-        encoding.stored_height.is_none() || output.status.success(),
-        "known issue wiped-acknowledgements-count: {output:?}"
-    );
+    assert!(encoding.dispersed_height.is_none() || output.status.success(), "{output:?}");
+}
+
+#[tokio::test]
+async fn a_validator_withdraws_a_lost_data_file_before_it_is_complete() {
+    let options = DevnetOptions { executor_count: 0, watcher_count: 0, ..Default::default() };
+    let mut network = start_without_storage_quorum(options).await;
+    let (client, bytes) = (network.devnet.create_client().unwrap(), vec![7; 1000]);
+    let manifest = DataManifest::new(&gerdt_vm::SharedData::new(bytes.clone()).unwrap());
+    let (id, _) = manifest.list_chunks()[0];
+    let signer = network.devnet.load_submitter().unwrap();
+    client.submit_action(&signer, Action::RegisterData(manifest)).await.unwrap();
+    let body = encode(&ChunkUpload { min_height: client.get_height(), id, bytes });
+    let url = network.devnet.get_node("validator-0").unwrap().rpc_url.clone().unwrap();
+    client.post_bytes(&url, CHUNK_UPLOAD_PATH, body.into(), 0).await.unwrap();
+    let has_acknowledgements = async |expected_count| {
+        let row = client.get_row::<DataUploads>(&id.manifest_id).await;
+        row.is_ok_and(|row| row.value.unwrap().acknowledgers.len() == expected_count)
+    };
+    wait_until("2f validators acknowledge the file", async || has_acknowledgements(2).await).await;
+
+    // Without free space, they cannot copy the file from one another again.
+    for name in ["validator-0", "validator-1"] {
+        network.set_min_free_disk(name, u32::MAX);
+        network.restart_without_files(name, "data_files");
+        network.wait_for_component(name, "data files", "complete").await;
+    }
+    network.devnet.kill_nodes(|node| node.name == "validator-0").unwrap();
+    wait_until("both have withdrawn", async || has_acknowledgements(0).await).await;
 }

@@ -64,9 +64,12 @@ async fn false_acknowledgements_do_not_hold_up_the_copy_of_a_real_file() {
     let actions = manifests.iter().cloned().map(Action::RegisterData).collect();
     assert!(client.submit_actions(&signer, actions).await.iter().all(Result::is_ok));
     let operator = files::read_key(&network.get_file_path("nodes/validator-0/node.key")).unwrap();
-    let actions = manifests
-        .iter()
-        .map(|manifest| Action::AcknowledgeData { manifest_id: manifest.compute_id() });
+    let uploads = client.scan_rows::<gerdt_types::tables::DataUploads>(&()).await.unwrap().value;
+    let actions = uploads.into_iter().map(|(manifest_id, upload)| Action::AcknowledgeData {
+        generation: 0,
+        manifest_id,
+        deadline_height: upload.deadline_height,
+    });
     assert!(
         client.submit_actions(&operator.into(), actions.collect()).await.iter().all(Result::is_ok)
     );

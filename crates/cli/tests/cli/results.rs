@@ -313,16 +313,23 @@ async fn a_watcher_stores_a_withheld_result() {
 
 #[tokio::test]
 async fn a_watcher_stores_a_badly_encoded_result_again() {
-    assert_watcher_stores_results("corrupt", 2, [true, false]).await;
+    assert_watcher_stores_results("corrupt", 1, [false, true]).await;
 }
 
 #[tokio::test]
 async fn a_bad_encoding_with_too_few_shards_does_not_keep_the_repair_incomplete() {
-    let mut network = TestNetwork::create(create_options()).await;
+    // Finality would start the check that deletes the bad encoding.
+    let base_window_blocks = crate::disputes::UNREACHED_BLOCKS;
+    let parameters = Parameters { base_window_blocks, ..Parameters::for_devnet() };
+    let mut network = TestNetwork::create(DevnetOptions { parameters, ..create_options() }).await;
     network.devnet.set_behavior("executor-0", &json!({ "result_policy": "corrupt" })).unwrap();
     network.devnet.start_network().await.unwrap();
     network.submit_jobs("night", 1, STEP_COUNT).await;
-    network.wait_until_stored().await;
+    wait_until("both encodings are dispersed", async || {
+        let rows = crate::disputes::scan_table::<Encodings>(&network).await;
+        rows.iter().filter(|row| row.1.dispersed_height.is_some()).count() == 2
+    })
+    .await;
     // Whichever validators got a shard of the bad encoding, at most one remains that is running.
     for name in ["validator-0", "validator-1"] {
         network.restart_without_files(name, "shards");
@@ -348,15 +355,19 @@ async fn a_result_without_a_verifier_counts_as_stored_only_if_it_decodes() {
         network.devnet.start_network().await.unwrap();
         network.submit_results_with(&[100_000, 4 << 20, 4 << 20], " --no-verifier").await;
         network.run_command("batch wait night").await;
-        let client = network.devnet.create_client().unwrap();
-        wait_until("the ledger has stored the encodings", async || {
-            client.count_stored_results(0).await.is_ok_and(|counts| counts.stored_count == 3)
-        })
-        .await;
+        // The other three validators must replace it in the checks that it would do first.
+        network.devnet.kill_nodes(|node| node.name == "validator-0").unwrap();
         let output = network.create_command("batch wait night --results").output().await.unwrap();
         assert_eq!(output.status.success(), is_decodable, "{output:?}");
         let details = network.run_command("job show night job-0").await;
         assert_eq!(details.contains("stored at height"), is_decodable, "{details}");
+        let client = network.devnet.create_client().unwrap();
+        wait_until("the ledger has judged the encodings", async || {
+            let counts = client.count_stored_results(0).await.unwrap();
+            (counts.stored_count, counts.pending_count) == (3 * u32::from(is_decodable), 0)
+        })
+        .await;
+        assert_eq!(network.list_fee_recipients(&client).await, [is_decodable, false]);
     }
 }
 
@@ -453,7 +464,7 @@ async fn shards_are_deleted_after_the_retention_period() {
         network.run_command("job show night job-0").await.contains("not stored")
     })
     .await;
-    network.assert_download_fails("none was uploaded, or it has expired").await;
+    network.assert_download_fails("it was badly encoded, or it has expired").await;
     network.assert_results("recomputation").await;
 }
 
@@ -521,8 +532,7 @@ async fn unconfigured_and_unreachable_holders_make_no_result_missing() {
     assert!(!client.fetch_result(JobId { batch: 0, index: 0 }).await.unwrap().is_empty());
 
     network.devnet.kill_nodes(|node| node.name != "validator-0").unwrap();
-    let result = client.wait_for_results(0).await;
-    assert!(matches!(result, Err(gerdt_client::ClientError::Unavailable { .. })), "{result:?}");
+    assert_eq!(client.wait_for_results(0).await.unwrap().stored_count, 1);
 }
 
 #[tokio::test]

@@ -122,7 +122,7 @@ async fn a_result_of_an_unsettled_batch_is_uploaded_after_the_hold_period() {
     network.submit_results(&[1000; 32 * HOLD_BLOCKS as usize]).await;
     let client = network.devnet.create_client().unwrap();
     let fetch_stored_height =
-        async || client.get_row::<Encodings>(&0).await.ok()?.value?.stored_height;
+        async || client.get_row::<Encodings>(&0).await.ok()?.value?.dispersed_height;
     wait_until("the first result is stored", async || fetch_stored_height().await.is_some()).await;
     let batch = client.fetch_batch(0).await.unwrap();
     assert_eq!(batch.settled_count, 0);

@@ -27,10 +27,9 @@ impl Client {
         name: &str,
         on_outage: impl FnMut(&ClientError),
     ) -> Result<(), BatchError> {
-        let decoded_jobs = Default::default();
         let wait_for_counts = || async {
             let number = self.find_batch(owner, name).await?;
-            Ok(self.resume_result_wait(number, &decoded_jobs).await?)
+            Ok(self.wait_for_results(number).await?)
         };
         let counts = retry_through_outages(wait_for_counts, on_outage).await?;
         match counts.pending_count + counts.missing_count {

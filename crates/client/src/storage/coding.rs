@@ -188,7 +188,8 @@ mod tests {
             created_height: 0,
             uploaders: Vec::new(),
             is_overdue: false,
-            stored_height: None,
+            dispersed_height: None,
+            validated_height: None,
         };
         let shards = encode_result(&result, encoding.shards).unwrap();
         (result, encoding, shards)

@@ -8,7 +8,6 @@ mod set_change;
 mod shard_queue;
 mod transfer;
 mod upload;
-mod verification;
 
 pub use coding::{
     compute_max_holder_bytes, compute_shard_commitment, decode_result, encode_result, verify_shard,
@@ -33,7 +32,9 @@ pub enum TransferError {
     NotFinal(JobId),
     #[error("job {0} is aborted, so it will never have a result")]
     Aborted(JobId),
-    #[error("the validators hold no encoding of the result: none was uploaded, or it has expired")]
+    #[error(
+        "the validators hold no encoding of the result: none was uploaded, it was badly encoded, or it has expired"
+    )]
     NoEncoding,
     #[error("data file {0} is not stored on this chain")]
     UnknownData(Hash),

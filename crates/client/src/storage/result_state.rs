@@ -1,7 +1,7 @@
 //! The storage state of results, and when a reader stops expecting one (R9).
 
-use super::DownloadError;
 use crate::{Client, ClientError};
+use gerdt_types::storage::ResultEncoding;
 use gerdt_types::tables::{Encodings, JobSpecs, KeyPart};
 use gerdt_types::{AccountId, Height, Job, JobId, JobStatus, TableRow};
 use serde::Serialize;
@@ -18,18 +18,17 @@ const DEADLINE_RUN_COUNT: u64 = 4;
 pub enum ResultState {
     /// The final result has no bytes, or the job was aborted.
     Empty,
-    /// Nobody has committed to an encoding, or the retention period has ended.
+    /// Nobody has committed to a right encoding, or the retention period has ended.
     Absent,
     /// An encoding awaits 2f+1 acknowledgements, or a verifier has yet to commit to one.
     Pending {
         /// Everyone who owes the upload has missed its deadline. A late upload still counts.
         is_overdue: bool,
     },
-    /// Every encoding of the result is stored, overdue ones aside, so it is retrievable if one
-    /// uploader is honest.
+    /// Validators hold an encoding, but nothing shows yet that it yields the result (R12).
+    Unchecked,
+    /// Validators hold a validated encoding, and no other one is still expected.
     Stored { height: Height, encoding_count: usize },
-    /// The batch has no verifier, and the stored shards do not encode the final result.
-    BadlyEncoded,
 }
 
 /// The jobs of a batch by [`ResultState`]. An empty result counts as stored.
@@ -46,31 +45,28 @@ pub(super) struct ResultRecord {
     is_empty: bool,
     final_height: Option<Height>,
     pub encodings: Vec<TableRow<Encodings>>,
-    /// Whether the job is final and has verifiers, none of which has a stored encoding yet (R8).
+    /// Whether the job is final and has verifiers, but no stored encoding yet (R8).
     is_owed: bool,
-    /// Whether it is owed or has a pending upload, and is not overdue.
+    /// Whether it is owed or has a pending upload or check, and is not overdue.
     pub is_awaited: bool,
-    /// Whether a download has shown that none of its stored encodings yields the result.
-    pub is_undecodable: bool,
+}
+
+/// Returns whether an upload or a check of `encoding` is still expected.
+fn is_in_progress(encoding: &ResultEncoding) -> bool {
+    encoding.awaits_first_uploader() || encoding.is_unchecked()
 }
 
 impl ResultRecord {
-    pub fn is_stored(&self) -> bool {
-        matches!(self.get_state(), ResultState::Stored { .. })
-    }
-
     pub fn get_state(&self) -> ResultState {
         let mut encodings = self.encodings.iter().map(|row| &row.1);
-        let stored_height = encodings.clone().filter_map(|encoding| encoding.stored_height).max();
-        let has_upload_in_progress =
-            self.is_awaited && encodings.any(|encoding| encoding.awaits_first_uploader());
+        let stored_height = encodings.clone().filter_map(ResultEncoding::get_stored_height).max();
         match stored_height {
             _ if self.is_empty => ResultState::Empty,
-            _ if self.is_undecodable => ResultState::BadlyEncoded,
-            Some(height) if !has_upload_in_progress => {
+            Some(height) if !(self.is_awaited && encodings.clone().any(is_in_progress)) => {
                 ResultState::Stored { height, encoding_count: self.encodings.len() }
             }
             _ if self.encodings.is_empty() && !self.is_owed => ResultState::Absent,
+            _ if encodings.any(ResultEncoding::is_unchecked) => ResultState::Unchecked,
             _ => ResultState::Pending { is_overdue: !self.is_awaited },
         }
     }
@@ -82,8 +78,8 @@ impl ResultCounts {
         for record in records {
             match record.get_state() {
                 ResultState::Empty | ResultState::Stored { .. } => counts.stored_count += 1,
-                ResultState::Pending { .. } => counts.pending_count += 1,
-                ResultState::Absent | ResultState::BadlyEncoded => counts.missing_count += 1,
+                ResultState::Pending { .. } | ResultState::Unchecked => counts.pending_count += 1,
+                ResultState::Absent => counts.missing_count += 1,
             }
         }
         counts
@@ -95,9 +91,7 @@ impl fmt::Display for ResultState {
         match self {
             Self::Empty => write!(formatter, "nothing to store"),
             Self::Absent => write!(formatter, "not stored"),
-            Self::BadlyEncoded => {
-                write!(formatter, "not stored: the shards do not encode the result")
-            }
+            Self::Unchecked => write!(formatter, "uploaded, but its encoding is not checked yet"),
             Self::Pending { is_overdue: false } => write!(formatter, "upload pending"),
             Self::Pending { is_overdue: true } => write!(formatter, "upload pending, overdue"),
             Self::Stored { height, encoding_count: 1 } => {
@@ -121,11 +115,7 @@ impl Client {
         job: &Job,
     ) -> Result<ResultState, ClientError> {
         let verifiers = self.fetch_batch(id.batch).await?.spec.verifiers;
-        let mut records = self.fetch_result_records(&id, &[(id, job.clone())], &verifiers).await?;
-        if verifiers.is_empty() && job.settlement.is_some() {
-            let verdict = self.verify_results(&[&records[0]]).await.remove(0);
-            records[0].is_undecodable = verdict == Err(DownloadError::BadEncoding);
-        }
+        let records = self.fetch_result_records(&id, &[(id, job.clone())], &verifiers).await?;
         Ok(records[0].get_state())
     }
 
@@ -140,28 +130,22 @@ impl Client {
         for row in self.list_encodings(prefix).await? {
             encodings_by_job.entry(row.1.job).or_default().push(row);
         }
-
         let (parameters, height) = (&self.get_genesis().parameters, self.get_height());
         let mut records = Vec::from_iter(jobs.iter().map(|(id, job)| {
             let encodings = encodings_by_job.remove(id).unwrap_or_default();
             let result_bytes = job.settlement.as_ref().map(|last| last.outcome.result_bytes);
             let end_height = parameters.compute_result_end_height(job);
-            let has_stored_encoding = |verifier| {
-                let mut rows = encodings.iter();
-                rows.any(|row| row.1.stored_height.is_some() && row.1.has_uploader(verifier))
-            };
             let is_owed = result_bytes > Some(0)
                 && height < end_height
                 && !verifiers.is_empty()
-                && !verifiers.iter().any(has_stored_encoding);
+                && !encodings.iter().any(|row| row.1.is_stored());
             ResultRecord {
                 id: *id,
                 final_height: job.settlement.as_ref().map(|settlement| settlement.height),
                 is_empty: result_bytes == Some(0) || job.status == JobStatus::Aborted,
-                is_awaited: is_owed || encodings.iter().any(|row| row.1.awaits_first_uploader()),
+                is_awaited: is_owed || encodings.iter().any(|row| is_in_progress(&row.1)),
                 encodings,
                 is_owed,
-                is_undecodable: false,
             }
         }));
         self.apply_deadlines(&mut records).await?;

@@ -5,8 +5,7 @@ use crate::{Client, ClientError};
 use gerdt_types::storage::ResultEncoding;
 use gerdt_types::tables::{Encodings, JobEncodings, Jobs, KeyPart, Table};
 use gerdt_types::{BatchNumber, JobId, JobStatus, KeyRange, TableRow};
-use parking_lot::Mutex;
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 /// A validator has memory for only a few downloads of large results at once.
 pub(super) const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -37,7 +36,7 @@ impl Client {
 
     /// Like [`StorageClient::download_results`]. If the configured validators serve too few shards,
     /// it also asks every holder at its `rpc_url`.
-    pub(super) async fn download_from_holders(
+    async fn download_from_holders(
         &self,
         encodings: &[TableRow<Encodings>],
     ) -> Vec<Result<Vec<u8>, DownloadError>> {
@@ -79,31 +78,16 @@ impl Client {
 
     /// Waits until each result of the settled `batch` is stored, absent or overdue (R9), and returns
     /// their counts. The wait is bounded in blocks, so it lasts while the ledger is halted.
-    ///
-    /// If the batch has no verifier, a stored result counts as missing unless it can be downloaded.
-    /// If a holder that does not reply may have the absent shards, the call fails as in any outage.
     pub async fn wait_for_results(&self, batch: BatchNumber) -> Result<ResultCounts, ClientError> {
-        self.resume_result_wait(batch, &Mutex::default()).await
-    }
-
-    /// Like [`Client::wait_for_results`]. It does not download `decoded_jobs` again, and adds to them.
-    pub(crate) async fn resume_result_wait(
-        &self,
-        batch: BatchNumber,
-        decoded_jobs: &Mutex<BTreeSet<JobId>>,
-    ) -> Result<ResultCounts, ClientError> {
         let verifiers = self.fetch_batch(batch).await?.spec.verifiers;
         let jobs = self.scan_rows::<Jobs>(&batch).await?.value;
         loop {
-            let mut records = self.fetch_result_records(&batch, &jobs, &verifiers).await?;
+            let records = self.fetch_result_records(&batch, &jobs, &verifiers).await?;
             // A pass over a large batch is expensive, so only the likely last result is polled.
             let awaited_records = records.iter().enumerate().filter(|row| row.1.is_awaited);
             let Some((index, last)) =
                 awaited_records.max_by_key(|(_, record)| record.encodings.last().map(|row| row.0))
             else {
-                if verifiers.is_empty() {
-                    self.mark_undecodable(&mut records, decoded_jobs).await?;
-                }
                 return Ok(ResultCounts::new(&records));
             };
             let job = &jobs[index..=index];

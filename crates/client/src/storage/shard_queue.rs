@@ -162,7 +162,7 @@ impl HolderLink {
                 Err(error @ (ReplyError::Timeout | ReplyError::Status { status: 507, .. })) => {
                     return Err(error);
                 }
-                // A validator of release 0.3.0 takes shards but no offers.
+                // An offer is optional, so the shards may still arrive.
                 Err(_) => break,
             }
         }

@@ -100,7 +100,8 @@ async fn send_results(sender: &ShardSender) -> bool {
         created_height: 0,
         uploaders: Vec::new(),
         is_overdue: false,
-        stored_height: None,
+        dispersed_height: None,
+        validated_height: None,
     };
     let (shards, mut quorums) = (encode_result(RESULT, encoding.shards).unwrap(), Vec::new());
     for number in 0..RESULT_COUNT {

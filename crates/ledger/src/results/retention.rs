@@ -57,7 +57,7 @@ impl Ledger<'_> {
     ) -> Result<()> {
         let job = self.get_existing_row::<Jobs>(&encoding.job)?;
         let end_height = match job.has_ended() {
-            true => self.compute_result_end_height(&job),
+            true => self.rules.compute_result_end_height(&job),
             false => self.height + self.rules.result_retention_blocks,
         };
         if end_height < self.height {

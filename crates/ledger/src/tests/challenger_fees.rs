@@ -43,6 +43,7 @@ impl Scenario {
                 chain.acknowledge_shards(&[0, 1, 2], 1 << number);
             }
         }
+        chain.pass_checks();
         let fees = std::array::from_fn(|i| chain.get_account(accounts[i]).earnings - rewards[i]);
         chain.advance_blocks(RESULT_RETENTION_BLOCKS + 2);
         chain.assert_no_storage_rows();

@@ -200,11 +200,11 @@ fn the_acknowledgement_that_completes_a_quorum_is_charged_for_its_encodings() {
     for index in 0..3 {
         chain.apply_action(
             get_validator(index),
-            Action::AcknowledgeShards { groups: groups.clone() },
+            Action::AcknowledgeShards { generation: 0, groups: groups.clone() },
         );
     }
     let encodings = chain.list_rows::<Encodings>(&());
-    assert_eq!(encodings.iter().filter(|row| row.1.stored_height.is_some()).count(), JOB_COUNT);
+    assert_eq!(encodings.iter().filter(|row| row.1.dispersed_height.is_some()).count(), JOB_COUNT);
 }
 
 #[test]
@@ -214,7 +214,7 @@ fn an_encoding_near_its_quorum_raises_the_cost_of_no_other_in_its_group() {
         let claim = create_shard_claim(get_job_id(index), &create_long_trace(1, 1), 4, 1);
         chain.apply_action(EXECUTOR, claim);
     }
-    let action = Action::AcknowledgeShards { groups: vec![(0, u64::MAX)] };
+    let action = Action::AcknowledgeShards { generation: 0, groups: vec![(0, u64::MAX)] };
     let transaction = chain.create_transaction(get_validator(2), get_validator(2), action);
     let initial_us = chain.estimate_cost_us(&transaction, Lane::General);
     chain.acknowledge_shards(&[0, 1], 1);

@@ -41,8 +41,12 @@ impl Recorder {
             self.record_action(account, account, action);
         }
         for key in [0, 1, 2].map(get_validator) {
-            self.record_action(key, key, Action::AcknowledgeShards { groups: vec![(0, 1)] });
-            self.record_action(key, key, Action::AcknowledgeData { manifest_id });
+            self.record_action(
+                key,
+                key,
+                Action::AcknowledgeShards { generation: 0, groups: vec![(0, 1)] },
+            );
+            self.record_action(key, key, self.chain.create_data_acknowledgement(0));
         }
     }
 

@@ -8,6 +8,7 @@ mod clock_attack;
 mod costs;
 mod deadlines;
 mod dispute_prices;
+mod encoding_checks;
 mod extensions;
 mod extremes;
 mod floods;

@@ -231,8 +231,25 @@ impl RandomChain {
         Some((account, worker, action))
     }
 
+    fn plan_storage_action(&mut self) -> Action {
+        let (groups, generation) =
+            (vec![(0, self.random.random())], self.random.random_range(0..4) / 3);
+        match self.random.random_range(0..16) {
+            0..9 => Action::AcknowledgeShards { generation, groups },
+            9..12 => self.chain.create_data_acknowledgement(generation),
+            12..15 => {
+                let (valid_bits, invalid_bits) = self.random.random();
+                Action::AttestEncodings { group_index: 0, valid_bits, invalid_bits }
+            }
+            _ => {
+                let manifest_ids = vec![create_manifest().compute_id()];
+                let withdrawal = storage::Withdrawal { generation: 0, groups, manifest_ids };
+                Action::WithdrawAcknowledgements(withdrawal)
+            }
+        }
+    }
+
     fn plan_validator_action(&mut self) -> Option<Action> {
-        let groups = vec![(0, self.random.random())];
         Some(match self.random.random_range(0..9) {
             0..3 => {
                 let ((job, target), _) = self.choose_item(&self.chain.list_rows::<Replays>(&()))?;
@@ -247,8 +264,7 @@ impl RandomChain {
                 }
                 Action::Attest(statement)
             }
-            3 | 4 => Action::AcknowledgeShards { groups },
-            5 => Action::AcknowledgeData { manifest_id: create_manifest().compute_id() },
+            3..=5 => self.plan_storage_action(),
             6 => {
                 let (set_index, _) = self.chain.genesis.load_validators(&self.chain.state).unwrap();
                 let validators = create_validators(self.random.random_range(4..6));

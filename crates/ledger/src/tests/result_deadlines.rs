@@ -49,7 +49,7 @@ fn a_result_that_is_stored_before_finality_needs_no_deadline_and_expires() {
 impl TestChain {
     fn assert_expires_after(&mut self, start_height: Height) {
         self.advance_to_height(start_height + RESULT_RETENTION_BLOCKS + 1);
-        assert!(self.is_stored(0));
+        assert!(self.is_dispersed(0));
         self.advance_blocks(1);
         self.assert_no_storage_rows();
     }
@@ -130,6 +130,7 @@ fn the_verifier_stores_a_result_that_a_liar_has_committed_to_and_withholds() {
         wait_for_lease(chain, final_height);
         let fee = chain.get_terms().execution_fee;
         scenario.assert_watcher_stores(0, number);
+        scenario.chain.pass_checks();
         assert_eq!(scenario.chain.list_earnings(), [Amount::ZERO, reward + fee]);
     }
 }

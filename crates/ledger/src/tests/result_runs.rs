@@ -70,7 +70,7 @@ impl Scenario {
         self.chain.advance_blocks(2);
         assert_eq!(self.chain.list_tasks(worker), [Task::Store { number }]);
         self.chain.acknowledge_shards(&[0, 1, 2], 1 << number);
-        assert!(self.chain.is_stored(number));
+        assert!(self.chain.is_dispersed(number));
         self.assert_rows_expire();
         assert_eq!(self.chain.get_job(), record);
     }
@@ -125,7 +125,7 @@ fn a_verifier_without_funds_for_a_bond_replaces_a_bad_encoding_after_its_deadlin
     assert!(confirmed.chain.wait_for_settlement().is_verified);
     assert_eq!(confirmed.chain.list_tasks(get_worker(0)), [Task::Store { number: 1 }]);
     confirmed.chain.acknowledge_shards(&[0, 1, 2], 1 << 1);
-    assert!(confirmed.chain.is_stored(1));
+    assert!(confirmed.chain.is_dispersed(1));
 
     scenario.chain.wait_for_settlement();
     scenario.wait_for_result_deadline();

@@ -2,10 +2,12 @@
 //!
 //! Executors lie, withhold and encode badly, and sybils force replays of whole jobs. Until
 //! [`HEALING_HEIGHT`] the verifier's watchers pause, die and lack funds, and the validator set
-//! changes. Watchers act only on their tasks. `GERDT_SEED` selects the first seed and
+//! changes. The watchers also encode badly, and validators lose their disks one at a time (R13).
+//! f validators give false verdicts (R12), and old acknowledgements are sent again. Watchers act only on their tasks. `GERDT_SEED` selects the first seed and
 //! `GERDT_SEED_COUNT` their number.
 
 use super::support::*;
+use gerdt_types::storage::{EncodingNumber, Withdrawal};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -18,15 +20,38 @@ const END_HEIGHT: Height = 2000;
 const GOOD_ROOT: u8 = 0;
 const BAD_ROOT: u8 = 1;
 const WITHHELD_ROOT: u8 = 2;
+/// That of a watcher's bad encoding. An executor that had the same one would be colluding.
+const BAD_WATCHER_ROOT: u8 = 3;
+
+/// A bug that the simulation must find.
+#[derive(Clone, Copy, PartialEq)]
+enum PlantedFault {
+    /// The watcher ignores the runs that start after finality (R8).
+    SkipsSettledJobs,
+    /// A wiped validator counts as recovered without a withdrawal (R13).
+    SkipsWithdrawals,
+    /// One more than f validators give false verdicts (R12).
+    ExtraFalseVerdict,
+}
+
+#[derive(Debug, PartialEq)]
+enum Violation {
+    UnstoredResult,
+    TooFewShards,
+    StoredBadEncoding,
+}
 
 struct Simulation {
     chain: TestChain,
     random: ChaCha8Rng,
     /// The history of every job.
     truth: History,
-
-    /// The planted fault: the watcher ignores the runs that start after finality (R8).
-    skips_settled_jobs: bool,
+    planted_fault: Option<PlantedFault>,
+    /// The shards on the validators' disks.
+    held_shards: BTreeSet<(EncodingNumber, PublicKey)>,
+    /// The validator that has lost its disk and not yet recovered, and its generation at that time.
+    wiped_validator: Option<(PublicKey, u64)>,
+    sent_acknowledgements: Vec<(PublicKey, Action)>,
     /// The only live watcher. Those with a lower index are dead.
     watcher_index: usize,
     is_watcher_paused: bool,
@@ -50,7 +75,10 @@ impl Simulation {
         Self {
             chain,
             truth: History::execute_job(&elf, &specs[0]),
-            skips_settled_jobs: false,
+            planted_fault: None,
+            held_shards: BTreeSet::new(),
+            wiped_validator: None,
+            sent_acknowledgements: Vec::new(),
             watcher_index: 0,
             is_watcher_paused: random.random(),
 
@@ -91,8 +119,20 @@ impl Simulation {
                 let validators = create_validators(self.random.random_range(4..=10));
                 std::sync::Arc::make_mut(&mut self.chain.genesis).validators = validators;
             }
+            13..50 if self.wiped_validator.is_none() => {
+                let validator_count = self.count_validators();
+                let key = get_validator(self.random.random_range(0..validator_count));
+                self.held_shards.retain(|(_, holder)| *holder != key);
+                if self.planted_fault != Some(PlantedFault::SkipsWithdrawals) {
+                    self.wiped_validator = Some((key, self.get_generation(key)));
+                }
+            }
             _ => {}
         }
+    }
+
+    fn get_generation(&self, key: PublicKey) -> u64 {
+        self.chain.find_row::<HolderGenerations>(&key).unwrap_or(0)
     }
 
     fn run_adversary(&mut self) {
@@ -139,11 +179,16 @@ impl Simulation {
         for ((_, id, _), task) in self.chain.list_rows::<Tasks>(&worker) {
             let is_settled = self.chain.get_row::<Jobs>(&id).settlement.is_some();
             match task {
-                Task::Execute { .. } if is_settled && self.skips_settled_jobs => {}
+                Task::Execute { .. }
+                    if is_settled && self.planted_fault == Some(PlantedFault::SkipsSettledJobs) => {
+                }
                 Task::Execute { is_claimable: true, .. } if self.random.random() => {
                     let trace = self.chain.create_trace(&self.truth);
                     let shard_count = self.count_validators() as u16;
-                    let claim = create_shard_claim(id, &trace, shard_count, GOOD_ROOT);
+                    let is_faulty =
+                        self.chain.height < HEALING_HEIGHT && self.random.random_ratio(1, 4);
+                    let root_byte = if is_faulty { BAD_WATCHER_ROOT } else { GOOD_ROOT };
+                    let claim = create_shard_claim(id, &trace, shard_count, root_byte);
                     self.send_action(WATCHER, worker, claim);
                 }
                 Task::Store { number } => self.upload_result(number),
@@ -153,10 +198,50 @@ impl Simulation {
     }
 
     fn upload_result(&mut self, number: u64) {
-        self.send_validator_actions(Action::AcknowledgeShards { groups: vec![(0, 1 << number)] });
+        for key in (0..self.count_validators()).map(get_validator) {
+            if self.random.random_ratio(1, 3) {
+                let (generation, groups) = (self.get_generation(key), vec![(0, 1 << number)]);
+                self.held_shards.insert((number, key));
+                self.sent_acknowledgements
+                    .push((key, Action::AcknowledgeShards { generation, groups }));
+            }
+        }
+    }
+
+    fn send_verdicts(&mut self) {
+        let mut valid_bits = 0;
+        for (number, encoding) in self.chain.list_rows::<Encodings>(&()) {
+            valid_bits |= u64::from(encoding.shards.root.0[0] == GOOD_ROOT) << number;
+        }
+        let lying_count = self.chain.genesis.validators.get_max_faulty_count()
+            + usize::from(self.planted_fault == Some(PlantedFault::ExtraFalseVerdict));
+        for index in 0..self.count_validators() {
+            if index < lying_count || self.random.random_ratio(1, 3) {
+                let valid_bits = if index < lying_count { !valid_bits } else { valid_bits };
+                let action = Action::AttestEncodings {
+                    group_index: 0,
+                    valid_bits,
+                    invalid_bits: !valid_bits,
+                };
+                self.send_action(get_validator(index), get_validator(index), action);
+            }
+        }
     }
 
     fn run_validators(&mut self) {
+        self.send_verdicts();
+        self.wiped_validator = self
+            .wiped_validator
+            .filter(|&(key, generation)| self.get_generation(key) == generation);
+        if let Some((key, generation)) = self.wiped_validator.filter(|_| self.random.random()) {
+            let (groups, manifest_ids) = (vec![(0, u64::MAX)], Vec::new());
+            let withdrawal = Withdrawal { generation, groups, manifest_ids };
+            self.send_action(key, key, Action::WithdrawAcknowledgements(withdrawal));
+        }
+        let recent_actions = self.sent_acknowledgements.iter().rev().take(8).cloned();
+        for (key, action) in Vec::from_iter(recent_actions) {
+            self.send_action(key, key, action);
+        }
         for ((id, target), _) in self.chain.list_rows::<Replays>(&()) {
             if target == ReplayTarget::Job {
                 let stride = self.chain.genesis.parameters.min_stride_steps;
@@ -165,7 +250,7 @@ impl Simulation {
             }
         }
         for (number, encoding) in self.chain.list_rows::<Encodings>(&()) {
-            if encoding.stored_height.is_none() && encoding.shards.root.0[0] == BAD_ROOT {
+            if encoding.dispersed_height.is_none() && encoding.shards.root.0[0] == BAD_ROOT {
                 self.upload_result(number);
             }
         }
@@ -186,23 +271,43 @@ impl Simulation {
         self.chain.end_block(self.chain.get_proposer(), ALL_DRAINED, transactions);
     }
 
-    /// Returns whether every job gets a right stored encoding. A lie that became final while the
-    /// verifier was absent is exempt, because nobody can compute its result.
-    fn stores_every_result(mut self) -> bool {
+    /// Checks the encodings after a block. Only the wiped validator may lack an acknowledged shard.
+    fn check_encodings(&self, old_count: usize) -> Result<(), Violation> {
+        let quorum_count =
+            create_validators(old_count.min(self.count_validators())).get_quorum_count();
+        for (number, encoding) in self.chain.list_rows::<Encodings>(&()) {
+            let holder_count = self.held_shards.iter().filter(|shard| shard.0 == number).count();
+            if encoding.dispersed_height == Some(self.chain.height - 1)
+                && holder_count + usize::from(self.wiped_validator.is_some()) < quorum_count
+            {
+                return Err(Violation::TooFewShards);
+            } else if encoding.is_stored() && encoding.shards.root.0[0] != GOOD_ROOT {
+                return Err(Violation::StoredBadEncoding);
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs until every job has a stored encoding. A lie that became final while the verifier was
+    /// absent is exempt, because nobody can compute its result.
+    fn store_every_result(mut self) -> Result<(), Violation> {
         let true_digest = self.chain.create_trace(&self.truth).compute_digest();
-        (0..END_HEIGHT).any(|_| {
+        for _ in 0..END_HEIGHT {
+            let old_count = self.count_validators();
             self.run_block();
-            let mut encodings = self.chain.list_rows::<Encodings>(&());
-            encodings.retain(|(_, encoding)| {
-                encoding.stored_height.is_some() && encoding.shards.root.0[0] == GOOD_ROOT
-            });
-            let stored_ids = BTreeSet::from_iter(encodings.iter().map(|row| row.1.job));
-            self.chain.list_rows::<Jobs>(&()).into_iter().all(|(id, job)| {
+            self.check_encodings(old_count)?;
+            let encodings = self.chain.list_rows::<Encodings>(&()).into_iter();
+            let stored_ids =
+                BTreeSet::from_iter(encodings.filter(|row| row.1.is_stored()).map(|row| row.1.job));
+            if self.chain.list_rows::<Jobs>(&()).into_iter().all(|(id, job)| {
                 job.settlement.is_some_and(|settlement| {
                     stored_ids.contains(&id) || settlement.trace_digest != true_digest
                 })
-            })
-        })
+            }) {
+                return Ok(());
+            }
+        }
+        Err(Violation::UnstoredResult)
     }
 }
 
@@ -213,12 +318,20 @@ fn a_verifier_that_recovers_stores_every_result() {
         println!(
             "to replay: GERDT_SEED={seed} GERDT_SEED_COUNT=1 cargo test -p gerdt-ledger a_verifier_that_recovers"
         );
-        assert!(Simulation::new(seed).stores_every_result());
+        assert_eq!(Simulation::new(seed).store_every_result(), Ok(()));
     }
 }
 
 #[test]
-fn the_simulation_finds_an_unstored_result_without_runs_after_finality() {
-    let create_simulation = |seed| Simulation { skips_settled_jobs: true, ..Simulation::new(seed) };
-    assert!((0..100).any(|seed| !create_simulation(seed).stores_every_result()));
+fn the_simulation_finds_each_planted_fault() {
+    for (fault, expected) in [
+        (PlantedFault::SkipsSettledJobs, Violation::UnstoredResult),
+        (PlantedFault::SkipsWithdrawals, Violation::TooFewShards),
+        (PlantedFault::ExtraFalseVerdict, Violation::StoredBadEncoding),
+    ] {
+        let create_simulation =
+            |seed| Simulation { planted_fault: Some(fault), ..Simulation::new(seed) };
+        let mut outcomes = (0..100).map(|seed| create_simulation(seed).store_every_result());
+        assert!(outcomes.any(|outcome| outcome.err().as_ref() == Some(&expected)), "{expected:?}");
+    }
 }

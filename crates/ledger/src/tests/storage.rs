@@ -1,19 +1,19 @@
 //! Encodings, acknowledgements, the execution fee and data files (R1-R7, B4, C1, C8).
 
 use super::support::*;
-use crate::schema::{ResultDeadlines, RetentionTimers, RivalExecutions, UnpaidFees};
+use crate::schema::{ResultDeadlines, RetentionTimers, RivalExecutions, UnpaidFees, UploadCounts};
 use gerdt_types::storage::*;
 use gerdt_vm::SharedData;
 
 /// Returns a claim of the default job with a result of 100 bytes, whose shards have `root_byte`.
-fn create_storing_claim(chain: &TestChain, truth: &History, root_byte: u8) -> Action {
+pub fn create_storing_claim(chain: &TestChain, truth: &History, root_byte: u8) -> Action {
     let mut trace = chain.create_trace(truth);
     trace.terminal_state.result_bytes = 100;
     create_shard_claim(JOB, &trace, 4, root_byte)
 }
 
 /// Starts a job whose executor commits to root 1, and whose verifier to `verifier_root_byte`.
-fn start_claimed_job(verifier_root_byte: u8) -> TestChain {
+pub fn start_claimed_job(verifier_root_byte: u8) -> TestChain {
     let mut genesis = create_genesis(4);
     genesis.parameters.result_retention_blocks = 250;
     let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[WATCHER]);
@@ -23,7 +23,7 @@ fn start_claimed_job(verifier_root_byte: u8) -> TestChain {
 }
 
 fn create_acknowledgement(bits: u64) -> Action {
-    Action::AcknowledgeShards { groups: vec![(0, bits)] }
+    Action::AcknowledgeShards { generation: 0, groups: vec![(0, bits)] }
 }
 
 impl TestChain {
@@ -32,6 +32,8 @@ impl TestChain {
             Encodings::ID,
             JobEncodings::ID,
             AcknowledgementGroups::ID,
+            EncodingChecks::ID,
+            UploadCounts::ID,
             UnpaidFees::ID,
             ResultRuns::ID,
             ResultDeadlines::ID,
@@ -48,8 +50,16 @@ impl TestChain {
         }
     }
 
-    pub fn is_stored(&self, number: EncodingNumber) -> bool {
-        self.get_row::<Encodings>(&number).stored_height.is_some()
+    /// Returns the acknowledgement of [`create_manifest`], for its upload if that is pending.
+    pub fn create_data_acknowledgement(&self, generation: u64) -> Action {
+        let manifest_id = create_manifest().compute_id();
+        let upload = self.find_row::<DataUploads>(&manifest_id);
+        let deadline_height = upload.map_or(0, |upload| upload.deadline_height);
+        Action::AcknowledgeData { generation, manifest_id, deadline_height }
+    }
+
+    pub fn is_dispersed(&self, number: EncodingNumber) -> bool {
+        self.get_row::<Encodings>(&number).dispersed_height.is_some()
     }
 
     pub fn list_earnings(&self) -> [Amount; 2] {
@@ -67,27 +77,80 @@ fn fee_waits_for_a_quorum_of_distinct_validators_but_finality_does_not() {
     chain.assert_refused(get_validator(1), create_acknowledgement(2), Refusal::Duplicate);
     chain.assert_refused(EXECUTOR, create_acknowledgement(1), Refusal::NotValidator(EXECUTOR));
     chain.wait_for_settlement();
-    assert!(!chain.is_stored(0));
+    assert!(!chain.is_dispersed(0));
     assert_eq!(chain.list_earnings(), [Amount::ZERO; 2]);
 
     chain.acknowledge_shards(&[1], 1);
-    assert!(chain.is_stored(0));
+    assert!(chain.is_dispersed(0));
     assert_eq!(chain.list_earnings(), [chain.get_terms().execution_fee, Amount::ZERO]);
     assert_eq!(chain.list_tasks(EXECUTOR), []);
     assert_eq!(chain.list_rows::<AcknowledgementGroups>(&()), []);
 }
 
-/// A result has one correct encoding, and the honest verifier commits to it with root 2. Holders
-/// acknowledge the executor's shards too, because each matches root 1.
 #[test]
-#[should_panic(expected = "known issue bad-encoding-earns-fee")]
-fn a_badly_encoded_result_earns_no_fee() {
-    let mut chain = start_claimed_job(2);
-    chain.acknowledge_shards(&[0, 1, 2], 0b11);
-    chain.wait_for_settlement();
-    assert!(chain.is_stored(1));
-    let expected = [Amount::ZERO, chain.get_terms().execution_fee];
-    assert_eq!(chain.list_earnings(), expected, "known issue bad-encoding-earns-fee");
+fn a_withdrawn_acknowledgement_neither_counts_nor_can_be_repeated() {
+    let (mut chain, manifest) = (start_claimed_job(1), create_manifest());
+    chain.apply_action(SUBMITTER, Action::RegisterData(manifest.clone()));
+    let old_actions = [create_acknowledgement(1), chain.create_data_acknowledgement(0)];
+    let manifest_ids = vec![manifest.compute_id()];
+    let withdrawal = Withdrawal { generation: 0, groups: vec![(0, 1)], manifest_ids };
+    let withdrawal = Action::WithdrawAcknowledgements(withdrawal);
+    chain.assert_refused(EXECUTOR, withdrawal.clone(), Refusal::NotValidator(EXECUTOR));
+    let apply_actions = |chain: &mut TestChain, index, actions: &[Action]| {
+        for action in actions {
+            chain.apply_action(get_validator(index), action.clone());
+        }
+        [chain.is_dispersed(0), chain.list_rows::<DataFiles>(&()).len() == 1]
+    };
+    apply_actions(&mut chain, 0, &old_actions);
+    apply_actions(&mut chain, 1, &old_actions);
+    chain.apply_action(get_validator(0), withdrawal.clone());
+    for action in old_actions.iter().chain([&withdrawal]) {
+        chain.assert_refused(get_validator(0), action.clone(), Refusal::Duplicate);
+    }
+    assert_eq!(apply_actions(&mut chain, 2, &old_actions), [false; 2]);
+    let new_actions = [
+        Action::AcknowledgeShards { generation: 1, groups: vec![(0, 1)] },
+        chain.create_data_acknowledgement(1),
+    ];
+    assert_eq!(apply_actions(&mut chain, 0, &new_actions), [true; 2]);
+}
+
+#[test]
+fn the_acknowledgement_of_an_abandoned_data_file_does_not_count_for_its_next_upload() {
+    let (mut chain, manifest) = (TestChain::new(create_genesis(4)), create_manifest());
+    chain.apply_action(SUBMITTER, Action::RegisterData(manifest.clone()));
+    let action = chain.create_data_acknowledgement(0);
+    chain.height += DATA_UPLOAD_BLOCKS;
+    chain.advance_blocks(2);
+    chain.apply_action(SUBMITTER, Action::RegisterData(manifest.clone()));
+    chain.assert_refused(get_validator(0), action, Refusal::UnknownData(manifest.compute_id()));
+}
+
+#[test]
+fn a_worker_gets_a_backlog_of_uploads_in_order_and_a_bounded_part_at_a_time() {
+    let chain = TestChain::new(create_genesis(4));
+    let mut ledger = crate::ledger::Ledger::new(&chain.genesis, &chain.state, 1).unwrap();
+    let max_count = u64::from(MAX_UPLOAD_TASK_COUNT);
+    let get_job = |number| JobId { batch: 0, index: number as u32 };
+    let list_tasks = |ledger: &crate::ledger::Ledger| {
+        let rows = ledger.state.scan_rows::<Tasks>(&EXECUTOR, usize::MAX).unwrap();
+        Vec::from_iter(rows.into_iter().map(|row| row.1))
+    };
+    for number in 0..max_count + 3 {
+        ledger.start_upload(EXECUTOR, get_job(number), number).unwrap();
+    }
+    assert_eq!(list_tasks(&ledger).len() as u64, max_count);
+    for number in [max_count, 0] {
+        ledger.end_upload(EXECUTOR, get_job(number), number).unwrap();
+    }
+    let expected = (1..max_count).chain([max_count + 1]).map(|number| Task::Store { number });
+    assert!(list_tasks(&ledger).into_iter().eq(expected));
+    for number in 0..max_count + 3 {
+        ledger.end_upload(EXECUTOR, get_job(number), number).unwrap();
+    }
+    assert_eq!(list_tasks(&ledger), []);
+    assert_eq!(ledger.get_row::<UploadCounts>(&EXECUTOR).unwrap(), None);
 }
 
 #[test]
@@ -97,7 +160,7 @@ fn an_early_acknowledgement_does_not_count_for_a_later_encoding() {
     chain.acknowledge_shards(&[0, 1], u64::MAX);
     chain.apply_action(WATCHER, create_storing_claim(&chain, &truth, 2));
     chain.acknowledge_shards(&[2], 0b11);
-    assert_eq!([0, 1].map(|number| chain.is_stored(number)), [true, false]);
+    assert_eq!([0, 1].map(|number| chain.is_dispersed(number)), [true, false]);
 }
 
 /// Every block is audited, which checks the supply and the indexes.
@@ -108,7 +171,17 @@ fn fuzzed_acknowledgements_leave_no_row_and_no_held_fee() {
     gerdt_fuzz::run_seeds(100, |rng| {
         let mut chain = chains[rng.random_range(0..chains.len())].clone();
         for _ in 0..40 {
-            let mut action = create_acknowledgement(rng.random_range(1..4));
+            let (bits, generation) = (rng.random_range(1..4), rng.random_range(0..2));
+            let (groups, valid_bits) = (vec![(0, bits)], rng.random_range(0..4));
+            let mut action = match rng.random_range(0..8) {
+                0..4 => Action::AcknowledgeShards { generation, groups },
+                4..7 => Action::AttestEncodings { group_index: 0, valid_bits, invalid_bits: bits },
+                _ => Action::WithdrawAcknowledgements(Withdrawal {
+                    generation,
+                    groups,
+                    manifest_ids: Vec::new(),
+                }),
+            };
             if rng.random() {
                 action = decode(&gerdt_fuzz::mutate_bytes(rng, &encode(&action))).unwrap_or(action);
             }
@@ -130,7 +203,9 @@ fn a_verifier_with_another_root_uploads_at_once_but_cannot_take_the_fee() {
     assert_eq!(chain.list_tasks(WATCHER), [Task::Store { number: 1 }]);
     chain.acknowledge_shards(&[0, 1, 2], 0b10);
     chain.wait_for_settlement();
+    chain.pass_checks();
     chain.acknowledge_shards(&[0, 1, 2], 0b01);
+    chain.pass_checks();
     assert_eq!(chain.list_earnings(), [chain.get_terms().execution_fee, Amount::ZERO]);
 }
 
@@ -170,9 +245,9 @@ fn a_removed_validator_loses_its_acknowledgement_and_the_others_keep_theirs() {
     std::sync::Arc::make_mut(&mut chain.genesis).validators.0 = create_validators(5).0.split_off(1);
     chain.advance_blocks(1);
     chain.acknowledge_shards(&[2], 1);
-    assert!(!chain.is_stored(0));
+    assert!(!chain.is_dispersed(0));
     chain.acknowledge_shards(&[4], 1);
-    assert!(chain.is_stored(0));
+    assert!(chain.is_dispersed(0));
 }
 
 pub fn create_manifest() -> DataManifest {
@@ -190,7 +265,7 @@ fn a_job_may_name_a_data_file_only_once_a_quorum_holds_it() {
     chain.apply_action(SUBMITTER, Action::RegisterData(manifest.clone()));
 
     let addition = Action::AddJobs { batch: 1, first_index: 0, jobs };
-    let acknowledgement = Action::AcknowledgeData { manifest_id: manifest.compute_id() };
+    let acknowledgement = chain.create_data_acknowledgement(0);
     chain.assert_refused(SUBMITTER, acknowledgement.clone(), Refusal::NotValidator(SUBMITTER));
     for key in [0, 1, 2].map(get_validator) {
         chain.assert_refused(

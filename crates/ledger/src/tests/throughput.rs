@@ -214,7 +214,7 @@ fn create_acknowledgements(chain: &mut TestChain, holder_index: usize) -> Vec<Tr
     let groups = Vec::from_iter(groups.filter(|(_, bits)| *bits != 0));
     let key = get_validator(holder_index);
     let actions = (groups.chunks(MAX_ACKNOWLEDGED_GROUP_COUNT))
-        .map(|groups| Action::AcknowledgeShards { groups: groups.to_vec() });
+        .map(|groups| Action::AcknowledgeShards { generation: 0, groups: groups.to_vec() });
     actions.map(|action| chain.create_transaction(key, key, action)).collect()
 }
 
@@ -294,7 +294,7 @@ fn store_and_memory_agree_after_a_night() {
         store.execute_block(&mut chain, transactions);
     }
     let encodings = chain.list_rows::<Encodings>(&());
-    assert_eq!(encodings.iter().filter(|row| row.1.stored_height.is_some()).count(), job_count);
+    assert_eq!(encodings.iter().filter(|row| row.1.dispersed_height.is_some()).count(), job_count);
     // A needless write or a row per timer would break no other test.
     if chain.height < chain.genesis.parameters.retention_blocks {
         for (table_id, max_count) in [(JobStates::ID, 7), (Timers::ID, 2), (AccountClaims::ID, 0)] {

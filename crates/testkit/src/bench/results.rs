@@ -53,7 +53,7 @@ pub async fn measure_storage(
         rows.iter().map(|row| &row.1).filter(|encoding| batches.contains(&encoding.job.batch));
     let spans = encodings
         .clone()
-        .filter_map(|encoding| Some((encoding.created_height, encoding.stored_height?)));
+        .filter_map(|encoding| Some((encoding.created_height, encoding.get_stored_height()?)));
     Ok(StorageFigures {
         counts,
         all_stored_s: spans

@@ -8,7 +8,7 @@ use gerdt_consensus::Runtime;
 use gerdt_store::{MemoryDisk, Snapshot};
 use gerdt_types::storage::{EncodingNumber, ResultEncoding, Shard};
 use gerdt_types::{TableRead, tables::Encodings};
-use gerdt_validator::{HolderPosition, Node, RepairPlanner, ShardStore};
+use gerdt_validator::{CheckPlanner, HolderPosition, Node, RepairPlanner, ShardStore};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -16,12 +16,14 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 pub(super) struct ShardService {
     shards: Arc<ShardStore>,
     planner: Mutex<Option<RepairPlanner>>,
+    checks: Mutex<CheckPlanner>,
 }
 
 impl ShardService {
     pub fn start(context: &impl Runtime, node: Node, disk: MemoryDisk) -> Result<Self> {
         let shards = Arc::new(ShardStore::open(Arc::new(disk))?);
-        let service = Self { shards: shards.clone(), planner: Mutex::default() };
+        let service =
+            Self { shards: shards.clone(), planner: Mutex::default(), checks: Mutex::default() };
         let block_interval = Duration::from_millis(node.get_genesis().parameters.block_interval_ms);
         context.child("acknowledgement").spawn(move |context| async move {
             loop {
@@ -70,20 +72,26 @@ impl Machine {
         });
     }
 
-    /// Runs one pass of the repair, with the shards of the running `peers`.
+    /// Runs one pass of the repair and of the checks, with the shards of the running `peers`.
     pub fn repair_shards(&self, peers: &[Machine]) {
-        if !self.get_node().is_some_and(|node| node.get_consensus().is_caught_up()) {
+        let Some(node) = self.get_node().filter(|node| node.get_consensus().is_caught_up()) else {
             return;
-        }
+        };
         self.call_service(|service, position, state| {
             let mut planner = service.planner.lock();
             let planner = planner.get_or_insert_with(|| RepairPlanner::new(position));
-            for number in planner.plan_pass(&service.shards, state)?.due_numbers {
+            let mut checks = service.checks.lock();
+            let mut numbers = planner.plan_pass(&service.shards, state)?.due_numbers;
+            numbers.extend(checks.plan_pass(node, position, state)?);
+            service.shards.withdraw_lost_shards(node, position, state)?;
+            for number in numbers {
                 let Some(encoding) = state.get_row::<Encodings>(&number)? else { continue };
                 let stores = peers.iter().filter_map(Machine::get_shard_service);
                 let stores = stores.map(|peer| &*peer.shards);
                 if let Some(result) = collect_result(stores, (number, &encoding))? {
-                    service.shards.accept_result(position, (number, &encoding), &result)?;
+                    let is_valid =
+                        service.shards.accept_result(position, (number, &encoding), &result)?;
+                    checks.record_verdict(number, is_valid);
                 }
             }
             Ok(())
@@ -91,7 +99,7 @@ impl Machine {
     }
 }
 
-/// Returns the encodings that are stored in `state`, and that the disks of `machines` could not
+/// Returns the encodings that are dispersed in `state`, and that the disks of `machines` could not
 /// restore after a power loss now.
 pub(super) fn list_lost_results(
     machines: &[Machine],
@@ -102,7 +110,7 @@ pub(super) fn list_lost_results(
         disks.map(|disk| ShardStore::open(Arc::new(disk))).collect::<Result<_, _>>()?;
     let mut numbers = Vec::new();
     for (number, encoding) in state.scan_rows::<Encodings>(&(), usize::MAX)? {
-        if encoding.stored_height.is_some()
+        if encoding.dispersed_height.is_some()
             && collect_result(stores.iter(), (number, &encoding))?.is_none()
         {
             numbers.push(number);

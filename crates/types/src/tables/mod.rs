@@ -135,6 +135,10 @@ define_tables! {
     HandoverValidators = 60: () => ApprovedValidators;
     /// By operator key, the digest of the successor that it approves without a handover.
     HandoverWaivers = 61: PublicKey => Hash;
+    /// By operator key, the number of its withdrawals of acknowledgements (R13).
+    HolderGenerations = 62: PublicKey => u64;
+    /// The verdicts on dispersed encodings of final results, by group index (R12).
+    EncodingChecks = 63: u64 => storage::EncodingCheckGroup;
 }
 
 define_tables! {

@@ -4,13 +4,14 @@
 //! validator. So a validator searches only with evidence of the bytes, and each kind of evidence has
 //! its own permits. An acknowledgement may be false, so each validator's justify one search at a time.
 
-use super::{Holders, Service};
+use super::{Holders, Service, withdrawal::load_generation};
 use futures::{StreamExt, stream, stream::FuturesUnordered};
 use gerdt_types::storage::{DATA_CHUNK_BYTES, DataManifest};
 use gerdt_types::tables::{DataFiles, DataUploads, Table};
 use gerdt_types::{Action, Hash, PublicKey, StateRead, TableRead};
 use gerdt_vm::SharedData;
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::sync::{Arc, atomic::Ordering};
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -86,18 +87,19 @@ pub(super) async fn run_replication(service: &Arc<Service>) -> anyhow::Result<In
         while let Some(outcome) = tasks.try_join_next() {
             outcome.ok().transpose()?;
         }
-        let summary = if missing_count == 0 { "complete" } else { "repairing" };
+        let is_complete = missing_count == 0 && service.has_withdrawn_files.load(Ordering::Relaxed);
+        let summary = if is_complete { "complete" } else { "repairing" };
         let description =
             format!("{summary}; {} files, {missing_count} chunks missing", files.len());
         service.node.update_component_states(|states| {
-            (states.has_all_data_files, states.data_files_height) =
-                (missing_count == 0, Some(min_height));
+            (states.has_all_data_files, states.data_files_height) = (is_complete, Some(min_height));
         });
         service.node.set_component_status(STATUS_COMPONENT, description);
     }
 }
 
-/// Deletes the chunks of abandoned uploads. Returns each live manifest whose bytes may exist.
+/// Deletes the chunks of abandoned uploads, and withdraws the acknowledgements of lost ones.
+/// Returns each live manifest whose bytes may exist.
 fn review_files(service: &Service) -> anyhow::Result<BTreeMap<Hash, (DataManifest, Availability)>> {
     // Listed before the state is read, so that a newly registered file is not among them.
     let local_ids = service.data_files.list_manifest_ids();
@@ -109,9 +111,16 @@ fn review_files(service: &Service) -> anyhow::Result<BTreeMap<Hash, (DataManifes
     let empty_id = DataManifest::new(&SharedData::new(Vec::new())?).compute_id();
     // Only its fee limits the number of manifests without bytes, so they are never all in memory.
     let mut range = DataUploads::get_prefix_range(&());
+    let (operator_key, mut lost_ids) =
+        (service.node.get_operator_key().get_public_key(), Vec::new());
     while let rows @ [.., (last_key, _)] = &state.scan_bytes(&range, PAGE_ROW_COUNT)?[..] {
         for row in rows {
             let (id, upload) = DataUploads::decode_row(row)?;
+            if upload.acknowledgers.contains(&operator_key)
+                && !service.data_files.list_missing_chunks(&upload.manifest).is_empty()
+            {
+                lost_ids.push(id);
+            }
             if !upload.acknowledgers.is_empty() {
                 files.insert(id, (upload.manifest, Availability::Acknowledged));
             } else if local_ids.contains(&id) || id == empty_id {
@@ -120,10 +129,30 @@ fn review_files(service: &Service) -> anyhow::Result<BTreeMap<Hash, (DataManifes
         }
         range.start = [last_key, &[0][..]].concat();
     }
+    // A validator outside the set has no acknowledgements that count.
+    let is_withdrawn = service.load_holders(&state)?.is_none()
+        || (service.shards.withdrawals).withdraw_acknowledgements(
+            &service.node,
+            &state,
+            Vec::new(),
+            lost_ids,
+        )?;
+    service.has_withdrawn_files.store(is_withdrawn, Ordering::Relaxed);
     let is_abandoned = |id: Hash| local_ids.contains(&id) && !files.contains_key(&id);
     service.data_files.delete_chunks(|chunk| is_abandoned(chunk.manifest_id))?;
     service.data_files.evict_unused_data();
     Ok(files)
+}
+
+/// Returns the acknowledgement of the file `manifest_id`, if it is pending.
+fn plan_acknowledgement(service: &Service, manifest_id: Hash) -> anyhow::Result<Option<Action>> {
+    let state = service.node.get_executed_state();
+    let generation = load_generation(&service.node, &state)?;
+    Ok(state.get_row::<DataUploads>(&manifest_id)?.map(|upload| Action::AcknowledgeData {
+        generation,
+        manifest_id,
+        deadline_height: upload.deadline_height,
+    }))
 }
 
 impl Replication {
@@ -140,7 +169,10 @@ impl Replication {
                 Some(holders) => self.copy_chunks(&holders, &manifest, availability).await?,
                 None => false,
             };
+            // It is read first, so that it is invalid if the chunks are lost and withdrawn meanwhile.
+            let acknowledgement = plan_acknowledgement(service, manifest.compute_id())?;
             let is_complete = service.data_files.list_missing_chunks(&manifest).is_empty();
+            is_verified &= is_complete && !has_progress;
             if is_pending && is_complete && !is_verified {
                 let (_guard, manifest) = (self.verification_lock.lock().await, manifest.clone());
                 let manifest_id = manifest.compute_id();
@@ -154,8 +186,7 @@ impl Replication {
                     verdict => is_verified = verdict.is_some(),
                 }
             }
-            if is_complete && is_verified {
-                let action = Action::AcknowledgeData { manifest_id: manifest.compute_id() };
+            if let Some(action) = acknowledgement.filter(|_| is_verified) {
                 let admission =
                     service.run_blocking(|service| service.node.submit_action(action)).await;
                 tracing::trace!(?admission, "acknowledged a data file");

@@ -28,7 +28,7 @@ pub(super) async fn handle_result_offer(
     let deadline = Instant::now() + OFFER_TIMEOUT;
     let (state, holders) = prepare_upload(&service, min_height, deadline).await?;
     let is_needed = |encoding: &ResultEncoding| {
-        encoding.stored_height.is_none()
+        encoding.dispersed_height.is_none()
             && !service.shards.has_own_shards(holders.position, (number, encoding))
     };
     let Some(encoding) = state.get_row::<Encodings>(&number)?.filter(is_needed) else {
@@ -56,7 +56,7 @@ pub(super) async fn handle_result_upload(
         create_refusal(StatusCode::NOT_FOUND, format!("there is no encoding {number}"))
     })?;
     drop(state);
-    if encoding.stored_height.is_some() || service.node.get_hooks().should_discard_uploads() {
+    if encoding.dispersed_height.is_some() || service.node.get_hooks().should_discard_uploads() {
         return Ok(());
     }
     let create_mismatch = || {

@@ -4,6 +4,7 @@ use super::{HolderPosition, RepairPlan, Service};
 use gerdt_store::Snapshot;
 use gerdt_types::tables::{DataFiles, Handovers};
 use gerdt_types::{Action, TableRead, ValidatorIndex};
+use std::sync::atomic::Ordering;
 
 impl Service {
     /// Sends the confirmation that `state` awaits, unless `plan` lacks a shard that it covers or a
@@ -16,12 +17,15 @@ impl Service {
     ) -> anyhow::Result<()> {
         let Some(handover) = state.get_row::<Handovers>(&())? else { return Ok(()) };
         if !handover.awaits_holder(position.index as ValidatorIndex)
-            || plan.min_stored_height.is_some_and(|height| height <= handover.height)
+            || plan.min_dispersed_height.is_some_and(|height| height <= handover.height)
         {
             return Ok(());
         }
         let files = state.scan_rows::<DataFiles>(&(), usize::MAX)?;
         if files.iter().any(|row| !self.data_files.list_missing_chunks(&row.1).is_empty()) {
+            return Ok(());
+        }
+        if !self.has_withdrawn_files.load(Ordering::Relaxed) {
             return Ok(());
         }
         self.data_files.sync_chunks()?;

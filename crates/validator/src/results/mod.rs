@@ -2,13 +2,14 @@
 //!
 //! ```text
 //! worker -> admission -> uploads -> shard_store -> acknowledgement -> ledger
-//!         other validators -> repair -^
+//! other validators -> repair, checks -^
 //! ```
 //!
 //! The service has one thread and its own connections, so bulk data takes at most one core and
 //! never queues in front of a vote or a claim.
 
 mod admission;
+mod checks;
 mod data_files;
 mod data_replication;
 mod dispersal;
@@ -22,7 +23,9 @@ mod scrub;
 mod shard_log;
 mod shard_store;
 mod uploads;
+mod withdrawal;
 
+pub use checks::CheckPlanner;
 pub(crate) use data_files::DataFileStore;
 pub use repair_planner::{RepairPlan, RepairPlanner};
 pub use shard_store::{HolderPosition, ShardStore};
@@ -40,7 +43,7 @@ use gerdt_vm::{DataCommitment, SharedData};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::{convert::Infallible, io, num::NonZeroU32, time::Duration};
 use tokio::runtime::{Builder, Runtime};
@@ -59,7 +62,7 @@ const MAX_EXECUTION_LAG_BLOCKS: u64 = 1;
 pub struct StorageConfig {
     /// Below this much free space the validator refuses shards and chunks, and keeps voting.
     pub min_free_disk_mib: u32,
-    /// The download rate at which missing shards and stored data files are repaired.
+    /// The download rate at which missing shards and stored data files are repaired, and results checked.
     pub repair_mib_per_s: NonZeroU32,
 }
 
@@ -96,6 +99,8 @@ struct Service {
     dispersal_count: AtomicU64,
     shards: ShardStore,
     data_files: Arc<DataFileStore>,
+    /// Whether the ledger counts no acknowledgement of a lost data file (R13).
+    has_withdrawn_files: AtomicBool,
     /// Bounds the downloads that are read from disk but not yet charged to a memory budget.
     read_permits: Semaphore,
     /// Bounds each caller's downloads that hold or await `read_permits`.
@@ -120,10 +125,10 @@ pub(crate) fn start_storage(
         shard_window: Semaphore::new(uploads::SHARD_WINDOW_BYTES).into(),
         shard_reservations: Reservations::default(),
         result_reservations: Reservations::default(),
-
         dispersal_count: AtomicU64::default(),
         shards: ShardStore::open(open_disk("shards")?).context("cannot open the shard log")?,
         data_files: DataFileStore::open(open_disk("data_files")?)?.into(),
+        has_withdrawn_files: AtomicBool::default(),
         read_permits: Semaphore::new(CONCURRENT_READ_COUNT),
         download_queue: FairQueue::new(CONCURRENT_READ_COUNT),
         holders: Mutex::default(),
@@ -133,7 +138,7 @@ pub(crate) fn start_storage(
     runtime.spawn(async move {
         let error = tokio::select! {
             error = run_until_fault(|| run_acknowledgement(&service)) => error,
-
+            error = run_until_fault(|| checks::run_checks(&service)) => error,
             error = run_until_fault(|| repair::run_repair(&service)) => error,
             error = run_until_fault(|| data_replication::run_replication(&service)) => error,
             error = run_until_fault(|| scrub::run_scrub(&service)) => error,

@@ -96,7 +96,7 @@ async fn download_from_other_encodings(
     for ((_, other_number), ()) in state.scan_rows::<JobEncodings>(&encoding.job, usize::MAX)? {
         let is_alternative = |other: &ResultEncoding| {
             other_number != number
-                && other.stored_height.is_some()
+                && other.dispersed_height.is_some()
                 && (other.result_root, other.result_bytes)
                     == (encoding.result_root, encoding.result_bytes)
         };

@@ -31,6 +31,8 @@ struct Repair<'a> {
     loss_times: BTreeMap<EncodingNumber, Instant>,
     /// The height of the state that the latest pass has read.
     state_height: Height,
+    /// Whether that state counts no acknowledgement of a lost shard (R13).
+    is_withdrawn: bool,
     deferred_pass_count: u32,
     repaired_count: u64,
     /// Encodings whose uploader committed to shards of something other than the result.
@@ -67,6 +69,7 @@ impl<'a> Repair<'a> {
             planner,
             loss_times: BTreeMap::new(),
             state_height: 0,
+            is_withdrawn: false,
             deferred_pass_count: 0,
             repaired_count: 0,
             bad_encoding_count: 0,
@@ -82,10 +85,16 @@ impl<'a> Repair<'a> {
         let plan_pass = move |service: &Service| {
             service.check_shard_files()?;
             let plan = planner.lock().plan_pass(&service.shards, &state)?;
-            service.confirm_handover(&state, position, &plan).map(|()| plan)
+            let is_withdrawn =
+                service.shards.withdraw_lost_shards(&service.node, position, &state)?;
+            if is_withdrawn {
+                service.confirm_handover(&state, position, &plan)?;
+            }
+            anyhow::Ok((plan, is_withdrawn))
         };
-        let RepairPlan { mut missing_count, due_numbers, .. } =
+        let (RepairPlan { mut missing_count, due_numbers, .. }, is_withdrawn) =
             self.service.run_blocking(plan_pass).await?;
+        self.is_withdrawn = is_withdrawn;
         self.publish_status(missing_count)?;
         if self.service.shard_window.available_permits() == 0
             && self.deferred_pass_count < MAX_DEFERRED_PASS_COUNT
@@ -119,9 +128,10 @@ impl<'a> Repair<'a> {
     }
 
     fn publish_status(&self, missing_count: usize) -> std::io::Result<()> {
-        let summary = if missing_count == 0 { "complete" } else { "repairing" };
+        let is_repaired = missing_count == 0 && self.is_withdrawn;
+        let summary = if is_repaired { "complete" } else { "repairing" };
         let shortage = self.service.find_disk_shortage()?;
-        let is_complete = missing_count == 0 && shortage.is_none();
+        let is_complete = is_repaired && shortage.is_none();
         self.service.node.update_component_states(|states| {
             (states.has_all_shards, states.shards_height) = (is_complete, Some(self.state_height));
         });

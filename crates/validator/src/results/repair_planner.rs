@@ -28,7 +28,7 @@ pub struct RepairPlan {
     /// The stored or overdue encodings that lack a shard here.
     pub missing_count: usize,
     /// The lowest height at which one of them was stored.
-    pub min_stored_height: Option<Height>,
+    pub min_dispersed_height: Option<Height>,
     /// Those to rebuild now, ascending.
     pub due_numbers: Vec<EncodingNumber>,
 }
@@ -93,15 +93,15 @@ impl RepairPlanner {
                 continue;
             }
             self.incomplete_numbers.insert(number);
-            let is_due = match encoding.stored_height {
+            let is_due = match encoding.dispersed_height {
                 Some(height) => height + GRACE_BLOCKS <= state.get_height(),
                 // Its uploader stopped part-way, and the repair completes the quorum (R8).
                 None if encoding.is_overdue => true,
                 None => continue,
             };
             plan.missing_count += 1;
-            plan.min_stored_height =
-                plan.min_stored_height.into_iter().chain(encoding.stored_height).min();
+            plan.min_dispersed_height =
+                plan.min_dispersed_height.into_iter().chain(encoding.dispersed_height).min();
             plan.due_numbers.extend(is_due.then_some(number));
         }
         Ok(plan)

@@ -3,12 +3,13 @@
 //! Nothing here uses a socket, a thread or a clock, so the seeded simulation runs it too.
 
 use super::shard_log::ShardLog;
+use super::withdrawal::{WithdrawalSender, load_generation};
 use crate::Node;
 use gerdt_client::{encode_result, verify_shard};
 use gerdt_store::{Disk, Snapshot};
 use gerdt_types::storage::{
-    EncodingNumber, MAX_ACKNOWLEDGED_GROUP_COUNT, ResultEncoding, Shard, ShardCommitment,
-    ShardHolder, get_group_bit, list_group_members,
+    AcknowledgementGroup, EncodingNumber, MAX_ACKNOWLEDGED_GROUP_COUNT, ResultEncoding, Shard,
+    ShardCommitment, ShardHolder, get_group_bit, list_group_members,
 };
 use gerdt_types::tables::{AcknowledgementGroups, Encodings, ShardHolders};
 use gerdt_types::{Action, Height, PublicKey, StorageError, TableRead, decode, encode};
@@ -46,13 +47,18 @@ impl HolderPosition {
 /// The verified shards of one validator. Its methods block on the disk.
 pub struct ShardStore {
     pub(super) log: ShardLog,
+    pub(super) withdrawals: WithdrawalSender,
     /// The height of this validator's next turn to acknowledge.
     next_turn_height: Mutex<Height>,
 }
 
 impl ShardStore {
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        Ok(Self { log: ShardLog::open(disk)?, next_turn_height: Mutex::default() })
+        Ok(Self {
+            log: ShardLog::open(disk)?,
+            withdrawals: WithdrawalSender::default(),
+            next_turn_height: Mutex::default(),
+        })
     }
 
     /// Appends `shard`. Returns false unless it is a shard of `encoding` that `position` must keep.
@@ -126,32 +132,53 @@ impl ShardStore {
             return Ok(());
         }
         let Some(position) = HolderPosition::load(node, &state)? else { return Ok(()) };
-        let groups = self.plan_acknowledgements(position, &state)?;
+        let generation = load_generation(node, &state)?;
+        let get_bits = |group: &AcknowledgementGroup| group.get_awaited_bits(position.index);
+        let groups = self.select_encodings(position, &state, get_bits, true)?;
         for groups in groups.chunks(MAX_ACKNOWLEDGED_GROUP_COUNT) {
             *next_turn_height =
                 state.get_height() + position.holder_count.div_ceil(TURNS_PER_BLOCK) as u64;
-            let admission = node.submit_action(Action::AcknowledgeShards { groups: groups.into() });
+            let admission =
+                node.submit_action(Action::AcknowledgeShards { generation, groups: groups.into() });
             tracing::trace!(?admission, "acknowledged shards");
         }
         Ok(())
     }
 
-    /// Returns, by group, the encodings that `state` awaits from `position` and that are durable.
-    fn plan_acknowledgements(
+    /// Has `node` withdraw its acknowledgements of the pending encodings whose shards are lost.
+    /// Returns whether `state` needs no withdrawal.
+    pub fn withdraw_lost_shards(
+        &self,
+        node: &Node,
+        position: HolderPosition,
+        state: &Snapshot,
+    ) -> Result<bool, StorageError> {
+        let get_bits = |group: &AcknowledgementGroup| {
+            group.pending_bits & !group.get_awaited_bits(position.index)
+        };
+        let groups = self.select_encodings(position, state, get_bits, false)?;
+        self.withdrawals.withdraw_acknowledgements(node, state, groups, Vec::new())
+    }
+
+    /// Returns, by group, those encodings of `get_bits` whose shards are durable or else are not.
+    fn select_encodings(
         &self,
         position: HolderPosition,
         state: &Snapshot,
+        get_bits: impl Fn(&AcknowledgementGroup) -> u64,
+        are_durable: bool,
     ) -> Result<Vec<(u64, u64)>, StorageError> {
         let mut groups = Vec::new();
         for (group_index, group) in state.scan_rows::<AcknowledgementGroups>(&(), usize::MAX)? {
             let mut bits = 0;
-            for number in list_group_members(group_index, group.get_awaited_bits(position.index)) {
+            for number in list_group_members(group_index, get_bits(&group)) {
                 let durable_indexes = self.log.list_durable_indexes(number);
-                if !durable_indexes.is_empty()
-                    && let Some(encoding) = state.get_row::<Encodings>(&number)?
-                    && (position.list_shard_indexes(encoding.shards))
-                        .all(|index| durable_indexes.contains(&index))
-                {
+                let is_durable = !durable_indexes.is_empty()
+                    && state.get_row::<Encodings>(&number)?.is_some_and(|encoding| {
+                        (position.list_shard_indexes(encoding.shards))
+                            .all(|index| durable_indexes.contains(&index))
+                    });
+                if is_durable == are_durable {
                     bits |= get_group_bit(number);
                 }
             }

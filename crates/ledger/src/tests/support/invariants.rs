@@ -14,6 +14,7 @@ impl TestChain {
             jobs.iter().filter(|(_, job)| !job.has_ended()).map(|(id, _)| *id).collect();
         self.assert_escrow(&unsettled);
         self.assert_lease_invariants(&unsettled);
+        self.assert_storage_indexes();
         jobs.iter().for_each(|(id, job)| self.assert_verifiers_cover_result(*id, job));
         let states = self.list_job_states();
         if states.iter().all(|(id, state)| unsettled.contains(id) || state.review.is_none()) {
@@ -36,8 +37,27 @@ impl TestChain {
         }
     }
 
-    /// R8: each verifier of a final result has a stored encoding of it, unless a deadline is
-    /// scheduled. Under version 3 it has any encoding, or a run that will create one.
+    /// Exactly the unchecked encodings of settled jobs have a check, and each upload task is counted.
+    fn assert_storage_indexes(&self) {
+        let groups = self.list_rows::<EncodingChecks>(&()).into_iter();
+        let checked_numbers = groups.flat_map(|(index, group)| {
+            gerdt_types::storage::list_group_members(index, group.pending_bits)
+        });
+        let rows = self.list_rows::<Encodings>(&()).into_iter().filter(|(_, encoding)| {
+            encoding.is_unchecked() && self.get_row::<Jobs>(&encoding.job).settlement.is_some()
+        });
+        assert_eq!(Vec::from_iter(checked_numbers), Vec::from_iter(rows.map(|row| row.0)));
+        let mut task_counts = BTreeMap::new();
+        for ((worker, _, key), _) in self.list_rows::<Tasks>(&()) {
+            if key == TaskKey::Store {
+                *task_counts.entry(worker).or_default() += 1;
+            }
+        }
+        assert_eq!(self.list_rows::<UploadCounts>(&()), Vec::from_iter(task_counts));
+    }
+
+    /// R8: each verifier of a final result has a dispersed encoding of it, unless a deadline is
+    /// scheduled.
     fn assert_verifiers_cover_result(&self, id: JobId, job: &Job) {
         let Some(settlement) = &job.settlement else { return };
         let retention_blocks = self.genesis.parameters.result_retention_blocks;
@@ -60,7 +80,7 @@ impl TestChain {
         let mut pools = Vec::new();
         for ((_, number), ()) in self.list_rows::<JobEncodings>(&id) {
             let encoding = self.get_row::<Encodings>(&number);
-            if encoding.stored_height.is_some() {
+            if encoding.dispersed_height.is_some() {
                 let accounts = encoding.uploaders.iter().map(|uploader| uploader.account);
                 pools.extend(accounts.map(Pool::Watchers));
             }

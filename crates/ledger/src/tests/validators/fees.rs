@@ -47,7 +47,8 @@ fn store_after_change(has_executor_encoding: bool) -> (Amount, [Amount; 2]) {
     claim_as_watcher(&mut chain, &trace, 5);
     assert_eq!(chain.list_earnings(), [Amount::ZERO; 2]);
     chain.acknowledge_as_operators(&FIVE[..4], 1);
-    assert!(chain.is_stored(1));
+    assert!(chain.is_dispersed(1));
+    chain.pass_checks();
     let (fee, earnings) = (chain.get_terms().execution_fee, chain.list_earnings());
     chain.advance_blocks(RESULT_RETENTION_BLOCKS + 2);
     chain.assert_no_storage_rows();
@@ -77,7 +78,7 @@ fn a_pending_encoding_earns_no_fee_if_no_change_explains_its_shard_count() {
         claim_as_watcher(&mut chain, &trace, 5);
         chain.acknowledge_as_operators(&FIVE[..4], 1);
         chain.wait_for_settlement();
-        assert!(chain.is_stored(1));
+        assert!(chain.is_dispersed(1));
         assert_eq!(chain.list_earnings(), [Amount::ZERO; 2], "{executor_shard_count} shards");
     }
 }

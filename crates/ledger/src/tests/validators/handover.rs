@@ -35,7 +35,7 @@ impl TestChain {
     pub fn acknowledge_as_operators(&mut self, seeds: &[u8], number: EncodingNumber) {
         self.apply_as_operators(
             seeds,
-            Action::AcknowledgeShards { groups: vec![(0, 1 << number)] },
+            Action::AcknowledgeShards { generation: 0, groups: vec![(0, 1 << number)] },
         );
     }
 
@@ -88,7 +88,7 @@ fn a_result_that_too_few_remaining_validators_hold_voids_their_confirmations() {
         chain.apply_as_operators(WITHOUT_2_AND_3, create_approval(0, FOUR));
         chain.confirm_handover(FOUR);
         chain.acknowledge_as_operators(acknowledgers, 0);
-        assert!(chain.is_stored(0));
+        assert!(chain.is_dispersed(0));
         assert_eq!(chain.advance_to_next_epoch(), expected);
     }
 }
@@ -100,12 +100,12 @@ fn such_a_result_stays_pending_once_the_handover_is_complete() {
     chain.confirm_handover(FOUR);
     assert!(chain.advance_to_next_epoch());
     chain.acknowledge_as_operators(&[0, 1, 2, 4, 5, 6], 0);
-    assert!(!chain.is_stored(0));
+    assert!(!chain.is_dispersed(0));
     // Three acknowledgements of one shard each are no quorum of the successor.
     chain.end_epoch(FOUR);
-    assert!(!chain.is_stored(0));
+    assert!(!chain.is_dispersed(0));
     chain.acknowledge_as_operators(&[0, 1, 2], 0);
-    assert!(chain.is_stored(0));
+    assert!(chain.is_dispersed(0));
 }
 
 /// The last header commits to an earlier state, so it cannot name the successor. Then validator 0 is down.
@@ -118,7 +118,7 @@ fn a_confirmation_in_the_last_block_of_an_epoch_defers_no_result_in_the_next() {
     assert_eq!(chain.find_approved(chain.height - 1), None);
     chain.advance_to_next_epoch();
     chain.acknowledge_as_operators(&[1, 2, 3], 0);
-    assert!(chain.is_stored(0));
+    assert!(chain.is_dispersed(0));
     chain.confirm_handover(&[0, 1, 2]);
     assert!(chain.advance_to_next_epoch());
 }
@@ -132,7 +132,7 @@ fn a_last_header_that_misses_a_complete_handover_defers_no_result() {
     chain.confirm_handover(&[0, 1, 2]);
     assert!(chain.advance_to_next_epoch());
     chain.acknowledge_as_operators(&[1, 2, 3], 0);
-    assert!(chain.is_stored(0), "known issue lagging-header-defers-results");
+    assert!(chain.is_dispersed(0), "known issue lagging-header-defers-results");
 }
 
 #[test]
@@ -158,10 +158,9 @@ fn a_closing_period_keeps_results_and_data_files_pending_only_while_it_lasts() {
     chain.apply_action(SUBMITTER, Action::RegisterData(manifest.clone()));
     chain.advance_to_closing_period();
     chain.acknowledge_as_operators(quorum, 0);
-    chain
-        .apply_as_operators(quorum, Action::AcknowledgeData { manifest_id: manifest.compute_id() });
+    chain.apply_as_operators(quorum, chain.create_data_acknowledgement(0));
     let list_states =
-        |chain: &TestChain| [chain.is_stored(0), chain.list_rows::<DataFiles>(&()).len() == 1];
+        |chain: &TestChain| [chain.is_dispersed(0), chain.list_rows::<DataFiles>(&()).len() == 1];
     assert_eq!(list_states(&chain), [false; 2]);
     assert!(!chain.advance_to_next_epoch());
     assert_eq!(list_states(&chain), [true; 2]);
@@ -188,9 +187,9 @@ fn a_validator_with_another_peer_address_loses_its_pending_acknowledgement() {
     validators.0[3].peer_address = "127.0.0.1:2".into();
     chain.switch_validators(validators);
     chain.acknowledge_as_operators(&[1], 0);
-    assert!(!chain.is_stored(0));
+    assert!(!chain.is_dispersed(0));
     chain.acknowledge_as_operators(&[3], 0);
-    assert!(chain.is_stored(0));
+    assert!(chain.is_dispersed(0));
 }
 
 #[test]
@@ -240,7 +239,7 @@ fn a_quorum_stores_an_encoding_only_if_f_of_its_members_may_fail() {
     let mut chain = create_chain(SEVEN, 10);
     // Without holders 0 and 1, which have two shards each, three of the required four remain.
     chain.acknowledge_as_operators(WITHOUT_2_AND_3, 0);
-    assert!(!chain.is_stored(0));
+    assert!(!chain.is_dispersed(0));
     chain.acknowledge_as_operators(&[2], 0);
-    assert!(chain.is_stored(0));
+    assert!(chain.is_dispersed(0));
 }

@@ -136,8 +136,7 @@ impl RecordingClient {
         let first_encodings: BTreeMap<_, _> =
             encodings.iter().rev().map(|(_, encoding)| (encoding.job, encoding)).collect();
         // A late upload only delays its fee.
-        let may_lose_fee =
-            |encoding: &ResultEncoding| encoding.is_overdue && encoding.stored_height.is_none();
+        let may_lose_fee = |encoding: &ResultEncoding| encoding.is_overdue && !encoding.is_stored();
         let mut statement = ObservedStatement { nodes: nodes.into(), ..Default::default() };
         for batch in 0..load.count_batches() {
             let number = load.get_batch_number(batch);
@@ -163,8 +162,9 @@ impl RecordingClient {
                 statement.min_earnings += Amount(reward / standing.len() as u64);
                 match first_encodings.get(&job_id) {
                     Some(encoding) if encoding.uploaders[0].account != account => {}
-                    Some(encoding) if may_lose_fee(encoding) => (statement.overdue_uploads)
-                        .push(encoding.created_height..encoding.stored_height.unwrap_or(u64::MAX)),
+                    Some(encoding) if may_lose_fee(encoding) => (statement.overdue_uploads).push(
+                        encoding.created_height..encoding.get_stored_height().unwrap_or(u64::MAX),
+                    ),
                     None if !holds_lease || job.first_claim_height <= expiry_height => {}
                     _ => statement.min_earnings += terms.execution_fee,
                 }
