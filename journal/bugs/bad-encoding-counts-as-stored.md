@@ -12,7 +12,7 @@ a reader waits for that verifier's encoding.
 A result that fails, or that four attempts cannot download, counts as missing. `job show` does the same for its job, and says
 `not stored: the shards do not encode the result`. Decoding alone would pass an encoding of which only some shards are wrong.
 
-**Still open** (`bad-encoding-earns-fee`). The ledger pays the fee, and the monitor's gauge counts the result as stored.
+**Replaced.** The ledger still paid the fee, and the monitor's gauge counted the result as stored. Validators now [check such encodings](../true-storage-count.md).
 
 **Rejected.**
 

@@ -1,4 +1,4 @@
-# Acknowledgements of wiped validators made a result stored with too few shards (open)
+# Acknowledgements of wiped validators made a result stored with too few shards
 
 **Found by** the tester of shards, a model. Release 0.4.0 has it too.
 
@@ -19,6 +19,6 @@ The tester of repairs, a model, found three regressions. The first is worse than
 | complete-while-rebuildable | A disk that was full until the timeout made rebuildable shards `lost`, and the status `complete` | Expire a shard only after a failed download |
 | abandoned-upload-blocks-change | An abandoned data file made `validator-set approve` refuse a safe change | Leave pending uploads out of the flags that `approve` reads |
 
-**To try.** Withdraw the acknowledgement on the ledger.
+**Fix.** The validator [withdraws the acknowledgement](../true-storage-count.md) on the ledger.
 
-**Test.** `acknowledgements_of_lost_shards_do_not_make_an_encoding_stored`, an expected failure.
+**Test.** `acknowledgements_of_lost_shards_do_not_make_an_encoding_stored`.
