@@ -130,7 +130,6 @@ fn the_verifier_stores_a_result_that_a_liar_has_committed_to_and_withholds() {
         wait_for_lease(chain, final_height);
         let fee = chain.get_terms().execution_fee;
         scenario.assert_watcher_stores(0, number);
-        scenario.chain.pass_checks();
         assert_eq!(scenario.chain.list_earnings(), [Amount::ZERO, reward + fee]);
     }
 }

@@ -71,6 +71,7 @@ impl Scenario {
         assert_eq!(self.chain.list_tasks(worker), [Task::Store { number }]);
         self.chain.acknowledge_shards(&[0, 1, 2], 1 << number);
         assert!(self.chain.is_dispersed(number));
+        self.chain.pass_checks();
         self.assert_rows_expire();
         assert_eq!(self.chain.get_job(), record);
     }

@@ -118,7 +118,9 @@ async fn a_recomputed_result_outlives_its_cache_entry() {
 
 #[tokio::test]
 async fn one_thread_recomputes_many_results_before_any_is_stored() {
-    let ((runtime, _listener), spec) = (create_runtime(), create_spec(1000));
+    let (runtime, _listener) = create_runtime();
+    let workload = Workload { steps: 1000, result_bytes: 1000, ..Workload::default() };
+    let spec = workload.create_job_spec("a".into(), "b".into(), Amount(9));
     let results = (0..100)
         .map(|index| crate::results::buffer_result(&runtime, JobId { batch: 0, index }, &spec));
     let results = futures::future::try_join_all(results);
