@@ -35,6 +35,15 @@ The agreement trusts no more than a verified payout does. Waiting for finality s
 merely late. A check reuses the repair's download, because rebuilding a shard already decodes, encodes and compares both roots. Datasets
 have no second party, so they would use the check without the exemption.
 
+Measured once, with a development build on a machine at a load of 70: 100 results of 2 MB on 4 validators.
+
+| Batch | Settled | All stored | CPU of the four storage services |
+|---|--:|--:|--:|
+| With a verifier, so no checks | 8.8 s | 8.8 s | 0.72 s |
+| Without one, so every result is checked | 8.1 s | 10.0 s | 3.49 s |
+
+That is 14 ms for each of the two checks that a result needs, with the serving of its shards. Nothing was measured on 100 validators.
+
 Readers no longer download results to judge them, so `batch wait --results` trusts the ledger without a verifier too.
 
 ## A worker's backlog
@@ -42,6 +51,10 @@ Readers no longer download results to judge them, so `batch wait --results` trus
 Each unstored result was a task of 12 KB, and each poll read all of them. A window in the worker would have left the polls unbounded, so the
 ledger gives a worker 4,096 uploads at a time. The drain of one result a second was no limit of the link: a recomputed result kept its
 thread's permit until the ledger had stored it. The permit is now in bytes.
+
+With 30,000 unstored results of 8 bytes, the executor peaked at 138 MiB, and with 7,000 at 124 MiB. Of the 7,000, 5,071 were stored within
+16 s. The rest, presumably recomputed ones, drained at only about 20 a second, with one thread and a load of 100. That is still not the link's
+speed. The likely cause is that a thread's next recomputation is not queued until the last has returned; this was not tested.
 
 ## Checks
 
