@@ -23,7 +23,7 @@ ACTIONS = [
     {"transfer": {"recipient": HASH, "amount": "12.50"}},
     {"upload_program": {"program": HASH, "chunk_index": 0, "chunk_count": 1, "bytes": "00ff"}},
     {"claim": {"job": JOB, "trace": {"digest": HASH}}},
-    {"acknowledge_shards": {"groups": [[0, 2**64 - 1]]}},
+    {"acknowledge_shards": {"generation": 0, "groups": [[0, 2**64 - 1]]}},
 ]
 TRANSACTIONS = [
     {"body": {"signer": HASH, "action": action}, "signature": SIGNATURE} for action in ACTIONS
