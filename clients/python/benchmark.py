@@ -95,7 +95,7 @@ def run_devnet():
 
 
 def write_inputs(batch, job_count):
-    """An owner's job is paid once, so each batch gets its own beneficiaries."""
+    """Each batch gets its own beneficiaries, so that no job equals a paid one."""
     with open("jobs.csv", "w") as file:
         file.write("job_id,beneficiary,limit,steps,seed,kernel,result_bytes\n")
         for index in range(job_count):
@@ -114,7 +114,7 @@ def measure_commands(timings, batch):
     write_inputs(batch, timings.job_count)
     measure("batch run-local", "batch run-local jobs.csv")
     for operation in ["batch submit", "batch submit, repeated"]:
-        measure(operation, f"batch submit jobs.csv --batch-id {batch}")
+        measure(operation, f"batch submit jobs.csv --batch-id {batch} --event {batch}")
     total = json.loads(measure("batch wait", f"batch wait {batch} --json"))["total_payout"]
     measure("batch wait, settled", f"batch wait {batch}")
     measure("status", "status")
@@ -142,7 +142,7 @@ def measure_calls(timings, batch):
     measure, client = timings.measure_call, gerdt.Client("client.toml")
     write_inputs(batch, timings.job_count)
     for operation in ["batch submit", "batch submit, repeated"]:
-        number = measure(operation, client.submit_batch, batch, "jobs.csv").number
+        number = measure(operation, client.submit_batch, batch, "jobs.csv", event=batch).number
     measure("batch wait", client.wait_for_batch, batch)
     measure("batch wait, settled", client.wait_for_batch, batch)
     measure("status", client.fetch_status)

@@ -121,7 +121,7 @@ function renderProjection(overview, formatValue) {
   }
   if (cutoff_s !== null) parts.push(`cut-off ${formatTime(cutoff_s)}`);
   if (overview.retry_of !== null) parts.push(`retry of ${overview.retry_of}`);
-  const problems = [...blockers, ...overview.warnings];
+  const problems = [...blockers];
   const unpaidTotals = { "are overdue": overdue, "were aborted": aborted, failed };
   for (const [outcome, total] of Object.entries(unpaidTotals)) {
     if (!total?.count) continue;

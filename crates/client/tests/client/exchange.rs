@@ -52,7 +52,9 @@ pub fn select_jobs(indexes: &[u32]) -> JobSelection {
 }
 
 impl Exchange {
-    pub async fn start(genesis: Genesis) -> Self {
+    pub async fn start(mut genesis: Genesis) -> Self {
+        // The scheduler rewrites a job that has waited this long for an executor, over its settlement.
+        genesis.parameters.base_lease_blocks = 100_000;
         let network = Network::start_with_genesis(genesis).await;
         let (client, directory) = (network.create_client(), tempfile::tempdir().unwrap());
         write_key(&directory.path().join("owner.key"), &create_signer(0).key).unwrap();
