@@ -50,6 +50,14 @@ only cause a needless question.
 Random keys kept one path of the state tree each in a validator's memory. So a key starts with four bytes that related jobs share: the
 id without its last three characters, or the program and data file. The exporter sends keys in order.
 
+## Checks
+
+One run of 400,000 payments took 21 s from the call to the file, against the client tests' ledger: one process, blocks of 20 ms without
+a size limit, a development build, and a load average of 60 on 32 cores. Real validators are not measured. They take 9,216 index keys a
+block, so that run's 800,000 keys need at least 87 blocks.
+
+With a planted bug that made a correction ignore earlier batches' payments, each of the four seeds of the random nights failed.
+
 ## Wrong guesses
 
 - A name was to answer for every other batch. But a batch without a name can pay an id between a named batch's submission and its export,
