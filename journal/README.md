@@ -21,6 +21,8 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 ## Protocol
 
 - [The settlement protocol](protocol.md)
+- [One rule set, and a frozen copy of the others](one-rule-set.md)
+- [The schemas of jobs, payments and the archive](schemas.md)
 - [Watermarks instead of drained bits](watermarks.md)
 - [Leases without fines](leases-without-fines.md)
 - [Scheduling and windows of version 4](scheduling.md)
