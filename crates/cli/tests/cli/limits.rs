@@ -104,7 +104,7 @@ async fn an_oversized_file_is_refused_without_reading_it() {
     fs::write(network.get_file_path("key.toml"), "genesis = 'genesis.json'\nkey_file = 'huge'")
         .unwrap();
     for (arguments, expected) in [
-        ("batch run-local huge", "a line exceeds the limit"),
+        ("batch run-local huge", "limit of 1073741824 bytes"),
         ("batch run-local huge --program huge", "limit of 4194304 bytes"),
         ("batch run-local huge --program /dev/zero", "limit of 4194304 bytes"),
         ("status --config huge", "limit of 1048576 bytes"),

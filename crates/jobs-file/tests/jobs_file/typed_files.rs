@@ -252,3 +252,17 @@ fn fuzzed_parquet_files_are_refused_or_hold_valid_jobs() {
     let samples = [create_parquet(COLUMNS, Compression::UNCOMPRESSED)];
     gerdt_fuzz::fuzz_decoder(5000, &samples, |bytes| validate_jobs(bytes));
 }
+
+/// The reader catches the library's panic, but a release build aborts at it.
+#[test]
+#[should_panic(expected = "known issue damaged-parquet-aborts")]
+fn no_damaged_parquet_page_panics() {
+    let (samples, mut panic_count) = ([create_parquet(COLUMNS, Compression::UNCOMPRESSED)], 0);
+    gerdt_fuzz::fuzz_decoder(5000, &samples, |bytes| {
+        let result = read_bytes(bytes);
+        panic_count +=
+            u32::from(result.as_ref().is_err_and(|error| error.contains("a page is damaged")));
+        result.is_ok()
+    });
+    assert_eq!(panic_count, 0, "known issue damaged-parquet-aborts");
+}
