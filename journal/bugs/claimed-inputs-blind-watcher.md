@@ -5,7 +5,7 @@
 **Symptom.** An owner's executor claimed 1,600 jobs with inputs of 60 KiB for another beneficiary. A watcher on a link of 5 Mbit/s did not find
 its own job, and a lie became final.
 
-**Cause.** The same as in [owner-rows-blind-watcher](owner-rows-blind-watcher.md) and [hedged-reads-blind-watcher](hedged-reads-blind-watcher.md):
+**Cause.** The same as in [owner-rows-blind-watcher](owner-rows-blind-watcher.md) and hedged-reads-blind-watcher:
 a watcher could neither select nor extend a job before it had downloaded bytes whose number the owner chooses. Those fixes only reordered the download.
 
 **Fix.** Under protocol version 5 the ledger also stores a job with an input above 512 bytes without that input. Discovery reads that row, and only

@@ -77,7 +77,7 @@ async fn a_trace_of_release_0_4_0_decides_a_settled_job_only_if_its_checksum_mat
         let spec = create_large_spec(&fixture, 0, SELECTED_BENEFICIARY);
         let mut actions = create_batch_actions(0, std::slice::from_ref(&spec));
         let Action::CreateBatch(batch) = &mut actions[0] else { unreachable!() };
-        batch.machine_version = gerdt_vm::MACHINE_VERSION;
+        batch.machine_version = 1;
         fixture.apply_actions(OWNER, actions);
         let mut watcher = fixture.start_watcher(&["night-0"]).await;
         watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
