@@ -4,7 +4,6 @@ use crate::routes::ApiError;
 use axum::http::StatusCode;
 use gerdt_client::{
     Client, ClientError, Payment, PaymentState, SubmissionState, Verified, WaitReason, decode_rows,
-    is_placeholder,
 };
 use gerdt_payments::{EventHistory, JobFacts, has_later_correction};
 use gerdt_types::{
@@ -109,7 +108,7 @@ impl JobView<'_> {
 }
 
 impl BatchSnapshot {
-    /// Returns the submitted jobs in order, without the placeholders of a cancellation.
+    /// Returns the submitted jobs in order.
     pub fn iter_jobs(&self) -> impl Iterator<Item = JobView<'_>> {
         self.jobs.iter().filter_map(|(id, job)| {
             let (payment, payment_source, payment_amount) = match self.payments.get(&id.index) {
@@ -128,7 +127,7 @@ impl BatchSnapshot {
             };
             Some(JobView {
                 index: id.index,
-                spec: self.specs.get(id).filter(|spec| !is_placeholder(spec))?,
+                spec: self.specs.get(id)?,
                 job,
                 payment,
                 payment_source,
@@ -156,15 +155,13 @@ impl BatchSnapshot {
         let settled_snapshot = previous.filter(|snapshot| snapshot.is_settled());
         let jobs = match settled_snapshot {
             Some(snapshot) => snapshot.jobs.clone(),
-            None => {
-                Arc::new(client.scan_job_rows::<Jobs>(number, batch.spec.job_count).await?.value)
-            }
+            None => Arc::new(client.scan_job_rows::<Jobs>(number, batch.end_index).await?.value),
         };
         // Specifications never change, and their inputs can be far larger than the other rows.
         let specs = match previous.filter(|snapshot| snapshot.specs.len() >= jobs.len()) {
             Some(snapshot) => snapshot.specs.clone(),
             None => {
-                let specs = client.scan_job_rows::<JobSpecs>(number, batch.spec.job_count).await?;
+                let specs = client.scan_job_rows::<JobSpecs>(number, batch.end_index).await?;
                 Arc::new(HashMap::from_iter(specs.value))
             }
         };

@@ -135,13 +135,13 @@ pub(crate) async fn read_records(
     batch_id: &str,
 ) -> Result<BatchEvidence, EvidenceError> {
     let (number, batch) = read_settled_batch(source, owner, batch_id).await?;
-    let mut rows = source.read_jobs(number, &batch).await?;
+    let rows = source.read_jobs(number, &batch).await?;
     validate_jobs(&batch, &rows)?;
     let counts = source.scan_rows::<ExecutionCounts>(&number).await?.value;
     let report = gerdt_client::create_report(&batch, &rows, counts);
     let submission_state =
         SubmissionState::classify_batch(&batch, rows.iter().map(|(_, (spec, job))| (spec, job)));
-    rows.retain(|(_, (spec, _))| !gerdt_client::is_placeholder(spec));
+
     // Events are read first, so that `pruned_claim_count` also reveals their pruning.
     let events = source.scan_rows::<DisputeEvents>(&number).await?.value;
     let claims = source.scan_rows::<Claims>(&number).await?;

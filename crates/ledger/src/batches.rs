@@ -10,7 +10,7 @@ use gerdt_types::limits::{
     MAX_BATCH_JOB_COUNT, MAX_RULE_ENTRY_COUNT, MAX_SMALL_INPUT_BYTES, MAX_VERIFIER_COUNT,
 };
 use gerdt_types::tables::{
-    BatchNames, Batches, DataFiles, DeclaredRates, JobHeaders, JobNames, JobSpecs, Jobs,
+    BatchNames, Batches, DataFiles, DeclaredRates, JobHeaders, JobNames, JobSpecs,
     SubmitterAuthorizations, Table,
 };
 use gerdt_types::{
@@ -195,16 +195,12 @@ impl Ledger<'_> {
         Ok(batch)
     }
 
-    /// B5. The jobs that the batch has still settle, so that an owner cannot evade a payout. Their
-    /// indexes must be consecutive, because reports and payment identifiers rely on that.
+    /// The jobs that the batch has still settle, so that an owner cannot evade a payout (B5). Their
+    /// indexes may have gaps.
     pub fn plan_cancellation(&self, owner: AccountId, number: BatchNumber) -> PlanResult<'static> {
         let mut batch = self.get_owned_batch(owner, number)?;
         let refund =
             self.get_row::<UnallocatedLimits>(&number)?.ok_or(Refusal::BatchComplete(number))?;
-        let end_id = JobId { batch: number, index: batch.added_count };
-        let later_jobs =
-            self.state.scan_bytes(&get_key_range::<Jobs>(&end_id, &(number + 1)), 1)?;
-        require_condition(later_jobs.is_empty(), Refusal::BatchHasGap(number))?;
         let plan = Plan::new(move |ledger| {
             batch.spec.job_count = batch.added_count;
             batch.spec.jobs_digest = hash_value("cancelled jobs", &batch.spec.jobs_digest);
@@ -224,12 +220,15 @@ impl Ledger<'_> {
         first_id: JobId,
         specs: &[JobSpec],
     ) -> Result<(), PlanError> {
-        let (job_count, first_index) = (u64::from(batch.spec.job_count), first_id.index.into());
+        let (job_count, first_index) = (u64::from(batch.end_index), first_id.index.into());
         validate_range("first_index", first_index, 0..=job_count.saturating_sub(1))?;
         validate_range("the number of jobs", specs.len() as u64, 1..=job_count - first_index)?;
         let end_id = JobId { index: first_id.index + specs.len() as u32, ..first_id };
         let range = get_key_range::<JobSpecs>(&first_id, &end_id);
-        let Some(row) = self.state.scan_bytes(&range, 1)?.pop() else { return Ok(()) };
+        let Some(row) = self.state.scan_bytes(&range, 1)?.pop() else {
+            let is_open = batch.added_count < batch.spec.job_count;
+            return Ok(require_condition(is_open, Refusal::BatchComplete(first_id.batch))?);
+        };
         // A client takes `Duplicate` as success, so a partial or altered overlap must differ.
         for (index, spec) in (first_id.index..).zip(specs) {
             if self.get_row::<JobSpecs>(&JobId { index, ..first_id })?.as_ref() != Some(spec) {

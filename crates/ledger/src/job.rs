@@ -166,8 +166,8 @@ impl Ledger<'_> {
         let outstanding_ms = self.add_outstanding_work(*owner, check_ms as i64)?;
         let outstanding_ms = if is_planted!(WindowIgnoresQueue) { 0 } else { outstanding_ms };
         let close_blocks = self.rules.compute_close_blocks(&state.terms, check_ms, outstanding_ms);
-        let max_blocks = self.get_max_close_blocks(state.limit, state.step_limit);
-        let window_deadline_height = Some(self.height + close_blocks.min(max_blocks));
+
+        let window_deadline_height = Some(self.height + close_blocks);
         let record = Job {
             status: JobStatus::Queued,
             added_height: self.height,

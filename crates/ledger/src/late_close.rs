@@ -4,7 +4,7 @@ use crate::job::JobState;
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result};
 use gerdt_types::late_close::{ALL_PROGRAMS, MAX_UNCONFIRMED_CLOSE_S};
 use gerdt_types::tables::{Batches, OutstandingWork, ProgramCaps, RuleChangeHeights};
-use gerdt_types::{AccountId, Amount, Batch, BatchNumber, JobSpec, Refusal, RuleChange};
+use gerdt_types::{AccountId, Batch, BatchNumber, JobSpec, Refusal, RuleChange};
 use std::collections::BTreeSet;
 
 impl Ledger<'_> {
@@ -33,15 +33,6 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// Returns the bound on the blocks until the window of a new job closes. Only the placeholder of
-    /// a cancellation has one: it is never refused, pays nothing and takes one step to check.
-    pub fn get_max_close_blocks(&self, limit: Amount, step_limit: u64) -> u64 {
-        match (limit, step_limit) {
-            (Amount::ZERO, 1) => MAX_UNCONFIRMED_CLOSE_S * 1000 / self.rules.block_interval_ms,
-            _ => u64::MAX,
-        }
-    }
-
     /// Refuses a job that would close after [`MAX_UNCONFIRMED_CLOSE_S`], if the rules are newer than
     /// `batch` and its owner has not confirmed that. `states` are those of `specs`.
     pub fn validate_job_closes(
@@ -60,12 +51,12 @@ impl Ledger<'_> {
             return Ok(());
         }
         let mut queue_ms = self.get_row::<OutstandingWork>(&owner)?.unwrap_or(0);
-        for (spec, state) in specs.iter().zip(states) {
+        for state in states {
             let check_ms = state.admission.check_ms;
             let close_blocks = self.rules.compute_close_blocks(&state.terms, check_ms, queue_ms);
             let close_s = close_blocks.saturating_mul(self.rules.block_interval_ms) / 1000;
-            // The placeholders of a cancellation have limit 0.
-            if close_s > MAX_UNCONFIRMED_CLOSE_S && spec.limit > Amount::ZERO {
+
+            if close_s > MAX_UNCONFIRMED_CLOSE_S {
                 Err(Refusal::LateClose(number))?;
             }
             queue_ms = queue_ms.saturating_add(check_ms);

@@ -84,10 +84,8 @@ wire_types! {
         InvalidValidators { reason: String },
         #[error("transfer id {0:?} is taken by a transfer with another recipient or amount")]
         TransferConflict(String),
-        #[error("batch {0} is completely submitted, so it cannot be cancelled")]
+        #[error("batch {0} is completely submitted or cancelled")]
         BatchComplete(BatchNumber),
-        #[error("the job indexes of batch {0} have a gap, which must be filled first")]
-        BatchHasGap(BatchNumber),
         #[error("only the proposer of a block can add this action")]
         ProposerOnly,
         #[error("{0} is a small-order Ed25519 key, for which anyone can sign")]
@@ -158,7 +156,6 @@ impl Refusal {
                 | Self::UnknownTrace(_)
                 | Self::UnknownTurn
                 | Self::UnknownReplay
-                | Self::BatchHasGap(_)
         )
     }
 }

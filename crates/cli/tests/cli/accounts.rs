@@ -290,11 +290,11 @@ async fn cancelled_batch_with_a_gap_releases_all_escrow() {
     let text = network.run_command("batch submit complete.csv --batch-id partial --dry-run").await;
     assert!(text.contains("only 1 of 5 jobs are submitted"), "{text}");
     let summary: Value = network.run_json("batch cancel partial").await;
-    assert_eq!([&summary["cancelled_count"], &summary["placeholder_count"]], [4, 2]);
+    assert_eq!([&summary["cancelled_count"], &summary["placeholder_count"]], [4, 0]);
     let batch = timeout(TIMEOUT, client.wait_for_batch(1, |_| {})).await.unwrap().unwrap();
     assert_eq!((batch.escrow, Some(batch.total_payout)), (Amount::ZERO, expected_rows[2].payout));
     let rows: Vec<ReportRow> = network.run_json("batch report partial").await;
-    assert_eq!((rows.len(), &*rows[2].job_id), (3, "job-2"));
+    assert_eq!((rows.len(), &*rows[0].job_id), (1, "job-2"));
     let message = network.run_failing_command("batch submit complete.csv --batch-id partial").await;
     assert!(message.contains("choose another batch id"), "{message}");
 }
@@ -328,7 +328,7 @@ async fn cancellation_outlasts_chunks_that_are_still_arriving() {
         }
     });
     let (summary, rows) = (summary.unwrap(), client.fetch_jobs(1).await.unwrap().value);
-    assert_eq!(rows.len(), summary.remaining_count + summary.placeholder_count);
+    assert_eq!(rows.len(), summary.remaining_count);
 }
 
 /// Creates the batch `partial` from the two jobs of `complete.csv`, and adds only job `index`.
@@ -359,8 +359,8 @@ async fn a_wait_reports_a_cancellation_and_a_repeat_cancels_nothing() {
         let network = start_partial_batch(index).await;
         network.run_command("batch cancel partial").await;
         let text = network.run_command("batch wait partial").await;
-        let expected = ["so the other jobs", "and also has 1 placeholder"][index as usize];
-        assert!(text.contains(&format!("it was cancelled, {expected}")), "{text}");
+
+        assert!(text.contains("it was cancelled, so the other jobs"), "{text}");
         for (batch_id, expected) in [("partial", true), ("complete", false)] {
             let summary: Value = network.run_json(&format!("batch wait {batch_id}")).await;
             assert_eq!(summary["is_cancelled"], expected);
@@ -385,12 +385,12 @@ async fn a_json_dry_run_distinguishes_a_partial_batch() {
 }
 
 #[tokio::test]
-async fn summaries_count_no_placeholder() {
+async fn a_batch_with_a_gap_is_exported_and_audited() {
     let network = start_partial_batch(1).await;
     network.run_command("batch cancel partial").await;
     network.run_command("batch wait partial").await;
     let summary: Value = network.run_json("payment export partial --run-id a --output a.csv").await;
-    assert_eq!(summary["failed_count"], 0);
+    assert_eq!([&summary["payment_count"], &summary["failed_count"]], [1, 0]);
     let summary: Value = network.run_json("evidence export partial --output partial.bin").await;
     assert_eq!([&summary["job_count"], &summary["failed_count"]], [1, 0]);
 }

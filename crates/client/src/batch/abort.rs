@@ -25,7 +25,7 @@ impl Client {
         batch: BatchNumber,
     ) -> Result<AbortedBatch, BatchError> {
         let is_partial = validate_complete(&self.fetch_batch(batch).await?).is_err();
-        // This precedes the cancellation, which can take as long as a running submission.
+
         let mut is_saved = self.abort_saved_jobs(signer, batch).await?;
         if is_partial {
             let abort_remaining_jobs = async {
@@ -45,8 +45,7 @@ impl Client {
     }
 
     async fn count_aborted_jobs(&self, batch: BatchNumber) -> Result<AbortedBatch, BatchError> {
-        let mut jobs = self.scan_rows::<Jobs>(&batch).await?;
-        self.remove_placeholders(&mut jobs.value).await?;
+        let jobs = self.scan_rows::<Jobs>(&batch).await?;
         let aborted_count =
             jobs.value.iter().filter(|row| row.1.status == JobStatus::Aborted).count();
         let claimed_count = jobs.value.len() - aborted_count;

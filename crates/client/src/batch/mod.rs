@@ -17,7 +17,7 @@ mod timeline;
 mod waiting;
 
 pub use abort::AbortedBatch;
-pub use cancel::{CancelledBatch, is_placeholder};
+pub use cancel::CancelledBatch;
 pub use funds::FundsEstimate;
 pub use job::JobDetails;
 pub use list::{BatchRow, BatchState};

@@ -12,9 +12,6 @@ pub struct OutcomeCounts {
     /// Jobs that no verifier or replay confirmed, whatever their payout.
     pub unverified_count: usize,
     pub aborted_count: usize,
-    /// The rows that a cancellation has added. They are in no other count.
-    pub placeholder_count: usize,
-    /// Before protocol version 5, only placeholders reveal a cancellation.
     pub is_cancelled: bool,
 }
 
@@ -47,16 +44,13 @@ impl Client {
         let scan_jobs = || async {
             let number = self.find_batch(owner, name).await?;
             let batch = self.fetch_batch(number).await?;
-            let mut jobs = self.scan_job_rows::<Jobs>(number, batch.end_index).await?.value;
-            let is_truncated = batch.is_cancelled() || batch.spec.job_count < batch.end_index;
-            Ok((is_truncated, self.remove_placeholders(&mut jobs).await?, jobs))
+            let jobs = self.scan_job_rows::<Jobs>(number, batch.end_index).await?.value;
+            Ok((batch.spec.job_count < batch.end_index || batch.is_cancelled(), jobs))
         };
-        let (is_truncated, placeholder_count, jobs) =
-            retry_through_outages(scan_jobs, |_| {}).await?;
+        let (is_cancelled, jobs) = retry_through_outages(scan_jobs, |_| {}).await?;
         let settlements = jobs.iter().filter_map(|(_, job)| job.settlement.as_ref());
         Ok(OutcomeCounts {
-            placeholder_count,
-            is_cancelled: is_truncated || placeholder_count > 0,
+            is_cancelled,
             failed_count: jobs.iter().filter(|(_, job)| job.has_failed()).count(),
             aborted_count: jobs.iter().filter(|(_, job)| job.status == JobStatus::Aborted).count(),
             unverified_count: settlements.filter(|settlement| !settlement.is_verified).count(),

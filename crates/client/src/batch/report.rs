@@ -88,16 +88,25 @@ impl ReportRow {
 }
 
 impl Client {
-    /// Returns every job of a completely submitted batch, by job index.
+    /// Returns every job of a completely submitted or cancelled batch, in order.
     pub async fn fetch_jobs(
         &self,
         number: BatchNumber,
     ) -> Result<Verified<Vec<(JobSpec, Job)>>, BatchError> {
+        let Verified { height, value } = self.fetch_indexed_jobs(number).await?;
+        Ok(Verified { height, value: value.into_iter().map(|(_, row)| row).collect() })
+    }
+
+    /// Like [`Client::fetch_jobs`], with the identifiers. Those of a cancelled batch may have gaps.
+    pub async fn fetch_indexed_jobs(
+        &self,
+        number: BatchNumber,
+    ) -> Result<Verified<Vec<crate::SavedJob>>, BatchError> {
         let batch = self.fetch_batch(number).await?;
         validate_complete(&batch)?;
         let (specs, jobs) = tokio::try_join!(
-            self.scan_job_rows::<JobSpecs>(number, batch.spec.job_count),
-            self.scan_job_rows::<Jobs>(number, batch.spec.job_count)
+            self.scan_job_rows::<JobSpecs>(number, batch.end_index),
+            self.scan_job_rows::<Jobs>(number, batch.end_index)
         )?;
         let (expected, actual) =
             (batch.spec.job_count as usize, [specs.value.len(), jobs.value.len()]);
@@ -105,17 +114,18 @@ impl Client {
             let reason = format!("batch {number} has {actual:?} rows, expected {expected} each");
             return Err(ClientError::IncompatibleState(reason).into());
         }
-        let rows = specs.value.into_iter().zip(jobs.value).map(|((_, spec), (_, job))| (spec, job));
+        let rows =
+            specs.value.into_iter().zip(jobs.value).map(|((id, spec), (_, job))| (id, (spec, job)));
         Ok(Verified { height: jobs.height, value: rows.collect() })
     }
 
-    /// Returns the rows of the first `job_count` jobs of `batch`, with the lowest of their heights.
+    /// Returns the rows of the jobs of `batch` below `end_index`, with the lowest of their heights.
     pub async fn scan_job_rows<T: Table<Key = JobId>>(
         &self,
         batch: BatchNumber,
-        job_count: u32,
+        end_index: u32,
     ) -> Result<Verified<Vec<TableRow<T>>>, ClientError> {
-        let ranges = (0..job_count.max(1)).step_by(PAGE_JOB_COUNT as usize).map(|index| KeyRange {
+        let ranges = (0..end_index.max(1)).step_by(PAGE_JOB_COUNT as usize).map(|index| KeyRange {
             start: T::encode_key(&JobId { batch, index }),
             end: Some(T::encode_key(&JobId { batch, index: index + PAGE_JOB_COUNT })),
         });
@@ -124,29 +134,16 @@ impl Client {
             .await
     }
 
-    /// Returns the rows of the ascending `ids`, with one proof for each consecutive run.
-    pub(crate) async fn read_job_rows<T: Table<Key = JobId>>(
-        &self,
-        ids: &[JobId],
-    ) -> Result<Vec<TableRow<T>>, ClientError> {
-        let runs = ids.chunk_by(|left, right| JobId { index: left.index + 1, ..*left } == *right);
-        let ranges = runs.map(|run| KeyRange {
-            start: T::encode_key(&run[0]),
-            ..KeyRange::from_key(T::encode_key(&run[run.len() - 1]))
-        });
-        decode_rows::<T>(&self.read_ranges(ranges.collect()).await?.value.concat())
-    }
-
     /// Returns the report of a batch in submission order. Range proofs show that it is complete.
     pub async fn fetch_report(
         &self,
         number: BatchNumber,
     ) -> Result<Verified<Vec<ReportRow>>, BatchError> {
-        let Verified { height, value } = self.fetch_jobs(number).await?;
+        let Verified { height, value } = self.fetch_indexed_jobs(number).await?;
         let (batch, counts) =
             tokio::try_join!(self.fetch_batch(number), self.scan_rows::<ExecutionCounts>(&number))?;
-        let ids = (0..).map(|index| JobId { batch: number, index });
-        let value = create_report(&batch, &Vec::from_iter(ids.zip(value)), counts.value);
+
+        let value = create_report(&batch, &value, counts.value);
         Ok(Verified { height, value })
     }
 }

@@ -1,6 +1,6 @@
 //! How much of a submitted file a batch will run. The ledger records only the batch's rows.
 
-use super::{BatchError, cancel::is_placeholder};
+use super::BatchError;
 use crate::{Client, ClientError};
 use gerdt_types::{
     Batch, BatchNumber, Job, JobId, JobSpec, JobStatus, hash_value,
@@ -32,7 +32,7 @@ impl SubmissionState {
         let (specs, jobs): (Vec<_>, Vec<_>) = jobs.into_iter().unzip();
         if batch.is_aborted() || jobs.iter().any(|job| job.status == JobStatus::Aborted) {
             Self::Aborted
-        } else if specs.iter().any(|spec| is_placeholder(spec)) {
+        } else if batch.is_cancelled() {
             Self::Cancelled
         } else if batch.added_count < batch.spec.job_count {
             Self::Partial
@@ -45,15 +45,15 @@ impl SubmissionState {
 }
 
 impl Client {
-    /// Returns the jobs that batch `number` has, in order. Those of a partial batch may have gaps.
+    /// Returns the jobs that batch `number` has, in order. Those of a partial or cancelled batch may have gaps.
     pub(crate) async fn fetch_saved_jobs(
         &self,
         number: BatchNumber,
         batch: &Batch,
     ) -> Result<Vec<(JobId, (JobSpec, Job))>, ClientError> {
         let (specs, jobs) = tokio::try_join!(
-            self.scan_job_rows::<JobSpecs>(number, batch.spec.job_count),
-            self.scan_job_rows::<Jobs>(number, batch.spec.job_count)
+            self.scan_job_rows::<JobSpecs>(number, batch.end_index),
+            self.scan_job_rows::<Jobs>(number, batch.end_index)
         )?;
         let mut specs = HashMap::<_, _>::from_iter(specs.value);
         let rows = jobs.value.into_iter();

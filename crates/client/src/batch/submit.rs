@@ -331,7 +331,7 @@ impl Client {
         let mut is_added = vec![false; jobs.len()];
         // The smallest rows that list a batch's indexes.
         for ((_, name_hash), index) in self.scan_rows::<JobNames>(&batch).await?.value {
-            // A placeholder has another name, so the ledger will refuse the job that it replaces.
+            // The ledger will refuse a job whose index another one has taken.
             is_added[index as usize] = name_hash == hash_name(&jobs[index as usize].name);
         }
         Ok(is_added)

@@ -178,8 +178,7 @@ impl Client {
             );
             is_complete &=
                 hash_value("jobs", &specs) == self.fetch_batch(number).await?.spec.jobs_digest;
-            let specs = specs.into_iter().filter(|spec| !crate::is_placeholder(spec));
-            original_ids.extend(specs.map(|spec| spec.name));
+            original_ids.extend(specs.into_iter().map(|spec| spec.name));
         }
         // A submission declares its event before its first job, so until then the event is unknown.
         let BatchHistory { name, declaration, .. } = &batches[&original];

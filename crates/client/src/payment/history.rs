@@ -26,8 +26,7 @@ pub struct LogReader<'a, S> {
 }
 
 pub fn create_job_facts(jobs: &[SavedJob]) -> Vec<JobFacts> {
-    let jobs = jobs.iter().filter(|(_, (spec, _))| !crate::is_placeholder(spec));
-    jobs.map(|(id, (spec, job))| JobFacts::new(id.index, spec, Some(job))).collect()
+    jobs.iter().map(|(id, (spec, job))| JobFacts::new(id.index, spec, Some(job))).collect()
 }
 
 impl<'a, S: RowSource> LogReader<'a, S> {

@@ -144,14 +144,3 @@ async fn only_a_change_that_can_delay_a_window_refuses_a_late_job() {
         );
     }
 }
-
-#[tokio::test]
-async fn a_placeholder_closes_within_a_day() {
-    let (network, _) = start_late_batch().await;
-    let client = network.create_client();
-    client.cancel_batch(&create_signer(0), 0).await.unwrap();
-    let job = client.get_row::<Jobs>(&JobId { batch: 0, index: 1 }).await.unwrap().value.unwrap();
-    let close_blocks = job.window_deadline_height.unwrap() - job.added_height;
-    let close_ms = close_blocks * client.get_genesis().parameters.block_interval_ms;
-    assert!(close_ms <= 86_400_000, "close_ms is {close_ms}");
-}

@@ -42,24 +42,6 @@ async fn a_cancelled_batch_cannot_be_submitted_again() {
 }
 
 #[tokio::test]
-async fn a_submission_does_not_complete_an_interrupted_cancellation() {
-    let (network, request) = (Network::start().await, create_request(5));
-    let client = network.create_client();
-    create_partial_batch(&client, &request, &[0, 2]).await;
-    let placeholder = JobSpec {
-        name: "cancelled-0011223344556677-1".into(),
-        beneficiary: "none".into(),
-        limit: Amount::ZERO,
-        expected_steps: 1,
-        step_limit: 1,
-        ..request.jobs[1].clone()
-    };
-    let action = Action::AddJobs { batch: 0, first_index: 1, jobs: vec![placeholder] };
-    client.submit_action(&create_signer(0), action).await.unwrap();
-    assert_withdrawn(&client, &request, "cancelled").await;
-}
-
-#[tokio::test]
 async fn an_aborted_batch_cannot_be_submitted_again() {
     let (network, request) = (Network::start().await, create_request(5));
     let (client, owner) = (network.create_client(), create_signer(0));
@@ -75,17 +57,12 @@ async fn an_abort_outlasts_a_running_submission() {
     let (client, owner) = (network.create_client(), create_signer(0));
     create_partial_batch(&client, &request, &[JOB_COUNT - 1]).await;
     network.chain.lock().is_stopped = true;
-    // In every block, a real job takes the index of the first placeholder.
+    // Every block adds another job before the abort's actions, for as long as the ledger admits any.
     let submission = async {
-        loop {
+        for index in (0..JOB_COUNT).cycle() {
             tokio::time::sleep(Duration::from_millis(20)).await;
             let mut chain = network.chain.lock();
-            let index = chain.mempool.iter().find_map(|sent| match sent.body.action {
-                Action::AddJobs { first_index, .. } => Some(first_index),
-                _ => None,
-            });
-            let addition = index.map(|index| create_addition(&request, index));
-            chain.mempool.splice(..0, addition.map(|action| client.sign_action(&owner, action)));
+            chain.mempool.insert(0, client.sign_action(&owner, create_addition(&request, index)));
             chain.produce_block();
         }
     };
@@ -93,7 +70,9 @@ async fn an_abort_outlasts_a_running_submission() {
         result = run_with_timeout(client.abort_batch(&owner, 0)) => result.unwrap(),
         () = submission => unreachable!(),
     };
-    assert_eq!(aborted.aborted_count, JOB_COUNT as usize);
+    let batch = client.fetch_batch(0).await.unwrap();
+    assert!(batch.is_aborted() && batch.added_count > 1, "{batch:?}");
+    assert_eq!([aborted.aborted_count as u32, batch.spec.job_count], [batch.added_count; 2]);
 }
 
 /// Returns whether a wait for a settled or aborted batch receives a reply with a job's input.
@@ -131,7 +110,7 @@ async fn a_wait_downloads_no_large_input() {
 
 #[tokio::test]
 
-async fn a_wait_reports_a_cancellation_without_placeholders() {
+async fn a_wait_reports_a_cancellation() {
     let genesis = create_genesis();
     let client = Network::start_with_genesis(genesis).await.create_client();
     create_partial_batch(&client, &create_request(2), &[0]).await;

@@ -214,15 +214,17 @@ fn cancellation_returns_only_the_escrow_of_jobs_that_were_never_added() {
     let (mut chain, jobs) = create_chain(5);
     let cancellation = Action::CancelBatch { batch: 0 };
     chain.apply_action(SUBMITTER, create_addition(1, &jobs[1..2]));
-    chain.assert_refused(SUBMITTER, cancellation.clone(), Refusal::BatchHasGap(0));
-    chain.apply_action(SUBMITTER, create_addition(0, &jobs[..1]));
+    chain.apply_action(SUBMITTER, create_addition(4, &jobs[4..]));
     chain.assert_refused(WATCHER, cancellation.clone(), Refusal::NotOwner { owner: SUBMITTER });
     let old_balance = chain.get_account(SUBMITTER).balance;
     let fee = chain.apply_action(SUBMITTER, cancellation.clone()).reserved_funds;
     assert_eq!(chain.get_account(SUBMITTER).balance + fee - old_balance, Amount::from_units(3000));
     chain.assert_refused(SUBMITTER, cancellation, Refusal::BatchComplete(0));
-    let late_result = chain.submit_action(SUBMITTER, create_addition(2, &jobs[2..]));
-    assert!(matches!(late_result, Err(Refusal::OutOfRange { .. })));
+    for index in [0, 2, 3] {
+        let addition = create_addition(index as u32, &jobs[index..=index]);
+        chain.assert_refused(SUBMITTER, addition, Refusal::BatchComplete(0));
+    }
+    chain.assert_refused(SUBMITTER, create_addition(4, &jobs[4..]), Refusal::Duplicate);
     chain.advance_blocks(1);
 }
 
@@ -230,8 +232,7 @@ fn cancellation_returns_only_the_escrow_of_jobs_that_were_never_added() {
 fn cancelled_empty_batch_admits_no_job() {
     let (mut chain, jobs) = create_chain(1);
     chain.apply_action(SUBMITTER, Action::CancelBatch { batch: 0 });
-    let late_result = chain.submit_action(SUBMITTER, create_addition(0, &jobs));
-    assert!(matches!(late_result, Err(Refusal::OutOfRange { .. })));
+    chain.assert_refused(SUBMITTER, create_addition(0, &jobs), Refusal::BatchComplete(0));
     assert_eq!(chain.get_row::<Batches>(&0).escrow, Amount::ZERO);
 }
 

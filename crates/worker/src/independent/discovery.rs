@@ -234,7 +234,7 @@ impl JobFinder {
             for (&number, batch) in &batches {
                 let indexes = &progress.open_batches[&number];
                 if indexes.len() < batch.added_count as usize {
-                    let ranges = list_gaps(0..batch.spec.job_count, indexes.iter().copied());
+                    let ranges = list_gaps(0..batch.end_index, indexes.iter().copied());
                     job_ranges.extend(ranges.map(|range| (number, range)));
                 }
             }
@@ -283,7 +283,7 @@ impl JobFinder {
     ) -> Result<Vec<JobRange>, ClientError> {
         let (mut admitted_ranges, open_ranges): (Vec<_>, Vec<_>) = job_ranges
             .into_iter()
-            .partition(|(number, _)| batches[number].added_count == batches[number].spec.job_count);
+            .partition(|(number, _)| batches[number].added_count == batches[number].end_index);
         if open_ranges.is_empty() {
             return Ok(admitted_ranges);
         }

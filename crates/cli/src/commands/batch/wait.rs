@@ -47,14 +47,8 @@ impl Arguments {
             bail!("timeout after {timeout_s} s: {cause}");
         };
         let (Batch { settled_count, total_payout, .. }, counts) = result?;
-        let OutcomeCounts {
-            failed_count,
-            unverified_count,
-            aborted_count,
-            placeholder_count,
-            is_cancelled,
-        } = counts;
-        let settled_count = settled_count as usize - placeholder_count;
+        let OutcomeCounts { failed_count, unverified_count, aborted_count, is_cancelled } = counts;
+
         let currency = &client.get_genesis().currency;
         let summary = json!({
             "batch_id": batch_id,
@@ -69,12 +63,7 @@ impl Arguments {
         context.print_data(&summary, |stdout| {
             write!(stdout, "batch {batch_id} is settled: ")?;
             writeln!(stdout, "{settled_count} jobs, total payout {total_payout} {currency}")?;
-            if placeholder_count > 0 {
-                writeln!(
-                    stdout,
-                    "it was cancelled, and also has {placeholder_count} placeholder(s)"
-                )?;
-            } else if is_cancelled {
+            if is_cancelled {
                 writeln!(stdout, "it was cancelled, so the other jobs of its file never ran")?;
             }
             if failed_count + unverified_count + aborted_count > 0 {

@@ -28,7 +28,7 @@ async fn aborted_and_cancelled_batches_are_incomplete() {
     network.submit_jobs("aborted", 3, 100_000).await;
     network.run_command("batch abort aborted").await;
 
-    // Only the second job arrives, so the cancellation adds a placeholder and drops the third.
+    // Only the second job arrives, so the cancellation drops the first and the third.
     let (client, owner) =
         (network.devnet.create_client().unwrap(), network.devnet.load_submitter().unwrap());
     let spec = BatchSpec { name: "cancelled".into(), ..client.fetch_batch(0).await.unwrap().spec };
@@ -39,8 +39,8 @@ async fn aborted_and_cancelled_batches_are_incomplete() {
     }
     network.run_command("batch cancel cancelled").await;
     network.devnet.start_nodes(|node| is_worker(&node.name)).unwrap();
-    let is_settled = async || client.fetch_batch(1).await.unwrap().settled_count == 2;
-    wait_until("the job and the placeholder settle", is_settled).await;
+    let is_settled = async || client.fetch_batch(1).await.unwrap().settled_count == 1;
+    wait_until("the job settles", is_settled).await;
     let error = network.run_failing_command("batch cancel cancelled").await;
     let settled: Value = network.run_json("batch wait cancelled").await;
     let aborted: Value = network.run_json("batch abort cancelled").await;

@@ -144,7 +144,7 @@ impl RecordingClient {
             let claims = client.scan_rows::<Claims>(&number).await?.value;
             for rows in claims.chunk_by(|left, right| left.0.0 == right.0.0) {
                 let ((job_id, _), _) = rows[0];
-                let (spec, job) = &jobs[job_id.index as usize];
+                let (spec, job) = &jobs[load.get_row_index(batch, job_id.index)];
                 let (standing, eliminated): (Vec<_>, Vec<_>) =
                     rows.iter().map(|row| &row.1).partition(|claim| claim.eliminated_by.is_none());
                 let holds_lease = job.lease.as_ref().is_some_and(|lease| lease.account == account);
@@ -168,6 +168,13 @@ impl RecordingClient {
                     None if !holds_lease || job.first_claim_height <= expiry_height => {}
                     _ => statement.min_earnings += terms.execution_fee,
                 }
+            }
+        }
+        for ((_, worker), bond) in
+            client.scan_rows::<gerdt_types::tables::VerifierBonds>(&account).await?.value
+        {
+            if client.get_row::<gerdt_types::tables::Workers>(&worker).await?.value.is_some() {
+                statement.verifier_bonds += bond.amount;
             }
         }
         statement.account = client.get_row::<Accounts>(&account).await?.value.unwrap_or_default();

@@ -46,7 +46,7 @@ pub enum Observation {
         number: BatchNumber,
         job_ids: BTreeMap<usize, String>,
     },
-    /// The jobs that remain in a cancelled batch, by index, without its placeholders.
+    /// The jobs that remain in a cancelled batch, by index.
     Cancellation {
         number: BatchNumber,
         job_ids: BTreeMap<usize, String>,
@@ -262,6 +262,8 @@ pub struct ObservedFunds {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct ObservedStatement {
     pub account: Account,
+    /// The sum of the bonds of its registered watchers (W1).
+    pub verifier_bonds: Amount,
     /// Its workers' indexes in the manifest.
     pub nodes: Vec<usize>,
     /// Its execution fees, except for `overdue_uploads`, and its shares of slashed bonds.

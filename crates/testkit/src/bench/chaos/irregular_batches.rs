@@ -2,7 +2,7 @@
 
 use super::history::Observation;
 use super::load::{POLL_INTERVAL, RecordingClient, join_tasks};
-use super::second_owner::create_aborted_row;
+
 use super::writes::get_saved_height;
 use crate::bench::JobOptions;
 use anyhow::Result;
@@ -11,8 +11,8 @@ use gerdt_engine::{Cancellation, Engine, Execution, JobDefinition, LoadedProgram
 use gerdt_jobs_file::JobList;
 use gerdt_reference::execute_jobs;
 use gerdt_types::{
-    Action, Amount, BatchNumber, BatchSpec, Genesis, JobSpec, JobStatus, Trace, TraceReference,
-    hash_program, hash_value,
+    Action, BatchNumber, BatchSpec, Genesis, JobSpec, Trace, TraceReference, hash_program,
+    hash_value,
 };
 use rand::{RngExt, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -25,7 +25,6 @@ const CHUNK_JOB_COUNT: usize = 2;
 const CHUNK_COUNT: usize = 5;
 /// Short, because only its expiry proves the refusal of a chunk that no mempool admits.
 const CHUNK_LIFETIME_BLOCKS: u64 = 16;
-const PLACEHOLDER_PREFIX: &str = "cancelled-";
 
 impl RecordingClient {
     pub async fn submit_irregular_batches(self) -> Result<()> {
@@ -84,9 +83,9 @@ impl RecordingClient {
         let number = self.create_batch(&name, jobs).await;
         let mut chunk_indexes = Vec::from_iter(0..CHUNK_COUNT);
         chunk_indexes.shuffle(rng);
-        let mut saved_ids = BTreeMap::new();
+
         for &chunk_index in &chunk_indexes[1..rng.random_range(1..CHUNK_COUNT)] {
-            saved_ids.extend(self.add_chunk(number, jobs, chunk_index).await);
+            self.add_chunk(number, jobs, chunk_index).await;
         }
         let [chunk_delay, cancellation_delay] =
             [(); 2].map(|()| Duration::from_millis(rng.random_range(0..600)));
@@ -97,9 +96,12 @@ impl RecordingClient {
         let remaining_jobs = OnceLock::new();
         let cancel_batch = self.retry_call("cancel batch", || async {
             client.cancel_batch(&load.submitter, number).await?;
-            let jobs = client.fetch_jobs(number).await?;
-            let job_ids = jobs.value.iter().map(|(spec, _)| spec.name.clone()).enumerate();
-            let job_ids = job_ids.filter(|(_, id)| !id.starts_with(PLACEHOLDER_PREFIX)).collect();
+            let jobs = client.fetch_indexed_jobs(number).await?;
+            let job_ids = jobs
+                .value
+                .iter()
+                .map(|(id, (spec, _))| (id.index as usize, spec.name.clone()))
+                .collect();
             remaining_jobs.get_or_init(|| jobs);
             Ok(Observation::Cancellation { number, job_ids })
         });
@@ -107,17 +109,14 @@ impl RecordingClient {
             sleep(cancellation_delay).await;
             cancel_batch.await;
         };
-        saved_ids.extend(tokio::join!(add_late_chunk, cancel_batch).0);
+        tokio::join!(add_late_chunk, cancel_batch);
         let jobs = remaining_jobs.into_inner().expect("a successful cancellation sets it");
-        let expected_rows = (jobs.value.into_iter().zip(rows).enumerate())
-            .map(|(index, ((spec, _), row))| match saved_ids.contains_key(&index) {
-                true => row.clone(),
-                false => create_placeholder_row(spec),
-            })
-            .collect();
+        let expected_rows =
+            jobs.value.iter().map(|(id, _)| (id.index, rows[id.index as usize].clone())).collect();
         let verifiers = vec![load.submitter.get_account()];
         let request = BatchRequest { name, verifiers, ..Default::default() };
-        let (batch, submission) = self.add_batch(&request, number, jobs.height, expected_rows);
+        let (batch, submission) =
+            self.add_indexed_batch(&request, number, jobs.height, expected_rows);
         self.record_call("read cancelled batch", async { Ok(submission) }).await;
         batch
     }
@@ -165,18 +164,6 @@ impl RecordingClient {
         };
         sender.retry_call("add jobs", submit_chunk).await;
         saved_ids.into_inner().expect("a proven outcome sets it")
-    }
-}
-
-/// A placeholder fails after one step and pays nothing.
-fn create_placeholder_row(spec: JobSpec) -> ReportRow {
-    ReportRow {
-        status: JobStatus::Failed,
-        payout: Some(Amount::ZERO),
-        step_count: Some(1),
-        result_root: Some(gerdt_vm::compute_result_root(&[])),
-        failure: Some(gerdt_vm::Failure::StepLimit(1).to_string()),
-        ..create_aborted_row(&spec)
     }
 }
 

@@ -27,6 +27,8 @@ pub struct ConfirmedBatch {
     pub owner: Signer,
     pub number: BatchNumber,
     pub expected_rows: Arc<[ReportRow]>,
+    /// The ledger's index of each row. Only a cancelled batch has gaps. Histories count rows.
+    pub job_indexes: Arc<[u32]>,
     pub has_verifier: bool,
 }
 
@@ -116,6 +118,18 @@ impl Load {
         self.batches.lock()[batch].number
     }
 
+    pub fn get_job_id(&self, batch: usize, row_index: usize) -> gerdt_types::JobId {
+        let batch = &self.batches.lock()[batch];
+        gerdt_types::JobId { batch: batch.number, index: batch.job_indexes[row_index] }
+    }
+
+    pub fn get_row_index(&self, batch: usize, job_index: u32) -> usize {
+        self.batches.lock()[batch]
+            .job_indexes
+            .binary_search(&job_index)
+            .expect("the batch has the job")
+    }
+
     pub fn count_jobs(&self, batch: usize) -> usize {
         self.batches.lock()[batch].expected_rows.len()
     }
@@ -192,12 +206,24 @@ impl RecordingClient {
         height: Height,
         expected_rows: Vec<ReportRow>,
     ) -> (usize, Observation) {
+        self.add_indexed_batch(request, number, height, (0..).zip(expected_rows).collect())
+    }
+
+    pub fn add_indexed_batch(
+        &self,
+        request: &BatchRequest,
+        number: BatchNumber,
+        height: Height,
+        rows: Vec<(u32, ReportRow)>,
+    ) -> (usize, Observation) {
+        let (job_indexes, expected_rows): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
         let (mut batches, verifiers) = (self.load.batches.lock(), request.verifiers.clone());
         batches.push(ConfirmedBatch {
             name: request.name.clone(),
             owner: self.signer.clone(),
             number,
             expected_rows: expected_rows.clone().into(),
+            job_indexes: job_indexes.into(),
             has_verifier: !verifiers.is_empty(),
         });
         let batch = batches.len() - 1;

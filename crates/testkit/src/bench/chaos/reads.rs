@@ -111,7 +111,7 @@ impl RecordingClient {
     async fn read_claims(&self, batch: usize) -> Result<Observation> {
         let rows = self.client.scan_rows::<Claims>(&self.load.get_batch_number(batch)).await?;
         let claims = rows.value.into_iter().map(|((job, claim_index), claim)| ObservedClaim {
-            job_index: job.index,
+            job_index: self.load.get_row_index(batch, job.index) as u32,
             claim_index,
             account: claim.account,
             height: claim.height,
@@ -139,7 +139,7 @@ impl RecordingClient {
     }
 
     pub async fn download_result(&self, batch: usize, job_index: usize) -> Result<Observation> {
-        let job = JobId { batch: self.load.get_batch_number(batch), index: job_index as u32 };
+        let job = self.load.get_job_id(batch, job_index);
         let result = self.client.fetch_result(job).await;
         if matches!(result, Err(TransferError::NoEncoding)) && self.has_result_expired(job).await? {
             return Ok(Observation::ExpiredResult);

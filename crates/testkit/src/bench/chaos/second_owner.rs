@@ -91,8 +91,8 @@ impl RecordingClient {
             return;
         }
         let jobs = jobs.value.into_iter().map(|(spec, _)| spec).zip(expected_rows.iter().cloned());
-        // A placeholder has no program of its own, and a data file may have expired.
-        let jobs = jobs.filter(|(spec, _)| spec.data.is_none() && spec.step_limit > 1);
+        // A data file may have expired.
+        let jobs = jobs.filter(|(spec, _)| spec.data.is_none());
         let (mut jobs, rows): (Vec<_>, Vec<_>) = jobs.take(JOB_COUNT).unzip();
         for job in &mut jobs {
             (job.expected_steps, job.step_limit) = (COPY_STEP_LIMIT, COPY_STEP_LIMIT);

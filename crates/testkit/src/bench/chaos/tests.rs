@@ -171,6 +171,7 @@ fn create_funds(spent_fees: i128, earnings: i128) -> ObservedFunds {
 /// The worker at `node_index` is owed 3, and has an overdue upload.
 fn create_statement(earnings: u64, bonded: u64, node_index: usize) -> Observation {
     Statement(ObservedStatement {
+        verifier_bonds: Amount::ZERO,
         account: Account {
             earnings: Amount(earnings),
             bonded: Amount(bonded),

@@ -354,8 +354,16 @@ impl<'a> Checker<'a> {
             let has_lost_bond = claims.iter().any(|claim| is_lost_bond(claim, honest_accounts));
             self.require_condition(Check::HonestBonds, event, !has_lost_bond);
             // A rule change leaves the terms of an admitted job alone (V5).
-            let has_one_bond = (claims.array_windows())
-                .all(|[left, right]| left.job_index != right.job_index || left.bond == right.bond);
+            // Only a verifier's claim may have no bond of its own (W1).
+            let bonded_claims = Vec::from_iter(claims.iter().filter(|claim| {
+                claim.bond > gerdt_types::Amount::ZERO
+                    || !self.verifiers[batch].contains(&claim.account)
+            }));
+            let has_one_bond =
+                bonded_claims.iter().all(|claim| claim.bond > gerdt_types::Amount::ZERO)
+                    && (bonded_claims.array_windows()).all(|[left, right]| {
+                        left.job_index != right.job_index || left.bond == right.bond
+                    });
             self.require_condition(Check::RuleChanges, event, has_one_bond);
             let keys = claims
                 .iter()

@@ -176,7 +176,8 @@ impl Checker<'_> {
                 self.require_condition(Check::Conservation, event, is_conserved);
             } else if let Observation::Statement(statement) = reply {
                 let ObservedStatement { account, nodes, overdue_uploads, .. } = statement;
-                let is_refunded = account.slashed == Amount::ZERO && account.bonded == Amount::ZERO;
+                let is_refunded =
+                    account.slashed == Amount::ZERO && account.bonded == statement.verifier_bonds;
                 self.require_condition(Check::HonestBonds, event, is_refunded);
                 let is_paid = account.earnings >= statement.min_earnings
                     && overdue_uploads
