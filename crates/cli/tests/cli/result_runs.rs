@@ -21,7 +21,7 @@ async fn start_without_watcher(parameters: Parameters, result_policy: &str) -> T
 
 async fn create_funded_account(network: &TestNetwork) -> Signer {
     let signer = Signer::from(SecretKey::from_seed([7; 32]));
-    let (recipient, amount) = (signer.get_account(), Amount::from_units(1000));
+    let (recipient, amount) = (signer.get_account(), Amount::from_units(11_000));
     let (client, submitter) = (network.devnet.create_client(), network.devnet.load_submitter());
     let transfer = Action::Transfer { recipient, amount };
     client.unwrap().submit_action(&submitter.unwrap(), transfer).await.unwrap();
