@@ -358,7 +358,7 @@ fn each_planted_bug_fails_exactly_its_check() {
         ),
         (MonotonicHeights, vec![Header(create_header(5))]),
         (Durability, vec![create_claims(109, &[])]),
-        (Retention, vec![create_claims(118, &[(LIAR, true), (HONEST, false)])]),
+        (Retention, vec![create_claims(118, &[(HONEST, false)])]),
         (Retention, vec![OldestEncoding { age_blocks: 209 }]),
         (BlockInterval, vec![Header(create_header(14))]),
     ] {
