@@ -117,7 +117,7 @@ def test_changed_job_needs_an_event(client, tmp_path):
     def create_jobs(seed):
         return [create_job(job_id="reused", seed=seed)]
 
-    for batch_id, seed in [("january", 1), ("february", 2)]:
+    for batch_id, seed in [("january", 4), ("february", 2)]:
         client.submit_batch(batch_id, create_jobs(seed))
         assert client.wait_for_batch(batch_id, timeout_s=TIMEOUT_S).total_payout > 0
     client.export_payments("january", "a", tmp_path / "january")

@@ -187,11 +187,10 @@ async fn is_surplus_approval(
     }
 }
 
-/// Has no effect before protocol version 5, or once the change is certain.
+/// Has no effect once the change is certain.
 async fn waive_handover(client: &Client, signer: &Signer, digest: Hash) -> Result<()> {
     const CONTEXT: &str = "the approval stands, but without --allow-data-loss";
-    if client.fetch_protocol_version().await.context(CONTEXT)? >= 5
-        && let Err(error) = client.submit_action(signer, Action::WaiveHandover { digest }).await
+    if let Err(error) = client.submit_action(signer, Action::WaiveHandover { digest }).await
         && !matches!(error.get_confirmed_refusal(), Some(Refusal::ApprovalsClosed { .. }))
     {
         return Err(error).context(CONTEXT);

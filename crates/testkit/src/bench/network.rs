@@ -99,7 +99,7 @@ impl BenchNetwork {
         let request = BatchRequest {
             rates: gerdt_sample::choose_rates(&list, None, parameters, None)?,
             // Every batch has the same job ids.
-            event: choose_event(&self.client, &name).await?,
+            event: Some(gerdt_client::EventDeclaration::Event(name.clone())),
             name,
             jobs: list.jobs,
             programs: list.programs,
@@ -209,13 +209,4 @@ pub(super) async fn submit_until_decided(
             result => return Ok(result?.number),
         }
     }
-}
-
-/// Returns the event `name`, if the chain's protocol version can record one.
-pub(crate) async fn choose_event(
-    client: &Client,
-    name: &str,
-) -> Result<Option<gerdt_client::EventDeclaration>, gerdt_client::ClientError> {
-    let is_supported = client.fetch_protocol_version().await? >= 5;
-    Ok(is_supported.then(|| gerdt_client::EventDeclaration::Event(name.into())))
 }

@@ -186,16 +186,12 @@ define_tables! {
     OutstandingWork = 85: AccountId => u64;
     /// The parties that executed a settled job, unless they are an executor and all verifiers.
     ExecutionCounts = 86: JobId => u8;
-    /// The first height under protocol version 4, if a block activated it.
-    Version4Heights = 87: () => Height;
     /// How often each registered worker has been suspended (S4).
     SuspensionCounts = 88: WorkerId => u64;
-    /// The first height under protocol version 5, if a block activated it.
-    Version5Heights = 89: () => Height;
-    /// Since version 5, [`JobSpecs`] with an empty `input`, for each job whose input is larger than
+    /// [`JobSpecs`] with an empty `input`, for each job whose input is larger than
     /// [`limits::MAX_SMALL_INPUT_BYTES`] (C1).
     JobHeaders = 90: JobId => JobSpec;
-    /// Since version 5, the height of the latest rule change that can delay the windows of a program's
+    /// The height of the latest rule change that can delay the windows of a program's
     /// jobs, or of [`crate::late_close::ALL_PROGRAMS`] (C6).
     RuleChangeHeights = 92: Hash => Height;
     /// By program and `machine_version`, the commitment with which a stored batch of version 2 or 3

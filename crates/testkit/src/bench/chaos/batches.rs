@@ -165,7 +165,7 @@ impl RecordingClient {
         &self,
         request: &BatchRequest,
     ) -> Result<SubmittedBatch, gerdt_client::BatchError> {
-        let event = crate::bench::network::choose_event(&self.client, &request.name).await?;
+        let event = Some(gerdt_client::EventDeclaration::Event(request.name.clone()));
         let request = BatchRequest { event, ..request.clone() };
         self.client.submit_batch(&self.signer, &request, drop).await
     }
