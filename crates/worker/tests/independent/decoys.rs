@@ -70,6 +70,10 @@ async fn the_pages_of_a_huge_selection_omit_no_job() {
     let fixture = Fixture::start().await;
     fixture.submit_batches(0..1, JOB_COUNT, SELECTED_BENEFICIARY);
     let mut watcher = fixture.start_watcher(&[]).await;
+    // The timeout detects a hang, so it must not bound the time of all executions.
+    for count in (0..JOB_COUNT as usize).step_by(1000) {
+        watcher.wait_for_coverage(|coverage| coverage.checked_count >= count).await;
+    }
     watcher.wait_for_coverage(|coverage| coverage.checked_count == JOB_COUNT as usize).await;
     // An aborted job has no window, so only its page shows its end.
     let job_count = limits::MAX_ABORTED_JOB_COUNT;
