@@ -161,7 +161,7 @@ class Client:
             raise InvalidInputError(f"timeout_s is {timeout_s}, expected a positive number")
         reply = self._native.wait_for_batch(batch_id, timeout_s, include_results)
         batch, counts, height = decode_json(reply)
-        job_count = batch["settled_count"] 
+        job_count = batch["settled_count"]
         return SettledBatch(batch_id, job_count, batch["total_payout"], height, **counts)
 
     def fetch_report(self, batch_id: str) -> Rows[ReportRow]:

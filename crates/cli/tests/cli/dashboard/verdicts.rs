@@ -61,7 +61,7 @@ async fn aborted_and_cancelled_batches_are_incomplete() {
 }
 
 #[tokio::test]
-async fn missing_funds_of_an_overdue_verifier_block_a_batch() {
+async fn an_overdue_verifier_without_a_watcher_blocks_a_batch() {
     let parameters = Parameters { base_lease_blocks: UNREACHED_BLOCKS, ..Parameters::for_devnet() };
     let options =
         DevnetOptions { executor_count: 1, watcher_count: 0, parameters, ..Default::default() };
@@ -72,16 +72,14 @@ async fn missing_funds_of_an_overdue_verifier_block_a_batch() {
     let action = Action::RegisterWorker(Registration::new(role, 1, 1, gerdt_vm::MACHINE_VERSION));
     client.submit_action(&owner, action).await.unwrap();
     network.submit_jobs("night", 1, 100_000).await;
-    let account = client.get_row::<Accounts>(&owner.get_account()).await.unwrap().value.unwrap();
-    let recipient = gerdt_types::SecretKey::from_seed([2; 32]).get_public_key();
-    let amount = account.balance - Amount::from_units(50);
-    client.submit_action(&owner, Action::Transfer { recipient, amount }).await.unwrap();
+    let action = Action::RegisterWorker(Registration::new(role, 0, 1, gerdt_vm::MACHINE_VERSION));
+    client.submit_action(&owner, action).await.unwrap();
 
     let (_server, url) = start_dashboard(&network, &format_cutoff(-3600)).await;
-    wait_until("the verifier's funds block the batch", async || {
+    wait_until("the missing watcher blocks the batch", async || {
         let overview = fetch_json(&url, "batches/0").await;
         overview["projection"]["verdict"] == "blocked"
-            && overview["blockers"].to_string().contains("has funds of 49.99, but needs")
+            && overview["blockers"].to_string().contains("has no running watcher")
     })
     .await;
 }
@@ -315,10 +313,16 @@ async fn a_pruned_history_keeps_the_elimination() {
     network.devnet.start_network().await.unwrap();
     network.submit_jobs("night", 1, 1_000_000).await;
     network.run_command("batch wait night").await;
+    let client = network.devnet.create_client().unwrap();
+    wait_until("the job's traces are pruned", async || {
+        client.scan_rows::<gerdt_types::tables::Traces>(&()).await.unwrap().value.is_empty()
+    })
+    .await;
     let (_server, url) = start_dashboard(&network, &format_cutoff(7200)).await;
-    wait_until("the history names the pruned elimination", async || {
+    // The dashboard starts after the pruning, but its validator may lag.
+    wait_until("the pruned history names the liar's claim", async || {
         let timeline = fetch_json(&url, "batches/0/jobs/0").await["timeline"].to_string();
-        timeline.contains("1 of 2 claims are eliminated as false")
+        timeline.contains("claim 0 is eliminated")
     })
     .await;
 }
