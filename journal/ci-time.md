@@ -41,3 +41,9 @@ after another, each until its longest test ends, and the script ran that twice, 
 `.ci/test`, which installs nextest with Cargo if it is missing. A fallback to `cargo test` would have been a path that CI never runs.
 
 Compilation ends before the first test starts. On two cores nothing is gained by overlapping them, and a starved network misses its leases.
+
+## Result
+
+On 32 cores at 9888e52, with the build done, `.ci/run` took 534 s, of which the 1,529 Rust tests took 519 s and Python's 237 s beside them. The
+stages before the tests took 337 s and 374 s from two clean checkouts, both beside other work. The sum, 14.5 to 15 minutes, was not measured in one run.
+The longest test is a model check of 193 s that starts late. The quick tier, two cores and ten runs in a row are not measured.

@@ -309,9 +309,12 @@ impl<'a> EventAccounts<'a> {
         let instructions = self.get_instructions(job);
         let is_correction =
             !instructions.is_empty() && !instructions.iter().any(|row| self.is_same_version(row));
+        // A zero contradicts an earlier payment of its key like any other payout, until it is released.
+        let may_contradict =
+            is_correction || !(instructions.is_empty() || decision.allows_duplicate);
         match payout {
             None if is_accepted => PaymentState::Failed.into(),
-            Some(Amount::ZERO) if is_accepted && !is_correction => PaymentState::NoPayout.into(),
+            Some(Amount::ZERO) if is_accepted && !may_contradict => PaymentState::NoPayout.into(),
             _ if is_held => PaymentState::Held.into(),
             Some(payout) if is_accepted => {
                 self.judge_payout(job, payout, decision.allows_duplicate)

@@ -345,3 +345,33 @@ async fn a_retry_does_not_lose_the_event_of_an_interrupted_submission() {
     exchange.declare_event(0, create_event("flood"), &[]).await.unwrap();
     exchange.submit_batch(&retry).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_retry_that_pays_nothing_for_a_paid_job_stops_its_export() {
+    let exchange = start_paid_night(None).await;
+    let retry = create_night("again", 0, &[0, 20], create_retry("night"));
+    exchange.settle_batch(&retry).await.unwrap();
+    assert_eq!(exchange.fetch_states(1).await, [Ambiguous, Duplicate]);
+    exchange.declare_event(1, create_correction("night"), &[]).await.unwrap();
+    assert_eq!(list_recoverable(&exchange, 1).await, [10, 0]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue failed-correction-hides-payout")]
+async fn a_failed_correction_does_not_withhold_the_original_in_silence() {
+    let exchange = Exchange::start(create_genesis()).await;
+    exchange.settle_batch(&create_night("night", 0, &[10], None)).await.unwrap();
+    let correction = create_night("again", 1, &[0], create_correction("night"));
+    let id = JobId { batch: exchange.settle_batch(&correction).await.unwrap(), index: 0 };
+    {
+        let mut chain = exchange.network.chain.lock();
+        let mut job = chain.get_state().get_row::<tables::Jobs>(&id).unwrap().unwrap();
+        job.status = JobStatus::Failed;
+        job.settlement.as_mut().unwrap().outcome.status = gerdt_vm::Status::StepLimit;
+        let key = <tables::Jobs as tables::Table>::encode_key(&id);
+        chain.commit_state(&Changes::from([(key, Some(encode(&job)))]));
+    }
+    // Neither state makes an export partial.
+    let states = [exchange.fetch_states(0).await, exchange.fetch_states(1).await];
+    assert_ne!(states, [[Superseded], [Failed]], "known issue failed-correction-hides-payout");
+}
