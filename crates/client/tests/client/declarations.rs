@@ -375,3 +375,15 @@ async fn a_failed_correction_does_not_withhold_the_original_in_silence() {
     let states = [exchange.fetch_states(0).await, exchange.fetch_states(1).await];
     assert_ne!(states, [[Superseded], [Failed]], "known issue failed-correction-hides-payout");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue released-lie-ignores-verified-zero")]
+async fn a_verified_zero_of_a_retry_contradicts_an_unverified_payout() {
+    let exchange = Exchange::start(create_genesis()).await;
+    exchange.submit_batch(&create_night("night", 0, &[10], None)).await.unwrap();
+    exchange.settle_jobs(0, [0], false);
+    exchange.settle_batch(&create_night("again", 0, &[0], create_retry("night"))).await.unwrap();
+    exchange.decide_payments(0, JobSelection::State(Unverified), ReleaseUnverified).await.unwrap();
+    let states = exchange.fetch_states(0).await;
+    assert_ne!(states, [Payable], "known issue released-lie-ignores-verified-zero");
+}
