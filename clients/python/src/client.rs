@@ -6,11 +6,12 @@ use gerdt_client::{
     BatchPlan, BatchRequest, Client, ClientConfig, ClientError, EventDeclaration, Signer,
     export_payments,
 };
+use gerdt_dataset::validate_digest;
 use gerdt_jobs_file::{
     ColumnDeclarations, ColumnMapping, ControlTotals, JobList, JobsFileOptions, ProgramOptions,
     TableError, read_jobs_with_options,
 };
-use gerdt_sample::{build_model, choose_rates, validate_digest, validate_sample};
+use gerdt_sample::{build_model, choose_rates, validate_sample};
 use gerdt_types::{AmountFormat, BatchNumber, Genesis};
 use gerdt_vm::{DATA_PATH, Declarations, SharedData};
 use pyo3::prelude::*;

@@ -1,11 +1,9 @@
 //! What an owner checks before a batch costs anything: its model, its data file and a few of its jobs.
 
-mod digest;
 mod model;
 mod rates;
 mod sample;
 
-pub use digest::{DigestError, Sha256Digest, find_listed_digest, validate_digest};
 pub use model::build_model;
 pub use rates::{ProgramSpeed, choose_rates, measure_programs};
 pub use sample::{SampleError, validate_sample};

@@ -24,6 +24,7 @@
 pub mod assembler;
 mod config;
 mod data;
+pub mod dataset;
 mod disassembly;
 mod elf;
 pub mod float;

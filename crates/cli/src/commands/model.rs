@@ -2,17 +2,16 @@
 
 use anyhow::{Context as _, Result};
 use gerdt_client::files::read_file;
-use gerdt_sample::{Sha256Digest, build_model, find_listed_digest, validate_digest};
+use gerdt_dataset::{
+    LISTING_NAME, MAX_LISTING_BYTES, Sha256Digest, find_listed_digest, validate_digest,
+};
+use gerdt_sample::build_model;
 use gerdt_types::Genesis;
 use gerdt_vm::{DATA_PATH, Declarations, MAX_DATA_BYTES, MAX_ELF_BYTES, SharedData};
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
-
-/// The provider's list of digests, beside the data file.
-const LISTING_NAME: &str = "SHA256SUMS";
-const MAX_LISTING_BYTES: u64 = 64 << 20;
 
 /// The command must have an argument `program`.
 #[derive(clap::Args, Default)]

@@ -269,9 +269,10 @@ async fn a_data_file_must_have_its_providers_digest_on_a_production_chain() {
     let path = network.get_file_path("genesis.json");
     let genesis = Genesis { is_test_network: false, ..load_genesis(&path).unwrap() };
     let data = gerdt_vm::SharedData::new(b"abc".into()).unwrap();
-    let validate =
-        |digest, is_waived| gerdt_sample::validate_digest(&data, digest, is_waived, Some(&genesis));
-    assert_eq!(validate(None, false), Err(gerdt_sample::DigestError::Missing));
+    let validate = |digest, is_waived| {
+        gerdt_dataset::validate_digest(&data, digest, is_waived, Some(&genesis))
+    };
+    assert_eq!(validate(None, false), Err(gerdt_dataset::DigestError::Missing));
     assert_eq!([validate(None, true), validate(DIGEST.parse().ok(), false)], [Ok(()), Ok(())]);
 }
 

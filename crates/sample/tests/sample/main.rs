@@ -1,4 +1,3 @@
 //! Tests of the checks that precede a submission.
 
-mod digest;
 mod sample;

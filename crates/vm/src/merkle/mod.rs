@@ -14,6 +14,7 @@ use blake3::{IncrementCounter, platform};
 
 #[cfg(target_arch = "x86_64")]
 use self::avx512::Avx512;
+use crate::dataset::DATASET_LEVEL;
 use crate::hash::{DomainKey, Hash, create_domain_key};
 use crate::layout::{ADDRESS_SPACE_BYTES, LEAF_BYTES, PAGE_BYTES};
 
@@ -95,11 +96,11 @@ pub(crate) fn hash_with_sibling(index: u64, node: &Hash, sibling: &Hash) -> Hash
     if index.is_multiple_of(2) { hash_node(node, sibling) } else { hash_node(sibling, node) }
 }
 
-/// Returns the root of an all-zero subtree at `level <= ROOT_LEVEL`.
+/// Returns the root of an all-zero subtree at `level <= DATASET_LEVEL`.
 pub fn get_zero_hash(level: u32) -> Hash {
     static ZERO_HASHES: LazyLock<Vec<Hash>> = LazyLock::new(|| {
         std::iter::successors(Some(hash_leaf(&[0; _])), |child| Some(hash_node(child, child)))
-            .take(ROOT_LEVEL as usize + 1)
+            .take(DATASET_LEVEL as usize + 1)
             .collect()
     });
     ZERO_HASHES[level as usize]

@@ -6,6 +6,7 @@
 mod abi;
 mod batch_hashing;
 mod conformance;
+mod dataset;
 mod extensions;
 mod fabricated_states;
 mod fixtures;

@@ -6,9 +6,14 @@ use gerdt_types::Genesis;
 use gerdt_vm::SharedData;
 use sha2::{Digest, Sha256};
 
+/// The name of a provider's list of digests.
+pub const LISTING_NAME: &str = "SHA256SUMS";
+/// Maximum size of such a list.
+pub const MAX_LISTING_BYTES: u64 = 64 << 20;
+
 /// What `sha256sum` prints for a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Sha256Digest([u8; 32]);
+pub struct Sha256Digest(pub(crate) [u8; 32]);
 
 /// Why a data file may not be the one that its provider published.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,18 +50,29 @@ impl fmt::Display for Sha256Digest {
     }
 }
 
-/// Returns the digest of `file_name` in `listing`, the output of `sha256sum` with or without `--tag`.
+/// Returns the number, file name and digest of each line of `listing`, the output of `sha256sum` with
+/// or without `--tag`.
+pub fn parse_listing(
+    listing: &str,
+) -> impl Iterator<Item = Result<(usize, String, Sha256Digest), DigestError>> {
+    let lines = (1..).zip(listing.trim_start_matches('\u{feff}').lines());
+    lines.filter(|(_, line)| !line.trim().is_empty() && !line.starts_with('#')).map(
+        |(line_number, line)| {
+            let (digest, name) = parse_line(line).ok_or(DigestError::MalformedLine(line_number))?;
+            Ok((line_number, name.trim_start_matches("./").into(), digest))
+        },
+    )
+}
+
+/// Returns the digest of `file_name` in `listing`.
 pub fn find_listed_digest(
     listing: &str,
     file_name: &str,
 ) -> Result<Option<Sha256Digest>, DigestError> {
     let mut result = None;
-    for (line_number, line) in (1..).zip(listing.trim_start_matches('\u{feff}').lines()) {
-        if line.trim().is_empty() || line.starts_with('#') {
-            continue;
-        }
-        let (digest, name) = parse_line(line).ok_or(DigestError::MalformedLine(line_number))?;
-        if name.trim_start_matches("./") == file_name && *result.get_or_insert(digest) != digest {
+    for line in parse_listing(listing) {
+        let (line_number, name, digest) = line?;
+        if name == file_name && *result.get_or_insert(digest) != digest {
             return Err(DigestError::Conflict(line_number));
         }
     }

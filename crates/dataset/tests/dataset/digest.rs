@@ -1,7 +1,7 @@
 //! The provider's digests.
 
+use gerdt_dataset::{DigestError, find_listed_digest, validate_digest};
 use gerdt_fuzz::fuzz_decoder;
-use gerdt_sample::{DigestError, find_listed_digest, validate_digest};
 use gerdt_vm::SharedData;
 
 /// The digest of "abc", from FIPS 180.

@@ -1,0 +1,231 @@
+//! A local directory as a dataset.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use gerdt_types::Genesis;
+use gerdt_vm::Hash;
+use gerdt_vm::dataset::{
+    CHUNK_BYTES, Chunk, ChunkSource, ChunkTree, Dataset, FileProperties, MAX_FILE_COUNT, Manifest,
+    ManifestError, TextDetector, compute_chunk_root,
+};
+use rayon::prelude::{IntoParallelRefIterator, ParallelIterator};
+use sha2::{Digest, Sha256};
+use walkdir::WalkDir;
+
+use crate::{DigestError, LISTING_NAME, MAX_LISTING_BYTES, Sha256Digest, parse_listing};
+
+/// Why a directory is not a usable dataset.
+#[derive(Debug, thiserror::Error)]
+pub enum DirectoryError {
+    #[error("cannot read {path:?}: {reason}")]
+    Read { path: PathBuf, reason: io::Error },
+    #[error("cannot list the dataset: {0}")]
+    Walk(String),
+    #[error("{0:?} is not a regular file or directory with a UTF-8 name")]
+    UnsupportedFile(PathBuf),
+    #[error("{0:?} has no files")]
+    Empty(PathBuf),
+    #[error("{0:?} changed while it was being read")]
+    Changed(PathBuf),
+    #[error("{path:?}: {reason}")]
+    Digest { path: PathBuf, reason: DigestError },
+    #[error("{listing:?} lists {name:?}, which is absent; add the file, or delete its line")]
+    AbsentFile { listing: PathBuf, name: String },
+    #[error(
+        "a production chain needs the provider's digest of each file, but no {LISTING_NAME} in the \
+         dataset lists {count} of them, such as {path:?}; add one, or waive the check with \
+         --no-data-digest (Python: no_data_digest)"
+    )]
+    UnlistedFiles { count: usize, path: String },
+    #[error(transparent)]
+    Manifest(#[from] ManifestError),
+}
+
+/// A directory whose files have been hashed, and compared with each `SHA256SUMS` in it.
+pub struct Directory {
+    path: PathBuf,
+    manifest: Manifest,
+    manifest_bytes: Vec<u8>,
+    tree: ChunkTree,
+    unlisted_paths: Vec<String>,
+}
+
+type Files = BTreeMap<String, FileProperties>;
+
+impl Directory {
+    /// Reads every file under `path`, following symbolic links.
+    pub fn scan(path: &Path) -> Result<Self, DirectoryError> {
+        Self::scan_with_progress(path, |_, _| {})
+    }
+
+    /// Like [`Self::scan`]. `on_progress` receives the bytes read so far, and their total.
+    pub fn scan_with_progress(
+        path: &Path,
+        on_progress: impl Fn(u64, u64) + Sync,
+    ) -> Result<Self, DirectoryError> {
+        let mut files = list_files(path)?;
+        // A directory beyond the limits is refused before it is read.
+        Manifest::new(files.clone())?;
+        let digests = read_listings(path, &files)?;
+        let total_bytes = files.values().map(|file| file.size_bytes).sum();
+        let read_bytes = AtomicU64::new(0);
+        let count_bytes = |count| {
+            on_progress(read_bytes.fetch_add(count, Ordering::Relaxed) + count, total_bytes)
+        };
+        let contents = (files.par_iter().filter(|file| !file.0.ends_with('/')))
+            .map(|(name, file)| {
+                hash_file(&path.join(name), file.size_bytes, digests.get(name), count_bytes)
+            })
+            .collect::<Result<Vec<_>, _>>()?;
+        let regular_files = files.iter_mut().filter(|file| !file.0.ends_with('/'));
+        let mut unlisted_paths = Vec::new();
+        for ((name, file), (is_text, _)) in regular_files.zip(&contents) {
+            file.is_text = *is_text;
+            if !digests.contains_key(name) && get_listing_prefix(name).is_none() {
+                unlisted_paths.push(name.clone());
+            }
+        }
+        let manifest = Manifest::new(files)?;
+        let manifest_bytes = manifest.encode();
+        let roots = manifest_bytes.chunks(CHUNK_BYTES as usize).map(compute_chunk_root);
+        let roots = roots.chain(contents.into_iter().flat_map(|content| content.1));
+        let tree = ChunkTree::new(roots.collect()).expect("a manifest fits its chunks");
+        Ok(Self { path: path.into(), manifest, manifest_bytes, tree, unlisted_paths })
+    }
+
+    /// Checks that each file had a digest. The chain of `genesis` needs that unless it is a test
+    /// network or the owner `waives_digests`.
+    pub fn validate_coverage(
+        &self,
+        waives_digests: bool,
+        genesis: Option<&Genesis>,
+    ) -> Result<(), DirectoryError> {
+        let is_needed = !waives_digests && genesis.is_some_and(|genesis| !genesis.is_test_network);
+        let Some(path) = self.unlisted_paths.first().filter(|_| is_needed) else { return Ok(()) };
+        Err(DirectoryError::UnlistedFiles { count: self.unlisted_paths.len(), path: path.clone() })
+    }
+
+    pub fn get_manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// Returns a dataset that reads the files again on demand. A changed file is then an error.
+    pub fn into_dataset(self) -> Dataset {
+        Dataset::new(self.tree.clone(), Box::new(self))
+    }
+}
+
+impl ChunkSource for Directory {
+    fn read_chunk(&self, index: u32, root: &Hash) -> Result<Chunk, String> {
+        let offset = u64::from(index) * CHUNK_BYTES;
+        let entries = self.manifest.get_entries();
+        // An empty file has the offset of the next one, and precedes it.
+        let Some(entry) = entries[..entries.partition_point(|entry| entry.offset <= offset)].last()
+        else {
+            let bytes = self.manifest_bytes.chunks(CHUNK_BYTES as usize).nth(index as usize);
+            return Ok(Chunk::new(bytes.unwrap_or_default().into()).expect("it fits a chunk"));
+        };
+        let (path, start) = (self.path.join(&entry.path), offset - entry.offset);
+        let size_bytes = entry.properties.size_bytes.saturating_sub(start).min(CHUNK_BYTES);
+        let mut bytes = vec![0; size_bytes as usize];
+        (File::open(&path).and_then(|file| file.read_exact_at(&mut bytes, start)))
+            .map_err(|reason| create_read_error(&path)(reason).to_string())?;
+        let chunk = Chunk::new(bytes).filter(|chunk| chunk.get_root() == *root);
+        chunk.ok_or_else(|| DirectoryError::Changed(path).to_string())
+    }
+}
+
+fn create_read_error(path: &Path) -> impl Fn(io::Error) -> DirectoryError {
+    move |reason| DirectoryError::Read { path: path.into(), reason }
+}
+
+/// Returns the sizes of the files under `root`, and its empty directories.
+fn list_files(root: &Path) -> Result<Files, DirectoryError> {
+    let mut files = Files::new();
+    for entry in WalkDir::new(root).min_depth(1).follow_links(true) {
+        let (metadata, entry) = (entry.and_then(|entry| Ok((entry.metadata()?, entry))))
+            .map_err(|error| DirectoryError::Walk(error.to_string()))?;
+        let name = entry.path().strip_prefix(root).ok().and_then(Path::to_str);
+        let name = (name.filter(|_| metadata.is_file() || metadata.is_dir()))
+            .ok_or_else(|| DirectoryError::UnsupportedFile(entry.path().into()))?;
+        files.remove(&name[..name.rfind('/').map_or(0, |index| index + 1)]);
+        match metadata.is_dir() {
+            true => files.insert(format!("{name}/"), FileProperties::default()),
+            false => files
+                .insert(name.into(), FileProperties { size_bytes: metadata.len(), is_text: false }),
+        };
+        if files.len() > MAX_FILE_COUNT {
+            Err(ManifestError::TooManyFiles)?;
+        }
+    }
+    if files.is_empty() { Err(DirectoryError::Empty(root.into())) } else { Ok(files) }
+}
+
+/// Returns the directory, with its final slash, whose files the listing at `path` names.
+pub(crate) fn get_listing_prefix(path: &str) -> Option<&str> {
+    path.strip_suffix(LISTING_NAME).filter(|prefix| prefix.is_empty() || prefix.ends_with('/'))
+}
+
+/// Returns the digests, by path, in all listings among `files`.
+fn read_listings(
+    root: &Path,
+    files: &Files,
+) -> Result<BTreeMap<String, Sha256Digest>, DirectoryError> {
+    let mut digests = BTreeMap::new();
+    for prefix in files.keys().filter_map(|name| get_listing_prefix(name)) {
+        let (path, mut bytes) = (root.join(prefix).join(LISTING_NAME), Vec::new());
+        (File::open(&path).and_then(|file| file.take(MAX_LISTING_BYTES).read_to_end(&mut bytes)))
+            .map_err(create_read_error(&path))?;
+        let create_error = |reason| DirectoryError::Digest { path: path.clone(), reason };
+        for line in parse_listing(&String::from_utf8_lossy(&bytes)) {
+            let (line_number, name, digest) = line.map_err(create_error)?;
+            let file_path = format!("{prefix}{name}");
+            // `sha256sum * > SHA256SUMS` lists the listing itself while it is incomplete.
+            if name == LISTING_NAME {
+                continue;
+            } else if !files.contains_key(&file_path) {
+                return Err(DirectoryError::AbsentFile { listing: path, name });
+            } else if *digests.entry(file_path).or_insert(digest) != digest {
+                return Err(create_error(DigestError::Conflict(line_number)));
+            }
+        }
+    }
+    Ok(digests)
+}
+
+/// Returns whether the file is a whole text, and its chunk roots. One read serves them and the digest,
+/// so the bytes that are checked are those that are committed.
+fn hash_file(
+    path: &Path,
+    size_bytes: u64,
+    expected: Option<&Sha256Digest>,
+    count_bytes: impl Fn(u64),
+) -> Result<(bool, Vec<Hash>), DirectoryError> {
+    let mut file = File::open(path).map_err(create_read_error(path))?.take(size_bytes + 1);
+    let (mut detector, mut hasher) = (TextDetector::default(), expected.map(|_| Sha256::new()));
+    let (mut roots, mut chunk) = (Vec::new(), Vec::with_capacity(CHUNK_BYTES.min(size_bytes) as _));
+    while (&mut file).take(CHUNK_BYTES).read_to_end(&mut chunk).map_err(create_read_error(path))?
+        > 0
+    {
+        roots.push(compute_chunk_root(&chunk));
+        detector.append_bytes(&chunk);
+        hasher.iter_mut().for_each(|hasher| hasher.update(&chunk));
+        count_bytes(chunk.len() as u64);
+        chunk.clear();
+    }
+    if file.limit() != 1 {
+        return Err(DirectoryError::Changed(path.into()));
+    }
+    match expected.zip(hasher.map(|hasher| Sha256Digest(hasher.finalize().into()))) {
+        Some((&expected, actual)) if actual != expected => {
+            let reason = DigestError::Mismatch { expected, actual, length_bytes: size_bytes as _ };
+            Err(DirectoryError::Digest { path: path.into(), reason })
+        }
+        _ => Ok((detector.is_whole_text(), roots)),
+    }
+}

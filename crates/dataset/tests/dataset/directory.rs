@@ -1,0 +1,82 @@
+use gerdt_dataset::{DigestError, Directory, DirectoryError};
+use gerdt_vm::dataset::{CHUNK_BYTES, Dataset};
+use std::{fs, path::Path};
+use tempfile::TempDir;
+
+/// The SHA-256 digest of `abc`.
+const DIGEST: &str = "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad";
+
+fn write_files(files: &[(&str, Vec<u8>)]) -> TempDir {
+    let root = tempfile::tempdir().unwrap();
+    for (name, bytes) in files {
+        let path = root.path().join(name);
+        match name.ends_with('/') {
+            true => fs::create_dir_all(path),
+            false => fs::create_dir_all(path.parent().unwrap()).and(fs::write(path, bytes)),
+        }
+        .unwrap();
+    }
+    root
+}
+
+fn get_error(root: &Path) -> DirectoryError {
+    Directory::scan(root).err().unwrap()
+}
+
+#[test]
+fn a_directory_is_the_dataset_of_its_files_until_one_changes() {
+    let grid = Vec::from_iter((0..2 * CHUNK_BYTES + 9).map(|index| (index % 251) as u8));
+    let files = [
+        ("a-empty", vec![]),
+        ("a/grid", grid),
+        ("a/out/", vec![]),
+        ("a0.txt", b"1\n".into()),
+        ("exact", vec![7; CHUNK_BYTES as usize]),
+        ("z/", vec![]),
+    ];
+    let (root, expected) = (write_files(&files), Dataset::from_files(files).unwrap());
+    let dataset = Directory::scan(root.path()).unwrap().into_dataset();
+    assert_eq!(dataset.get_root(), expected.get_root());
+    let size_bytes = 7 * CHUNK_BYTES as usize;
+    assert!(dataset.read_bytes(0, size_bytes) == expected.read_bytes(0, size_bytes));
+
+    let dataset = Directory::scan(root.path()).unwrap().into_dataset();
+    fs::write(root.path().join("a0.txt"), "2\n").unwrap();
+    let reason = dataset.load_chunk(4).unwrap_err().reason;
+    assert!(reason.ends_with("a0.txt\" changed while it was being read"), "{reason}");
+}
+
+#[test]
+fn each_listing_is_checked_against_the_files_below_it() {
+    let listing = |name| format!("{DIGEST}  {name}\r\n{DIGEST}  SHA256SUMS\n").into_bytes();
+    let root = write_files(&[
+        ("SHA256SUMS", listing("./terrain/a")),
+        ("terrain/a", b"abc".into()),
+        ("rain/SHA256SUMS", listing("b")),
+        ("rain/b", b"abc".into()),
+    ]);
+    Directory::scan(root.path()).unwrap();
+    fs::write(root.path().join("rain/b"), "ab").unwrap();
+    assert!(matches!(get_error(root.path()), DirectoryError::Digest {
+        path, reason: DigestError::Mismatch { length_bytes: 2, .. }
+    } if path.ends_with("rain/b")));
+    fs::remove_file(root.path().join("rain/b")).unwrap();
+    assert!(
+        matches!(get_error(root.path()), DirectoryError::AbsentFile { name, .. } if name == "b")
+    );
+}
+
+#[test]
+fn links_are_followed_and_what_is_no_tree_of_files_is_refused() {
+    let (root, terrain) = (write_files(&[]), write_files(&[("a", b"abc".into())]));
+    assert!(matches!(get_error(root.path()), DirectoryError::Empty(_)));
+    assert!(matches!(get_error(&root.path().join("absent")), DirectoryError::Walk(_)));
+    std::os::unix::fs::symlink(terrain.path(), root.path().join("terrain")).unwrap();
+    let directory = Directory::scan(root.path()).unwrap();
+    assert_eq!(directory.get_manifest().get_entries()[0].path, "terrain/a");
+    std::os::unix::net::UnixListener::bind(root.path().join("socket")).unwrap();
+    assert!(matches!(get_error(root.path()), DirectoryError::UnsupportedFile(_)));
+    fs::remove_file(root.path().join("socket")).unwrap();
+    std::os::unix::fs::symlink(root.path(), root.path().join("loop")).unwrap();
+    assert!(matches!(get_error(root.path()), DirectoryError::Walk(_)));
+}

@@ -1,0 +1,4 @@
+//! Tests of datasets on a local disk.
+
+mod digest;
+mod directory;
