@@ -74,7 +74,7 @@ impl<A: Application> BlockRules<A> {
         };
         let build_ms = header.timestamp_ms.saturating_sub(start_ms);
         debug!(header.height, header.view, delay_ms = delay.as_millis(), build_ms, "built a block");
-        let block = WireBlock::seal(Block { header, transactions })
+        let block = WireBlock::seal(Block::new(header, transactions))
             .inspect_err(|error| error!(%error, "the application built an invalid payload"))
             .ok()?;
         self.store_block(&view, &block).await;

@@ -70,3 +70,14 @@ pub use rules::validate_rule_change;
 pub use schema::{ChainStates, JobStates};
 pub use timers::has_deadline_between;
 pub use validators::find_approved_validators;
+
+/// What `gerdt-migration` needs to build live rows with the ledger's own functions.
+#[doc(hidden)]
+pub mod internals {
+    pub use crate::job::{AdmissionTerms, JobEntry, JobState};
+    pub use crate::ledger::Ledger;
+    pub use crate::review::Challenge;
+    pub use crate::schema::*;
+    pub use crate::stage::Stage;
+    pub use crate::workers::WorkerEntry;
+}

@@ -116,7 +116,7 @@ impl Ledger<'_> {
         }
     }
 
-    fn append_payment_entry(
+    pub fn append_payment_entry(
         &mut self,
         owner: AccountId,
         batch: BatchNumber,

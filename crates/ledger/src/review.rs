@@ -31,7 +31,7 @@ pub struct Challenge {
     /// The segment whose replay it awaits (D5).
     pub segment: Option<Segment>,
     /// Its next deadline.
-    timer_height: Option<Height>,
+    pub timer_height: Option<Height>,
 }
 
 impl Review {
@@ -170,7 +170,7 @@ impl Ledger<'_> {
         self.save_challenge(job.id, index, Some(old), Some(challenge))
     }
 
-    fn save_challenge(
+    pub fn save_challenge(
         &mut self,
         job: JobId,
         index: ClaimIndex,

@@ -13,7 +13,8 @@ pub mod vm;
 
 use types::{Block, Changes, Genesis, StateRead, StorageError};
 
-pub use rules::create_genesis_changes;
+pub use rules::export::{JobReader, JobState, has_pending_work};
+pub use rules::{create_genesis_changes, estimate_base_cost_us};
 
 /// Returns the writes of `block` on `state`, which is the state after its parent.
 pub fn apply_block(

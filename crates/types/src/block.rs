@@ -1,6 +1,9 @@
 //! Blocks and their headers.
 
-use crate::{ChainId, Hash, Height, Transaction, ValidatorIndex, ValidatorSet, hash_value};
+use crate::genesis::RawBytes;
+use crate::{
+    ChainId, DecodeError, Hash, Height, Transaction, ValidatorIndex, ValidatorSet, hash_value,
+};
 
 wire_types! {
     /// A class of transactions with reserved block space (T2).
@@ -42,6 +45,11 @@ wire_types! {
     pub struct Block {
         pub header: Header,
         pub transactions: Vec<Transaction>,
+        /// The encoded list of transactions, if only an earlier release's types can decode it.
+        /// `transactions` is then empty.
+        #[borsh(skip)]
+        #[serde(skip)]
+        pub undecoded_transactions: Option<Vec<u8>>,
     }
 }
 
@@ -62,6 +70,27 @@ impl Header {
 }
 
 impl Block {
+    pub fn new(header: Header, transactions: Vec<Transaction>) -> Self {
+        Self { header, transactions, undecoded_transactions: None }
+    }
+
+    /// Decodes a block of any release. Fails unless its header commits to its transactions.
+    pub fn decode_verified(mut bytes: &[u8]) -> Result<Self, DecodeError> {
+        let header: Header = borsh::BorshDeserialize::deserialize(&mut bytes)
+            .map_err(|error| DecodeError(error.to_string()))?;
+        if hash_value("transactions", &RawBytes(bytes)) != header.transactions_hash {
+            return Err(DecodeError("the transactions do not match transactions_hash".into()));
+        }
+        let transactions = crate::decode(bytes).ok().filter(|list| crate::encode(list) == bytes);
+        let undecoded_transactions = transactions.is_none().then(|| bytes.to_vec());
+        Ok(Self { header, transactions: transactions.unwrap_or_default(), undecoded_transactions })
+    }
+
+    /// Returns the bytes that [`Header::transactions_hash`] covers.
+    pub fn encode_transactions(&self) -> Vec<u8> {
+        self.undecoded_transactions.clone().unwrap_or_else(|| crate::encode(&self.transactions))
+    }
+
     /// Returns the parent of the first block. It is never certified or executed; the genesis
     /// determines its parent and its state, so both are named by `chain_id`.
     pub fn create_genesis(chain_id: &ChainId) -> Self {
@@ -78,7 +107,7 @@ impl Block {
             validator_set_index: 0,
             next_validators: None,
         };
-        Self { header, transactions: Vec::new() }
+        Self::new(header, Vec::new())
     }
 }
 

@@ -77,7 +77,7 @@ fn is_zero(value: &u64) -> bool {
 }
 
 /// An encoding without a length prefix.
-struct RawBytes<'a>(&'a [u8]);
+pub(crate) struct RawBytes<'a>(pub &'a [u8]);
 
 impl borsh::BorshSerialize for RawBytes<'_> {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {

@@ -1,6 +1,6 @@
 //! The protocol version. The live rules have one; `gerdt-legacy` has those of earlier releases.
 
-use crate::tables::ActiveProtocolVersion;
+use crate::tables::{ActiveProtocolVersion, Migrations};
 use crate::{Action, Block, Genesis, StateRead, StorageError, TableRead};
 
 /// The version of the live rules. New chains start with it.
@@ -42,7 +42,39 @@ impl From<UnsupportedVersion> for StorageError {
     }
 }
 
+wire_types! {
+    /// How far the migration of an earlier release's state has come. `gerdt-migration` defines the steps.
+    #[derive(Default)]
+    pub struct MigrationProgress {
+        pub step_number: u8,
+        /// The key at which the step continues. It is empty at the start.
+        pub next_key: Vec<u8>,
+        /// The converted job states whose windows have not restarted yet.
+        pub job_state_count: u64,
+    }
+}
+
+/// The rules that the block after a state follows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ChainPhase {
+    /// The frozen rules of this protocol version. The state has that version's rows.
+    Frozen(u32),
+    /// The state has rows of both versions, and blocks have no effect but to convert them.
+    Migrating(MigrationProgress),
+    Live,
+}
+
 impl Genesis {
+    /// Returns the phase of the block after `state`.
+    pub fn load_phase(&self, state: &dyn StateRead) -> Result<ChainPhase, StorageError> {
+        Ok(match self.load_protocol_version(state)? {
+            PROTOCOL_VERSION => {
+                state.get_row::<Migrations>(&())?.map_or(ChainPhase::Live, ChainPhase::Migrating)
+            }
+            version => ChainPhase::Frozen(version),
+        })
+    }
+
     /// Returns the protocol version of the block after `state` (U1).
     pub fn load_protocol_version(&self, state: &dyn StateRead) -> Result<u32, StorageError> {
         let version = state.get_row::<ActiveProtocolVersion>(&())?.unwrap_or(self.protocol_version);

@@ -45,7 +45,7 @@ impl BlockMetrics {
             self.phase_seconds.get_or_create(&[("phase", phase)]).observe(time.as_secs_f64());
         }
         self.changed_rows.observe(cost.changed_row_count as f64);
-        let Block { header, transactions } = block;
+        let Block { header, transactions, .. } = block;
         tracing::debug!(
             height = header.height,
             view = header.view,

@@ -151,7 +151,7 @@ impl Chain {
         let header = self.create_header(self.get_height() + 1);
         self.mempool.retain(|item| !self.excluded_transactions.contains(item));
         let transactions = [std::mem::take(&mut self.mempool), self.create_watermarks()].concat();
-        let block = Block { header, transactions };
+        let block = Block::new(header, transactions);
         self.commit_state(&apply_block(&self.genesis, self.get_state(), &block).unwrap());
     }
 

@@ -25,6 +25,7 @@ mod cost;
 mod data_files;
 mod debts;
 mod executor;
+pub mod export;
 mod extensions;
 mod games;
 mod genesis;

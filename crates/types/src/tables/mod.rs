@@ -154,6 +154,8 @@ define_tables! {
     Penalties = 74: (AccountId, Height, JobId) => Penalty;
     /// The protocol version of the next block. Absent while that is the genesis's.
     ActiveProtocolVersion = 75: () => u32;
+    /// Present from the activation of the live rules until every row has their layout.
+    Migrations = 233: () => crate::MigrationProgress;
     /// The execution fees of each batch owner's final jobs, less refunds (B4).
     ExecutionFeeTotals = 76: AccountId => Amount;
     /// Applied issuances with their heights, by recipient and [`hash_name`] (B6).

@@ -40,7 +40,7 @@ fn create_child(
         transactions_hash: compute_transactions_hash(&transactions),
         ..parent.header.clone()
     };
-    Arc::new(Block { header, transactions })
+    Arc::new(Block::new(header, transactions))
 }
 
 /// A notarized parent may become final only through its child, so waiting for it would halt the chain.

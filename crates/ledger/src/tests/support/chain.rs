@@ -247,10 +247,7 @@ impl TestChain {
         transactions.extend(self.create_due_watermarks(drained));
         // The ledger reads only three fields, so the others are all zero.
         let zero_header = Header::deserialize(&mut &[0; 1024][..]).unwrap();
-        Block {
-            header: Header { height: self.height, proposer, drained, ..zero_header },
-            transactions,
-        }
+        Block::new(Header { height: self.height, proposer, drained, ..zero_header }, transactions)
     }
 
     /// Ends the open block with the result of [`apply_block`].

@@ -116,7 +116,7 @@ impl TestChain {
         header.height = state.get_height() + 1;
         header.state = StateCommitment { height: state.get_height(), root: state.get_root() };
         header.transactions_hash = compute_transactions_hash(&transactions);
-        Arc::new(Block { header, transactions })
+        Arc::new(Block::new(header, transactions))
     }
 
     fn execute_block(&self, transactions: Vec<Transaction>) {
