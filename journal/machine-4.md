@@ -48,16 +48,29 @@ of the simpler rule. A mapping that is longer than the file fails at once, which
 A text is assumed to be read to its end only if it ends with a line break. Without that, the grid of the bytes 100 to 124 that paid 130,000.00 for 6,000.00
 counted as a text, and so did nearly every truncated text.
 
-**Not achieved:** a load from the rest of the last page, through `gerdt_get_data` or a mapping of the actual length, gives zero. The plugin checked those loads
-with 4 instructions each. The engine has only page protection: a signal per load from the last page would make a small table 1,000 times slower, and a view of the
-file that ends on a page boundary would give `mmap` an unaligned address. The sample now refuses such a load at the exact byte, and a production chain needs the digest.
-Binaries of the old SDK keep their own checks.
-
-A design that would close the gap: keep the last page inaccessible to translated code, mirror it at another address, and let each load that the profile has seen
-in the data file select the mirror for addresses below the exact end. Any other load from that page faults, and must then cause a new translation instead of
-leaving the rest of the run to the interpreter. It needs the checker to know the mirror, and is not built.
-
 The first runtime loaded the data file's length in every `read`. The sample takes that load for a use of the file, so it refused a model without one whose sampled jobs paid nothing.
+
+## The end of a mapping
+
+The engine has only page protection, so a load from the rest of a truncated file's last page gave zero, and one beyond a writable mapping gave the heap's bytes.
+
+| Option | Cost, or why not |
+|---|---|
+| The compiler checks each load, as in 0.5.0 | 11.5 instead of 9.0 x 10^9 steps in the loop below, and only for the SDK's C |
+| A signal for each load from the last page | Estimated at 1,000 times the time for a small table |
+| Place the file so that it ends on a page boundary | Free, but `mmap` returns an unaligned address, and a model that rounds a pointer silently reads other bytes |
+| Make the last page inaccessible, and mirror it for chosen loads | A wild load would reach the mirror, so the machine must define it. Several files need a table of pages in the state, and guard pages |
+| **The pointer holds its mapping's end in its upper 32 bits, and has bit 31 set** | Chosen. No state, no larger witness, any number of mappings, and it reaches over 512 MiB beyond the end |
+
+The upper bits were ignored before, and no memory has bit 31. So a translated access that knows nothing of bounds faults on such a pointer, and any choice of the
+accesses that resolve them is sound. The profile chooses. A wrong choice costs a rerun from a snapshot, so after a few of them every access resolves.
+The checker needed only the formula.
+
+5 x 10^8 random loads from a table of 4,000 bytes took 1.46, 1.52 and 1.44 s. From one of 4,096 bytes, which needs no bound, they took 1.51, 1.53 and 1.43 s,
+and with the old SDK's checks 1.48, 1.49 and 1.45 s. The loop waits on its additions, so a loop that is bound by loads would show more.
+
+We considered letting an aligned word straddle the end, as glibc's `memcpy` needs for some alignments. That would pay for a table of 64-bit integers that is cut inside its last one,
+so such a model needs the declaration instead. A binary that has the data file's address as a constant has no bound: only the old SDK's checks or the sample cover it.
 
 ## Real models and speed
 

@@ -358,6 +358,15 @@ long describe_path(int directory, const char *path, struct stat *status) {
     return is_absent ? -ENOENT : describe_file(file, status);
 }
 
+/* The machine itself traps past the file's last page, so only a file that ends inside one needs a bound. */
+void bound_data_pointers(void) {
+    size_t length = GERDT_INPUT->data_length;
+    if (length % PAGE_BYTES && has_unexpected_end(DATA))
+        GERDT_OUTPUT->data_bound = create_bound(GERDT_DATA_ADDRESS + length);
+}
+
+bool has_exact_end(unsigned descriptor) { return has_unexpected_end(follow_descriptor(descriptor)); }
+
 /* On Linux, an access past the file's last page raises SIGBUS. The machine traps there too, but only in the file's own
  * region. So a mapping that `is_copied`, or that leaves the region, must end within the last page. */
 const uint8_t *get_mapped_bytes(unsigned descriptor, size_t offset, size_t byte_count, bool is_copied) {
@@ -370,10 +379,10 @@ const uint8_t *get_mapped_bytes(unsigned descriptor, size_t offset, size_t byte_
     size_t page_end = (content.length + PAGE_BYTES - 1) & -PAGE_BYTES;
     if (end > page_end && (is_copied || file != DATA || end > GERDT_MAX_DATA_BYTES))
         fail_read(file, page_end);
-    /* No trap guards the rest of the last page. A program that rounds the file's length up to it expects no more. */
+    /* Failing here lets any sampled job reveal the file. A program that rounds its length up to a page expects no more. */
     if (end > content.length && end != page_end && has_unexpected_end(file))
         fail_job(END_OF_FILE, content.length);
-    return content.bytes + offset;
+    return content.bytes + offset + (file == DATA ? GERDT_OUTPUT->data_bound : 0);
 }
 
 void divert_standard_output(void) {

@@ -155,9 +155,10 @@ long map_memory(size_t byte_count, int protection, int flags, int descriptor, si
     void *pages = map_zero_pages(byte_count);
     if (is_file || is_shared)
         mark_backed_pages((uintptr_t)pages, (uintptr_t)pages + byte_count, true);
-    if (is_file)
-        read_file(descriptor, pages, align_to_page(byte_count), &offset);
-    return (long)pages;
+    if (!is_file)
+        return (long)pages;
+    size_t copied_bytes = read_file(descriptor, pages, align_to_page(byte_count), &offset);
+    return (long)pages + create_bound((uintptr_t)pages + (has_exact_end(descriptor) ? copied_bytes : align_to_page(byte_count)));
 }
 
 long unmap_memory(uintptr_t address, size_t byte_count) {

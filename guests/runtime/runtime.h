@@ -50,6 +50,12 @@ struct declarations {
 
 #define DECLARATIONS ((const struct declarations *)0xf3e0)
 
+/* Returns what to add to a pointer so that the machine traps on an access at or beyond `end`. See crates/vm/src/pointer.rs. */
+static inline uint64_t create_bound(uintptr_t end) { return end << 32 | 1ul << 31; }
+
+/* Returns the address of `pointer`, which may be a bounded one. */
+static inline uintptr_t remove_bound(uintptr_t pointer) { return pointer >> 32 && pointer >> 31 & 1 ? pointer & INT32_MAX : pointer; }
+
 /* system_calls.c */
 _Noreturn void fail_job(enum failure_reason reason, uint32_t detail);
 _Noreturn void exit_machine(long exit_code);
@@ -81,7 +87,9 @@ void validate_read(unsigned descriptor, size_t byte_count, const size_t *offset)
 long truncate_file(unsigned descriptor, size_t length);
 long describe_descriptor(unsigned descriptor, struct stat *status);
 long describe_path(int directory, const char *path, struct stat *status);
+void bound_data_pointers(void);
 const uint8_t *get_mapped_bytes(unsigned descriptor, size_t offset, size_t byte_count, bool is_copied);
+bool has_exact_end(unsigned descriptor);
 void divert_standard_output(void);
 void finish_payout(void);
 

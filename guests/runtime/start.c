@@ -41,6 +41,7 @@ struct initial_registers prepare_process(void) {
     copy_bytes(stack, words, sizeof words);
     initialize_heap(program->image_end);
     open_standard_streams();
+    bound_data_pointers();
     GERDT_OUTPUT->payout = NO_PAYOUT;
     return (struct initial_registers){stack, program->entry};
 }

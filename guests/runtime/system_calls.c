@@ -152,10 +152,10 @@ long handle_system_call(long number, const long *arguments) {
 
     case __NR_brk: return set_break(first);
     case __NR_mmap: return map_memory(second, third, arguments[3], arguments[4], arguments[5]);
-    case __NR_munmap: return unmap_memory(first, second);
+    case __NR_munmap: return unmap_memory(remove_bound(first), second);
     /* realloc() then allocates and copies. */
     case __NR_mremap: return -ENOMEM;
-    case __NR_madvise: return advise_memory(first, second, third);
+    case __NR_madvise: return advise_memory(remove_bound(first), second, third);
     case __NR_mprotect: return first % PAGE_BYTES ? -EINVAL : 0;
 
     case __NR_clock_gettime:

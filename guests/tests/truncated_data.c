@@ -37,6 +37,8 @@ static double read_element(const char *method, long index) {
         return elements[index];
     if (!strcmp(method, "mmap"))
         return get_element(mmap(NULL, sizeof values, PROT_READ, MAP_PRIVATE, fileno(file), 0), index);
+    if (!strcmp(method, "exact_mmap"))
+        return get_element(mmap(NULL, gerdt_get_data_length(), PROT_READ, MAP_SHARED, fileno(file), 0), index);
     if (!strcmp(method, "writable"))
         return get_element(mmap(NULL, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE, fileno(file), 0), index);
     if (!strcmp(method, "struct"))

@@ -22,7 +22,8 @@ const MIN_TRANSLATED_STEPS: u64 = 1 << 17;
 #[must_use]
 pub(crate) enum RunEnd {
     Completed,
-    /// The guest traps on a memory access or on arithmetic shortly after `safe_step`, and its state is lost.
+    /// Shortly after `safe_step` the guest traps on a memory access or on arithmetic, or uses a bounded
+    /// pointer where the translation expects none. Its state is lost.
     #[cfg_attr(not(all(target_arch = "x86_64", target_os = "linux")), expect(dead_code))]
     MemoryFault {
         safe_step: u64,
@@ -70,7 +71,7 @@ impl Instance {
     /// Applies the step function `step_count` times.
     ///
     /// `recreate_instance` returns a state of the same run that is no later than the current one.
-    /// It is called after a memory fault in translated code, to reach the trap in the interpreter.
+    /// It is called after a memory fault in translated code, to reach its cause in the interpreter.
     pub fn run_steps(
         &mut self,
         step_count: u64,
@@ -79,12 +80,24 @@ impl Instance {
     ) -> Result<(), EngineError> {
         let _float_mode = DefaultFloatMode::enter();
         let start_step = self.cpu.step_count;
-        let mut translated_end = start_step.saturating_add(step_count);
-        while let RunEnd::MemoryFault { safe_step } =
-            self.run_translated(translated_end, cancellation)?
-        {
+        let end_step = start_step.saturating_add(step_count);
+        let mut end = self.run_translated(end_step, cancellation)?;
+        while let RunEnd::MemoryFault { safe_step } = end {
             *self = recreate_instance()?;
-            translated_end = safe_step;
+            end = self.run_translated(safe_step, cancellation)?;
+            if let (RunEnd::Completed, Some(translator)) = (&end, &self.program.clone().translator)
+            {
+                self.interpret_steps(safe_step.saturating_sub(self.cpu.step_count), cancellation)?;
+                let Self { program, cpu, memory } = self;
+                translator.diagnose_fault(
+                    &program.interpreter,
+                    cpu,
+                    memory,
+                    end_step,
+                    cancellation,
+                )?;
+                end = self.run_translated(end_step, cancellation)?;
+            }
         }
         self.interpret_steps(start_step.saturating_sub(self.cpu.step_count), cancellation)?;
         self.interpret_steps(step_count - (self.cpu.step_count - start_step), cancellation)

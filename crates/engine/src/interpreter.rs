@@ -8,7 +8,7 @@ use std::sync::Arc;
 use gerdt_vm::float::NAN_BOX;
 use gerdt_vm::instruction::register::F0;
 use gerdt_vm::instruction::{Condition, Operation, Register};
-use gerdt_vm::{Cpu, Instruction, Status, execute_step, raises_invalid_flag};
+use gerdt_vm::{Cpu, Instruction, Memory, Status, execute_step, raises_invalid_flag};
 
 use crate::host_float::execute_float;
 use crate::listing::{Listing, get_target_index};
@@ -85,7 +85,8 @@ macro_rules! define_opcodes {
         ) -> Option<usize> {
             let (left, immediate) = (registers[instruction.rs1 as usize], instruction.immediate as u64);
             let get_right = || registers[instruction.rs2 as usize];
-            let address = u64::from(left.wrapping_add(immediate) as u32);
+            let pointer = left.wrapping_add(immediate);
+            let address = u64::from(pointer as u32);
             let mut next_index = index + 1;
             registers[instruction.rd as usize] = match instruction.opcode {
                 $(Opcode::$operation => {
@@ -103,13 +104,16 @@ macro_rules! define_opcodes {
                     }
                     return Some(next_index);
                 })*
-                $(Opcode::$load => <$load_type>::from_le_bytes(*memory.space.get_bytes(address)?) as u64,)*
+                $(Opcode::$load => <$load_type>::from_le_bytes(load_bytes(cpu, memory, pointer)?) as u64,)*
                 $(Opcode::$store => {
                     let bytes = (get_right() as $store_type).to_le_bytes();
-                    cpu.can_store(address, bytes.len() as u64).then(|| memory.store_bytes(address, &bytes))?;
+                    match cpu.can_store(address, bytes.len() as u64) {
+                        true => memory.store_bytes(address, &bytes),
+                        false => store_bounded(cpu, memory, pointer, &bytes)?,
+                    }
                     return Some(next_index);
                 })*
-                Opcode::Flw => u64::from(u32::from_le_bytes(*memory.space.get_bytes(address)?)) | NAN_BOX,
+                Opcode::Flw => u64::from(u32::from_le_bytes(load_bytes(cpu, memory, pointer)?)) | NAN_BOX,
                 Opcode::Auipc => listing.get_pc(index).wrapping_add(immediate),
                 Opcode::Jal => listing.get_pc(std::mem::replace(&mut next_index, immediate as usize)),
                 Opcode::Jalr => {
@@ -132,6 +136,35 @@ define_opcodes! {
     conditions: Eq Ne Lt Ge Ltu Geu;
     loads: Lb = i8, Lh = i16, Lw = i32, Ld = i64, Lbu = u8, Lhu = u16, Lwu = u32;
     stores: Sb = u8, Sh = u16, Sw = u32, Sd = u64
+}
+
+#[inline(always)]
+fn load_bytes<const N: usize>(
+    cpu: &Cpu,
+    memory: &mut GuestMemory,
+    pointer: u64,
+) -> Option<[u8; N]> {
+    match memory.space.get_bytes((pointer as u32).into()) {
+        Some(bytes) => Some(*bytes),
+        None => load_bounded(cpu, memory, pointer, N)?.to_le_bytes().first_chunk().copied(),
+    }
+}
+
+/// The translator learns of a bounded pointer only from a step that completes here, so this handles every load.
+#[cold]
+fn load_bounded(
+    cpu: &Cpu,
+    memory: &mut GuestMemory,
+    pointer: u64,
+    byte_count: usize,
+) -> Option<u64> {
+    Some(memory.load(cpu.locate_load(pointer, byte_count as u8).ok()?, byte_count))
+}
+
+#[cold]
+fn store_bounded(cpu: &Cpu, memory: &mut GuestMemory, pointer: u64, bytes: &[u8]) -> Option<()> {
+    memory.store_bytes(cpu.locate_store(pointer, bytes.len() as u8).ok()?, bytes);
+    Some(())
 }
 
 /// Returns the value of `rd`, or `None` with nothing changed.

@@ -81,6 +81,11 @@ impl LoadedProgram {
         self.translator.iter().for_each(Translator::skip_baseline_tier);
     }
 
+    /// Makes every translated access resolve bounded pointers, as otherwise only many faults do.
+    pub fn bound_all_accesses(&self) {
+        self.translator.iter().for_each(Translator::bound_all_accesses);
+    }
+
     /// Returns how many translations have failed their equivalence proof. That costs only speed.
     pub fn get_rejection_count(&self) -> u64 {
         self.translator.as_ref().map_or(0, Translator::get_rejection_count)

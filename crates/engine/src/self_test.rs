@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// The digest of the correct traces.
-const EXPECTED_DIGEST: &str = "d1adb9223c55e164973f9b938eff11e94c3b38523ae944e0351b3317a59a3a05";
+const EXPECTED_DIGEST: &str = "75812b4cd6af67a79ced042adfe108df4abbb2de5f21f48295b5b45b6eb526db";
 
 /// Runs known jobs on `engine` and compares their traces with the recorded ones.
 ///

@@ -1,7 +1,7 @@
 //! Executes a few jobs of a batch, so that the owner learns why they would fail before anything is spent.
 //!
-//! It also sees what the machine cannot: a load from the rest of the data file's last page, and a
-//! model that takes an absent data file for an empty one. See `journal/absent-inputs.md`.
+//! It also sees what the machine cannot: a load from the rest of the data file's last page at its fixed
+//! address, and a model that takes an absent data file for an empty one. See `journal/absent-inputs.md`.
 
 use crate::rates::{MAX_RUN_TIME, execute_prefix, select_sample};
 use gerdt_engine::{Engine, EngineError, LoadedProgram};
@@ -14,6 +14,7 @@ use gerdt_vm::{
     read_standard_error,
 };
 use rayon::prelude::*;
+use std::mem::replace;
 use std::sync::Arc;
 
 /// Jobs that are sampled at even distances in the file.
@@ -160,8 +161,10 @@ impl Sample<'_> {
         let mut machine =
             Machine::new(self.program.clone(), &job.to_machine_config(), self.data.cloned())?;
         let mut observation = Observation::default();
+        // The runtime loads the length once at its start.
+        let mut has_started = false;
         machine.observe_loads(OBSERVED_STEP_COUNT, |address| match address {
-            DATA_LENGTH_ADDRESS => observation.has_data_length = true,
+            DATA_LENGTH_ADDRESS => observation.has_data_length = replace(&mut has_started, true),
             DATA_BASE..DATA_END => {
                 observation.max_data_offset =
                     observation.max_data_offset.max(Some(address - DATA_BASE));

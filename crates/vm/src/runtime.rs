@@ -21,6 +21,7 @@ const END_OF_FILE: u64 = 12;
 const DIVISION_BY_ZERO: u64 = 13;
 const DIVISION_OVERFLOW: u64 = 14;
 const NAN: u64 = 15;
+const END_OF_MAPPING: u64 = 16;
 
 /// A broken rule of machine version 4. Its message names the declaration that lifts the rule, if any.
 ///
@@ -42,6 +43,11 @@ pub enum Violation {
          if it is whole and the model expects its end, declare --read-to-end data"
     )]
     EndOfFile { offset: u32 },
+    #[error(
+        "the model accesses memory past the end of a mapped file, so the file may be truncated; \
+         if it is whole and the model expects zeros after it, declare --read-to-end with its path"
+    )]
+    EndOfMapping,
     #[error("integer division by zero")]
     DivisionByZero,
     #[error("integer division of the smallest number by -1")]
@@ -63,19 +69,21 @@ impl Violation {
             DIVISION_BY_ZERO => Self::DivisionByZero,
             DIVISION_OVERFLOW => Self::DivisionOverflow,
             NAN => Self::Nan,
+            END_OF_MAPPING => Self::EndOfMapping,
             _ => return None,
         })
     }
 
-    pub fn to_trap(self) -> Trap {
+    pub const fn to_trap(self) -> Trap {
         Trap::Runtime(match self {
             Self::NoPayout => NO_PAYOUT << 32,
             Self::AbsentPath => UNKNOWN_FILE << 32,
             Self::AbsentDataFile => MISSING_DATA_FILE << 32,
-            Self::EndOfFile { offset } => END_OF_FILE << 32 | u64::from(offset),
+            Self::EndOfFile { offset } => END_OF_FILE << 32 | offset as u64,
             Self::DivisionByZero => DIVISION_BY_ZERO << 32,
             Self::DivisionOverflow => DIVISION_OVERFLOW << 32,
             Self::Nan => NAN << 32,
+            Self::EndOfMapping => END_OF_MAPPING << 32,
         })
     }
 }

@@ -12,7 +12,7 @@ use crate::instruction::{
 };
 use crate::layout::{INPUT_BASE, PROGRAM_BASE, v2, v4};
 use crate::rules::raises_invalid_flag;
-use crate::{AbsentBytes, Cpu, Extension, MachineVersion, Status, Trap, Violation};
+use crate::{AbsentBytes, BOUNDED_FLAG, Cpu, Extension, MachineVersion, Status, Trap, Violation};
 
 /// The value of `a7` with which `ecall` exits, as on Linux.
 pub const EXIT_SYSCALL: u64 = 93;
@@ -94,8 +94,7 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
             }
         }
         Instruction::Load { byte_count, is_signed, rd, rs1, offset } => {
-            let address = compute_data_address(cpu.get_register(rs1), offset);
-            validate_load(cpu, address, byte_count)?;
+            let address = cpu.locate_load(add_offset(cpu.get_register(rs1), offset), byte_count)?;
             let value = memory.load(address, byte_count.into());
             let value = match byte_count {
                 4 if rd >= F0 => Format::Single.box_value(value),
@@ -105,8 +104,8 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
             cpu.set_register(rd, value);
         }
         Instruction::Store { byte_count, rs1, rs2, offset } => {
-            let address = compute_data_address(cpu.get_register(rs1), offset);
-            validate_store(cpu, address, byte_count)?;
+            let address =
+                cpu.locate_store(add_offset(cpu.get_register(rs1), offset), byte_count)?;
             memory.store(address, byte_count.into(), cpu.get_register(rs2));
         }
         Instruction::OpImm { operation, rd, rs1, immediate } => {
@@ -188,27 +187,6 @@ pub(crate) fn fetch_encoding(
     Ok((parcel | memory.fetch_parcel(address + 2) << 16, 4))
 }
 
-#[inline(always)]
-fn validate_load(cpu: &Cpu, address: u64, byte_count: u8) -> Result<(), Status> {
-    if cpu.can_load(address, byte_count.into()) {
-        return Ok(());
-    }
-    // Before version 3, every address of the input and the data file is readable.
-    Err(Status::Trapped(
-        AbsentBytes::from_address(address).map_or(Trap::LoadFault, AbsentBytes::to_trap),
-    ))
-}
-
-#[inline(always)]
-fn validate_store(cpu: &Cpu, address: u64, byte_count: u8) -> Result<(), Status> {
-    if cpu.can_store(address, byte_count.into()) {
-        return Ok(());
-    }
-    let is_overflow = cpu.get_version() > MachineVersion::V1
-        && (cpu.ram_end..v2::STACK_BASE).contains(&cpu.get_register(SP));
-    Err(Status::Trapped(if is_overflow { Trap::StackOverflow } else { Trap::StoreFault }))
-}
-
 /// The declaration is in the program's image, so only the witness of a step with a NaN needs its leaf.
 #[cold]
 fn validate_nan_declaration(
@@ -247,13 +225,41 @@ fn add_offset(address: u64, offset: i32) -> u64 {
     address.wrapping_add_signed(offset.into())
 }
 
-/// Loads and stores ignore the upper 32 address bits, so that a translator can replace every bounds check by guard pages.
-#[inline(always)]
-fn compute_data_address(base: u64, offset: i32) -> u64 {
-    (add_offset(base, offset) as u32).into()
-}
-
 impl Cpu {
+    /// Returns the readable address of the `byte_count` bytes at `pointer`, or the trap.
+    #[inline(always)]
+    pub fn locate_load(&self, pointer: u64, byte_count: u8) -> Result<u64, Status> {
+        let address = self.get_version().resolve_pointer(pointer, byte_count);
+        if self.can_load(address, byte_count.into()) {
+            return Ok(address);
+        }
+        self.validate_bound(pointer, address)?;
+        // Before version 3, every address of the input and the data file is readable.
+        Err(Status::Trapped(
+            AbsentBytes::from_address(address).map_or(Trap::LoadFault, AbsentBytes::to_trap),
+        ))
+    }
+
+    /// Returns the writable address of the `byte_count` bytes at `pointer`, or the trap.
+    #[inline(always)]
+    pub fn locate_store(&self, pointer: u64, byte_count: u8) -> Result<u64, Status> {
+        let address = self.get_version().resolve_pointer(pointer, byte_count);
+        if self.can_store(address, byte_count.into()) {
+            return Ok(address);
+        }
+        self.validate_bound(pointer, address)?;
+        let is_overflow = self.get_version() > MachineVersion::V1
+            && (self.ram_end..v2::STACK_BASE).contains(&self.get_register(SP));
+        Err(Status::Trapped(if is_overflow { Trap::StackOverflow } else { Trap::StoreFault }))
+    }
+
+    /// Traps if the inaccessible `address` is that of a bounded `pointer` beyond its bound.
+    #[cold]
+    fn validate_bound(&self, pointer: u64, address: u64) -> Result<(), Status> {
+        let is_bounded = self.get_version().has_bounded_pointers() && pointer as i64 >> 32 > 0;
+        trap_unless(!is_bounded || address < BOUNDED_FLAG, Violation::EndOfMapping.to_trap())
+    }
+
     /// Returns the registers of machine version 2. Only its instructions need them.
     #[inline(always)]
     pub fn get_extension(&mut self) -> &mut Extension {
@@ -325,11 +331,10 @@ impl AtomicOperation {
         cpu: &mut Cpu,
         memory: &mut impl Memory,
     ) -> Result<u64, Status> {
-        let address = compute_data_address(base, 0);
-        match self {
-            Self::Lr => validate_load(cpu, address, byte_count)?,
-            _ => validate_store(cpu, address, byte_count)?,
-        }
+        let address = match self {
+            Self::Lr => cpu.locate_load(base, byte_count)?,
+            _ => cpu.locate_store(base, byte_count)?,
+        };
         let old = extend_sign(memory.load(address, byte_count.into()), byte_count);
         let (source, reservation) =
             (extend_sign(source, byte_count), &mut cpu.get_extension().reservation);

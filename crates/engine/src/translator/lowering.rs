@@ -1,11 +1,11 @@
 //! Converts the instructions of one tree of the graph to the intermediate representation.
 
-use gerdt_vm::Instruction;
 use gerdt_vm::float::Format;
 use gerdt_vm::instruction::register::{F0, RA};
 use gerdt_vm::instruction::{Condition, Operation, Register};
 use gerdt_vm::layout::v2::STACK_BASE;
 use gerdt_vm::layout::{INPUT_BASE, PROGRAM_BASE};
+use gerdt_vm::{BOUNDED_FLAG, Instruction};
 
 use super::Code;
 use super::graph::{Boundary, Node, Transfer};
@@ -311,7 +311,7 @@ impl TreeLowering<'_> {
                 (rd, self.lower_stack_adjustment(operation, [rs1, rs2]))
             }
             Instruction::Load { byte_count, is_signed, rd, rs1, offset } => {
-                let address = self.lower_address(rs1, offset);
+                let address = self.lower_address(index, rs1, offset, byte_count);
                 match rd {
                     F0.. => (rd, self.lower_float_load(address, byte_count)),
                     _ => (rd, self.lower_load(address, byte_count, is_signed)),
@@ -330,15 +330,16 @@ impl TreeLowering<'_> {
                 (instruction.rd, self.builder.add_csr_instruction(instruction, source))
             }
             Instruction::Atomic { operation, byte_count, rd, rs1, rs2 } => {
-                let (address, operands) = (
-                    self.lower_address(rs1, 0),
-                    [rs1, rs2].map(|register| self.read_register(register)),
-                );
+                let base = self.lower_bounded_pointer(index, rs1, 0, byte_count);
+                let base = base.unwrap_or_else(|| self.read_register(rs1));
+                let (address, operands) =
+                    (self.create_address(base, 0), [base, self.read_register(rs2)]);
                 let old = self.lower_load(address, byte_count, true);
                 (rd, self.builder.add_atomic(operation, byte_count, address, old, operands))
             }
             Instruction::Store { byte_count, rs1, rs2, offset } => {
-                let (address, source) = (self.lower_address(rs1, offset), self.read_register(rs2));
+                let address = self.lower_address(index, rs1, offset, byte_count);
+                let source = self.read_register(rs2);
                 return self.builder.add_store(address, byte_count, source);
             }
             Instruction::Branch { .. } | Instruction::Fence => return,
@@ -372,7 +373,31 @@ impl TreeLowering<'_> {
         value
     }
 
-    fn lower_address(&mut self, rs1: Register, offset: i32) -> Sum {
+    /// Returns the address to which the access at `index` resolves its pointer, if that may be a bounded one.
+    fn lower_bounded_pointer(
+        &mut self,
+        index: usize,
+        rs1: Register,
+        offset: i32,
+        byte_count: u8,
+    ) -> Option<Value> {
+        self.inputs.profile.bounded_accesses.contains(index).then(|| {
+            let pointer = self.lower_immediate(Operation::Add, rs1, offset);
+            let builder = &mut self.builder;
+            let flipped =
+                builder.apply_constant(Operation::Xor, pointer, (BOUNDED_FLAG as i32) as u64);
+            let address = builder.add_extension(flipped, 4, false);
+            let last = builder.apply_constant(Operation::Add, address, (byte_count - 1).into());
+            let end = builder.apply_constant(Operation::Sra, pointer, 32);
+            let is_inside = builder.create_comparison(Condition::Lt, last, end);
+            builder.add_selection(is_inside, address, pointer)
+        })
+    }
+
+    fn lower_address(&mut self, index: usize, rs1: Register, offset: i32, byte_count: u8) -> Sum {
+        if let Some(address) = self.lower_bounded_pointer(index, rs1, offset, byte_count) {
+            return self.create_address(address, 0);
+        }
         let base = self.read_register(rs1);
         self.create_address(base, offset)
     }

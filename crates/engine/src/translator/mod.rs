@@ -16,6 +16,7 @@
 mod addressing;
 mod allocator;
 mod atomics;
+mod bounded_accesses;
 mod byte_fusion;
 mod constant_division;
 mod conventions;
@@ -73,7 +74,7 @@ use self::plan::TranslationPlan;
 use self::prefetcher::Prefetcher;
 use self::profile::Profile;
 use self::sandbox::Sandbox;
-use self::tiering::{SAMPLE_STEPS, Tier, Tiering};
+use self::tiering::{SAMPLE_STEPS, SLICE_STEPS, Tier, Tiering};
 use self::translation::{Activation, Translation};
 use crate::instance::RunEnd;
 use crate::interpreter::{Interpreter, Observation};
@@ -201,11 +202,11 @@ impl Translator {
                     | Trap::IllegalInstruction,
                 ) => true,
                 Status::Trapped(trap) => {
-                    use Violation::{DivisionByZero, DivisionOverflow, Nan};
+                    use Violation::{DivisionByZero, DivisionOverflow, EndOfMapping, Nan};
                     AbsentBytes::from_trap(trap).is_some()
                         || matches!(
                             Violation::from_trap(trap),
-                            Some(DivisionByZero | DivisionOverflow | Nan)
+                            Some(DivisionByZero | DivisionOverflow | EndOfMapping | Nan)
                         )
                 }
                 _ => false,
@@ -215,6 +216,42 @@ impl Translator {
                 false => RunEnd::Completed,
             })
         })?
+    }
+
+    /// Interprets from the `safe_step` of a fault to its cause, but not beyond `end_step`. The cause is
+    /// a trap, or else a bounded pointer, which later translations then resolve.
+    pub fn diagnose_fault(
+        &self,
+        interpreter: &Interpreter,
+        cpu: &mut Cpu,
+        memory: &mut GuestMemory,
+        end_step: u64,
+        cancellation: &Cancellation,
+    ) -> Result<(), EngineError> {
+        let end_step = (cpu.step_count.saturating_add(SLICE_STEPS + MARGIN_STEPS))
+            .min(end_step)
+            .min(cpu.step_limit.saturating_sub(1));
+        let mut steps = Vec::new();
+        while cpu.status == Status::Running && cpu.step_count < end_step {
+            cancellation.ensure_active()?;
+            let step_count = MAX_MISS_STEPS.min(end_step - cpu.step_count);
+            interpreter.observe_steps(cpu, memory, step_count, &mut steps, |_, _| false);
+            let accesses = &mut self.tiering.lock().profile.bounded_accesses;
+            steps
+                .iter()
+                .for_each(|step| accesses.record_step(&self.code.instructions[step.index], step));
+        }
+        self.tiering.lock().record_fault(cpu.step_count);
+        Ok(())
+    }
+
+    pub fn bound_all_accesses(&self) {
+        let accesses = &mut self.tiering.lock().profile.bounded_accesses;
+        while self.code.program.get_commitment().get_machine_version().has_bounded_pointers()
+            && !accesses.contains(usize::MAX)
+        {
+            accesses.record_fault(0);
+        }
     }
 
     pub fn skip_baseline_tier(&self) {

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use super::bounded_accesses::BoundedAccesses;
 use super::float::load_folding::fold_loads;
 use super::graph::{Node, build_graph};
 use super::ir::{INTEGER_REGISTERS, RegisterMask, Tree};
@@ -24,6 +25,7 @@ pub struct TranslationPlan<'a> {
     pub tier: Tier,
     /// The registers that translated code holds: all integer ones, and the others that it accesses.
     pub register_mask: RegisterMask,
+    pub bounded_accesses: BoundedAccesses,
     pub nodes: Vec<Node>,
     pub roots: Vec<Root>,
     pub trees: Vec<Tree>,
@@ -64,6 +66,7 @@ impl<'a> TranslationPlan<'a> {
             code,
             tier,
             register_mask,
+            bounded_accesses: profile.bounded_accesses.clone(),
             pending_steps: metering::plan_metering(&trees, &partition.roots),
             usages,
             block_usages,

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use gerdt_vm::Instruction;
 use gerdt_vm::instruction::Operation;
 
+use super::bounded_accesses::BoundedAccesses;
 use super::graph::RETURN;
 use crate::interpreter::Observation;
 
@@ -27,6 +28,7 @@ pub struct Profile {
     pub indirect_targets: BTreeMap<usize, BTreeMap<usize, u64>>,
     /// Where the interpreter has long found no entry point.
     pub root_indices: BTreeSet<usize>,
+    pub bounded_accesses: BoundedAccesses,
     /// `None` if the divisor has varied or an operand was out of range.
     divisors: BTreeMap<usize, Option<i32>>,
     /// The instructions of trees that have failed their proof. Each gets a tree of its own, which prevents fusion.
@@ -70,13 +72,16 @@ impl Profile {
 
     /// Grows whenever the same edges need another translation.
     pub fn count_amendments(&self) -> usize {
-        self.root_indices.len() + self.isolated_indices.len() + self.excluded_indices.len()
+        self.root_indices.len()
+            + self.isolated_indices.len()
+            + self.excluded_indices.len()
+            + self.bounded_accesses.get_revision()
     }
 
     /// Records consecutive steps, each of which stands for `weight` steps.
     pub fn record_steps(&mut self, code: &[Instruction], steps: &[Observation], weight: u64) {
         self.step_count = self.step_count.saturating_add(weight * steps.len() as u64);
-        for &Observation { index, next_index, operands } in steps {
+        for step @ &Observation { index, next_index, operands } in steps {
             if self.excluded_indices.contains(&index) || code[index] == Instruction::Illegal {
                 continue;
             }
@@ -92,7 +97,7 @@ impl Profile {
                 Instruction::Op { operation, .. } => {
                     self.record_operands(index, operation, operands)
                 }
-                _ => {}
+                ref instruction => self.bounded_accesses.record_step(instruction, step),
             }
         }
     }

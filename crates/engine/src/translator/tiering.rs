@@ -6,7 +6,7 @@ use super::profile::Profile;
 use super::translation::Translation;
 
 /// Bounds the steps between two checks for cancellation. Each check also empties the host's stack.
-const SLICE_STEPS: u64 = 1 << 24;
+pub const SLICE_STEPS: u64 = 1 << 24;
 /// Consecutive steps in one sample.
 pub const SAMPLE_STEPS: u64 = 1024;
 const FIRST_SAMPLE_INTERVAL: u64 = 64 * SAMPLE_STEPS;
@@ -48,7 +48,7 @@ pub struct Tiering {
     pub tier: Tier,
     /// Whether a thread is translating. The others carry on meanwhile.
     is_translating: bool,
-    /// Whether to replace a rejected translation without waiting for misses.
+    /// Whether to replace a rejected or discarded translation without waiting for misses.
     should_retry: bool,
     /// The profile's size when the last translation began.
     translated_size: (u64, usize),
@@ -181,6 +181,19 @@ impl Tiering {
         indices.into_iter().for_each(|index| self.profile.record_rejection(index));
         self.rejection_count += 1;
         self.should_retry = self.rejection_count <= MAX_RETRY_COUNT;
+    }
+
+    /// Discards the translation after a fault at `step_count`, if it lacks a known bounded access.
+    pub fn record_fault(&mut self, step_count: u64) {
+        let accesses = &mut self.profile.bounded_accesses;
+        if self
+            .translation
+            .take_if(|code| code.bounded_revision < accesses.get_revision())
+            .is_some()
+        {
+            accesses.record_fault(step_count);
+            self.should_retry = true;
+        }
     }
 
     /// Ends what [`Self::start_translation`] began. Without a `translation`, the previous one stays.

@@ -25,6 +25,21 @@ impl Translator {
         match *self {}
     }
 
+    pub fn diagnose_fault(
+        &self,
+        _: &Interpreter,
+        _: &mut Cpu,
+        _: &mut GuestMemory,
+        _: u64,
+        _: &Cancellation,
+    ) -> Result<(), EngineError> {
+        match *self {}
+    }
+
+    pub fn bound_all_accesses(&self) {
+        match *self {}
+    }
+
     pub fn skip_baseline_tier(&self) {
         match *self {}
     }

@@ -19,6 +19,7 @@
 //! | The rest | `agree` |
 
 mod absent_bytes;
+mod bounded_pointers;
 mod differential;
 mod execution;
 mod extensions;

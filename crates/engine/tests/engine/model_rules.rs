@@ -7,6 +7,9 @@ use gerdt_vm::{AbsentBytes, Declarations, Status, Violation};
 use crate::guests::{build_file, compile_guest};
 use crate::sdk::{FORTRAN_SOURCES, run_declared_model, run_model, run_native};
 
+const END_OF_MAPPING: Result<String, Status> =
+    Err(Status::Trapped(Violation::EndOfMapping.to_trap()));
+
 fn assert_violations(elf: &[u8], violation: Violation, inputs: &str) {
     for input in inputs.split(", ") {
         assert_eq!(run_model(elf, input), Err(Status::Trapped(violation.to_trap())), "{input}");
@@ -207,15 +210,14 @@ fn a_read_that_the_end_of_the_data_file_cuts_short_fails_the_job() {
 fn a_load_past_the_end_of_the_data_file_fails_the_job() {
     let doubles = 3f64.to_le_bytes().repeat(500);
     for elf in compile_readers() {
-        for method in ["load", "struct", "loop", "memcpy"] {
+        for method in ["load", "struct", "loop", "memcpy", "exact_mmap"] {
             assert_eq!(read_element(&elf, method, 499, &doubles).as_deref(), Ok("3"), "{method}");
-            let Err(Status::Trapped(trap)) = read_element(&elf, method, 512, &doubles) else {
-                panic!("{method}")
-            };
-            assert!(
-                matches!(AbsentBytes::from_trap(trap), Some(AbsentBytes::Data { .. })),
-                "{method}"
-            );
+            for (index, length) in [(499, 3999), (500, 4000), (512, 4000)] {
+                let actual = read_element(&elf, method, index, &doubles[..length]);
+                assert_eq!(actual, END_OF_MAPPING, "{method} {index}");
+            }
+            let expected = Status::Trapped(AbsentBytes::Data { offset: 4096 }.to_trap());
+            assert_eq!(read_to_end(&elf, method, 512, &doubles), Err(expected), "{method}");
         }
     }
 }
@@ -264,18 +266,14 @@ fn a_model_may_change_a_writable_mapping_and_append_a_sentinel() {
 
 #[test]
 #[ignore = "needs gcc-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue zeros-outside-sample")]
-fn a_load_from_the_rest_of_the_last_page_fails_the_job() {
+fn an_access_past_the_end_of_a_writable_mapping_fails_the_job() {
     let (elf, doubles) = (compile_writable_reader(), 3f64.to_le_bytes().repeat(500));
-    assert!(read_element(&elf, "load", 499, &doubles).is_ok());
-    assert!(read_element(&elf, "load", 500, &doubles).is_err(), "known issue zeros-outside-sample");
-}
-
-#[test]
-#[ignore = "needs gcc-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue writable-mapping-reads-adjacent-heap")]
-fn a_copy_past_the_last_page_of_a_writable_mapping_fails_the_job() {
-    let actual =
-        read_element(&compile_writable_reader(), "copy", 999, &3f64.to_le_bytes().repeat(500));
-    assert!(actual.is_err(), "known issue writable-mapping-reads-adjacent-heap");
+    for method in ["load", "update", "second", "argument", "copy"] {
+        for index in [500, 999, 1 << 20] {
+            assert_eq!(read_element(&elf, method, index, &doubles), END_OF_MAPPING, "{method}");
+        }
+        assert_eq!(read_element(&elf, method, 499, &doubles[..3999]), END_OF_MAPPING, "{method}");
+        assert_eq!(read_to_end(&elf, method, 512, &doubles), END_OF_MAPPING, "{method}");
+    }
+    assert_eq!(read_element(&elf, "sentinel", 0, &doubles), END_OF_MAPPING);
 }

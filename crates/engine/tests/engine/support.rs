@@ -33,10 +33,15 @@ pub fn assert_no_rejection(job: &JobDefinition) {
 }
 
 /// Loads `elf`. Three in four programs skip the baseline tier, which a short run would never leave.
+/// One in eight resolves a bounded pointer at every access.
 pub fn load_program(elf: &[u8], engine: Engine) -> std::sync::Arc<LoadedProgram> {
     let program = LoadedProgram::load(elf, engine).unwrap();
-    if elf.iter().fold(0, |checksum, byte| checksum ^ byte) % 4 != 0 {
+    let checksum = elf.iter().fold(0, |checksum, byte| checksum ^ byte);
+    if checksum % 4 != 0 {
         program.skip_baseline_tier();
+    }
+    if checksum / 4 % 8 == 0 {
+        program.bound_all_accesses();
     }
     program
 }

@@ -1,12 +1,12 @@
 //! Executes RV64GC symbolically.
 
 use foldhash::HashMap;
-use gerdt_vm::Instruction;
 use gerdt_vm::float::Format;
 use gerdt_vm::instruction::register::F0;
 use gerdt_vm::instruction::{Condition, Operation, Register};
 use gerdt_vm::layout::v2::STACK_BASE;
 use gerdt_vm::layout::{INPUT_BASE, PROGRAM_BASE};
+use gerdt_vm::{BOUNDED_FLAG, Instruction};
 
 use super::effects::Effects;
 use super::guest_extensions::{execute_atomic, execute_csr, execute_float};
@@ -14,6 +14,7 @@ use super::terms::{Atom, Bit, FALSE, Gate, TRUE, Terms, Word, ZERO, invert_bit};
 use super::{Proof, require};
 use crate::listing::get_target_index;
 use crate::translator::Code;
+use crate::translator::bounded_accesses::BoundedAccesses;
 use crate::translator::if_conversion::MAX_ARM_STEPS;
 use crate::translator::ir::{PC, REGISTER_COUNT, RegisterMask};
 
@@ -21,6 +22,8 @@ pub struct GuestCode<'a> {
     pub code: &'a Code,
     /// The registers that the host holds. The others keep their values, so the guest must not access them.
     pub register_mask: RegisterMask,
+    /// Any set is sound, because the other accesses fault on a bounded pointer.
+    pub bounded_accesses: BoundedAccesses,
     /// The branches whose two paths are merged, with the instruction index where they meet.
     pub join_indices: HashMap<usize, usize>,
 }
@@ -41,6 +44,17 @@ pub struct Branch {
     pub targets: [Word; 2],
     /// The register, if any, that holds the result of a floating-point comparison, and its value at each target.
     pub flag: Option<(usize, [Word; 2])>,
+}
+
+/// Equals [`gerdt_vm::MachineVersion::resolve_pointer`] modulo 2^32.
+fn resolve_bounded_pointer(base: Word, offset: i32, byte_count: u8, terms: &mut Terms) -> Word {
+    let pointer = terms.apply_constant(Operation::Add, base, offset as u64);
+    let flipped = terms.apply_constant(Operation::Xor, pointer, BOUNDED_FLAG);
+    let address = terms.truncate_word(flipped, 32);
+    let last = terms.apply_constant(Operation::Add, address, (byte_count - 1).into());
+    let end = terms.apply_constant(Operation::Sra, pointer, 32);
+    let is_inside = terms.test_condition(Condition::Lt, last, end);
+    terms.apply_gate(Gate::Select(is_inside), address, pointer)
 }
 
 impl Guest {
@@ -77,13 +91,20 @@ impl Guest {
     fn execute_instruction(
         &mut self,
         index: usize,
-        &GuestCode { code, register_mask, .. }: &GuestCode,
+        &GuestCode { code, register_mask, ref bounded_accesses, .. }: &GuestCode,
         terms: &mut Terms,
     ) -> Proof<Option<Branch>> {
         const MESSAGE: &str = "the guest accesses a register that the host does not hold";
         let is_held = |register: Register| register_mask >> register & 1 != 0;
         let get_target =
             |offset| Word::Constant(code.listing.get_pc(get_target_index(index, offset)));
+        let resolve_pointer = |base, offset: i32, byte_count, terms: &mut Terms| {
+            let version = code.program.get_commitment().get_machine_version();
+            match version.has_bounded_pointers() && bounded_accesses.contains(index) {
+                true => (resolve_bounded_pointer(base, offset, byte_count, terms), 0),
+                false => (base, offset as u64),
+            }
+        };
         self.effects.step_count += 1;
         self.unchecked_steps += 1;
         self.registers[PC] = get_target(4);
@@ -122,8 +143,9 @@ impl Guest {
                 return Ok(None);
             }
             Instruction::Load { byte_count, is_signed, rd, rs1, offset } => {
-                let address =
-                    terms.linearize_word(self.read_register(rs1), 32).add_constant(offset as u64);
+                let (base, offset) =
+                    resolve_pointer(self.read_register(rs1), offset, byte_count, terms);
+                let address = terms.linearize_word(base, 32).add_constant(offset);
                 let word = self.effects.load_word(address, byte_count, &code.program, terms);
                 (
                     rd,
@@ -155,7 +177,8 @@ impl Guest {
                 (instruction.rd, execute_csr(instruction, source, &mut self.effects, terms)?)
             }
             Instruction::Atomic { operation, byte_count, rd, rs1, rs2 } => {
-                let operands = [rs1, rs2].map(|source| self.read_register(source));
+                let (base, _) = resolve_pointer(self.read_register(rs1), 0, byte_count, terms);
+                let operands = [base, self.read_register(rs2)];
                 (
                     rd,
                     execute_atomic(
@@ -170,8 +193,9 @@ impl Guest {
             }
             Instruction::Store { byte_count, rs1, rs2, offset } => {
                 require(is_held(rs2), MESSAGE)?;
-                let address =
-                    terms.linearize_word(self.read_register(rs1), 32).add_constant(offset as u64);
+                let (base, offset) =
+                    resolve_pointer(self.read_register(rs1), offset, byte_count, terms);
+                let address = terms.linearize_word(base, 32).add_constant(offset);
                 self.effects.store_word(address, byte_count, self.read_register(rs2), terms);
                 return Ok(None);
             }

@@ -123,5 +123,10 @@ fn create_guest_code<'a>(plan: &TranslationPlan<'a>) -> GuestCode<'a> {
         Transfer::Diamond(diamond) => Some((node.instruction_indices.end - 1, diamond.join_index)),
         _ => None,
     });
-    GuestCode { code: plan.code, register_mask: plan.register_mask, join_indices: joins.collect() }
+    GuestCode {
+        code: plan.code,
+        register_mask: plan.register_mask,
+        bounded_accesses: plan.bounded_accesses.clone(),
+        join_indices: joins.collect(),
+    }
 }

@@ -58,21 +58,22 @@ pub fn generate_code(rng: &mut ChaCha8Rng, can_trap: bool) -> Vec<u32> {
     generate_program(rng, can_trap, address, 0)
 }
 
-/// Generates an endless loop that accesses memory near `address`, which moves by `drift` in each iteration.
+/// Generates an endless loop that accesses memory near `address`, which may be a bounded pointer and moves by
+/// `drift` in each iteration.
 pub fn generate_drifting_code(rng: &mut ChaCha8Rng, address: u64, drift: i32) -> Vec<u32> {
     generate_program(rng, false, address, drift)
 }
 
 fn generate_program(rng: &mut ChaCha8Rng, can_trap: bool, address: u64, drift: i32) -> Vec<u32> {
+    // An ordinary pointer's upper bits are ignored.
+    let start = if address >> 32 == 0 { address | rng.random::<u64>() << 32 } else { address };
     let mut registers: Vec<Register> = (2..32).collect();
     registers.shuffle(rng);
     let [checksum, pointer, stack] = [(); _].map(|()| registers.pop().unwrap());
     registers.truncate(*[2, 6, 12, 27, 27].choose(rng).unwrap());
     registers.extend([ZERO, RA]);
-    let prologue = [
-        load_immediate(pointer, address | rng.random::<u64>() << 32),
-        load_immediate(stack, RAM_BASE + MEMORY_BYTES / 2),
-    ];
+    let prologue =
+        [load_immediate(pointer, start), load_immediate(stack, RAM_BASE + MEMORY_BYTES / 2)];
     let mut generator =
         Generator { rng, checksum, pointer, stack, registers, function_count: 0, can_trap };
     let (mut code, mut function_starts) = (vec![0; 1 + FUNCTION_COUNT], Vec::new());

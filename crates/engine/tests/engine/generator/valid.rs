@@ -14,13 +14,17 @@ const VALID_STEP_COUNT: u64 = 60_000;
 
 /// Returns a model without declarations, in which each instruction that would soon fail the job does nothing.
 pub fn generate_valid_program(rng: &mut ChaCha8Rng) -> Vec<u8> {
-    let mut elf = match rng.random() {
+    let elf = match rng.random() {
         true => Declarations::decode_model(&generate_float_program(rng)).unwrap().1.to_vec(),
         false => {
             let code = generate_drifting_code(rng, RAM_BASE + 0x4000, 0);
             build_extended_elf(&code, &Vec::from_iter(rng.random_iter().take(40_000)))
         }
     };
+    remove_violations(elf)
+}
+
+pub fn remove_violations(mut elf: Vec<u8>) -> Vec<u8> {
     while let Some(pc) = find_violation(&elf) {
         let offset = (pc - PROGRAM_BASE + PAGE_BYTES) as usize;
         elf[offset..][..4].copy_from_slice(&addi(ZERO, ZERO, 0).to_le_bytes());
