@@ -34,6 +34,8 @@ pub struct DevnetOptions {
     /// The `--behavior` arguments of the first executors. The others are honest.
     pub executor_behaviors: Vec<serde_json::Value>,
     pub watcher_count: usize,
+    /// The jobs that each executor and watcher executes at a time.
+    pub worker_thread_count: NonZeroUsize,
     pub currency: String,
     pub parameters: Parameters,
     /// By program, the approved rate in steps per second.
@@ -56,6 +58,7 @@ impl Default for DevnetOptions {
             executor_count: 2,
             executor_behaviors: Vec::new(),
             watcher_count: 2,
+            worker_thread_count: NonZeroUsize::MIN,
             currency: "EUR".into(),
             parameters: Parameters::for_devnet(),
             program_caps: BTreeMap::new(),
@@ -204,7 +207,7 @@ impl Generator<'_> {
             key_file: KEY_FILE.into(),
             account: Some(node.account),
             data_dir: "data".into(),
-            thread_count: Some(NonZeroUsize::MIN),
+            thread_count: Some(self.options.worker_thread_count),
             snapshot_cache_mib: Some(self.options.snapshot_cache_mib),
             ..WorkerConfig::default()
         };

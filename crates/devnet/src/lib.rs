@@ -89,6 +89,12 @@ impl Devnet {
         })
     }
 
+    /// Opens a second handle, which owns the nodes that it starts if this one does.
+    pub fn reopen(&self) -> Result<Self> {
+        let devnet = Self::open(&self.binary, &self.directory)?;
+        Ok(if self.parent_pipe.is_some() { devnet } else { devnet.detach() })
+    }
+
     /// Makes nodes outlive this handle and this process. Call it before starting any.
     pub fn detach(mut self) -> Self {
         self.parent_pipe = None;

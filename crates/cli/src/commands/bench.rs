@@ -2,7 +2,9 @@
 
 use crate::context::{Context, run_until_interrupted};
 use anyhow::Result;
-use gerdt_testkit::bench::{BenchReport, JobOptions, chaos, disputes, ledger, night, rejoin, vm};
+use gerdt_testkit::bench::{
+    BenchReport, JobOptions, catastrophe, chaos, disputes, ledger, night, rejoin, vm,
+};
 use serde::Serialize;
 use serde_json::Value;
 use std::io::{self, Write};
@@ -11,6 +13,10 @@ use std::io::{self, Write};
 pub enum Command {
     /// Settle a batch and compare the time with the compute floor
     Night(night::NightOptions),
+    /// Settle many owners' batches beside adversaries, preemptions and a lost region
+    Catastrophe(catastrophe::CatastropheOptions),
+    /// Kill and restart one machine's nodes on the schedule of `bench catastrophe --network DIR`
+    CatastropheFaults(catastrophe::InjectorOptions),
     /// Time the return of a validator that is far behind, under load and with lying peers
     Rejoin(rejoin::RejoinOptions),
     /// Prepare one machine's validators, before their first start, for `bench rejoin --network DIR --wipe`
@@ -43,6 +49,12 @@ impl Command {
                 context.print_data(&text, |stdout| stdout.write_all(text.as_bytes()))
             }
             Self::Night(options) => run_benchmark(context, night::run_night(options)),
+            Self::Catastrophe(options) => {
+                run_benchmark(context, catastrophe::run_catastrophe(options))
+            }
+            Self::CatastropheFaults(options) => {
+                run_until_interrupted(catastrophe::run_injector(options))
+            }
             Self::Rejoin(options) => run_benchmark(context, rejoin::run_rejoin(options)),
             Self::PrepareRejoin(options) => rejoin::prepare_host(&options),
             Self::Ledger(options) => run_benchmark(context, ledger::run_ledger(options)),

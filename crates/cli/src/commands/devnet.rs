@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use gerdt_client::files::load_config;
 use gerdt_devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole, authorize_watcher};
 use gerdt_types::Role;
-use std::{env::current_exe, path::PathBuf};
+use std::{env::current_exe, num::NonZeroUsize, path::PathBuf};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -62,12 +62,15 @@ pub struct Shape {
     /// Validator processes
     #[arg(long, value_name = "N", default_value_t = 4)]
     validators: usize,
-    /// One-core executor processes
+    /// Executor processes
     #[arg(long, value_name = "N", default_value_t = 4)]
     executors: usize,
-    /// One-core watcher processes, which check the batches submitted with client.toml
+    /// Watcher processes, which check the batches submitted with client.toml
     #[arg(long, value_name = "N", default_value_t = 2)]
     watchers: usize,
+    /// The jobs that each executor and watcher executes at a time
+    #[arg(long, value_name = "N", default_value = "1")]
+    worker_threads: NonZeroUsize,
     /// The ISO 4217 code of all amounts
     #[arg(long, value_name = "CODE", default_value = "EUR")]
     currency: String,
@@ -85,6 +88,7 @@ impl Shape {
             validator_count: self.validators,
             executor_count: self.executors,
             watcher_count: self.watchers,
+            worker_thread_count: self.worker_threads,
             currency: self.currency.clone(),
             ..base_options
         };

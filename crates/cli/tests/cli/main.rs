@@ -6,6 +6,7 @@ mod acknowledgements;
 mod batches;
 mod browser;
 mod byzantine;
+mod catastrophe;
 mod chaos;
 mod clocks;
 mod currencies;

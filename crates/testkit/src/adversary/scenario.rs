@@ -1,4 +1,4 @@
-//! The adversaries and rules that `devnet` and `bench night` take on the command line.
+//! The adversaries and rules that `devnet` and the benchmarks of a night take on the command line.
 
 use super::{ClaimPolicy, ValidatorBehavior, WorkerBehavior};
 use anyhow::{Result, ensure};
@@ -24,14 +24,15 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    pub fn count_hostile_executors(&self) -> usize {
+        let counts = [self.lying_executors, self.hoarding_executors, self.slow_executors];
+        counts.into_iter().map(usize::from).sum()
+    }
+
     /// Checks that `options` has the nodes that the scenario needs, and sets its rules and liars.
     pub fn configure_options(&self, mut options: DevnetOptions) -> Result<DevnetOptions> {
         let DevnetOptions { executor_count, validator_count, .. } = options;
-        let adversary_count: usize =
-            [self.lying_executors, self.hoarding_executors, self.slow_executors]
-                .map(usize::from)
-                .iter()
-                .sum();
+        let adversary_count = self.count_hostile_executors();
         ensure!(
             adversary_count <= executor_count,
             "{adversary_count} executors are to lie, hoard or be slow, but --executors, which includes them, is {executor_count}"

@@ -2,14 +2,15 @@
 
 use super::BenchNetwork;
 use anyhow::{Result, ensure};
-use gerdt_client::ReportRow;
-use gerdt_types::{BatchNumber, tables::Claims};
+use gerdt_client::{ReportRow, ResultCounts};
+use gerdt_types::{Amount, BatchNumber, tables::Claims};
+use std::{collections::HashSet, path::Path};
 
 /// Counts of broken promises.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct Violations {
-    /// Settled jobs whose outcome differs from local execution, plus batches whose total paid is
-    /// not the sum of their jobs' payouts.
+    /// Settled jobs and payments that differ from local execution, repeated payments, and batches
+    /// whose total paid is not the sum of their jobs' payouts.
     pub wrong_payouts: usize,
     /// Jobs that were not settled within the timeout.
     pub stuck_jobs: usize,
@@ -19,6 +20,14 @@ pub struct Violations {
     pub undelivered_jobs: usize,
     /// Whether an honest worker paid a lease penalty during a night.
     pub has_honest_fines: bool,
+}
+
+/// A row of a payment file in the CSV format.
+#[derive(PartialEq, Eq, Hash, serde::Deserialize)]
+struct PaymentRow {
+    job_id: String,
+    beneficiary: String,
+    payout: String,
 }
 
 impl Violations {
@@ -54,6 +63,34 @@ impl Violations {
         Ok(())
     }
 
+    /// Adds the differences between a batch's payment file and `expected_rows`. Call it after
+    /// [`Self::check_batch`], because stuck jobs explain missing payments.
+    pub fn check_payment_file(&mut self, path: &Path, expected_rows: &[ReportRow]) -> Result<()> {
+        let expected_payments = expected_rows.iter().filter_map(|row| {
+            let payout = row.payout.filter(|payout| *payout > Amount::ZERO)?.to_string();
+            Some(PaymentRow {
+                job_id: row.job_id.clone(),
+                beneficiary: row.beneficiary.clone(),
+                payout,
+            })
+        });
+        let mut unpaid_rows = HashSet::<_>::from_iter(expected_payments);
+        for row in csv::Reader::from_path(path)?.deserialize::<PaymentRow>() {
+            self.wrong_payouts += usize::from(!unpaid_rows.remove(&row?));
+        }
+        if self.stuck_jobs == 0 {
+            self.undelivered_jobs += unpaid_rows.len();
+        }
+        Ok(())
+    }
+
+    /// Adds the results that are not stored, unless stuck jobs explain them.
+    pub fn check_results(&mut self, counts: &ResultCounts) {
+        if self.stuck_jobs == 0 {
+            self.undelivered_jobs += (counts.pending_count + counts.missing_count) as usize;
+        }
+    }
+
     /// Fails unless every count is zero.
     pub fn ensure_none(&self) -> Result<()> {
         ensure!(*self == Self::default(), "a promise was broken: {self:?}");
@@ -85,11 +122,10 @@ impl Violations {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use gerdt_types::{Amount, Hash, JobStatus};
+    use gerdt_types::{Hash, JobStatus};
 
-    #[test]
-    fn planted_faults_are_counted() {
-        let row = ReportRow {
+    fn create_row() -> ReportRow {
+        ReportRow {
             job_id: "job".into(),
             beneficiary: "policy".into(),
             status: JobStatus::Final,
@@ -102,7 +138,33 @@ mod tests {
             executions: None,
             capped: false,
             failure: None,
-        };
+        }
+    }
+
+    #[test]
+    fn planted_faults_in_a_payment_file_are_counted() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for (lines, expected) in [
+            ("job,policy,0.05\n", (0, 0)),
+            ("", (0, 1)),
+            ("job,policy,0.05\njob,policy,0.05\n", (1, 0)),
+            ("job,policy,0.06\n", (1, 1)),
+            ("job,other,0.05\n", (1, 1)),
+        ] {
+            std::fs::write(&file, format!("job_id,beneficiary,payout\n{lines}")).unwrap();
+            let mut violations = Violations::default();
+            violations.check_payment_file(file.path(), &[create_row()]).unwrap();
+            assert_eq!(
+                (violations.wrong_payouts, violations.undelivered_jobs),
+                expected,
+                "{lines}"
+            );
+        }
+    }
+
+    #[test]
+    fn planted_faults_are_counted() {
+        let row = create_row();
         let local_row =
             ReportRow { final_height: None, verified: false, eliminated_claims: 0, ..row.clone() };
         for (rows, expected) in [

@@ -1,6 +1,7 @@
 //! Benchmarks on real processes. Each checks every answer, and its figures count only when its
 //! [`Violations`] are all zero.
 
+pub mod catastrophe;
 pub mod chaos;
 mod check;
 mod clock;
@@ -10,6 +11,7 @@ pub mod ledger;
 mod network;
 pub mod night;
 mod phases;
+mod reference;
 pub mod rejoin;
 mod results;
 mod statistics;

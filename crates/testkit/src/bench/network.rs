@@ -1,13 +1,13 @@
 //! The network under a benchmark: a new devnet, or one that was started elsewhere.
 
 use super::Distribution;
+use crate::adversary::Scenario;
 use anyhow::Result;
-use gerdt_client::{BatchError, BatchRequest, Client, ClientConfig, Signer, WriteError};
-use gerdt_client::{ExportRequest, export_payments};
+use gerdt_client::{BatchError, BatchRequest, Client, Signer, WriteError};
+use gerdt_client::{ExportRequest, export_with_signer};
 use gerdt_devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole, ResourceUsage};
 use gerdt_jobs_file::JobList;
-use gerdt_payments::PaymentFormat;
-use gerdt_types::{AccountId, BatchNumber, tables::Workers};
+use gerdt_types::{AccountId, BatchNumber, Hash, Parameters, tables::Workers};
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::PathBuf,
@@ -92,20 +92,56 @@ impl BenchNetwork {
         })
     }
 
+    /// Starts a devnet of `shape` with the adversaries of `scenario`, and with the highest
+    /// `watch_cores` and caps for the programs of `list` that this machine allows.
+    pub async fn start_scenario(
+        options: &NetworkOptions,
+        shape: DevnetOptions,
+        scenario: &Scenario,
+        list: &JobList,
+    ) -> Result<Self> {
+        let shape = DevnetOptions { validator_count: options.validators, ..shape };
+        let mut shape = scenario.configure_options(shape)?;
+        let thread_count =
+            (shape.executor_count + shape.watcher_count) * shape.worker_thread_count.get();
+        let core_count = thread_count.clamp(1, std::thread::available_parallelism()?.get());
+        shape.parameters.watch_cores = scenario.rules.watch_cores.unwrap_or(core_count as u64);
+        if options.network.is_none() {
+            let speeds = gerdt_sample::measure_programs(list, None, &Parameters::default())?;
+            shape.program_caps =
+                speeds.into_iter().map(|(program, speed)| (program, speed.min_rate)).collect();
+        }
+        Self::start(options, shape, |devnet| scenario.configure_nodes(devnet)).await
+    }
+
     /// Submits `list` as a new batch that the submitter's watchers verify.
     pub async fn submit_jobs(&self, list: JobList) -> Result<BatchNumber> {
-        let parameters = &self.client.get_genesis().parameters;
+        let rates = self.choose_rates(&list)?;
         let name = format!("bench-{:016x}", rand::random::<u64>());
-        let request = BatchRequest {
-            rates: gerdt_sample::choose_rates(&list, None, parameters, None)?,
+        self.submit_batch(&self.create_request(name, list, rates)).await
+    }
+
+    /// Measures the programs of `list`, as a submission does.
+    pub fn choose_rates(&self, list: &JobList) -> Result<BTreeMap<Hash, u64>> {
+        Ok(gerdt_sample::choose_rates(list, None, &self.client.get_genesis().parameters, None)?)
+    }
+
+    /// Returns the request of a batch that the submitter's watchers verify.
+    pub fn create_request(
+        &self,
+        name: String,
+        list: JobList,
+        rates: BTreeMap<Hash, u64>,
+    ) -> BatchRequest {
+        BatchRequest {
+            rates,
             // Every batch has the same job ids.
             event: Some(gerdt_client::EventDeclaration::Event(name.clone())),
             name,
             jobs: list.jobs,
             programs: list.programs,
             verifiers: vec![self.submitter.get_account()],
-        };
-        self.submit_batch(&request).await
+        }
     }
 
     /// Submits `request`, and repeats that until the timeout while its outcome is unknown.
@@ -134,22 +170,14 @@ impl BenchNetwork {
         Ok(())
     }
 
-    /// Exports the payable jobs of a batch to a file, and returns their number.
-    pub async fn export_batch(&self, number: BatchNumber) -> Result<usize> {
-        let request = ExportRequest {
-            batch_id: self.client.fetch_batch(number).await?.spec.name,
-            run_id: "bench".into(),
-            format: PaymentFormat::Csv,
-            output_path: self.temporary_directory.path().join(format!("payments-{number}.csv")),
-            bank_details_path: None,
-            debtor: None,
-            execution_date: None,
-            payout_unit: None,
-            replaces_payout_unit: false,
-            is_dry_run: false,
-        };
-        let config = ClientConfig::load(&self.devnet.get_client_config_path())?;
-        Ok(export_payments(&self.client, &config, &request).await?.payment_count as usize)
+    /// Exports the payable jobs of a batch of `owner`, and returns the path of the CSV file.
+    pub async fn export_batch(&self, owner: &Signer, number: BatchNumber) -> Result<PathBuf> {
+        let name = self.client.fetch_batch(number).await?.spec.name;
+        let path = self.temporary_directory.path().join(format!("payments-{number}.csv"));
+        let request = ExportRequest::new(&name, "bench", path.clone());
+        export_with_signer(&self.client, owner.get_account(), &|| Ok(owner.clone()), &request)
+            .await?;
+        Ok(path)
     }
 
     /// Whether the workers run on this machine.

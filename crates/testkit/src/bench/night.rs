@@ -1,6 +1,7 @@
 //! The main job: settle a batch, and compare the time with the compute floor.
 
-use super::phases::{format_timeline, measure_phases};
+use super::phases::{measure_phases, write_timeline};
+use super::reference::ReferenceOptions;
 use super::results::{StorageFigures, measure_storage};
 use super::workers::{WorkerTotals, count_single_party_jobs};
 use super::{
@@ -8,26 +9,17 @@ use super::{
     Violations,
 };
 use crate::adversary::Scenario;
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use futures::future::try_join_all;
-use gerdt_client::ReportRow;
 use gerdt_devnet::{DevnetOptions, NodeRole, Signal};
-use gerdt_engine::Engine;
 use gerdt_jobs_file::JobList;
-use gerdt_reference::{ReferenceRun, execute_jobs};
+use gerdt_reference::ReferenceRun;
 use gerdt_types::{
-    Amount, Batch, BatchNumber, Hash, JobSpec, Parameters, ProgramRates,
+    Amount, Batch, BatchNumber, JobSpec, ProgramRates,
     tables::{Batches, ProgramCaps},
 };
-use std::{
-    collections::BTreeMap,
-    num::{NonZeroU64, NonZeroUsize},
-    path::{Path, PathBuf},
-    time::Duration,
-};
-use tracing::{info, warn};
-
-const FLOOR_SAMPLE_COUNT: usize = 500;
+use std::{collections::BTreeMap, num::NonZeroUsize, path::PathBuf, time::Duration};
+use tracing::info;
 
 /// The options of `bench night`.
 #[derive(Clone, Debug, clap::Args)]
@@ -48,14 +40,8 @@ pub struct NightOptions {
     /// Kill this many validators once a quarter of the jobs are settled
     #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "network")]
     pub killed_validators: usize,
-    /// Take the right outcomes from this output of `batch run-local --json`. Without --work-cpu,
-    /// the floor is then estimated from a sample of the jobs
-    #[arg(long, value_name = "FILE")]
-    pub expected: Option<PathBuf>,
-    /// The CPU time of `batch run-local` on the workers' machines, for the floor [default: the
-    /// time on this machine]
-    #[arg(long, value_name = "SECONDS", requires_all = ["network", "expected"])]
-    pub work_cpu: Option<NonZeroU64>,
+    #[command(flatten)]
+    pub reference: ReferenceOptions,
     /// The cores of the workers' machines, for the floor, if several workers share a core
     #[arg(long, value_name = "N", requires = "network")]
     pub worker_cores: Option<NonZeroUsize>,
@@ -126,36 +112,15 @@ pub struct NightFigures {
 /// Settles the jobs of `options` and checks every outcome against local execution.
 pub async fn run_night(options: NightOptions) -> Result<BenchReport<SeriesFigures>> {
     let list = options.jobs.load_jobs(options.network.seed)?;
-    let (local_list, expected_path) = (list.clone(), options.expected.clone());
-    let reference = match options.expected.as_ref().zip(options.work_cpu) {
-        Some((path, cpu_s)) => ReferenceRun {
-            rows: read_expected_rows(path, &list)?,
-            cpu_time: Duration::from_secs(cpu_s.get()),
-        },
-        None => {
-            tokio::task::spawn_blocking(move || create_reference(local_list, expected_path))
-                .await??
-        }
-    };
-    let (watch_cores, program_caps) = measure_limits(&options, &list)?;
-    let shape = options.scenario.configure_options(DevnetOptions {
-        validator_count: options.network.validators,
+    let reference = options.reference.create_run(&list).await?;
+    let shape = DevnetOptions {
         executor_count: options.executors,
         watcher_count: options.watchers.unwrap_or(options.executors),
         ..DevnetOptions::default()
-    })?;
-    let shape = DevnetOptions {
-        program_caps,
-        parameters: Parameters { watch_cores, ..shape.parameters },
-        ..shape
     };
-    let network = BenchNetwork::start(&options.network, shape, |devnet| {
-        options.scenario.configure_nodes(devnet)
-    })
-    .await?;
-    if options.work_cpu.is_none() && !network.has_local_workers() {
-        warn!("the floor is measured on this machine, not on the workers'; pass --work-cpu");
-    }
+    let network =
+        BenchNetwork::start_scenario(&options.network, shape, &options.scenario, &list).await?;
+    options.reference.warn_of_remote_workers(&network);
     let mut reports = Vec::new();
     while reports.len() < options.nights.get() && !reports.last().is_some_and(has_violations) {
         reports.push(settle_night(&network, &options, &list, &reference).await?);
@@ -174,21 +139,6 @@ pub async fn run_night(options: NightOptions) -> Result<BenchReport<SeriesFigure
         elapsed_s,
         figures: SeriesFigures { worst_night: figures, nights },
     })
-}
-
-/// Returns the highest `watch_cores` and caps that a new network on this machine may have.
-fn measure_limits(options: &NightOptions, list: &JobList) -> Result<(u64, BTreeMap<Hash, u64>)> {
-    let worker_count = options.executors + options.watchers.unwrap_or(options.executors);
-    let watch_cores = worker_count.clamp(1, std::thread::available_parallelism()?.get()) as u64;
-    let watch_cores = options.scenario.rules.watch_cores.unwrap_or(watch_cores);
-    if options.network.network.is_some() {
-        return Ok((watch_cores, BTreeMap::new()));
-    }
-    let speeds = gerdt_sample::measure_programs(list, None, &Parameters::default())?;
-    Ok((
-        watch_cores,
-        speeds.into_iter().map(|(program, speed)| (program, speed.min_rate)).collect(),
-    ))
 }
 
 fn has_violations(report: &BenchReport<NightFigures>) -> bool {
@@ -223,33 +173,26 @@ async fn settle_night(
         error = network.devnet.wait_for_node_exit(), if !expects_exit => return Err(error),
     };
     let settled_s = clock.get_elapsed_s();
-    let payment_counts =
-        try_join_all(numbers.iter().map(|&number| network.export_batch(number))).await?;
+    let exports = numbers.iter().map(|&number| network.export_batch(&network.submitter, number));
+    let payment_paths = try_join_all(exports).await?;
     let (elapsed_s, block_interval_s) = (clock.get_elapsed_s(), clock.get_block_interval_s());
     info!("the night took {elapsed_s:.1} s");
 
     let (mut violations, mut jobs) = (Violations::default(), Vec::new());
-    for (&number, expected_rows) in numbers.iter().zip(expected_rows.chunks(burst_size)) {
+    let batches = numbers.iter().zip(&payment_paths);
+    for ((&number, path), expected_rows) in batches.zip(expected_rows.chunks(burst_size)) {
         violations.check_batch(network, number, expected_rows).await?;
+        violations.check_payment_file(path, expected_rows)?;
         jobs.extend(network.client.fetch_jobs(number).await?.value.into_iter().map(|row| row.1));
     }
     if let Some(path) = &options.timeline {
-        std::fs::write(path, format_timeline(&jobs, &clock))
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        write_timeline(path, &jobs, &clock)?;
     }
-    // Stuck jobs have used up the timeout already.
-    let timeout_s = if violations.stuck_jobs == 0 { options.network.timeout } else { 0 };
-    let storage =
-        measure_storage(network, &numbers, &clock, Duration::from_secs(timeout_s.into())).await?;
+    let storage = measure_storage(network, &numbers, &clock, &violations).await?;
     let genesis = network.client.get_genesis();
     let workers = WorkerTotals::fetch(network).await?.subtract(initial_totals);
     violations.has_honest_fines = workers.honest_fines > Amount::ZERO;
-    if violations.stuck_jobs == 0 {
-        let payable_count =
-            expected_rows.iter().filter(|row| row.payout > Some(Amount::ZERO)).count();
-        violations.undelivered_jobs = payable_count.abs_diff(payment_counts.iter().sum())
-            + (storage.counts.pending_count + storage.counts.missing_count) as usize;
-    }
+    violations.check_results(&storage.counts);
     let single_party_counts =
         numbers.iter().map(|&number| count_single_party_jobs(network, number));
     let single_party_job_count = try_join_all(single_party_counts).await?.iter().sum();
@@ -305,38 +248,6 @@ async fn settle_burst(
         result = network.wait_for_batch(number) => result.map(|()| (number, submission_s)),
         Err(error) = kill_validators_at_peak(network, number, options.killed_validators) => Err(error),
     }
-}
-
-/// Executes every job, or with `expected_path` only a sample that is stratified by length.
-pub(super) fn create_reference(
-    mut list: JobList,
-    expected_path: Option<PathBuf>,
-) -> Result<ReferenceRun> {
-    let Some(path) = expected_path else {
-        info!("executing {} jobs locally", list.jobs.len());
-        return execute_jobs(&list, Engine::default(), || ());
-    };
-    let rows = read_expected_rows(&path, &list)?;
-    let sum_steps =
-        |list: &JobList| list.jobs.iter().map(|job| job.expected_steps as f64).sum::<f64>();
-    let (total_steps, stride) = (sum_steps(&list), list.jobs.len().div_ceil(FLOOR_SAMPLE_COUNT));
-    list.jobs.sort_by_key(|job| (job.program, job.expected_steps));
-    list.jobs = list.jobs.into_iter().skip(stride / 2).step_by(stride).collect();
-    let sample_time = execute_jobs(&list, Engine::default(), || ())?.cpu_time;
-    Ok(ReferenceRun { rows, cpu_time: sample_time.mul_f64(total_steps / sum_steps(&list)) })
-}
-
-fn read_expected_rows(path: &Path, list: &JobList) -> Result<Vec<ReportRow>> {
-    let read_rows = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
-    let rows: Vec<_> = read_rows().with_context(|| path.display().to_string())?;
-    ensure!(
-        rows.len() == list.jobs.len(),
-        "{} has {} outcomes, but there are {} jobs",
-        path.display(),
-        rows.len(),
-        list.jobs.len()
-    );
-    Ok(rows)
 }
 
 /// Kills the last `count` validators, which are not the scenario's censors.

@@ -1,8 +1,9 @@
 //! Where jobs spent their time, from the heights in their ledger records.
 
 use super::{Distribution, HeightClock};
+use anyhow::{Context, Result};
 use gerdt_types::{Height, Job};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, path::Path};
 
 const TIMELINE_HEADER: &str = "time_s,added,claimed,checked,challenged,resolved,final\n";
 
@@ -36,8 +37,8 @@ fn list_phases(job: &Job) -> [(&'static str, Option<(Height, Height)>); 6] {
     ]
 }
 
-/// Returns a CSV with the number of jobs that had reached each stage by each second.
-pub fn format_timeline(jobs: &[Job], clock: &HeightClock) -> String {
+/// Writes a CSV with the number of jobs that had reached each stage by each second.
+pub fn write_timeline(path: &Path, jobs: &[Job], clock: &HeightClock) -> Result<()> {
     let mut counts_by_second = BTreeMap::<u64, [usize; 6]>::from([(0, [0; 6])]);
     for job in jobs {
         let heights = [
@@ -59,5 +60,6 @@ pub fn format_timeline(jobs: &[Job], clock: &HeightClock) -> String {
         totals = std::array::from_fn(|stage| totals[stage] + counts[stage]);
         format!("{time_s},{}\n", totals.map(|total| total.to_string()).join(","))
     });
-    std::iter::once(TIMELINE_HEADER.to_owned()).chain(rows).collect()
+    let text: String = std::iter::once(TIMELINE_HEADER.to_owned()).chain(rows).collect();
+    std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }

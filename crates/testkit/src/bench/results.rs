@@ -1,6 +1,6 @@
 //! Times the storage of a batch's results, and downloads a sample of them.
 
-use super::{BenchNetwork, Distribution, HeightClock};
+use super::{BenchNetwork, Distribution, HeightClock, Violations};
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use gerdt_client::{Client, ResultCounts};
@@ -24,14 +24,15 @@ pub struct StorageFigures {
     pub download_s: Option<Distribution>,
 }
 
-/// Waits up to `timeout` for pending uploads. Fails if all results are final and stored but a
-/// sampled one cannot be downloaded.
+/// Waits for pending uploads, unless stuck jobs have used up the timeout already. Fails if all
+/// results are final and stored but a sampled one cannot be downloaded.
 pub async fn measure_storage(
     network: &BenchNetwork,
     batches: &[BatchNumber],
     clock: &HeightClock,
-    timeout: Duration,
+    violations: &Violations,
 ) -> Result<StorageFigures> {
+    let timeout = if violations.stuck_jobs == 0 { network.timeout } else { Duration::ZERO };
     let client = &network.client;
     let uploads = try_join_all(batches.iter().map(|batch| client.wait_for_results(*batch)));
     tokio::time::timeout(timeout, uploads).await.ok().transpose()?;

@@ -10,7 +10,7 @@ pub use ordinary::OrdinaryFigures;
 
 use super::{
     BenchNetwork, BenchReport, Distribution, HeightClock, RoleUsage, Violations,
-    night::create_reference,
+    reference::create_reference,
 };
 use crate::adversary::set_censors;
 use anyhow::{Result, ensure};
