@@ -6,13 +6,14 @@
 
 #![allow(clippy::disallowed_types, reason = "floats only shape the load and the figures")]
 
+mod catastrophe;
 mod workers;
 
 use super::support::*;
 use crate::apply_block;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 use workers::{Behavior, Machine, SimulatedWorker};
 
 /// Blocks until a worker sees a row: its state root must first be certified by a later block.
@@ -31,6 +32,8 @@ struct Night {
     /// The cores of all workers, in machines of `machine_core_count`.
     core_count: usize,
     machine_core_count: usize,
+    /// The jobs that a worker executes at a time.
+    worker_thread_count: u32,
     /// The chain's `watch_cores`, if its validators have not set it to `core_count`.
     watch_core_count: Option<usize>,
     /// Step counts are log-uniform in this range.
@@ -67,8 +70,8 @@ enum Event {
     Suspension(usize),
     /// A worker's lease with this late height is about to be late, unless it is executed.
     Overdue(usize, JobId, Height),
-    /// A worker's core completes its job, unless that was cancelled.
-    Completion(usize, JobId),
+    /// A worker's core completes the job that it started at this time, unless that was cancelled.
+    Completion(usize, JobId, u64),
     /// A transaction of (account, signer) reaches the leader.
     Submission(AccountId, PublicKey, Action),
 }
@@ -76,7 +79,10 @@ enum Event {
 struct Simulation {
     night: Night,
     chain: TestChain,
+    /// In the order of their submission.
     jobs: Vec<JobSpec>,
+    /// By batch number, the index in `jobs` of its first job.
+    batch_offsets: Vec<usize>,
     workers: Vec<SimulatedWorker>,
     worker_indexes: BTreeMap<WorkerId, usize>,
     machines: Vec<Machine>,
@@ -136,18 +142,17 @@ impl Simulation {
             |(index, (account, id, role, behavior))| {
                 let worker =
                     SimulatedWorker::new(account, id, role, behavior, index % machines.len());
-                chain.add_worker(account, id, worker.create_registration());
+                chain.add_worker(account, id, worker.create_registration(&night));
                 worker
             },
         ));
         chain.apply_action(SUBMITTER, create_upload(&elf));
-        // The submitter declares 90% of the rate that it measures.
-        chain.submit_rated_batch(SUBMITTER, &jobs, &[SUBMITTER], Some(night.rate / 10 * 9));
         Self {
             worker_indexes: workers.iter().map(|worker| worker.id).zip(0..).collect(),
             night,
             chain,
             jobs,
+            batch_offsets: Vec::new(),
             workers,
             machines,
             now_ms: 0,
@@ -158,6 +163,18 @@ impl Simulation {
             extended_jobs: BTreeMap::new(),
             suspension_count: 0,
         }
+    }
+
+    /// Submits `jobs[indexes]`, which follow those of the previous batch.
+    fn submit_batch(&mut self, owner: AccountId, indexes: Range<usize>) {
+        self.batch_offsets.push(indexes.start);
+        // The owner declares 90% of the rate that it measures.
+        let rate = Some(self.night.rate / 10 * 9);
+        self.chain.submit_rated_batch(owner, &self.jobs[indexes], &[SUBMITTER], rate);
+    }
+
+    fn get_spec(&self, job: JobId) -> &JobSpec {
+        &self.jobs[self.batch_offsets[job.batch as usize] + job.index as usize]
     }
 
     fn schedule_event(&mut self, delay_ms: u64, event: Event) {
@@ -171,7 +188,7 @@ impl Simulation {
 
     /// Returns a trace of `job` that is right if `payout` is.
     fn create_trace(&self, job: JobId, payout: u64) -> Trace {
-        let spec = &self.jobs[job.index as usize];
+        let spec = self.get_spec(job);
         let stride = self.chain.genesis.compute_job_terms(spec).stride;
         create_synthetic_trace(spec.expected_steps, stride, payout)
     }
@@ -187,10 +204,12 @@ impl Simulation {
                 Event::Suspension(worker) => {
                     self.suspension_count +=
                         usize::from(self.workers[worker].behavior == Behavior::Honest);
-                    self.send_action(worker, self.workers[worker].create_registration())
+                    self.send_action(worker, self.workers[worker].create_registration(&self.night))
                 }
                 Event::Overdue(worker, job, height) => self.renew_registration(worker, job, height),
-                Event::Completion(worker, job) => self.complete_job(worker, job),
+                Event::Completion(worker, job, start_ms) => {
+                    self.complete_job(worker, job, start_ms)
+                }
                 Event::Submission(account, signer, action) => {
                     self.mempool.push(self.chain.create_transaction(account, signer, action))
                 }
@@ -241,7 +260,7 @@ impl Simulation {
     }
 
     fn serve_replay(&mut self, job: JobId, target: ReplayTarget) {
-        let (trace, spec) = (self.create_trace(job, RIGHT_PAYOUT), &self.jobs[job.index as usize]);
+        let (trace, spec) = (self.create_trace(job, RIGHT_PAYOUT), self.get_spec(job));
         let (step_count, statement) = match target {
             ReplayTarget::Segment { segment_index, start_hash } => {
                 let end_hash = trace.get_end_hash(segment_index as usize);
@@ -289,7 +308,23 @@ impl Simulation {
         }
     }
 
+    fn assert_jobs_are_right(&self) {
+        self.chain.assert_invariants();
+        let jobs = self.chain.list_rows::<Jobs>(&());
+        assert_eq!(jobs.len(), self.jobs.len());
+        for (_, job) in jobs {
+            let settlement = job.settlement.unwrap();
+            assert_eq!((settlement.payout, settlement.is_verified), (Amount(RIGHT_PAYOUT), true));
+        }
+    }
+
+    fn sum_losses(&self, is_honest: bool) -> Amount {
+        let workers = self.workers.iter().filter(|worker| worker.is_honest() == is_honest);
+        workers.map(|worker| self.chain.get_account(worker.account).slashed).sum()
+    }
+
     fn run_night(mut self, name: &str) -> Figures {
+        self.submit_batch(SUBMITTER, 0..self.jobs.len());
         let jobs = self.chain.list_rows::<Jobs>(&()).into_iter();
         let close_height = jobs.filter_map(|(_, job)| job.window_deadline_height).max().unwrap();
         while (self.chain.get_row::<Batches>(&0).settled_count as usize) < self.jobs.len() {
@@ -301,26 +336,17 @@ impl Simulation {
         while !self.chain.list_rows::<Tasks>(&()).is_empty() {
             (0..100).for_each(|_| self.run_block());
         }
-        self.chain.assert_invariants();
-        for (_, job) in self.chain.list_rows::<Jobs>(&()) {
-            let settlement = job.settlement.unwrap();
-            assert_eq!((settlement.payout, settlement.is_verified), (Amount(RIGHT_PAYOUT), true));
-        }
+        self.assert_jobs_are_right();
         let step_count: u64 = self.jobs.iter().map(|job| job.expected_steps).sum();
         let total_rate: u64 = self.machines.iter().map(Machine::get_total_rate).sum();
         let floor_ms = 2000.0 * step_count as f64 / total_rate as f64;
-        let sum_losses = |is_honest: bool| {
-            let workers = self.workers.iter().filter(|worker| worker.is_honest() == is_honest);
-            let accounts = workers.map(|worker| self.chain.get_account(worker.account));
-            accounts.map(|account| account.slashed).sum()
-        };
         let single_count = self.chain.list_rows::<ExecutionCounts>(&()).len();
         let figures = Figures {
             floor_ratio: elapsed_ms as f64 / floor_ms,
             excess_blocks,
             two_party_percent: 100.0 - 100.0 * single_count as f64 / self.jobs.len() as f64,
-            honest_loss: sum_losses(true),
-            adversary_loss: sum_losses(false),
+            honest_loss: self.sum_losses(true),
+            adversary_loss: self.sum_losses(false),
             suspension_count: self.suspension_count,
         };
         println!(
@@ -351,6 +377,7 @@ fn create_real_length_night(rate: u64) -> Night {
         watcher_count: 100,
         core_count: 200,
         machine_core_count: 1,
+        worker_thread_count: 1,
         watch_core_count: None,
         step_counts: (18 * 60 * rate, 22 * 60 * rate),
         rate,

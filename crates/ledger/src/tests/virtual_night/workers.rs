@@ -1,6 +1,6 @@
-//! One-thread workers that act as the daemon does, and the machines whose cores they share.
+//! Workers that act as the daemon does, and the machines whose cores they share.
 
-use super::{Event, RIGHT_PAYOUT, Simulation};
+use super::{Event, Night, RIGHT_PAYOUT, Simulation};
 use crate::tests::support::*;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,19 +30,15 @@ pub struct Machine {
 pub struct SimulatedWorker {
     pub account: AccountId,
     pub id: WorkerId,
-    role: Role,
+    pub role: Role,
     pub behavior: Behavior,
-    machine_index: usize,
+    pub machine_index: usize,
     leases: BTreeMap<JobId, LeaseState>,
-    activity: Activity,
+    /// The start times of the jobs on its cores.
+    running_jobs: BTreeMap<JobId, u64>,
+    is_awaiting_core: bool,
+    pub is_stopped: bool,
     registration_height: Height,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Activity {
-    Idle,
-    AwaitingCore,
-    Running(JobId),
 }
 
 #[derive(Default)]
@@ -82,13 +78,17 @@ impl SimulatedWorker {
             behavior,
             machine_index,
             leases: BTreeMap::new(),
-            activity: Activity::Idle,
+            running_jobs: BTreeMap::new(),
+            is_awaiting_core: false,
+            is_stopped: false,
             registration_height: 0,
         }
     }
 
-    pub fn create_registration(&self) -> Action {
-        create_registration(self.role, if self.role == Role::Executor { 16 } else { 128 }, 1)
+    pub(super) fn create_registration(&self, night: &Night) -> Action {
+        let slots_per_thread = if self.role == Role::Executor { 16 } else { 128 };
+        let slot_count = (slots_per_thread * night.worker_thread_count).min(limits::MAX_SLOT_COUNT);
+        create_registration(self.role, slot_count, night.worker_thread_count)
     }
 
     pub fn is_honest(&self) -> bool {
@@ -102,7 +102,9 @@ impl Simulation {
     }
 
     fn send_delayed_action(&mut self, index: usize, action: Action, delay_blocks: u64) {
-        let SimulatedWorker { account, id, .. } = self.workers[index];
+        let SimulatedWorker { account, id, is_stopped: false, .. } = self.workers[index] else {
+            return;
+        };
         self.schedule_event(
             self.convert_blocks_to_ms(delay_blocks),
             Event::Submission(account, id, action),
@@ -150,13 +152,28 @@ impl Simulation {
                 .saturating_sub(self.chain.height)
                 + 1;
             worker.registration_height = self.chain.height + delay_blocks;
-            let registration = worker.create_registration();
+            let registration = worker.create_registration(&self.night);
             self.send_delayed_action(index, registration, delay_blocks);
         }
     }
 
-    pub(super) fn complete_job(&mut self, index: usize, job: JobId) {
-        if self.workers[index].activity == Activity::Running(job) {
+    /// Kills the worker, which loses its running jobs and the traces that it has not claimed.
+    pub(super) fn stop_worker(&mut self, index: usize) {
+        let worker = &mut self.workers[index];
+        worker.is_stopped = true;
+        self.machines[worker.machine_index].busy_count -= worker.running_jobs.len();
+        worker.running_jobs.clear();
+        worker.leases.values_mut().for_each(|lease| lease.is_executed &= lease.is_answered);
+    }
+
+    pub(super) fn restart_worker(&mut self, index: usize) {
+        self.workers[index].is_stopped = false;
+        self.send_action(index, self.workers[index].create_registration(&self.night));
+        self.advance_worker(index);
+    }
+
+    pub(super) fn complete_job(&mut self, index: usize, job: JobId, start_ms: u64) {
+        if self.workers[index].running_jobs.get(&job) == Some(&start_ms) {
             self.workers[index].leases.entry(job).and_modify(|lease| lease.is_executed = true);
             self.release_core(index, job);
             self.advance_worker(index);
@@ -165,45 +182,54 @@ impl Simulation {
 
     fn release_core(&mut self, index: usize, job: JobId) {
         let worker = &mut self.workers[index];
-        if worker.activity == Activity::Running(job) {
-            worker.activity = Activity::Idle;
+        if worker.running_jobs.remove(&job).is_some() {
             self.machines[worker.machine_index].busy_count -= 1;
         }
     }
 
-    /// Returns the lease that a worker runs next: the oldest, then the first to be late, then the longest.
+    /// Returns the lease that a free thread runs next: the oldest, then the first to be late, then the longest.
     fn find_next_lease(&self, index: usize) -> Option<(Height, JobId)> {
-        let leases = self.workers[index].leases.iter().filter(|(_, lease)| !lease.is_executed);
-        let leases = leases.map(|(job, lease)| (lease.assigned_height, *job));
-        leases.min_by_key(|(height, job)| {
-            (
-                *height,
-                self.workers[index].leases[job].late_height,
-                Reverse(self.jobs[job.index as usize].expected_steps),
-            )
-        })
+        let worker = &self.workers[index];
+        if worker.is_stopped || worker.running_jobs.len() == self.night.worker_thread_count as usize
+        {
+            return None;
+        }
+        (worker.leases.iter())
+            .filter(|(job, lease)| !lease.is_executed && !worker.running_jobs.contains_key(job))
+            .min_by_key(|(job, lease)| {
+                let step_count = self.get_spec(**job).expected_steps;
+                (lease.assigned_height, lease.late_height, Reverse(step_count))
+            })
+            .map(|(job, lease)| (lease.assigned_height, *job))
+    }
+
+    fn request_core(&mut self, index: usize) {
+        if !self.workers[index].is_awaiting_core
+            && let Some((height, _)) = self.find_next_lease(index)
+        {
+            self.workers[index].is_awaiting_core = true;
+            self.machines[self.workers[index].machine_index].waiting.insert((height, index));
+        }
     }
 
     fn advance_worker(&mut self, index: usize) {
-        let SimulatedWorker { behavior, activity, machine_index, .. } = self.workers[index];
+        let SimulatedWorker { behavior, machine_index, .. } = self.workers[index];
         if behavior != Behavior::Hoard {
             self.send_answers(index);
-            if let (Activity::Idle, Some((height, _))) = (activity, self.find_next_lease(index)) {
-                self.workers[index].activity = Activity::AwaitingCore;
-                self.machines[machine_index].waiting.insert((height, index));
-            }
+            self.request_core(index);
         }
         while let machine = &mut self.machines[machine_index]
             && machine.busy_count < machine.core_count
             && let Some((_, index)) = machine.waiting.pop_first()
         {
-            self.workers[index].activity = Activity::Idle;
+            self.workers[index].is_awaiting_core = false;
             let Some((_, job)) = self.find_next_lease(index) else { continue };
-            self.workers[index].activity = Activity::Running(job);
+            self.workers[index].running_jobs.insert(job, self.now_ms);
             self.machines[machine_index].busy_count += 1;
-            let step_count = self.jobs[job.index as usize].expected_steps;
+            let step_count = self.get_spec(job).expected_steps;
             let duration_ms = step_count * 1000 / self.machines[machine_index].rate;
-            self.schedule_event(duration_ms, Event::Completion(index, job));
+            self.schedule_event(duration_ms, Event::Completion(index, job, self.now_ms));
+            self.request_core(index);
         }
     }
 

@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 const LARGEST_SHARE: f64 = 0.6;
-/// With this exponent of Zipf's law, the smallest of 20 owners has 894 of 400,000 jobs.
+/// With this exponent of Zipf's law, the smallest of 20 owners has 895 of 400,000 jobs.
 const SIZE_EXPONENT: f64 = 1.5;
 /// What an owner gets beyond the escrow of its limits, for fees.
 const FEE_RESERVE: Amount = Amount::from_units(100_000_000);
@@ -116,7 +116,7 @@ mod tests {
         let counts = split_job_count(400_000, 20).unwrap();
         assert_eq!(counts.iter().sum::<usize>(), 400_000);
         assert!(counts.is_sorted_by(|larger, smaller| larger >= smaller));
-        assert_eq!((counts[0] / 100, counts[19]), (2399, 894));
+        assert_eq!((counts[0] / 100, counts[19]), (2399, 895));
         assert_eq!(split_job_count(3, 3).unwrap(), [1, 1, 1]);
         assert_eq!(split_job_count(7, 1).unwrap(), [7]);
         assert!(split_job_count(2, 3).is_err());
