@@ -2,8 +2,8 @@
 
 use crate::{Client, ClientError, Delivery, decode_rows, poller::BlockPoller};
 use gerdt_types::{
-    AccountId, Action, Claim, Expiry, Height, KeyRange, PublicKey, Refusal, Row, SecretKey,
-    TraceReference, Transaction,
+    AccountId, Action, Claim, Expiry, Height, KeyRange, Refusal, Row, SecretKey, TraceReference,
+    Transaction,
     api::MAX_RESEND_INTERVAL_MS,
     get_encoded_length,
     limits::{RECEIPT_RETENTION_BLOCKS, UNINDEXED_CLAIM_COUNT},
@@ -119,9 +119,7 @@ impl Client {
     /// Saves a transaction that changes only the signer's balance. Later reads then show every write
     /// that was final before this call, so a stale state cannot make the caller skip a write.
     pub(crate) async fn submit_barrier(&self, signer: &Signer) -> WriteOutcome {
-        let action =
-            Action::AuthorizeSubmitter { submitter: PublicKey([0; 32]), is_authorized: false };
-        self.submit_action(signer, action).await
+        self.submit_action(signer, Action::Barrier).await
     }
 
     /// Signs and submits actions, which the ledger may apply in any order.

@@ -162,7 +162,7 @@ pub(crate) async fn read_records(
             &conversion,
         );
         RunEvidence {
-            run: ProvenRun { export, origin: RunOrigin::Log(run.accounts) },
+            run: ProvenRun { export, origin: RunOrigin::Log(run.accounts[0]) },
             units: vec![run.header.unit],
         }
     }));

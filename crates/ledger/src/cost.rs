@@ -8,8 +8,8 @@ use crate::settlement::IMMEDIATE_CLAIM_COUNT;
 use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_SERVED_OWNER_COUNT};
 use gerdt_types::storage::{count_holder_bits, list_group_members};
 use gerdt_types::tables::{
-    AcknowledgementGroups, Batches, EncodingChecks, JobSpecs, Jobs, Replays, Table, Traces,
-    WorkerStates,
+    AcknowledgementGroups, Batches, EncodingChecks, JobSpecs, Jobs, KeyPolicies, Replays, Table,
+    Traces, WorkerStates,
 };
 use gerdt_types::{
     AccountId, Action, Hash, JobId, Lane, MAX_VALIDATOR_COUNT, TraceReference, Transaction,
@@ -50,10 +50,14 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
     let action_us = match &transaction.body.action {
         Action::Transfer { .. } | Action::ActivateProtocol { .. } => 13,
         Action::NamedTransfer { .. } | Action::AuthorizeSubmitter { .. } => 20,
+        // It may read a batch's first entry, or rewrite the header of a run with the most files.
         Action::Payment(action) => {
-            40 + PAID_KEY_US
+            200 + PAID_KEY_US
                 * action.change.get_chunk().map_or(0, |chunk| chunk.new_keys.len() as u64)
         }
+        Action::Barrier | Action::SetKeys { .. } => 30,
+        // These read the proposals of every key, or hash a run with the most files.
+        Action::ApproveKeys(_) | Action::VoteOnRun(_) => 600,
         Action::AuthorizeWorker { .. } => 30 + MAX_WORKER_US,
         Action::CreateBatch(_)
         | Action::CancelBatch { .. }
@@ -158,7 +162,10 @@ impl Ledger<'_> {
             }
             _ => 0,
         };
-        Ok(estimate_base_cost_us(transaction) + state_us + claimant_us + settlement_us)
+        let policy_key = KeyPolicies::encode_key(&transaction.body.get_account());
+        let policy_bytes = self.state.read_bytes(&policy_key)?.map_or(0, |bytes| bytes.len());
+        let policy_us = policy_bytes as u64 / BYTES_PER_US;
+        Ok(estimate_base_cost_us(transaction) + policy_us + state_us + claimant_us + settlement_us)
     }
 
     /// The lane does not tell that for a verifier's claim (W1).

@@ -4,7 +4,7 @@ use crate::claims::ClaimRequest;
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
 use crate::scheduler::actions::LeaseUpdate;
 use gerdt_types::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_LIFETIME_BLOCKS};
-use gerdt_types::tables::{Accounts, Authorizations, Receipts};
+use gerdt_types::tables::{Accounts, Receipts};
 use gerdt_types::{
     Action, Amount, Block, Changes, Expiry, Genesis, Hash, Height, Lane, Receipt, Refusal,
     StateRead, Transaction, TransactionBody, get_encoded_length, validate_protocol_version,
@@ -206,6 +206,12 @@ impl Ledger<'_> {
                 self.plan_jobs(account, batch, first_index, jobs)
             }
             Action::Payment(ref action) => self.plan_payment_action(account, action),
+            Action::Barrier => Ok(Plan::new(|_| Ok(()))),
+            Action::SetKeys { previous_digest, ref policy } => {
+                self.plan_key_change(account, previous_digest, policy)
+            }
+            Action::ApproveKeys(ref policy) => self.plan_key_approval(account, body.signer, policy),
+            Action::VoteOnRun(vote) => self.plan_run_vote(account, body.signer, vote),
             Action::ReleaseSlots { ref jobs } => {
                 self.plan_lease_update(body.signer, jobs, LeaseUpdate::Release)
             }
@@ -265,25 +271,6 @@ impl Ledger<'_> {
             }
             None => Ok(()),
         }
-    }
-
-    /// A worker key may register, claim, extend and move for its account, but cannot move funds.
-    fn validate_authority(&self, body: &TransactionBody) -> Result<(), PlanError> {
-        let (account, signer) = (body.get_account(), body.signer);
-        if account == signer {
-            return Ok(());
-        }
-        match body.action {
-            Action::RegisterWorker(_)
-            | Action::ReturnLeases { .. }
-            | Action::ReleaseSlots { .. }
-            | Action::Claim { .. }
-            | Action::ExtendWindow { .. }
-            | Action::Refute(_) => {}
-            _ => Err(Refusal::AccountKeyRequired)?,
-        }
-        let is_authorized = self.has_row::<Authorizations>(&(account, signer))?;
-        Ok(require_condition(is_authorized, Refusal::UnauthorizedWorker { account, signer })?)
     }
 
     /// Writes a receipt only within the transaction's lifetime and only once, so that an earlier

@@ -14,6 +14,7 @@
 //!   number of sybils.
 
 mod abort;
+mod account_keys;
 mod accounts;
 mod approvals;
 mod audit;

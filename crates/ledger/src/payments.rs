@@ -2,11 +2,11 @@
 //!
 //! The ledger does not judge an entry. It guarantees that its sender had seen every earlier one.
 
-use crate::ledger::{Ledger, Plan, PlanError, PlanResult, require_condition};
+use crate::ledger::{Ledger, Plan, PlanError, PlanResult, is_planted, require_condition};
 use gerdt_types::tables::{DeclaredBatches, PaidKeys, PaymentEntries, PaymentLogs, RunPayments};
 use gerdt_types::{
     AccountId, BatchNumber, LogChange, PaymentAction, PaymentEntry, PaymentLog, PaymentRefusal,
-    PaymentSequence, PendingRun, Refusal, RunChunk, hash_value, validate_range,
+    PaymentRun, PaymentSequence, PendingRun, Refusal, RunChunk, hash_value, validate_range,
 };
 
 /// What a row of `PaidKeys` pays for beyond the bytes of its key (B3).
@@ -40,6 +40,7 @@ impl Ledger<'_> {
         // An abort takes no sequence number, and holds the payments of its batch.
         let has_seen_abort = pending.run.is_batch_aborted || !is_batch_aborted;
         require_condition(has_seen_abort, PaymentRefusal::BatchAborted(batch).into())?;
+        self.validate_approval(owner, pending.run.needs_approval)?;
         let plan = Plan::new(move |ledger| {
             ledger.add_run_chunk(owner, sequence, pending, chunk_index, chunk);
             Ok(())
@@ -56,6 +57,12 @@ impl Ledger<'_> {
         sequence: PaymentSequence,
         entry: &'t PaymentEntry,
     ) -> PlanResult<'t> {
+        if let PaymentEntry::RunAccounts { run_sequence, .. } = *entry {
+            // Approvers see only the accounts in a run's header.
+            let needs_approval = self.get_payment_run(batch, run_sequence)?.needs_approval;
+            require_condition(!needs_approval, PaymentRefusal::ApprovalRequired.into())?;
+            self.validate_approval(owner, is_planted!(AccountsSkipApproval))?;
+        }
         let event = match entry {
             PaymentEntry::Declaration { event, .. } => Some(event),
             _ => None,
@@ -74,6 +81,23 @@ impl Ledger<'_> {
             conflict_key: Some(hash_value("payment entry slot", &(owner, sequence))),
             ..plan
         })
+    }
+
+    /// Refuses the content of a payment file that no approver will see, if `owner` requires that.
+    fn validate_approval(&self, owner: AccountId, awaits_approval: bool) -> Result<(), PlanError> {
+        let is_allowed = awaits_approval || self.get_key_policy(owner)?.approval_count == 0;
+        Ok(require_condition(is_allowed, PaymentRefusal::ApprovalRequired.into())?)
+    }
+
+    pub fn get_payment_run(
+        &self,
+        batch: BatchNumber,
+        sequence: PaymentSequence,
+    ) -> Result<PaymentRun, PlanError> {
+        match self.get_row::<PaymentEntries>(&(batch, sequence))? {
+            Some((_, PaymentEntry::Run(run))) => Ok(run),
+            _ => Err(Refusal::from(PaymentRefusal::UnknownRun(sequence)).into()),
+        }
     }
 
     /// Returns the run of `log` if it is of `batch` and lacks the chunk at `chunk_index`.

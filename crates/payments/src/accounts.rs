@@ -1,6 +1,6 @@
 //! The digests that bind a run to the bank details with which it was first written.
 
-use crate::{BankAccount, MissingAccount, PaymentError, PaymentFile, PaymentFormat, RecordedRun};
+use crate::{BankAccount, MissingAccount, PaymentFile, PaymentFormat};
 use gerdt_types::{AccountDigests, Hash, hash_value};
 
 /// Returns the digest of `creditors`, one per payment, as a CSV file has them.
@@ -34,22 +34,5 @@ impl PaymentFile<'_> {
             hash_parties([debtor].iter().chain(&creditors).map(|account| account.convert_texts()))
         });
         Ok(AccountDigests { creditors: Some(hash_creditors(creditors)), parties })
-    }
-}
-
-impl RecordedRun {
-    /// Returns whether the run has each of `accounts` already. It fails if one contradicts the run.
-    pub fn validate_accounts(&self, accounts: AccountDigests) -> Result<bool, PaymentError> {
-        let pairs = [
-            (self.accounts.creditors, accounts.creditors),
-            (self.accounts.parties, accounts.parties),
-        ];
-        if pairs
-            .iter()
-            .any(|pair| matches!(pair, (Some(recorded), Some(digest)) if recorded != digest))
-        {
-            return Err(PaymentError::ChangedAccounts(self.header.name.clone()));
-        }
-        Ok(!pairs.iter().any(|pair| matches!(pair, (None, Some(_)))))
     }
 }

@@ -3,7 +3,7 @@
 use crate::{JobFacts, JobOutcome, PaymentError};
 use gerdt_types::{
     AccountDigests, Amount, BatchEvent, BatchNumber, ChainId, Height, PaidKey, PaymentDecision,
-    PaymentEntry, PaymentRun, PaymentSequence, RunPayment, hash_run_payments,
+    PaymentEntry, PaymentRun, PaymentSequence, PublicKey, RunPayment, hash_run_payments,
 };
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -27,8 +27,11 @@ pub struct RecordedRun {
     pub sequence: PaymentSequence,
     pub height: Height,
     pub header: PaymentRun,
-    /// Those of `header`, and those that later entries have added.
-    pub accounts: AccountDigests,
+    /// By file, those of `header` and those that later entries have added.
+    pub accounts: Vec<AccountDigests>,
+    /// The keys whose votes have approved the run.
+    pub approvers: Option<Vec<PublicKey>>,
+    pub cancellers: Option<Vec<PublicKey>>,
     pub payments: Vec<RunPayment>,
 }
 
@@ -80,13 +83,16 @@ impl BatchHistory {
                     history.decisions.extend(ranges.flatten().map(|index| (index, decision)));
                 }
                 PaymentEntry::Run(header) => {
-                    let (accounts, payments) = (header.accounts, Vec::new());
-                    history.runs.push(RecordedRun { sequence, height, header, accounts, payments });
+                    history.runs.push(RecordedRun::new(sequence, height, header));
                 }
                 PaymentEntry::RunAccounts { run_sequence, accounts } => {
                     for run in history.runs.iter_mut().filter(|run| run.sequence == run_sequence) {
-                        run.accounts.creditors = run.accounts.creditors.or(accounts.creditors);
-                        run.accounts.parties = run.accounts.parties.or(accounts.parties);
+                        run.add_accounts(&accounts);
+                    }
+                }
+                PaymentEntry::RunVerdict { run_sequence, verdict, keys } => {
+                    for run in history.runs.iter_mut().filter(|run| run.sequence == run_sequence) {
+                        run.add_verdict(verdict, keys.clone());
                     }
                 }
             }
@@ -140,6 +146,8 @@ impl BatchHistory {
                     && payout.is_some_and(|payout| *total <= payout.0.into())
             };
             if hash_run_payments(payments) != header.payments_digest
+                || header.files.iter().map(|file| file.payment_count as usize).sum::<usize>()
+                    != payments.len()
                 || !run_ids.insert(&header.name)
                 || !payments.iter().all(is_covered)
             {

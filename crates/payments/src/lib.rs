@@ -12,6 +12,7 @@ mod iban;
 mod job;
 mod pain001;
 mod reconciliation;
+mod recorded_run;
 mod run;
 mod scheme;
 mod states;

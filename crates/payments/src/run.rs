@@ -103,7 +103,7 @@ impl EventHistory {
         PaymentExport {
             run_id: run_id.to_owned(),
             timestamp_s,
-            message_id: derive_message_id(self.chain_id, self.number, run_id),
+            message_id: derive_message_id(self.chain_id, self.number, run_id, 0),
             currency: conversion.currency.clone(),
             payments: rows.collect(),
         }
@@ -120,8 +120,17 @@ impl EventHistory {
     }
 }
 
-pub fn derive_message_id(chain_id: ChainId, batch: BatchNumber, run_id: &str) -> String {
-    hex::encode(&hash_value("payment run", &(chain_id, batch, run_id)).0[..IDENTIFIER_BYTES])
+pub fn derive_message_id(
+    chain_id: ChainId,
+    batch: BatchNumber,
+    run_id: &str,
+    file_index: usize,
+) -> String {
+    let hash = match file_index as u64 {
+        0 => hash_value("payment run", &(chain_id, batch, run_id)),
+        index => hash_value("further payment file", &(chain_id, batch, run_id, index)),
+    };
+    hex::encode(&hash.0[..IDENTIFIER_BYTES])
 }
 
 /// Returns the id of the payment of `job` that follows `earlier_count` others.

@@ -6,6 +6,7 @@
 #[macro_use]
 mod encoding;
 
+mod account_keys;
 mod amount;
 pub mod api;
 mod block;
@@ -45,6 +46,7 @@ mod verifier_bond;
 mod version;
 mod worker;
 
+pub use account_keys::*;
 pub use amount::*;
 pub use block::*;
 pub use changes::*;

@@ -19,6 +19,7 @@ pub const MAX_CHUNK_PAYMENT_COUNT: usize = 512;
 pub const MAX_CHUNK_KEY_COUNT: usize = 2 * MAX_CHUNK_PAYMENT_COUNT;
 pub const MAX_RUN_CHUNK_COUNT: u32 =
     crate::limits::MAX_BATCH_JOB_COUNT.div_ceil(MAX_CHUNK_PAYMENT_COUNT as u32);
+pub const MAX_RUN_FILE_COUNT: usize = 500;
 /// Ranges of consecutive jobs in one hold or release.
 pub const MAX_DECISION_RANGE_COUNT: usize = 8192;
 
@@ -82,8 +83,10 @@ wire_types! {
         /// end. A release applies to an aborted batch only if it was made after the abort.
         Decision { decision: PaymentDecision, is_batch_aborted: bool, index_ranges: Vec<(u32, u32)> },
         Run(PaymentRun),
-        /// Adds the digests that the run at `run_sequence` lacks.
-        RunAccounts { run_sequence: PaymentSequence, accounts: AccountDigests },
+        /// Adds, for each file, the digests that the run at `run_sequence` lacks.
+        RunAccounts { run_sequence: PaymentSequence, accounts: Vec<AccountDigests> },
+        /// Only the ledger appends it, once enough `keys` have voted for `verdict`.
+        RunVerdict { run_sequence: PaymentSequence, verdict: crate::RunVerdict, keys: Vec<crate::PublicKey> },
     }
 
     /// The owner's statement of what a batch is.
@@ -124,6 +127,15 @@ wire_types! {
         pub chunk_count: u32,
         /// [`hash_run_payments`] of all chunks in order.
         pub payments_digest: Hash,
+        /// At least one. Each has the payments that follow those of the previous one.
+        pub files: Vec<RunFile>,
+        /// Whether its files wait for [`crate::RunVerdict::Approve`].
+        pub needs_approval: bool,
+    }
+
+    #[derive(Copy)]
+    pub struct RunFile {
+        pub payment_count: u32,
         pub accounts: AccountDigests,
     }
 
@@ -137,7 +149,7 @@ wire_types! {
         Minor,
     }
 
-    /// The bank details with which a run was first written. Each is absent until a file has them.
+    /// The bank details with which a file was first written. Each is absent until a format has them.
     #[derive(Copy, Default)]
     pub struct AccountDigests {
         /// The name, IBAN and BIC of each payment's creditor.
@@ -172,6 +184,14 @@ wire_types! {
         BatchAborted(BatchNumber),
         #[error("a run must be sent with its chunks")]
         RunWithoutChunks,
+        #[error("the account's runs need approval, and must name their bank details from the start")]
+        ApprovalRequired,
+        #[error("a verdict on a run needs votes")]
+        VerdictWithoutVotes,
+        #[error("the batch has no such run at payment sequence number {0}")]
+        UnknownRun(PaymentSequence),
+        #[error("the run is cancelled")]
+        RunCancelled,
     }
 }
 
@@ -182,7 +202,11 @@ pub fn hash_run_payments(payments: &[RunPayment]) -> Hash {
 impl PaymentRefusal {
     /// Only a validator that is behind the sender can admit the action later.
     pub fn is_permanent(&self) -> bool {
-        !matches!(self, Self::WrongSequence { expected, actual } if actual < expected)
+        match self {
+            Self::WrongSequence { expected, actual } => actual >= expected,
+            Self::UnknownRun(_) => false,
+            _ => true,
+        }
     }
 }
 
@@ -244,6 +268,9 @@ impl LogChange {
         }
         match self {
             Self::Append(PaymentEntry::Run(_)) => Err(PaymentRefusal::RunWithoutChunks.into()),
+            Self::Append(PaymentEntry::RunVerdict { .. }) => {
+                Err(PaymentRefusal::VerdictWithoutVotes.into())
+            }
             Self::Append(PaymentEntry::Declaration { event: BatchEvent::Named(name), .. }) => {
                 validate_name("event", name)
             }
@@ -253,6 +280,8 @@ impl LogChange {
             Self::StartRun { run, .. } => {
                 validate_name("run id", &run.name)?;
                 validate_csv_name(&run.name)?;
+                let max_count = MAX_RUN_FILE_COUNT as u64;
+                validate_range("the number of files", run.files.len() as u64, 1..=max_count)?;
                 validate_range("timestamp_s", run.timestamp_s, 0..=MAX_RUN_TIMESTAMP_S)?;
                 validate_range(
                     "chunk_count",

@@ -98,6 +98,8 @@ wire_types! {
         VerifierExecutor,
         #[error(transparent)]
         Payment(crate::PaymentRefusal),
+        #[error(transparent)]
+        Key(crate::KeyRefusal),
         #[error("the key is barred, because its claim on job {0} was proven wrong; check its machine, then use a new key")]
         KeyBarred(JobId),
         #[error("a barred key's claim on the job has not been removed yet")]
@@ -144,6 +146,7 @@ impl Refusal {
             Self::InsufficientFunds { .. }
                 | Self::ExpiryTooHigh { .. }
                 | Self::UnauthorizedWorker { .. }
+                | Self::Key(crate::KeyRefusal::MissingRole { .. } | crate::KeyRefusal::StalePolicy)
                 | Self::WorkerConflict
                 | Self::UnknownProgram(_)
                 | Self::UnknownData(_)

@@ -103,12 +103,19 @@ wire_types! {
         ReturnLeases { jobs: Vec<JobId>, observed_height: Height } = 51,
         /// Changes the payment log of the account.
         Payment(Box<crate::PaymentAction>) = 60,
+        /// Changes nothing. A state that has its receipt has every write that was final before it.
+        Barrier = 85,
+        /// An admin replaces the account's policy, whose digest is `previous_digest`.
+        SetKeys { previous_digest: Hash, policy: crate::KeyPolicy } = 86,
+        /// Approves the account's next policy, in place of the signer's earlier proposal.
+        ApproveKeys(crate::KeyPolicy) = 87,
+        VoteOnRun(crate::RunVote) = 88,
     }
 
     /// The signed part of a transaction.
     pub struct TransactionBody {
         pub signer: PublicKey,
-        /// The account that a worker key acts for. Absent when the signer acts for itself.
+        /// The account that the key acts for. Absent when the signer acts for itself.
         pub principal: Option<AccountId>,
         /// Required unless [`Action::is_idempotent`].
         pub expiry: Option<Expiry>,

@@ -181,13 +181,13 @@ impl Exporter<'_> {
             let history = self.fetch_history().await?;
             let is_saved = if let Some(run) = history.get_batch().find_run(&request.run_id) {
                 let file = self.render_recorded_run(&history, run)?;
-                if run.validate_accounts(file.accounts)? || request.is_preview() {
+                if run.validate_accounts(&[file.accounts])? || request.is_preview() {
                     break (history, file);
                 }
                 output.validate_content(&file.content).map_err(create_unwritten_error)?;
                 let entry = PaymentEntry::RunAccounts {
                     run_sequence: run.sequence,
-                    accounts: file.accounts,
+                    accounts: vec![file.accounts],
                 };
                 let signer = self.load_owner_key()?;
                 client
@@ -264,7 +264,11 @@ impl Exporter<'_> {
             unit: self.request.payout_unit,
             chunk_count: chunks.len() as u32,
             payments_digest: hash_run_payments(payments),
-            accounts: file.accounts,
+            files: vec![gerdt_types::RunFile {
+                payment_count: payments.len() as u32,
+                accounts: file.accounts,
+            }],
+            needs_approval: false,
         };
         self.has_sent_run = true;
         let has_started =

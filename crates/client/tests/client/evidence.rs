@@ -134,7 +134,8 @@ async fn a_run_that_pays_more_than_a_payout_or_has_another_digest_is_invalid() {
             unit: None,
             chunk_count: 1,
             payments_digest: hash_run_payments(&create_payments(hashed_amount)),
-            accounts: AccountDigests::default(),
+            files: vec![RunFile { payment_count: 1, accounts: Default::default() }],
+            needs_approval: false,
         };
         let change = LogChange::StartRun {
             run,

@@ -220,7 +220,7 @@ impl PaymentRecords {
             let export = PaymentExport {
                 run_id: name.clone(),
                 timestamp_s: *timestamp_s,
-                message_id: derive_message_id(genesis.compute_chain_id(), self.number, name),
+                message_id: derive_message_id(genesis.compute_chain_id(), self.number, name, 0),
                 currency: genesis.currency.clone(),
                 payments: payments
                     .iter()

@@ -131,10 +131,8 @@ fn worker_key_acts_only_while_authorized_and_cannot_move_funds() {
         Action::CreateBatch(create_batch_spec("night", &[], &[])),
         Action::AddJobs { batch: 0, first_index: 0, jobs: Vec::new() },
     ] {
-        assert_eq!(
-            chain.submit_worker_action(EXECUTOR, worker, action),
-            Err(Refusal::AccountKeyRequired)
-        );
+        let result = chain.submit_worker_action(EXECUTOR, worker, action);
+        assert!(matches!(result, Err(Refusal::Key(KeyRefusal::MissingRole { .. }))), "{result:?}");
     }
 
     // Another account's revocation does not touch the worker.

@@ -1,5 +1,6 @@
 //! The ledger's tests. They are unit tests because the planted faults exist only under `cfg(test)`.
 
+mod account_keys;
 mod accounts;
 mod batches;
 mod challenger_fees;
@@ -55,6 +56,14 @@ use std::cell::Cell;
 /// A deliberate violation of a rule, which the checkers must detect.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
+    /// An account's own key can claim after its revocation.
+    RevokedKeyWorks,
+    /// One admin can change the approvers.
+    AdminChangesApprovers,
+    /// The vote of a former approver counts.
+    RevokedVotesCount,
+    /// A run from before the account required approvals can get bank details.
+    AccountsSkipApproval,
     /// D4 eliminates the challenge instead of escalating it.
     TimeoutEliminates,
     /// C6 does not open the window again when the leading trace changes.

@@ -20,7 +20,8 @@ pub fn create_run_start(chunk_count: u32, first_chunk: RunChunk) -> LogChange {
         unit: None,
         chunk_count,
         payments_digest: Hash([1; 32]),
-        accounts: AccountDigests::default(),
+        files: vec![RunFile { payment_count: 1, accounts: AccountDigests::default() }],
+        needs_approval: false,
     };
     LogChange::StartRun { run, first_chunk }
 }

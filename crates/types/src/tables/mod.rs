@@ -2,6 +2,7 @@
 
 mod key;
 
+pub use crate::account_keys::tables::*;
 pub use crate::payment::tables::*;
 pub use key::KeyPart;
 

@@ -3,7 +3,7 @@
 use super::identity::{Holder, Identity};
 use gerdt_store::Snapshot;
 use gerdt_types::api::Credential;
-use gerdt_types::tables::{Accounts, Authorizations};
+use gerdt_types::tables::{Accounts, Authorizations, KeyPolicies};
 use gerdt_types::{AccountId, Amount, ChainId, Genesis, Hash, Height};
 use gerdt_types::{PublicKey, StorageError, TableRead};
 use parking_lot::Mutex;
@@ -87,7 +87,9 @@ impl CredentialVerifier {
             let holder = Holder::ReservedKey(signer);
             return Ok(Identity { holder, signer: Some(signer), funds: rules.min_bond });
         }
-        if account != signer && state.get_row::<Authorizations>(&(account, signer))?.is_none() {
+        let policy = state.get_row::<KeyPolicies>(&account)?;
+        let is_listed = policy.map_or(account == signer, |row| row.keys.contains_key(&signer));
+        if !is_listed && state.get_row::<Authorizations>(&(account, signer))?.is_none() {
             return Err(CredentialError::UnauthorizedKey { account, signer });
         }
         // Keys are free, so an account must hold, or have paid as fees, enough for a challenge.

@@ -1,0 +1,57 @@
+//! The files of a recorded run, and what later entries say about it.
+
+use crate::{PaymentError, RecordedRun, derive_message_id};
+use gerdt_types::{
+    AccountDigests, BatchNumber, ChainId, Height, PaymentRun, PaymentSequence, PublicKey,
+    RunVerdict,
+};
+use std::ops::Range;
+
+impl RecordedRun {
+    /// The caller adds `payments`.
+    pub fn new(sequence: PaymentSequence, height: Height, header: PaymentRun) -> Self {
+        let accounts = header.files.iter().map(|file| file.accounts).collect();
+        let (payments, approvers, cancellers) = Default::default();
+        Self { sequence, height, header, accounts, approvers, cancellers, payments }
+    }
+
+    pub(crate) fn add_accounts(&mut self, accounts: &[AccountDigests]) {
+        for (recorded, added) in self.accounts.iter_mut().zip(accounts) {
+            recorded.creditors = recorded.creditors.or(added.creditors);
+            recorded.parties = recorded.parties.or(added.parties);
+        }
+    }
+
+    pub(crate) fn add_verdict(&mut self, verdict: RunVerdict, keys: Vec<PublicKey>) {
+        match verdict {
+            RunVerdict::Approve => self.approvers = Some(keys),
+            RunVerdict::Cancel => self.cancellers = Some(keys),
+        }
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.cancellers.is_some()
+    }
+
+    /// Returns the message id of each file, and its range of `payments`. `batch` is the run's.
+    pub fn list_files(&self, chain_id: ChainId, batch: BatchNumber) -> Vec<(String, Range<usize>)> {
+        let mut end = 0;
+        let files = self.header.files.iter().enumerate().map(|(file_index, file)| {
+            let start = end;
+            end = self.payments.len().min(start + file.payment_count as usize);
+            (derive_message_id(chain_id, batch, &self.header.name, file_index), start..end)
+        });
+        files.collect()
+    }
+
+    /// Returns whether the run has the `accounts` of each file already. It fails if one contradicts it.
+    pub fn validate_accounts(&self, accounts: &[AccountDigests]) -> Result<bool, PaymentError> {
+        let mut pairs = self.accounts.iter().zip(accounts).flat_map(|(recorded, file)| {
+            [(recorded.creditors, file.creditors), (recorded.parties, file.parties)]
+        });
+        if pairs.clone().any(|pair| matches!(pair, (Some(left), Some(right)) if left != right)) {
+            return Err(PaymentError::ChangedAccounts(self.header.name.clone()));
+        }
+        Ok(!pairs.any(|pair| matches!(pair, (None, Some(_)))))
+    }
+}

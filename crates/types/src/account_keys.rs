@@ -1,0 +1,222 @@
+//! The keys that act for an account, and their votes on payment runs. `journal/account-keys.md` has
+//! the reasons.
+
+use crate::{
+    AccountId, Action, BatchNumber, Hash, LogChange, PaymentDecision, PaymentEntry,
+    PaymentSequence, PublicKey, Refusal, hash_value, validate_range,
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
+
+pub const MAX_ACCOUNT_KEY_COUNT: usize = 32;
+
+pub(crate) mod tables {
+    use super::{AccountId, BatchNumber, KeyPolicy, PaymentSequence, PublicKey, RunTally};
+
+    crate::define_tables! {
+        /// Absent while an account has [`KeyPolicy::create_initial`].
+        KeyPolicies = 110: AccountId => KeyPolicy;
+        /// By account and approver, the one policy that it approves.
+        KeyProposals = 111: (AccountId, PublicKey) => KeyPolicy;
+        /// The votes on the run at this sequence number.
+        RunTallies = 112: (BatchNumber, PaymentSequence) => RunTally;
+    }
+}
+
+wire_types! {
+    #[derive(Copy, PartialOrd, Ord)]
+    #[serde(rename_all = "snake_case")]
+    pub enum KeyRole {
+        /// Moves funds, authorizes workers and changes keys. It includes the next two roles.
+        Admin,
+        /// Submits batches, holds payments and records runs.
+        Submitter,
+        /// Makes the decisions after which a job can be paid, or paid again.
+        Reviewer,
+        /// Votes on runs and on key policies.
+        Approver,
+    }
+
+    /// Everything that may sign for an account, apart from its workers.
+    pub struct KeyPolicy {
+        /// A key without a role signs only credentials.
+        pub keys: BTreeMap<PublicKey, BTreeSet<KeyRole>>,
+        /// The approvers that a run, its cancellation, or a change of the approvers needs. With 0,
+        /// runs need no approval and one admin decides the rest.
+        pub approval_count: u8,
+    }
+
+    #[derive(Copy)]
+    #[serde(rename_all = "snake_case")]
+    pub enum RunVerdict { Approve, Cancel }
+
+    /// Replaces the signer's earlier vote on the run.
+    #[derive(Copy)]
+    pub struct RunVote {
+        pub batch: BatchNumber,
+        pub run_sequence: PaymentSequence,
+        /// [`crate::PaymentRun::compute_digest`]
+        pub digest: Hash,
+        pub verdict: RunVerdict,
+    }
+
+    #[derive(Default)]
+    pub struct RunTally {
+        /// The latest one that has had enough votes.
+        pub verdict: Option<RunVerdict>,
+        /// Those since that verdict.
+        pub votes: BTreeMap<PublicKey, RunVerdict>,
+    }
+
+    #[derive(thiserror::Error)]
+    #[serde(rename_all = "snake_case")]
+    pub enum KeyRefusal {
+        #[error("key {signer} does not have the role {role} in this account")]
+        MissingRole { signer: PublicKey, role: KeyRole },
+        #[error("the account's keys have changed since they were read")]
+        StalePolicy,
+        #[error("a change of the approvers or of approval_count needs {0} approvers")]
+        ApprovalsRequired(u8),
+        #[error("an account needs a key with the role admin")]
+        NoAdmin,
+        #[error("approval_count is {approval_count}, but only {approver_count} key(s) have the role approver")]
+        TooFewApprovers { approval_count: u8, approver_count: u8 },
+    }
+}
+
+/// Who may sign an action for an account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Authority {
+    /// The account's own key, whatever its [`KeyPolicy`]: the validator set decides about that key.
+    Validator,
+    /// An authorized worker key, or the account's own key while that is an admin.
+    Worker,
+    /// An admin, or a key with one of these roles.
+    Roles(&'static [KeyRole]),
+    /// A key with [`KeyPolicy::get_voter_role`].
+    Voter,
+}
+
+impl Action {
+    pub fn get_authority(&self) -> Authority {
+        use KeyRole::{Admin, Approver, Reviewer, Submitter};
+        match self {
+            // A worker's false claim loses the account's bond to its challenger.
+            Self::Transfer { .. }
+            | Self::NamedTransfer { .. }
+            | Self::AuthorizeWorker { .. }
+            | Self::AuthorizeSubmitter { .. }
+            | Self::SetKeys { .. } => Authority::Roles(&[Admin]),
+            Self::UploadProgram { .. }
+            | Self::RegisterData(_)
+            | Self::CreateBatch(_)
+            | Self::CreateRatedBatch { .. }
+            | Self::AddJobs { .. }
+            | Self::AllowLateClose { .. } => Authority::Roles(&[Submitter]),
+            // Withdrawing a correction makes its original payable.
+            Self::CancelBatch { .. } | Self::AbortJobs { .. } => Authority::Roles(&[Reviewer]),
+            Self::Payment(action) => Authority::Roles(match &action.change {
+                LogChange::StartRun { .. }
+                | LogChange::AddChunk { .. }
+                | LogChange::Append(PaymentEntry::RunAccounts { .. }) => &[Submitter],
+                // The ledger admits a submitter's declaration only as the first entry of its batch.
+                LogChange::Append(
+                    PaymentEntry::Decision { decision: PaymentDecision::Hold, .. }
+                    | PaymentEntry::Declaration { .. },
+                ) => &[Submitter, Reviewer],
+                _ => &[Reviewer],
+            }),
+            Self::Barrier => Authority::Roles(&[Submitter, Reviewer, Approver]),
+            Self::ApproveKeys(_) | Self::VoteOnRun(_) => Authority::Voter,
+            Self::RegisterWorker(_)
+            | Self::ReturnLeases { .. }
+            | Self::ReleaseSlots { .. }
+            | Self::Claim { .. }
+            | Self::ExtendWindow { .. }
+            | Self::Refute(_) => Authority::Worker,
+            Self::Attest(_)
+            | Self::ApproveValidators { .. }
+            | Self::ActivateProtocol { .. }
+            | Self::ApproveRules(_)
+            | Self::ApproveIssuance(_)
+            | Self::Watermark(_)
+            | Self::AcknowledgeShards { .. }
+            | Self::AcknowledgeData { .. }
+            | Self::WithdrawAcknowledgements(_)
+            | Self::AttestEncodings { .. }
+            | Self::ConfirmHandover { .. }
+            | Self::WaiveHandover { .. } => Authority::Validator,
+        }
+    }
+}
+
+impl KeyPolicy {
+    /// Returns the policy of an account that has never changed its keys.
+    pub fn create_initial(account: AccountId) -> Self {
+        Self { keys: [(account, [KeyRole::Admin].into())].into(), approval_count: 0 }
+    }
+
+    pub fn compute_digest(&self) -> Hash {
+        hash_value("key policy", self)
+    }
+
+    pub fn has_role(&self, key: &PublicKey, role: KeyRole) -> bool {
+        self.keys.get(key).is_some_and(|roles| roles.contains(&role))
+    }
+
+    /// Refuses a `signer` that is no admin and has none of `roles`.
+    pub fn validate_roles(&self, signer: PublicKey, roles: &[KeyRole]) -> Result<(), Refusal> {
+        if roles.iter().chain(&[KeyRole::Admin]).any(|&role| self.has_role(&signer, role)) {
+            return Ok(());
+        }
+        Err(KeyRefusal::MissingRole { signer, role: roles[0] }.into())
+    }
+
+    pub fn list_keys(&self, role: KeyRole) -> impl Iterator<Item = PublicKey> {
+        self.keys.keys().copied().filter(move |key| self.has_role(key, role))
+    }
+
+    pub fn get_voter_role(&self) -> KeyRole {
+        if self.approval_count == 0 { KeyRole::Admin } else { KeyRole::Approver }
+    }
+
+    /// Returns the number of keys with [`Self::get_voter_role`] that decide a vote.
+    pub fn get_quorum_count(&self) -> usize {
+        self.approval_count.max(1).into()
+    }
+
+    /// Returns whether one admin may replace this policy with `successor`.
+    pub fn allows_admin_change(&self, successor: &Self) -> bool {
+        self.approval_count == 0
+            || (self.approval_count == successor.approval_count
+                && self.list_keys(KeyRole::Approver).eq(successor.list_keys(KeyRole::Approver)))
+    }
+
+    /// Refuses a policy under which funds or runs would be stuck.
+    pub fn validate(&self) -> Result<(), Refusal> {
+        let max_count = MAX_ACCOUNT_KEY_COUNT as u64;
+        validate_range("the number of keys", self.keys.len() as u64, 0..=max_count)?;
+        self.keys.keys().try_for_each(PublicKey::validate_order)?;
+        self.list_keys(KeyRole::Admin).next().ok_or(KeyRefusal::NoAdmin)?;
+        let (approval_count, approver_count) =
+            (self.approval_count, self.list_keys(KeyRole::Approver).count() as u8);
+        if approver_count < approval_count {
+            return Err(KeyRefusal::TooFewApprovers { approval_count, approver_count }.into());
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for KeyRole {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        serde::Serialize::serialize(self, formatter)
+    }
+}
+
+impl From<KeyRefusal> for Refusal {
+    fn from(refusal: KeyRefusal) -> Self {
+        Self::Key(refusal)
+    }
+}
