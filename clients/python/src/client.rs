@@ -2,16 +2,14 @@
 
 use crate::error::{Error, InvalidInputError, WaitTimeoutError};
 use crate::runtime::{Runtime, load_amount_format, run_computation};
-use gerdt_client::{
-    BatchPlan, BatchRequest, Client, ClientConfig, ClientError, EventDeclaration, Signer,
-    export_payments,
-};
+use gerdt_client::{BatchRequest, Client, ClientConfig, ClientError, EventDeclaration, Signer};
 use gerdt_dataset::validate_digest;
 use gerdt_jobs_file::{
     ColumnDeclarations, ColumnMapping, ControlTotals, JobList, JobsFileOptions, ProgramOptions,
     TableError, read_jobs_with_options,
 };
 use gerdt_sample::{build_model, choose_rates, validate_sample};
+use gerdt_settlement::{Submission, export_payments};
 use gerdt_types::{AmountFormat, BatchNumber, Genesis};
 use gerdt_vm::{DATA_PATH, Declarations, SharedData};
 use pyo3::prelude::*;
@@ -43,13 +41,9 @@ impl Context {
         Ok(self.client.find_batch(self.config.resolve_batch_owner()?, batch_id).await?)
     }
 
-    async fn prepare_submission(
-        &self,
-        name: String,
-        table: JobTable,
-    ) -> Result<(Signer, BatchRequest, Option<Arc<SharedData>>), Error> {
+    async fn prepare_submission(&self, name: String, table: JobTable) -> Result<Submission, Error> {
         let (client, config) = (self.client.clone(), self.config.clone());
-        let JobTable { rate, no_verifier, .. } = table;
+        let JobTable { rate, no_verifier, allow_late_close: allows_late_close, .. } = table;
         let event = EventDeclaration::from_options(
             table.event.clone(),
             table.retry_of.clone(),
@@ -69,24 +63,15 @@ impl Context {
             let rates = rates.map_err(Error::new::<InvalidInputError>)?;
             let JobList { jobs, programs } = list;
             let request = BatchRequest { name, jobs, programs, verifiers, rates, event };
-            Ok((signer, request, data))
+            Ok(Submission {
+                signer,
+                request,
+                data,
+                has_stated_rate: rate.is_some(),
+                allows_late_close,
+            })
         };
         run_computation(create_request).await
-    }
-
-    /// Returns the result of [`Self::prepare_submission`], and a plan unless the batch exists.
-    async fn plan_submission(
-        &self,
-        name: String,
-        table: JobTable,
-    ) -> Result<(Signer, BatchRequest, Option<Arc<SharedData>>, Option<BatchPlan>), Error> {
-        let has_stated_rate = table.rate.is_some();
-        let (signer, request, data) = self.prepare_submission(name, table).await?;
-        let plan = self.client.plan_batch(signer.get_account(), &request, data.as_deref()).await?;
-        if plan.is_none() && has_stated_rate {
-            self.client.validate_saved_rates(signer.get_account(), &request).await?;
-        }
-        Ok((signer, request, data, plan))
     }
 
     async fn prepare_write(&self, batch_id: &str) -> Result<(Signer, BatchNumber), Error> {
@@ -214,29 +199,16 @@ impl NativeClient {
     fn plan_batch(&self, py: Python<'_>, batch_id: String, table: JobTable) -> PyResult<String> {
         let context = self.context.clone();
         self.runtime.run_future(py, async move {
-            let (signer, request, _, mut plan) = context.plan_submission(batch_id, table).await?;
-            if plan.is_none() {
-                plan = context.client.plan_missing_jobs(signer.get_account(), &request).await?;
-            }
-            Ok(encode_json(&plan))
+            let submission = context.prepare_submission(batch_id, table).await?;
+            Ok(encode_json(&submission.plan_jobs(&context.client).await?))
         })
     }
 
     fn submit_batch(&self, py: Python<'_>, batch_id: String, table: JobTable) -> PyResult<String> {
         let context = self.context.clone();
         self.runtime.run_future(py, async move {
-            let (client, allows_late_close) = (&context.client, table.allow_late_close);
-            let (signer, request, data, plan) = context.plan_submission(batch_id, table).await?;
-            match plan {
-                _ if allows_late_close => {}
-                Some(plan) => plan.validate_close()?,
-                None => client.validate_resumed_close(signer.get_account(), &request).await?,
-            }
-            if let Some(data) = data {
-                client.upload_data(&signer, &data).await?;
-            }
-            let result = client.submit_checked_batch(&signer, &request, allows_late_close, drop);
-            Ok(encode_json(&result.await?))
+            let submission = context.prepare_submission(batch_id, table).await?;
+            Ok(encode_json(&submission.submit_jobs(&context.client, |_| {}).await?))
         })
     }
 

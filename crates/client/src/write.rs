@@ -116,9 +116,9 @@ impl Client {
         self.submit_actions(signer, vec![action]).await.remove(0)
     }
 
-    /// Saves a transaction that changes only the signer's balance. Later reads then show every write
+    /// Saves a transaction that changes only the account's balance. Later reads then show every write
     /// that was final before this call, so a stale state cannot make the caller skip a write.
-    pub(crate) async fn submit_barrier(&self, signer: &Signer) -> WriteOutcome {
+    pub async fn submit_barrier(&self, signer: &Signer) -> WriteOutcome {
         self.submit_action(signer, Action::Barrier).await
     }
 

@@ -14,7 +14,7 @@ use gerdt_types::tables::{
 use gerdt_types::{
     AccountDigests, AccountId, Amount, Batch, BatchEvent, BatchNumber, JobId, JobSpec,
     MAX_CHUNK_PAYMENT_COUNT, PaymentDecision, PaymentEntry, PaymentRun, PaymentSequence,
-    PayoutUnit, Row, RunPayment, TableRead, hash_name, hash_run_payments,
+    PayoutUnit, Row, RunFile, RunPayment, TableRead, hash_name, hash_run_payments,
 };
 use std::collections::BTreeMap;
 
@@ -64,7 +64,11 @@ impl Migrator<'_> {
             unit: self.find_payout_unit(batch.owner, number, &run.name)?,
             chunk_count: chunks.len() as u32,
             payments_digest: hash_run_payments(&chunks.concat()),
-            accounts: AccountDigests::default(),
+            files: vec![RunFile {
+                payment_count: chunks.iter().map(Vec::len).sum::<usize>() as u32,
+                accounts: AccountDigests::default(),
+            }],
+            needs_approval: false,
         }))
     }
 

@@ -93,7 +93,9 @@ pub enum BatchError {
         job_count: u32,
         total_limit: Amount,
     },
-    #[error("verifier {0} has no registered watcher, so nobody would check the results")]
+    #[error(
+        "verifier {0} has no registered watcher, so nobody would check the results; start `gerdt watcher run` or pass --no-verifier"
+    )]
     NoWatcher(AccountId),
     #[error(
         "the watchers of verifier {verifier} run machine version {actual}, but the batch needs \

@@ -108,10 +108,7 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         Ok(BatchHistory::new(batch.spec.name.clone(), batch.is_aborted(), batch.end_index, entries))
     }
 
-    pub(super) async fn read_jobs(
-        &mut self,
-        number: BatchNumber,
-    ) -> Result<Vec<SavedJob>, S::Error> {
+    pub async fn read_jobs(&mut self, number: BatchNumber) -> Result<Vec<SavedJob>, S::Error> {
         let batch = self.source.get_required_row::<Batches>(&number).await?;
         self.source.read_jobs(number, &batch).await
     }

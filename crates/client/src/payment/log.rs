@@ -17,7 +17,7 @@ const ABANDONMENT_BLOCKS: u64 = 40;
 
 /// Counts the attempts to derive a change from the log and save it.
 #[derive(Default)]
-pub(super) struct Attempts(usize);
+pub struct Attempts(usize);
 
 impl Attempts {
     pub fn start_next(&mut self) -> Result<(), BatchError> {
@@ -40,7 +40,7 @@ impl Client {
 
     /// Waits while the chunks of a run of `owner` arrive. Any other change would discard that run,
     /// so two exporters could otherwise interrupt each other for ever.
-    pub(super) async fn wait_for_pending_run(&self, owner: AccountId) -> Result<(), ClientError> {
+    pub async fn wait_for_pending_run(&self, owner: AccountId) -> Result<(), ClientError> {
         let (ranges, mut poller) =
             ([PaymentLogs::get_prefix_range(&owner)], BlockPoller::new(self));
         let (mut last_log, mut change_height) = (PaymentLog::default(), 0);
@@ -63,7 +63,7 @@ impl Client {
 
     /// Returns whether `change` is saved. Otherwise the log or the batch has changed since
     /// `previous_sequence` was read, and the caller derives the change again.
-    pub(super) async fn submit_change(
+    pub async fn submit_change(
         &self,
         signer: &Signer,
         batch: BatchNumber,
@@ -77,7 +77,7 @@ impl Client {
 
     /// Sends a run with its `chunks`, and returns whether it has started. It is complete only if a
     /// later read finds it.
-    pub(super) async fn submit_run(
+    pub async fn submit_run(
         &self,
         signer: &Signer,
         batch: BatchNumber,

@@ -2,24 +2,19 @@
 
 mod decisions;
 mod declarations;
-mod export;
 mod history;
 mod log;
-mod output;
 mod source;
-mod summary;
 
 pub use decisions::{DecisionSummary, JobSelection};
 pub use declarations::EventDeclaration;
-pub use export::{ExportError, ExportRequest, export_payments, export_with_signer};
 pub use history::{LogReader, create_job_facts};
-pub use source::{RowSource, SavedJob};
-pub use summary::ExportSummary;
+pub use log::Attempts;
+pub use source::{LiveSource, RowSource, SavedJob};
 
 use crate::{BatchError, Client, ClientError, batch::validate_complete, query::WaitCondition};
 use gerdt_payments::{EventHistory, JobFacts, Payment, RecordedRun};
 use gerdt_types::{AccountId, BatchEvent, BatchNumber};
-use source::LiveSource;
 
 impl Client {
     /// Returns the payment of every job of a batch, in order. A partial batch is an error, unless

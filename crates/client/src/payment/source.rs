@@ -122,7 +122,7 @@ impl Client {
 }
 
 /// Reads from validators, with concurrent requests.
-pub(super) struct LiveSource<'a>(pub &'a Client);
+pub struct LiveSource<'a>(pub &'a Client);
 
 impl RowSource for LiveSource<'_> {
     type Error = ClientError;

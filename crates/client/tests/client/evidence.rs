@@ -1,8 +1,9 @@
 //! No alteration of an evidence bundle verifies.
 
 use crate::{batches::*, exchange::*, mock::*};
-use gerdt_client::{Client, ExportRequest, export_with_signer};
+use gerdt_client::Client;
 use gerdt_evidence::{EvidenceError, export_evidence, verify_evidence};
+use gerdt_settlement::{ExportRequest, export_with_signer};
 use gerdt_types::{api::QueryReply, certificate::FinalityProof, *};
 use gerdt_vm::assembler::{A1, ZERO, addi, build_elf, exit_program, store_payout};
 use std::sync::Arc;

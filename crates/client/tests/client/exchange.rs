@@ -2,12 +2,12 @@
 
 use crate::{batches::create_request, mock::*};
 use gerdt_client::{
-    BatchError, BatchRequest, Client, ClientConfig, DecisionSummary, EventDeclaration, ExportError,
-    ExportRequest, ExportSummary, JobSelection, Payment, PaymentState, export_payments,
-    files::write_key,
+    BatchError, BatchRequest, Client, ClientConfig, DecisionSummary, EventDeclaration,
+    JobSelection, Payment, PaymentState, files::write_key,
 };
 use gerdt_evidence::{export_evidence, verify_evidence};
 use gerdt_payments::PaymentFormat;
+use gerdt_settlement::{ExportError, ExportRequest, ExportSummary, export_payments};
 use gerdt_types::{tables::*, *};
 use gerdt_vm::{Outcome, Status};
 use std::{fs, path::PathBuf};

@@ -2,10 +2,11 @@
 
 use crate::{batches::*, exchange::*, mock::*, withdrawals::create_partial_batch};
 use gerdt_client::{
-    BatchError, ClientConfig, EventDeclaration, ExportError, ExportRequest, JobSelection,
-    PaymentError, PaymentState::*, export_payments, files::write_key,
+    BatchError, ClientConfig, EventDeclaration, JobSelection, PaymentError, PaymentState::*,
+    files::write_key,
 };
 use gerdt_payments::{PaymentFormat, RecordedRun};
+use gerdt_settlement::{ExportError, ExportRequest, export_payments};
 use gerdt_types::{PaymentDecision::*, tables::*, *};
 use std::{
     fs,

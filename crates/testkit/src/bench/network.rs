@@ -4,9 +4,9 @@ use super::Distribution;
 use crate::adversary::Scenario;
 use anyhow::Result;
 use gerdt_client::{BatchError, BatchRequest, Client, Signer, WriteError};
-use gerdt_client::{ExportRequest, export_with_signer};
 use gerdt_devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole, ResourceUsage};
 use gerdt_jobs_file::JobList;
+use gerdt_settlement::{ExportRequest, export_with_signer};
 use gerdt_types::{AccountId, BatchNumber, Hash, Parameters, tables::Workers};
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -6,7 +6,7 @@ mod list;
 mod plan;
 mod report;
 mod run_local;
-mod submit;
+pub mod submit;
 mod wait;
 
 pub use report::print_report;

@@ -3,8 +3,9 @@
 use crate::{commands::batch::BatchArgument, context::Context, output::print_message};
 use anyhow::Result;
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
-use gerdt_client::{ExportRequest, ExportSummary, SubmissionState, export_payments};
+use gerdt_client::SubmissionState;
 use gerdt_payments::PaymentFormat;
+use gerdt_settlement::{ExportRequest, ExportSummary, export_payments};
 use gerdt_types::PayoutUnit;
 use std::{
     fmt,

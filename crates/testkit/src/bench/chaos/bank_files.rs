@@ -3,8 +3,8 @@
 use super::history::{Observation, ObservedTransfer};
 use super::load::{ConfirmedBatch, RecordingClient};
 use anyhow::Result;
-use gerdt_client::{ExportRequest, export_with_signer};
 use gerdt_payments::PaymentFormat;
+use gerdt_settlement::{ExportRequest, export_with_signer};
 use gerdt_types::{Amount, hash_value};
 use quick_xml::{Reader, events::Event};
 use std::{collections::BTreeSet, fs};

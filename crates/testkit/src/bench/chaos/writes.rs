@@ -4,10 +4,10 @@ use super::history::Observation;
 use super::load::{ConfirmedBatch, POLL_INTERVAL, RecordingClient};
 use anyhow::{Context as _, Result};
 use gerdt_client::{
-    BatchError, EventDeclaration, ExportError, ExportRequest, PaymentError, PaymentState, Signer,
-    WriteError, WriteOutcome, export_with_signer,
+    BatchError, EventDeclaration, PaymentError, PaymentState, Signer, WriteError, WriteOutcome,
 };
 use gerdt_payments::JobFacts;
+use gerdt_settlement::{ExportError, ExportRequest, export_with_signer};
 use gerdt_types::tables::{Claims, Jobs};
 use gerdt_types::{
     Action, Amount, Expiry, Height, LogChange, PaymentAction, PaymentDecision, PaymentEntry,

@@ -1,6 +1,6 @@
 //! The output path of a payment export. It never replaces a file that may have to be paid.
 
-use crate::files::{AtomicFile, FileError, get_parent_directory};
+use gerdt_client::files::{AtomicFile, FileError, get_parent_directory};
 use gerdt_payments::Notice;
 use gerdt_types::hash_name;
 use std::{

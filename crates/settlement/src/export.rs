@@ -1,12 +1,9 @@
-//! A payment export: the local checks, the run on the ledger, then the file. The command and the
-//! Python package both call it.
+//! A payment export: the local checks, the run on the ledger, then the file.
 
-use super::{
-    ExportSummary, LogReader, SavedJob, create_job_facts, log::Attempts, output::PaymentOutput,
-    source::LiveSource, summary::ExportOutcome,
-};
-use crate::{
-    BatchError, Client, ClientConfig, ClientError, Signer, SubmissionState, WriteError,
+use crate::{ExportSummary, output::PaymentOutput, summary::ExportOutcome};
+use gerdt_client::{
+    Attempts, BatchError, Client, ClientConfig, ClientError, LiveSource, LogReader, SavedJob,
+    Signer, SubmissionState, WriteError, create_job_facts,
     files::{FileError, load_bank_details},
     validate_complete,
 };

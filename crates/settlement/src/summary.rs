@@ -1,6 +1,6 @@
 //! What an export reports.
 
-use crate::SubmissionState;
+use gerdt_client::SubmissionState;
 use gerdt_payments::{
     EventHistory, PaymentExport, PaymentState, UnitConversion, validate_unambiguous,
 };
@@ -54,7 +54,7 @@ pub struct ExportSummary {
 }
 
 /// What an export has done.
-pub(super) struct ExportOutcome {
+pub(crate) struct ExportOutcome {
     pub height: Height,
     pub is_repeat: bool,
     pub is_preview: bool,
@@ -63,7 +63,7 @@ pub(super) struct ExportOutcome {
 }
 
 impl ExportSummary {
-    pub(super) fn new(
+    pub(crate) fn new(
         history: &EventHistory,
         export: PaymentExport,
         conversion: &UnitConversion,

@@ -1,0 +1,143 @@
+//! Sorts errors by what a caller can do about them.
+
+use crate::{ExportError, SubmissionError};
+use gerdt_client::{BatchError, ClientError, PaymentError, TransferError, WriteError};
+use gerdt_evidence::EvidenceError;
+
+/// The `kind` of an error in JSON, and its exception class in Python.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorKind {
+    Config,
+    InvalidInput,
+    NotFound,
+    NotReady,
+    Refused,
+    Unavailable,
+    /// A write may have taken effect. Repeating the call is safe.
+    UnknownOutcome,
+    Verification,
+}
+
+pub trait HasErrorKind: std::error::Error {
+    fn get_kind(&self) -> ErrorKind;
+}
+
+impl HasErrorKind for ClientError {
+    fn get_kind(&self) -> ErrorKind {
+        use ClientError::*;
+        match self {
+            File(_) | InvalidConfig(_) | IncompatibleState(_) => ErrorKind::Config,
+            Unavailable { .. } | NoQuorum { .. } => ErrorKind::Unavailable,
+        }
+    }
+}
+
+impl HasErrorKind for WriteError {
+    fn get_kind(&self) -> ErrorKind {
+        match self {
+            WriteError::Refused(_) | WriteError::Expired(_) => ErrorKind::Refused,
+            WriteError::Unknown(_) => ErrorKind::UnknownOutcome,
+        }
+    }
+}
+
+impl HasErrorKind for BatchError {
+    fn get_kind(&self) -> ErrorKind {
+        use BatchError::*;
+        match self {
+            Read(error) => error.get_kind(),
+            Write(error) => error.get_kind(),
+            InvalidProgram(_)
+            | InvalidBatch(_)
+            | Payment(
+                PaymentError::FormerEventName(_)
+                | PaymentError::EmptyOriginal(_)
+                | PaymentError::ForeignJobs { .. },
+            ) => ErrorKind::InvalidInput,
+            UnknownProgram(_) | UnknownBatch { .. } | UnknownJob(_) => ErrorKind::NotFound,
+            ProgramHashMismatch { .. } => ErrorKind::Verification,
+            MissingResults { .. } => ErrorKind::Unavailable,
+            Incomplete { .. }
+            | Payment(PaymentError::AbortedBatch(_) | PaymentError::Contention(_)) => {
+                ErrorKind::NotReady
+            }
+            DeclarationSaved(cause) if matches!(**cause, Payment(_)) => ErrorKind::NotReady,
+            DeclarationSaved(_)
+            | ReadAfterWrite {
+                cause: ClientError::Unavailable { .. } | ClientError::NoQuorum { .. },
+                ..
+            } => ErrorKind::UnknownOutcome,
+            ReadAfterWrite { .. } => ErrorKind::Config,
+            Conflict { .. }
+            | OptionConflict { .. }
+            | Withdrawn { .. }
+            | LateClose(_)
+            | ResumedLateClose { .. }
+            | NoWatcher(_)
+            | OutdatedWatchers { .. }
+            | SuspendedWatchers(_)
+            | UnauthorizedSubmitter { .. }
+            | ReplayShareTooHigh { .. }
+            | InsufficientFunds { .. }
+            | FundsExhausted { .. }
+            | Payment(_) => ErrorKind::Refused,
+        }
+    }
+}
+
+impl HasErrorKind for TransferError {
+    fn get_kind(&self) -> ErrorKind {
+        match self {
+            TransferError::Read(error) => error.get_kind(),
+            TransferError::Write(error) => error.get_kind(),
+            TransferError::Aborted(_) => ErrorKind::Refused,
+            TransferError::NotFinal(_) => ErrorKind::NotReady,
+            _ => ErrorKind::Unavailable,
+        }
+    }
+}
+
+impl HasErrorKind for EvidenceError {
+    fn get_kind(&self) -> ErrorKind {
+        match self {
+            EvidenceError::Read(error) => error.get_kind(),
+            EvidenceError::Batch(error) => error.get_kind(),
+            EvidenceError::Transfer(error) => error.get_kind(),
+            EvidenceError::Unsettled { .. } => ErrorKind::NotReady,
+            _ => ErrorKind::Verification,
+        }
+    }
+}
+
+impl HasErrorKind for ExportError {
+    fn get_kind(&self) -> ErrorKind {
+        use ExportError::*;
+        match self {
+            Batch(error) => error.get_kind(),
+            Unrecorded(cause) => cause.get_kind(),
+            InvalidRunId(_)
+            | InvalidRequest(_)
+            | File(_)
+            | MissingDebtor(_)
+            | InvalidDebtor(_)
+            | RejectedPayments(_)
+            | Unit(_)
+            | PastDate { .. } => ErrorKind::InvalidInput,
+            NoPayableJob => ErrorKind::NotReady,
+            EmptyRun(_) | Unconfirmed(BatchError::Write(WriteError::Refused(_))) => {
+                ErrorKind::Refused
+            }
+            Unconfirmed(_) | Unwritten(_) => ErrorKind::UnknownOutcome,
+        }
+    }
+}
+
+impl HasErrorKind for SubmissionError {
+    fn get_kind(&self) -> ErrorKind {
+        match self {
+            Self::Batch(error) => error.get_kind(),
+            Self::Transfer(error) => error.get_kind(),
+        }
+    }
+}

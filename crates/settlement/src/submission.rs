@@ -1,0 +1,78 @@
+//! The steps from loaded jobs to a complete batch.
+
+use gerdt_client::{
+    BatchError, BatchPlan, BatchRequest, Client, Signer, SubmittedBatch, TransferError,
+};
+use gerdt_vm::SharedData;
+use std::sync::Arc;
+
+/// A batch with everything that its submission needs.
+pub struct Submission {
+    pub signer: Signer,
+    pub request: BatchRequest,
+    pub data: Option<Arc<SharedData>>,
+    /// Whether the owner has stated the rates. Measured ones differ between attempts.
+    pub has_stated_rate: bool,
+    pub allows_late_close: bool,
+}
+
+/// A step of a submission that a caller may show.
+pub enum SubmissionEvent<'a> {
+    /// The batch is new, and nothing has been spent yet.
+    Planned(&'a BatchPlan),
+    UploadingData {
+        byte_count: u64,
+    },
+    Saved {
+        job_count: u32,
+    },
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum SubmissionError {
+    #[error(transparent)]
+    Batch(#[from] BatchError),
+    #[error(transparent)]
+    Transfer(#[from] TransferError),
+}
+
+impl Submission {
+    /// Makes every check and spends nothing. Returns the plan of the jobs that the ledger lacks.
+    pub async fn plan_jobs(&self, client: &Client) -> Result<Option<BatchPlan>, BatchError> {
+        match self.plan_new_batch(client).await? {
+            None => client.plan_missing_jobs(self.signer.get_account(), &self.request).await,
+            plan => Ok(plan),
+        }
+    }
+
+    /// Returns once the batch is complete. It may be interrupted and repeated.
+    pub async fn submit_jobs(
+        &self,
+        client: &Client,
+        mut on_event: impl FnMut(SubmissionEvent),
+    ) -> Result<SubmittedBatch, SubmissionError> {
+        let Self { signer, request, data, allows_late_close, .. } = self;
+        let plan = self.plan_new_batch(client).await?;
+        plan.iter().for_each(|plan| on_event(SubmissionEvent::Planned(plan)));
+        match plan {
+            _ if *allows_late_close => {}
+            Some(plan) => plan.validate_close()?,
+            None => client.validate_resumed_close(signer.get_account(), request).await?,
+        }
+        if let Some(data) = data {
+            on_event(SubmissionEvent::UploadingData { byte_count: data.get_bytes().len() as u64 });
+            client.upload_data(signer, data).await?;
+        }
+        let on_progress = |job_count| on_event(SubmissionEvent::Saved { job_count });
+        Ok(client.submit_checked_batch(signer, request, *allows_late_close, on_progress).await?)
+    }
+
+    async fn plan_new_batch(&self, client: &Client) -> Result<Option<BatchPlan>, BatchError> {
+        let account = self.signer.get_account();
+        let plan = client.plan_batch(account, &self.request, self.data.as_deref()).await?;
+        if plan.is_none() && self.has_stated_rate {
+            client.validate_saved_rates(account, &self.request).await?;
+        }
+        Ok(plan)
+    }
+}
