@@ -14,6 +14,7 @@ use crate::Alteration;
 use crate::cancellation::PriorityInheritanceMutex;
 use crate::dissection::{MAX_LOGGED_STEPS, MAX_PARTIAL_SNAPSHOT_STEPS, list_nested_steps};
 use crate::instance::Instance;
+use crate::progress::{ProgressStore, read_progress, write_progress};
 use crate::snapshot::CHUNK_BYTES;
 use crate::snapshot_cache::{CachePartition, SnapshotOrigin};
 use crate::{Cancellation, EngineError, LoadedProgram, SnapshotCache};
@@ -128,7 +129,16 @@ impl Execution {
 
     /// Runs the job to its end. A repeated call only recomputes the result, from the last snapshot.
     pub fn compute_trace(&self, cancellation: &Cancellation) -> Result<JobOutput, EngineError> {
-        let (trace, instance) = self.run.ensure_trace(cancellation)?;
+        self.resume_trace(&mut (), cancellation)
+    }
+
+    /// Like [`Self::compute_trace`], but continues from the progress in `store`, and saves it there.
+    pub fn resume_trace(
+        &self,
+        store: &mut dyn ProgressStore,
+        cancellation: &Cancellation,
+    ) -> Result<JobOutput, EngineError> {
+        let (trace, instance) = self.run.ensure_trace(store, cancellation)?;
         let read_output = |instance: &mut Instance| {
             (instance.read_result(), instance.read_standard_error(), instance.get_cpu().clone())
         };
@@ -164,7 +174,7 @@ impl Execution {
         steps: &[u64],
         cancellation: &Cancellation,
     ) -> Result<Vec<Hash>, EngineError> {
-        let honest_state = self.run.ensure_trace(cancellation)?.0.terminal_state;
+        let honest_state = self.run.ensure_trace(&mut (), cancellation)?.0.terminal_state;
         let fabricate_hash = |&step: &u64| alteration.fabricate_hash(step, &honest_state);
         let honest_steps: Vec<u64> =
             steps.iter().copied().filter(|step| fabricate_hash(step).is_none()).collect();
@@ -269,14 +279,19 @@ impl Run {
     /// Returns the honest trace, and the terminal instance if this call had to run the job.
     fn ensure_trace(
         &self,
+        store: &mut dyn ProgressStore,
         cancellation: &Cancellation,
     ) -> Result<(Trace, Option<Instance>), EngineError> {
         let mut known_trace = self.cache.trace.lock_value(cancellation)?;
         if let Some(trace) = &*known_trace {
             return Ok((trace.clone(), None));
         }
-        let mut instance = Instance::new(&self.job)?;
-        let mut checkpoints = Vec::new();
+        let mut progress = None;
+        store.load_progress(&mut |bytes| progress = read_progress(&self.job, bytes));
+        let (mut checkpoints, mut instance) = match progress {
+            Some(progress) => progress,
+            None => (Vec::new(), Instance::new(&self.job)?),
+        };
         let terminal_state = loop {
             self.run_steps(&mut instance, self.job.stride, cancellation)?;
             let start_time = ThreadTime::now();
@@ -289,6 +304,9 @@ impl Run {
             if let Some(state) = terminal_state {
                 break state;
             }
+            store.offer_progress(&mut |output| {
+                write_progress(&self.job, &checkpoints, &mut instance, output)
+            });
         };
         Ok((known_trace.insert(Trace { checkpoints, terminal_state }).clone(), Some(instance)))
     }

@@ -1,5 +1,6 @@
 //! The worker's configuration file.
 
+use std::time::Duration;
 use std::{collections::BTreeSet, net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc};
 
 use gerdt_client::files::{self, ConfigFile, FileError};
@@ -9,6 +10,7 @@ use gerdt_types::limits::{MAX_SERVED_OWNER_COUNT, MAX_SLOT_COUNT};
 use gerdt_types::{AccountId, Role, validate_range};
 use serde::{Deserialize, Serialize};
 
+use crate::progress::ProgressDirectory;
 use crate::{Capacity, WorkerError, WorkerRuntime, core_queue::CoreQueue};
 
 /// Enough short jobs to keep a core busy during the blocks between a claim and the next lease.
@@ -16,6 +18,7 @@ use crate::{Capacity, WorkerError, WorkerRuntime, core_queue::CoreQueue};
 const EXECUTOR_SLOTS_PER_THREAD: u32 = 16;
 /// A watcher's slot also stays occupied until the lease holder has claimed.
 const WATCHER_SLOTS_PER_THREAD: u32 = 128;
+const DEFAULT_PROGRESS_INTERVAL_S: u32 = 120;
 const DEFAULT_SNAPSHOT_CACHE_MIB: u32 = 1024;
 
 /// The content of an executor's or watcher's TOML file.
@@ -30,7 +33,7 @@ pub struct WorkerConfig {
     /// The accounts whose jobs an executor runs. The default is the chain's default owners (S6).
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub owners: BTreeSet<AccountId>,
-    /// Holds the highest verified height. Losing it is safe.
+    /// Holds the highest verified height and the progress of running jobs. Losing it is safe.
     pub data_dir: PathBuf,
     /// Replaces the URLs in the genesis.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -41,6 +44,8 @@ pub struct WorkerConfig {
     pub slot_count: Option<u32>,
     /// Memory for the snapshots that shorten dispute moves. The default is 1,024.
     pub snapshot_cache_mib: Option<u32>,
+    /// The seconds between two saves of a running job. The default is 120.
+    pub progress_interval_s: Option<u32>,
     /// The longest drain. The worker returns the leases that it cannot finish in this time.
     pub drain_timeout_s: Option<u64>,
     #[serde(default)]
@@ -116,12 +121,19 @@ impl WorkerConfig {
             tracing::warn!(%error, "cannot open the core queue; jobs will not wait for a free core");
             None
         });
-        Ok(WorkerRuntime::with_core_queue(
+        let interval_s = self.progress_interval_s.unwrap_or(DEFAULT_PROGRESS_INTERVAL_S).into();
+        let progress = ProgressDirectory::open(
+            self.data_dir.join("progress"),
+            Duration::from_secs(interval_s),
+        )
+        .inspect_err(|error| tracing::warn!(%error, "cannot save progress in data_dir"));
+        Ok(WorkerRuntime::with_files(
             Client::new(gerdt_client::files::load_genesis(&self.genesis)?, client_options)?,
             self.engine,
             self.resolve_thread_count(),
             u64::from(cache_mib) << 20,
             core_queue,
+            progress.ok(),
         ))
     }
 }

@@ -1,6 +1,9 @@
-//! A thread for operations on temporary files, so that a stalled `TMPDIR` blocks no other one.
+//! A thread for operations on files that can be recomputed, so that a stalled disk blocks no other one.
 
-use std::sync::{LazyLock, mpsc};
+use std::sync::{Arc, LazyLock, mpsc};
+use std::{io, time::Duration};
+
+use parking_lot::Mutex;
 
 type FileOperation = Box<dyn FnOnce() + Send>;
 
@@ -18,5 +21,20 @@ impl FileThread {
 
     pub fn push_operation(&self, operation: impl FnOnce() + Send + 'static) {
         self.0.send(Box::new(operation)).expect("a file thread panicked");
+    }
+
+    /// Waits for `operation` up to `timeout`. If it has not started by then, it is dropped.
+    pub fn run_operation<T: Send + 'static>(
+        &self,
+        timeout: Duration,
+        operation: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (slot, (sender, receiver)) = (Arc::new(Mutex::new(Some(operation))), mpsc::channel());
+        let weak_slot = Arc::downgrade(&slot);
+        self.push_operation(move || {
+            let operation = weak_slot.upgrade().and_then(|slot| slot.lock().take());
+            operation.into_iter().for_each(|operation| _ = sender.send(operation()));
+        });
+        receiver.recv_timeout(timeout).map_err(|_| io::ErrorKind::TimedOut)?
     }
 }

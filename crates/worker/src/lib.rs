@@ -16,6 +16,7 @@ mod file_thread;
 mod game;
 mod independent;
 mod plan;
+mod progress;
 mod requests;
 mod results;
 mod runtime;

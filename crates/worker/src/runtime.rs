@@ -18,6 +18,7 @@ use crate::cpu_time::CpuMeter;
 use crate::downloads::{DownloadCache, JobFile};
 use crate::file_thread::FileThread;
 use crate::game::GameResources;
+use crate::progress::ProgressDirectory;
 use crate::supply::SupplyPermits;
 use crate::{WorkerError, core_queue::CoreQueue, results::ResultBuffer, sweep::Sweep};
 
@@ -62,6 +63,7 @@ pub struct WorkerRuntime {
     /// Loads programs and data files. In `pool` a lease's load would wait for all of a long move.
     load_pool: ComputePool,
     pub(crate) core_queue: Option<CoreQueue>,
+    pub(crate) progress: Option<ProgressDirectory>,
     pub(crate) cpu_meter: CpuMeter,
     pub(crate) supply_permits: SupplyPermits,
     pub(crate) state_file_thread: Arc<FileThread>,
@@ -84,18 +86,20 @@ impl WorkerRuntime {
         thread_count: NonZeroUsize,
         snapshot_cache_bytes: u64,
     ) -> Arc<Self> {
-        Self::with_core_queue(client, engine, thread_count, snapshot_cache_bytes, None)
+        Self::with_files(client, engine, thread_count, snapshot_cache_bytes, None, None)
     }
 
-    pub(crate) fn with_core_queue(
+    pub(crate) fn with_files(
         client: Client,
         engine: Engine,
         thread_count: NonZeroUsize,
         snapshot_cache_bytes: u64,
         core_queue: Option<CoreQueue>,
+        progress: Option<ProgressDirectory>,
     ) -> Arc<Self> {
         Arc::new(Self {
             core_queue,
+            progress,
             cpu_meter: CpuMeter::default(),
             results: ResultBuffer::new(thread_count.get()),
             client,

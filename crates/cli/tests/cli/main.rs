@@ -29,6 +29,7 @@ mod outage;
 mod output_faults;
 mod own_model;
 mod payments;
+mod preemption;
 mod rejoin;
 mod replays;
 mod result_runs;

@@ -3,7 +3,7 @@
 //! If `TMPDIR` fails or stalls, the rest of the state stays in memory, because a dispute waits for it.
 
 use std::io::{self, Write};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs::File, ops::Range, os::unix::fs::FileExt};
 
@@ -43,17 +43,12 @@ impl ExportedState {
     }
 
     fn write_buffer(&mut self, timeout: Duration) -> io::Result<()> {
-        let (bytes, (sender, receiver)) = (Arc::new(self.buffer.clone()), mpsc::channel());
-        // An operation that is still queued after its timeout holds no bytes.
-        let (file, weak_bytes) = (self.file.clone(), Arc::downgrade(&bytes));
-        let write_bytes = move || {
-            let bytes = weak_bytes.upgrade().ok_or(io::ErrorKind::TimedOut)?;
+        let (file, bytes) = (self.file.clone(), self.buffer.clone());
+        self.file = Some(self.file_thread.run_operation(timeout, move || {
             let mut file = file.map_or_else(|| tempfile::tempfile().map(Arc::new), Ok)?;
             file.write_all(&bytes).map(|()| file)
-        };
-        self.file_thread.push_operation(move || _ = sender.send(write_bytes()));
-        self.file = Some(receiver.recv_timeout(timeout).map_err(|_| io::ErrorKind::TimedOut)??);
-        self.file_bytes += bytes.len();
+        })?);
+        self.file_bytes += self.buffer.len();
         self.buffer.clear();
         Ok(())
     }
@@ -113,6 +108,7 @@ impl StateSource for SharedState {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::sync::mpsc;
 
     const LONG_TIMEOUT: Duration = Duration::from_secs(3600);
 

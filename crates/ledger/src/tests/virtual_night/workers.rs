@@ -5,6 +5,9 @@ use crate::tests::support::*;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// The time between two saves of a running job.
+const PROGRESS_INTERVAL_MS: u64 = 120_000;
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Behavior {
     Honest,
@@ -48,6 +51,8 @@ struct LeaseState {
     is_claimable: bool,
     leading_trace: Option<Hash>,
     is_executed: bool,
+    /// The part of its execution that survives a kill.
+    saved_ms: u64,
     is_released: bool,
     /// Whether its claim has been sent.
     is_answered: bool,
@@ -157,12 +162,15 @@ impl Simulation {
         }
     }
 
-    /// Kills the worker, which loses its running jobs and the traces that it has not claimed.
+    /// Kills the worker, which loses its unsaved progress and the traces that it has not claimed.
     pub(super) fn stop_worker(&mut self, index: usize) {
         let worker = &mut self.workers[index];
         worker.is_stopped = true;
         self.machines[worker.machine_index].busy_count -= worker.running_jobs.len();
-        worker.running_jobs.clear();
+        for (job, start_ms) in std::mem::take(&mut worker.running_jobs) {
+            let saved_ms = (self.now_ms - start_ms) / PROGRESS_INTERVAL_MS * PROGRESS_INTERVAL_MS;
+            worker.leases.entry(job).and_modify(|lease| lease.saved_ms += saved_ms);
+        }
         worker.leases.values_mut().for_each(|lease| lease.is_executed &= lease.is_answered);
     }
 
@@ -174,7 +182,10 @@ impl Simulation {
 
     pub(super) fn complete_job(&mut self, index: usize, job: JobId, start_ms: u64) {
         if self.workers[index].running_jobs.get(&job) == Some(&start_ms) {
-            self.workers[index].leases.entry(job).and_modify(|lease| lease.is_executed = true);
+            self.workers[index]
+                .leases
+                .entry(job)
+                .and_modify(|lease| (lease.is_executed, lease.saved_ms) = (true, 0));
             self.release_core(index, job);
             self.advance_worker(index);
         }
@@ -227,7 +238,8 @@ impl Simulation {
             self.workers[index].running_jobs.insert(job, self.now_ms);
             self.machines[machine_index].busy_count += 1;
             let step_count = self.get_spec(job).expected_steps;
-            let duration_ms = step_count * 1000 / self.machines[machine_index].rate;
+            let duration_ms = step_count * 1000 / self.machines[machine_index].rate
+                - self.workers[index].leases[&job].saved_ms;
             self.schedule_event(duration_ms, Event::Completion(index, job, self.now_ms));
             self.request_core(index);
         }
