@@ -167,18 +167,18 @@ impl Catastrophe {
 }
 
 /// A small owner must have its payouts within two hours, whatever the backlog.
-fn assert_settles_within(loses_region: bool, max_floor_ratio: f64) {
+fn assert_targets_are_met(loses_region: bool) {
     let figures = Catastrophe::new(loses_region).run_night();
-    assert!(figures.floor_ratio <= max_floor_ratio, "{figures:?}");
+    assert!(figures.floor_ratio <= 1.05, "{figures:?}");
     assert!(figures.small_owner_wait_minutes <= 120, "{figures:?}");
 }
 
 #[test]
 fn catastrophe_settles_near_its_floor() {
-    assert_settles_within(false, 1.1);
+    assert_targets_are_met(false);
 }
 
 #[test]
 fn catastrophe_with_a_lost_region_settles_near_its_floor() {
-    assert_settles_within(true, 1.15);
+    assert_targets_are_met(true);
 }
