@@ -31,6 +31,25 @@ A payment's key is (owner, event, job id). A run pays what is owed under a key, 
 - A run's header has its unit, the digest of its payments, and the digests of the accounts in its files. A file that is first written
   later adds its digest in an entry of its own.
 
+## One rule per key
+
+The first version judged a job against the payments of its key alone. A zero is never paid and a failure has no amount, so both were invisible
+to other batches. That gave five wrong answers, each reproduced by a test.
+
+| Case | Was | Is |
+|---|---|---|
+| An unverified 10.00 is released, and its retry has verified 0.00 | Paid 10.00 | Both are ambiguous |
+| A correction fails, and its original is unpaid | Both exports exit with 0 | Both exit with 3 |
+| An aborted batch with a new reading after a correction is released | Superseded in silence | Ambiguous |
+| A held job is corrected | The correction pays | It is held |
+| A correction changes the beneficiary | The new one's row shows the recoverable amount | The former one's does |
+
+A flag for "this zero may contradict a payment" had fixed one such case, and missed these. Now each key has attempts, of which some are results.
+Results of one version must agree, the newest says what is owed, and a key is open until that is paid or held. The cost is that an export reads
+every batch of its event, where it read only those that had paid.
+
+A failed job could instead have withdrawn its correction. The original would then pay for a reading that its owner has called wrong.
+
 ## The index
 
 Two questions look beyond the event: has any run paid this job id, and has any paid exactly this job?

@@ -22,6 +22,7 @@ from gerdt._records import (
     ExportSummary,
     Model,
     NetworkStatus,
+    Overpayment,
     Payment,
     PaymentRun,
     ReportRow,
@@ -176,6 +177,10 @@ class Client:
         """Return every job's payment state and run, in submission order."""
         return create_rows(Payment, *decode_json(self._native.fetch_payments(batch_id)))
 
+    def fetch_overpayments(self, batch_id: str) -> Rows[Overpayment]:
+        """Return who has been overpaid for the batch's jobs, by any batch of its event."""
+        return create_rows(Overpayment, *decode_json(self._native.fetch_overpayments(batch_id)))
+
     def export_payments(
         self,
         batch_id: str,
@@ -298,6 +303,10 @@ class Client:
     def release_all_finished(self, batch_id: str) -> DecisionSummary:
         """Release every job that only the abort of its batch holds."""
         return self._decide_payments(batch_id, "finished", "release")
+
+    def release_all_inherited(self, batch_id: str) -> DecisionSummary:
+        """Release every job that is held through a hold of its id in another batch."""
+        return self._decide_payments(batch_id, "inherited_holds", "release")
 
     def _decide_payments(self, batch_id: str, selection: object, decision: str) -> DecisionSummary:
         reply = self._native.decide_payments(batch_id, json.dumps(selection), json.dumps(decision))

@@ -164,7 +164,7 @@ class Payment:
 
     `paid_in_batch` names the other batch whose payment or correction is the reason for `state`.
     Runs of this batch have paid `instructed`, and the next one pays `due`. `recoverable` is what
-    the event has paid beyond what the job is owed.
+    this row's beneficiary has been sent under the job's key, beyond what it is owed.
     """
 
     job_id: str
@@ -176,6 +176,16 @@ class Payment:
     paid_in_batch: str | None
     instructed: Decimal
     due: Decimal
+    recoverable: Decimal
+
+
+@dataclass(frozen=True, slots=True)
+class Overpayment:
+    """What a beneficiary has been sent for one job id, beyond what it is owed."""
+
+    job_id: str
+    beneficiary: str
+    paid_in_batch: str
     recoverable: Decimal
 
 
@@ -229,6 +239,8 @@ class ExportSummary:
     is_file_written: bool
     is_complete: bool
     abort_held_count: int
+    inherited_hold_count: int
+    unresolved_count: int
 
 
 @dataclass(frozen=True, slots=True)

@@ -288,6 +288,15 @@ impl NativeClient {
         })
     }
 
+    fn fetch_overpayments(&self, py: Python<'_>, batch_id: String) -> PyResult<String> {
+        let context = self.context.clone();
+        self.runtime.run_future(py, async move {
+            let number = context.find_batch(&batch_id).await?;
+            let height = context.client.get_height();
+            Ok(encode_json(&(height, context.client.fetch_overpayments(number).await?)))
+        })
+    }
+
     fn export_payments(&self, py: Python<'_>, request_json: &str) -> PyResult<String> {
         let (context, request) = (self.context.clone(), decode_argument(request_json)?);
         self.runtime.run_future(py, async move {

@@ -137,6 +137,9 @@ def test_changed_job_needs_an_event(client, tmp_path):
     run = client.export_payments("february", "a", tmp_path / "february")
     old, new = (client.fetch_payments(name)[0].payout for name in ["january", "february"])
     assert (run.total, run.recoverable_total) == (max(new - old, 0), max(old - new, 0))
+    assert sum(row.recoverable for row in client.fetch_overpayments("february")) == max(
+        old - new, 0
+    )
     with pytest.raises(errors.RefusedError, match=r'\["january"\] would stay'):
         client.declare_event("february", event="april")
     client.declare_event("february", event="april", distinct_from=["january"])

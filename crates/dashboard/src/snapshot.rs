@@ -5,7 +5,7 @@ use axum::http::StatusCode;
 use gerdt_client::{
     Client, ClientError, Payment, PaymentState, SubmissionState, Verified, WaitReason, decode_rows,
 };
-use gerdt_payments::{EventHistory, JobFacts, has_later_correction};
+use gerdt_payments::{EventHistory, JobFacts, JobOutcome, has_later_correction};
 use gerdt_types::{
     Amount, Batch, BatchNumber, Height, Job, JobId, JobSpec, JobStatus, KeyRange, TableRow,
     tables::{Batches, BlockTimes, JobSpecs, Jobs, Table},
@@ -218,10 +218,13 @@ impl BatchSnapshot {
             .filter_map(|(id, job)| Some(JobFacts::new(id.index, self.specs.get(id)?, Some(job))));
         let (jobs, owner) = (Vec::from_iter(jobs), self.batch.owner);
         let sequence = client.fetch_payment_sequence(owner).await?;
-        // The jobs of a later correction change without a sequence number.
+        // The event's other jobs settle, and a correction is aborted, without a sequence number.
         let previous = self.history.take().filter(|history| {
             (history.sequence, history.get_batch().jobs.len()) == (sequence, jobs.len())
                 && !has_later_correction(&history.batches, number)
+                && history.batches.iter().filter(|row| *row.0 != number).all(|(_, batch)| {
+                    batch.jobs.iter().all(|job| job.outcome != JobOutcome::Unsettled)
+                })
         });
         let history = match previous.map(Arc::unwrap_or_clone) {
             Some(mut history) => {

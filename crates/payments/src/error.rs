@@ -22,15 +22,14 @@ pub enum Question {
     )]
     RepeatedReading,
     #[error(
-        "has another beneficiary than the one that the other batch has paid for this event. To pay the new \
-         ones in full, run `payment release --all-ambiguous`. To leave them unpaid, run `payment hold \
-         --all-ambiguous`"
+        "has another beneficiary there, for the same event. To pay this batch's in full, run `payment release \
+         --all-ambiguous`. To leave them unpaid, run `payment hold --all-ambiguous`"
     )]
     ChangedBeneficiary,
     #[error(
-        "has another input, data file or payout than the one that the other batch has paid for this event. \
-         To pay the differences, run `payment declare` with --corrects and that batch. For a new event, \
-         declare another --event. To leave them unpaid, run `payment hold --all-ambiguous`"
+        "has another input, data file or payout there, for the same event. To let the newer batch decide, run \
+         `payment declare` on it with --corrects and the older one. For a new event, declare another --event. \
+         To leave this batch's unpaid, run `payment hold --all-ambiguous`"
     )]
     ChangedReading,
     #[error(
@@ -44,7 +43,11 @@ pub enum Question {
 pub enum PaymentError {
     #[error(
         "{job_count} job(s) are ambiguous; batch {paid_in_batch:?} has {} {job_id:?}. That job {question}",
-        if *question == Question::UnknownVersion { "corrected" } else { "paid" }
+        match question {
+            Question::UnknownVersion => "corrected",
+            Question::ChangedBeneficiary | Question::ChangedReading => "a result for",
+            _ => "paid",
+        }
     )]
     AmbiguousJobs { job_count: usize, job_id: String, paid_in_batch: String, question: Question },
     #[error(

@@ -38,6 +38,8 @@ pub struct RecordedRun {
 /// The latest hold or release of a job.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct JobDecision {
+    /// 0 if the job has none.
+    pub sequence: PaymentSequence,
     pub is_held: bool,
     pub allows_unverified: bool,
     pub allows_duplicate: bool,
@@ -77,7 +79,7 @@ impl BatchHistory {
                     history.distinct_batches.extend(distinct_batches);
                 }
                 PaymentEntry::Decision { decision, is_batch_aborted, index_ranges } => {
-                    let decision = JobDecision::new(decision, is_batch_aborted);
+                    let decision = JobDecision::new(sequence, decision, is_batch_aborted);
                     let ranges =
                         index_ranges.into_iter().map(|(start, end)| start..end.min(end_index));
                     history.decisions.extend(ranges.flatten().map(|index| (index, decision)));
@@ -106,7 +108,7 @@ impl BatchHistory {
         indexes: impl Iterator<Item = u32>,
         decision: PaymentDecision,
     ) {
-        let decision = JobDecision::new(decision, self.is_aborted);
+        let decision = JobDecision::new(PaymentSequence::MAX, decision, self.is_aborted);
         self.decisions.extend(indexes.map(|index| (index, decision)));
     }
 
@@ -120,7 +122,7 @@ impl BatchHistory {
     }
 
     pub(crate) fn get_decision(&self, job: &JobFacts) -> JobDecision {
-        let default = JobDecision::new(PaymentDecision::Release, false);
+        let default = JobDecision::new(0, PaymentDecision::Release, false);
         self.decisions.get(&job.index).copied().unwrap_or(default)
     }
 
@@ -160,11 +162,12 @@ impl BatchHistory {
 }
 
 impl JobDecision {
-    fn new(decision: PaymentDecision, is_batch_aborted: bool) -> Self {
+    fn new(sequence: PaymentSequence, decision: PaymentDecision, is_batch_aborted: bool) -> Self {
         use PaymentDecision::{
             Hold, ReleaseDuplicate, ReleaseUnverified, ReleaseUnverifiedDuplicate,
         };
         Self {
+            sequence,
             is_held: decision == Hold,
             allows_unverified: matches!(decision, ReleaseUnverified | ReleaseUnverifiedDuplicate),
             allows_duplicate: matches!(decision, ReleaseDuplicate | ReleaseUnverifiedDuplicate),

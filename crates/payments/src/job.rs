@@ -73,6 +73,11 @@ impl JobFacts {
         }
     }
 
+    /// Returns whether the job has settled with a payout, which may be zero.
+    pub fn has_payout(&self) -> bool {
+        matches!(self.outcome, JobOutcome::Settled { payout: Some(_), .. })
+    }
+
     /// Returns zero unless the job has settled with a payout.
     pub fn get_payout(&self) -> Amount {
         match self.outcome {

@@ -98,6 +98,7 @@ impl EventHistory {
                     due: Amount::ZERO,
                     recoverable: Amount::ZERO,
                     question: None,
+                    is_open: false,
                 })
             });
         PaymentExport {

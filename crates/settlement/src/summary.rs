@@ -32,8 +32,12 @@ pub struct ExportSummary {
     pub held_count: usize,
     /// The part of `held_count` that only the abort of the batch holds.
     pub abort_held_count: usize,
+    /// The part of `held_count` that a hold in another batch of the event holds.
+    pub inherited_hold_count: usize,
     pub payable_count: usize,
     pub failed_count: usize,
+    /// Failed or superseded jobs whose keys have no paid result in another batch, and no hold.
+    pub unresolved_count: usize,
     /// Jobs that another batch of the event has paid.
     pub duplicate_count: usize,
     pub aborted_count: usize,
@@ -45,7 +49,7 @@ pub struct ExportSummary {
     pub unexported_count: usize,
     /// Jobs that a correction replaces.
     pub superseded_count: usize,
-    /// Jobs for which the event has paid more than is owed, and the sum of the excess.
+    /// The overpayments under the keys of the batch's jobs, and their sum.
     pub recoverable_count: usize,
     pub recoverable_total: Amount,
     pub submission_state: SubmissionState,
@@ -74,18 +78,27 @@ impl ExportSummary {
         let (batch, payments) = (history.get_batch(), history.list_payments());
         let count_jobs = |state| payments.iter().filter(|payment| payment.state == state).count();
         let is_recorded = batch.find_run(&export.run_id).is_some();
-        let recoverable = payments.iter().map(|payment| payment.recoverable);
+        let count_open =
+            |state| payments.iter().filter(|row| row.is_open && row.state == state).count();
+        let overpayments = history.list_overpayments();
         let other_runs = batch
             .runs
             .iter()
             .filter(|run| run.header.name != export.run_id && !run.payments.is_empty());
         let rows = batch.jobs.iter().zip(&payments);
         let abort_held_count = rows
-            .filter(|(job, row)| row.state == PaymentState::Held && batch.is_held_by_abort(job))
+            .filter(|(job, row)| {
+                row.state == PaymentState::Held
+                    && row.paid_in_batch.is_none()
+                    && batch.is_held_by_abort(job)
+            })
             .count();
         let mut summary = Self {
             is_complete: false,
             abort_held_count,
+            inherited_hold_count: count_open(PaymentState::Held) - abort_held_count,
+            unresolved_count: count_open(PaymentState::Failed)
+                + count_open(PaymentState::Superseded),
             height,
             is_repeat,
             is_preview,
@@ -104,8 +117,8 @@ impl ExportSummary {
             ambiguity: validate_unambiguous(&payments).err().map(|error| error.to_string()),
             unexported_count: 0,
             superseded_count: count_jobs(PaymentState::Superseded),
-            recoverable_count: recoverable.clone().filter(|amount| *amount > Amount::ZERO).count(),
-            recoverable_total: recoverable.sum(),
+            recoverable_count: overpayments.len(),
+            recoverable_total: overpayments.iter().map(|row| row.recoverable).sum(),
             submission_state,
             other_run_ids: other_runs.map(|run| run.header.name.clone()).collect(),
             run_id: export.run_id,
@@ -122,6 +135,11 @@ impl ExportSummary {
             (self.unsettled_count, "unsettled"),
             (self.unverified_count, "unverified (`payment release --all-unverified`)"),
             (self.abort_held_count, "held by the batch's abort (`payment release --all-finished`)"),
+            (
+                self.inherited_hold_count,
+                "held through another batch (`payment release --all-inherited`)",
+            ),
+            (self.unresolved_count, "failed or superseded, and not paid by a retry or correction"),
             (self.payable_count, "payable"),
             (self.ambiguous_count, "ambiguous"),
         ];

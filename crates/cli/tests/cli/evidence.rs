@@ -33,6 +33,7 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
     network.run_command(&format!("key generate validator --dir new {identity} {addresses}")).await;
     let rows = network.assert_settles_correctly("night").await;
     network.run_command("batch wait own").await;
+    network.run_command("payment hold own fails").await;
     network.run_command("payment export own --run-id morning --output paid.csv").await;
     let bank_details = format!(
         "beneficiary,name,iban,bic,address_town,address_country\n\

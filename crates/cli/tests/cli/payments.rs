@@ -250,6 +250,8 @@ async fn resubmitted_night_pays_each_job_once_unless_released_as_a_duplicate() {
 
     let held_id = expected[0].split(',').next().unwrap();
     network.run_command(&format!("payment hold night {held_id}")).await;
+    let summary: Value = network.run_json("payment release retry --all-inherited").await;
+    assert_eq!(summary["payment_count"], 1);
     let (first, second) = tokio::join!(export_batch("night", "a"), export_batch("retry", "a"));
     assert!(second.0.contains(&expected[0]));
     assert_eq!(first.1 + second.1, expected.len() - 1);
@@ -306,7 +308,7 @@ async fn failed_and_unverified_jobs_have_their_own_state_and_count() {
         assert_eq!(list_states(&network, batch_id).await, states);
         let command = format!("payment export {batch_id} --run-id a --output {batch_id}.csv");
         let summary = match batch_id {
-            "checked" => network.run_json(&command).await,
+            "checked" => run_partial_export(&network, &command, "1 failed").await,
             _ => run_partial_export(&network, &command, "2 unverified").await,
         };
         assert_eq!(get_counts(summary), export_counts);

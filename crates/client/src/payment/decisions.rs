@@ -18,6 +18,8 @@ pub enum JobSelection {
     State(PaymentState),
     /// The jobs that only the abort of their batch holds.
     Finished,
+    /// The jobs that have no hold of their own, but one in another batch.
+    InheritedHolds,
 }
 
 /// The result of a hold or release.
@@ -35,16 +37,21 @@ pub struct DecisionSummary {
 impl JobSelection {
     fn list_indexes(&self, history: &EventHistory) -> Result<BTreeSet<u32>, BatchError> {
         let (batch, payments) = (history.get_batch(), history.list_payments());
-        let rows = batch.jobs.iter().zip(payments.iter().map(|payment| payment.state));
+        let rows = batch.jobs.iter().zip(&payments);
         let Self::Ids(job_ids) = self else {
-            let rows = rows.filter(|&(job, state)| match *self {
-                Self::State(selected) => state == selected,
-                _ => state != PaymentState::Exported && batch.is_held_by_abort(job),
+            let rows = rows.filter(|&(job, row)| match *self {
+                Self::State(selected) => row.state == selected,
+                Self::InheritedHolds => {
+                    row.state == PaymentState::Held && row.paid_in_batch.is_some()
+                }
+                _ if row.state == PaymentState::Held && row.paid_in_batch.is_some() => false,
+                _ => row.state != PaymentState::Exported && batch.is_held_by_abort(job),
             });
             return Ok(rows.map(|(job, _)| job.index).collect());
         };
-        let rows =
-            HashMap::<_, _>::from_iter(rows.map(|(job, state)| (&job.job_id, (job.index, state))));
+        let rows = HashMap::<_, _>::from_iter(
+            rows.map(|(job, row)| (&job.job_id, (job.index, row.state))),
+        );
         let indexes = job_ids.iter().map(|job_id| match rows.get(job_id) {
             None => Err(BatchError::UnknownJob(job_id.clone())),
             Some((_, PaymentState::Exported)) => Err(PaymentError::Exported(job_id.clone()).into()),

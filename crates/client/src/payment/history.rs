@@ -4,9 +4,7 @@
 
 use super::source::{RowSource, SavedJob};
 use crate::decode_rows;
-use gerdt_payments::{
-    BatchHistory, EventBatches, EventHistory, JobFacts, has_event_name, has_later_correction,
-};
+use gerdt_payments::{BatchHistory, EventBatches, EventHistory, JobFacts, has_event_name};
 use gerdt_types::{
     AccountId, BatchEvent, BatchNumber, ChainId, KeyRange, PaidKey, PaymentEntry, PaymentSequence,
     limits::MAX_QUERY_RANGE_COUNT,
@@ -113,14 +111,13 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         self.source.read_jobs(number, &batch).await
     }
 
-    /// Adds the payments, the jobs that can affect those of batch `number`, and their first payers.
+    /// Adds the payments, the jobs of the other batches, and the first payers of `jobs`.
     pub(super) async fn complete_history(
         &mut self,
         number: BatchNumber,
         mut batches: EventBatches,
         jobs: Vec<JobFacts>,
     ) -> Result<EventHistory, S::Error> {
-        let is_corrected = has_later_correction(&batches, number);
         for other in Vec::from_iter(batches.keys().copied()) {
             let batch = batches.get_mut(&other).expect("the key is from the map");
             for run in &mut batch.runs {
@@ -128,8 +125,7 @@ impl<'a, S: RowSource> LogReader<'a, S> {
                     self.source.scan_rows::<RunPayments>(&(other, run.sequence)).await?.value;
                 run.payments = chunks.into_iter().flat_map(|(_, payments)| payments).collect();
             }
-            let has_payment = batch.runs.iter().any(|run| !run.payments.is_empty());
-            if other != number && (has_payment || is_corrected) {
+            if other != number {
                 batch.jobs = create_job_facts(&self.read_jobs(other).await?);
             }
         }

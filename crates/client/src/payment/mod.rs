@@ -13,7 +13,7 @@ pub use log::Attempts;
 pub use source::{LiveSource, RowSource, SavedJob};
 
 use crate::{BatchError, Client, ClientError, batch::validate_complete, query::WaitCondition};
-use gerdt_payments::{EventHistory, JobFacts, Payment, RecordedRun};
+use gerdt_payments::{EventHistory, JobFacts, Overpayment, Payment, RecordedRun};
 use gerdt_types::{AccountId, BatchEvent, BatchNumber};
 
 impl Client {
@@ -26,6 +26,15 @@ impl Client {
             validate_complete(&batch)?;
         }
         Ok(history.list_payments())
+    }
+
+    /// Returns what the batch's event has overpaid under the keys of its jobs.
+    pub async fn fetch_overpayments(
+        &self,
+        number: BatchNumber,
+    ) -> Result<Vec<Overpayment>, ClientError> {
+        let owner = self.fetch_batch(number).await?.owner;
+        Ok(self.fetch_payment_history(owner, number).await?.list_overpayments())
     }
 
     /// Returns the rows from which the payments of the batch `number` of `owner` follow.

@@ -152,7 +152,15 @@ async fn a_changed_beneficiary_stops_and_what_the_former_one_got_is_recoverable(
         exchange.decide_payments(1, select_jobs(&[0]), ReleaseDuplicate).await.unwrap();
         assert_eq!(exchange.export_amounts("changed", "run").await, [10]);
         assert!(exchange.export_amounts("changed", "later").await.is_empty());
-        assert_eq!(list_recoverable(&exchange, 1).await, [recoverable, 0]);
+        assert_eq!(list_recoverable(&exchange, 0).await, [recoverable, 0]);
+        assert_eq!(list_recoverable(&exchange, 1).await, [0, 0]);
+        let rows = exchange.client.fetch_overpayments(1).await.unwrap();
+        let rows =
+            rows.iter().map(|row| (&*row.beneficiary, &*row.paid_in_batch, row.recoverable.0));
+        let expected = (recoverable > 0).then_some(("payee", "night", recoverable));
+        assert_eq!(Vec::from_iter(rows), Vec::from_iter(expected));
+        let summary = exchange.export_run(&exchange.create_export("changed", "run")).await.unwrap();
+        assert_eq!(summary.recoverable_total, Amount(recoverable));
     }
 }
 
@@ -245,15 +253,16 @@ async fn a_released_duplicate_is_paid_on_top_and_leaves_a_correction_its_differe
 #[tokio::test]
 async fn a_declaration_moves_a_batch_with_its_retries_and_their_payments() {
     let exchange = Exchange::start(create_genesis()).await;
-    for (name, reading, event) in [
-        ("night", 0, create_event("misspelled")),
-        ("retry", 0, create_retry("night")),
-        ("second-retry", 0, create_retry("retry")),
-        ("unrelated", 1, create_retry("night")),
+    for (name, event) in [
+        ("night", create_event("misspelled")),
+        ("retry", create_retry("night")),
+        ("second-retry", create_retry("retry")),
     ] {
-        exchange.settle_batch(&create_night(name, reading, &[10], event)).await.unwrap();
+        exchange.settle_batch(&create_night(name, 0, &[10], event)).await.unwrap();
     }
     assert_eq!(exchange.export_amounts("second-retry", "run").await, [10]);
+    let unrelated = create_night("unrelated", 1, &[10], create_retry("night"));
+    exchange.settle_batch(&unrelated).await.unwrap();
     let other_ids = ["night", "second-retry"].map(String::from).into();
     let result = exchange.declare_event(3, create_event("storm"), &["retry"]).await;
     assert_eq!(result, Err(PaymentError::UnconfirmedSeparation { other_ids }.into()));
@@ -357,33 +366,95 @@ async fn a_retry_that_pays_nothing_for_a_paid_job_stops_its_export() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue failed-correction-hides-payout")]
-async fn a_failed_correction_does_not_withhold_the_original_in_silence() {
-    let exchange = Exchange::start(create_genesis()).await;
-    exchange.settle_batch(&create_night("night", 0, &[10], None)).await.unwrap();
-    let correction = create_night("again", 1, &[0], create_correction("night"));
-    let id = JobId { batch: exchange.settle_batch(&correction).await.unwrap(), index: 0 };
-    {
-        let mut chain = exchange.network.chain.lock();
-        let mut job = chain.get_state().get_row::<tables::Jobs>(&id).unwrap().unwrap();
-        job.status = JobStatus::Failed;
-        job.settlement.as_mut().unwrap().outcome.status = gerdt_vm::Status::StepLimit;
-        let key = <tables::Jobs as tables::Table>::encode_key(&id);
-        chain.commit_state(&Changes::from([(key, Some(encode(&job)))]));
+async fn a_failed_correction_keeps_both_exports_partial_until_its_key_is_paid_or_held() {
+    for is_held in [false, true] {
+        let exchange = Exchange::start(create_genesis()).await;
+        exchange.settle_batch(&create_night("night", 0, &[10], None)).await.unwrap();
+        let correction = create_night("fixed", 1, &[12], create_correction("night"));
+        let batch = exchange.settle_batch(&correction).await.unwrap();
+        exchange.fail_job(JobId { batch, index: 0 });
+        for (batch, batch_id, state) in [(0, "night", Superseded), (1, "fixed", Failed)] {
+            assert_eq!(exchange.fetch_states(batch).await, [state]);
+            assert!(exchange.export_amounts(batch_id, "run").await.is_empty());
+            assert!(!exchange.is_export_complete(batch_id, "run").await, "{batch_id}");
+        }
+        if is_held {
+            exchange.decide_payments(1, select_jobs(&[0]), Hold).await.unwrap();
+        } else {
+            let retry = create_night("retry", 1, &[12], create_retry("fixed"));
+            exchange.settle_batch(&retry).await.unwrap();
+            assert!(!exchange.is_export_complete("night", "run").await);
+            assert_eq!(exchange.export_amounts("retry", "run").await, [12]);
+        }
+        for batch_id in ["night", "fixed"] {
+            assert!(exchange.is_export_complete(batch_id, "run").await, "{batch_id}");
+        }
     }
-    // Neither state makes an export partial.
-    let states = [exchange.fetch_states(0).await, exchange.fetch_states(1).await];
-    assert_ne!(states, [[Superseded], [Failed]], "known issue failed-correction-hides-payout");
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue released-lie-ignores-verified-zero")]
 async fn a_verified_zero_of_a_retry_contradicts_an_unverified_payout() {
     let exchange = Exchange::start(create_genesis()).await;
     exchange.submit_batch(&create_night("night", 0, &[10], None)).await.unwrap();
     exchange.settle_jobs(0, [0], false);
     exchange.settle_batch(&create_night("again", 0, &[0], create_retry("night"))).await.unwrap();
+    assert_eq!(exchange.fetch_states(1).await, [NoPayout]);
     exchange.decide_payments(0, JobSelection::State(Unverified), ReleaseUnverified).await.unwrap();
-    let states = exchange.fetch_states(0).await;
-    assert_ne!(states, [Payable], "known issue released-lie-ignores-verified-zero");
+    exchange.assert_stops("night", "batch \"again\" has a result for \"job-0\"").await;
+    exchange.decide_payments(0, JobSelection::State(Ambiguous), Hold).await.unwrap();
+    exchange.decide_payments(1, JobSelection::InheritedHolds, Release).await.unwrap();
+    assert_eq!(
+        [exchange.fetch_states(0).await, exchange.fetch_states(1).await],
+        [[Held], [NoPayout]]
+    );
+}
+
+#[tokio::test]
+async fn unpaid_results_that_differ_stop_both_exports() {
+    for (payouts, expected) in [([10, 12], vec![12]), ([0, 12], vec![12]), ([10, 0], vec![])] {
+        let exchange = Exchange::start(create_genesis()).await;
+        exchange.settle_batch(&create_night("night", 0, &payouts[..1], None)).await.unwrap();
+        let retry = create_night("again", 1, &payouts[1..], create_retry("night"));
+        exchange.settle_batch(&retry).await.unwrap();
+        for batch_id in ["night", "again"] {
+            exchange.assert_stops(batch_id, "with --corrects").await;
+        }
+        exchange.declare_event(1, create_correction("night"), &[]).await.unwrap();
+        assert!(exchange.export_amounts("night", "run").await.is_empty());
+        assert_eq!(exchange.export_amounts("again", "run").await, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_hold_covers_the_retries_and_corrections_that_are_not_released_after_it() {
+    for (reading, event) in [(0, create_retry("night")), (1, create_correction("night"))] {
+        let exchange = Exchange::start(create_genesis()).await;
+        exchange.settle_batch(&create_night("night", 0, &[10, 20, 30], None)).await.unwrap();
+        exchange.settle_batch(&create_night("again", reading, &[10, 20, 30], event)).await.unwrap();
+        exchange.decide_payments(1, select_jobs(&[0]), Release).await.unwrap();
+        exchange.decide_payments(0, select_jobs(&[0, 1]), Hold).await.unwrap();
+        assert_eq!(exchange.export_amounts("again", "first").await, [30]);
+        assert!(!exchange.is_export_complete("again", "first").await);
+        exchange.decide_payments(0, select_jobs(&[0]), Release).await.unwrap();
+        assert_eq!(exchange.export_amounts("again", "second").await, [10]);
+        exchange.decide_payments(1, JobSelection::InheritedHolds, Release).await.unwrap();
+        assert_eq!(exchange.export_amounts("again", "third").await, [20]);
+        assert!(exchange.is_export_complete("again", "third").await);
+    }
+}
+
+#[tokio::test]
+async fn a_released_reading_of_an_aborted_batch_is_not_superseded_in_silence() {
+    let exchange = start_paid_night(create_event("flood")).await;
+    let correction = create_night("fixed", 1, &[12], create_correction("night"));
+    exchange.settle_batch(&correction).await.unwrap();
+    exchange
+        .submit_batch(&create_night("newer", 2, &[15, 20], create_event("flood")))
+        .await
+        .unwrap();
+    exchange.settle_jobs(2, [0], true);
+    exchange.client.abort_batch(&create_signer(0), 2).await.unwrap();
+    assert_eq!(exchange.fetch_states(2).await, [Superseded, Aborted]);
+    exchange.decide_payments(2, JobSelection::Finished, Release).await.unwrap();
+    exchange.assert_stops("newer", "equals no earlier version").await;
 }

@@ -102,6 +102,27 @@ impl Exchange {
         chain.commit_state(&rows.into_iter().collect());
     }
 
+    /// Turns the settlement of a job into a failure.
+    pub fn fail_job(&self, id: JobId) {
+        let mut chain = self.network.chain.lock();
+        let state = chain.get_state();
+        let mut job = state.get_row::<Jobs>(&id).unwrap().unwrap();
+        let mut batch = state.get_row::<Batches>(&id.batch).unwrap().unwrap();
+        let settlement = job.settlement.as_mut().unwrap();
+        batch.total_payout -= settlement.payout;
+        (settlement.outcome.status, settlement.payout) = (Status::StepLimit, Amount::ZERO);
+        job.status = JobStatus::Failed;
+        chain.commit_state(&Changes::from([
+            (Jobs::encode_key(&id), Some(encode(&job))),
+            (Batches::encode_key(&id.batch), Some(encode(&batch))),
+        ]));
+    }
+
+    /// Returns whether the export of the run would exit with status 0.
+    pub async fn is_export_complete(&self, batch_id: &str, run_id: &str) -> bool {
+        self.export_run(&self.create_export(batch_id, run_id)).await.unwrap().is_complete
+    }
+
     pub async fn submit_batch(&self, request: &BatchRequest) -> Result<BatchNumber, BatchError> {
         Ok(self.client.submit_batch(&create_signer(0), request, drop).await?.number)
     }

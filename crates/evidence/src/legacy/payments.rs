@@ -174,6 +174,7 @@ impl PaymentRecords {
                 due: select_payout(PaymentState::Payable),
                 recoverable: Amount::ZERO,
                 question: None,
+                is_open: false,
             }
         });
         payments.collect()

@@ -25,6 +25,7 @@ fn create_export(timestamp_s: u64) -> PaymentExport {
         due: Amount::ZERO,
         recoverable: Amount::ZERO,
         question: None,
+        is_open: false,
     });
     PaymentExport {
         run_id: "am".into(),

@@ -45,6 +45,9 @@ pub struct ReleaseArguments {
     /// Release every job that only the abort of its batch holds
     #[arg(long, group = "jobs")]
     all_finished: bool,
+    /// Release every job that is held through a hold of its id in another batch of its event
+    #[arg(long, group = "jobs")]
+    all_inherited: bool,
 }
 
 impl HoldArguments {
@@ -74,6 +77,8 @@ impl ReleaseArguments {
             (JobSelection::State(PaymentState::Ambiguous), ReleaseUnverifiedDuplicate)
         } else if self.all_finished {
             (JobSelection::Finished, decision)
+        } else if self.all_inherited {
+            (JobSelection::InheritedHolds, decision)
         } else {
             (JobSelection::Ids(self.job_ids), decision)
         };
@@ -98,7 +103,7 @@ async fn decide_payments(
     }
     if duplicate_count > 0 {
         print_message(format_args!(
-            "warning: another batch has paid {duplicate_count} job(s), so no run pays them without --duplicate"
+            "warning: another batch has paid or contradicts {duplicate_count} job(s), so no run pays them without --duplicate"
         ));
     }
     let verb = if decision == Hold { "held" } else { "released" };

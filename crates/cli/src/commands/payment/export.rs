@@ -134,7 +134,7 @@ fn write_summary(output: &mut dyn Write, summary: &ExportSummary, path: &Path) -
         let ExportSummary { recoverable_count: count, recoverable_total: total, .. } = summary;
         writeln!(
             output,
-            "recoverable: {total} {currency} overpaid on {count} job(s); `gerdt payment list` names them"
+            "recoverable: {total} {currency} overpaid on {count} job(s); `gerdt payment recoverable` names them"
         )?;
     }
     match summary.submission_state {

@@ -15,6 +15,7 @@ use crate::{
 use anyhow::Result;
 use gerdt_client::{Payment, validate_complete};
 use gerdt_jobs_file::write_csv;
+use gerdt_payments::Overpayment;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -22,6 +23,8 @@ pub enum Command {
     Export(export::Arguments),
     /// Print each job's payment state and run as CSV
     List(BatchArgument),
+    /// Print as CSV who has been overpaid for the batch's jobs, by any batch of its event
+    Recoverable(BatchArgument),
     /// Keep payments out of future runs, without affecting their finality
     Hold(control::HoldArguments),
     /// Let the next run cover held, unverified or duplicate payments
@@ -35,6 +38,7 @@ impl Command {
         match self {
             Self::Export(arguments) => arguments.run(context).await,
             Self::List(batch) => list_payments(&batch, context).await,
+            Self::Recoverable(batch) => list_overpayments(&batch, context).await,
             Self::Declare(arguments) => arguments.run(context).await,
             Self::Hold(arguments) => arguments.run(context).await,
             Self::Release(arguments) => arguments.run(context).await,
@@ -52,6 +56,16 @@ async fn list_payments(batch: &BatchArgument, context: &Context) -> Result<()> {
         print_message(format_args!("warning: {error}"));
     }
     context.print_data(&payments, |stdout| write_csv(stdout, &Payment::COLUMNS, &payments))?;
+    context.print_height(height);
+    warn_without_quorum(&client).await;
+    Ok(())
+}
+
+async fn list_overpayments(batch: &BatchArgument, context: &Context) -> Result<()> {
+    let (client, number) = batch.open_batch(context).await?;
+    let height = client.get_height();
+    let rows = client.fetch_overpayments(number).await?;
+    context.print_data(&rows, |stdout| write_csv(stdout, &Overpayment::COLUMNS, &rows))?;
     context.print_height(height);
     warn_without_quorum(&client).await;
     Ok(())

@@ -274,8 +274,10 @@ async fn a_declaration_ends_the_ambiguity_of_a_job() {
             .run_command(&format!("batch submit jobs.csv --batch-id {name} --event flood"))
             .await;
         network.run_command(&format!("batch wait {name}")).await;
+        if name == "monday" {
+            network.run_command("payment export monday --run-id a --output monday.csv").await;
+        }
     }
-    network.run_command("payment export monday --run-id a --output monday.csv").await;
     let (_server, url) = start_dashboard(&network, &format_cutoff(-3600)).await;
     let has_state =
         async |state: &str| fetch_json(&url, "batches/1").await["payments"][state]["count"] == 1;
