@@ -6,7 +6,17 @@ _start:
     ebreak
     j system_call
     ebreak
+    j start_process
 
+/* void read_dataset_leaves(void *leaves, uint64_t offset, size_t leaf_count); see crates/vm/src/dataset_read.rs.
+ * Tests call it at this address. */
+    .globl read_dataset_leaves
+read_dataset_leaves:
+    li a7, 0x4701
+    ecall
+    ret
+
+start_process:
     /* prepare_process() fills the top page of the stack, so its own frame lies below. */
     li sp, 0x7c000000 - 4096
     call prepare_process

@@ -1,5 +1,6 @@
 //! The crate's error type.
 
+use gerdt_vm::dataset::ChunkError;
 use gerdt_vm::{ConfigError, ElfError, Hash, MAX_SEGMENT_COUNT, StateError};
 
 /// Why the engine gave no answer. A guest's trap is not an error but a terminal state (C2).
@@ -11,6 +12,8 @@ pub enum EngineError {
     Elf(#[from] ElfError),
     #[error(transparent)]
     Config(#[from] ConfigError),
+    #[error(transparent)]
+    Dataset(#[from] ChunkError),
     #[error(
         "stride {stride} does not cover step_limit {step_limit} in {MAX_SEGMENT_COUNT} segments"
     )]

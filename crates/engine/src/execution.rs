@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use cpu_time::ThreadTime;
 use gerdt_types::{Interval, Trace};
+use gerdt_vm::dataset::Dataset;
 use gerdt_vm::{Cpu, Hash, InitialMemory, MachineConfig, SharedData, Witness, compute_stride};
 use parking_lot::Mutex;
 
@@ -33,6 +34,8 @@ pub struct JobDefinition {
     pub config: MachineConfig,
     /// The file that `config.data` names.
     pub data: Option<Arc<SharedData>>,
+    /// The dataset that `config.dataset` names. An unavailable chunk is an error of the run.
+    pub dataset: Option<Arc<Dataset>>,
     /// Steps between checkpoints.
     pub stride: u64,
 }
@@ -94,7 +97,12 @@ impl Execution {
 
     /// Like [`Self::new`], with a `cache` that only executions of the same `job` have used.
     pub fn with_cache(job: JobDefinition, cache: Arc<ExecutionCache>) -> Result<Self, EngineError> {
-        InitialMemory::new(job.program.image.clone(), &job.config, job.data.clone())?;
+        InitialMemory::new(
+            job.program.image.clone(),
+            &job.config,
+            job.data.clone(),
+            job.dataset.clone(),
+        )?;
         let (stride, step_limit) = (job.stride, job.config.step_limit);
         if compute_stride(step_limit, stride) != stride {
             return Err(EngineError::InvalidStride { stride, step_limit });
@@ -243,7 +251,7 @@ impl Execution {
     ) -> Result<Witness, EngineError> {
         match self.run.cache.snapshots.find_partial_snapshot(&[step]) {
             Some(snapshot) => Ok(snapshot.create_witness(step)),
-            None => self.run.inspect_state(step, cancellation, Instance::create_witness),
+            None => Ok(self.run.inspect_state(step, cancellation, Instance::create_witness)??),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use gerdt_vm::dataset::ChunkError;
 use gerdt_vm::layout::PAGE_BYTES;
 use gerdt_vm::merkle::ZERO_PAGE;
 use gerdt_vm::{Cpu, Hash, InitialMemory, Status, TerminalState, Witness};
@@ -41,7 +42,12 @@ impl Instance {
     /// Creates the state before the first step.
     pub fn new(job: &JobDefinition) -> Result<Self, EngineError> {
         let program = job.program.clone();
-        let initial = InitialMemory::new(program.image.clone(), &job.config, job.data.clone())?;
+        let initial = InitialMemory::new(
+            program.image.clone(),
+            &job.config,
+            job.data.clone(),
+            job.dataset.clone(),
+        )?;
         let data_file = job.data.as_ref().map(|data| program.open_data_file(data)).transpose()?;
         let cpu = initial.get_cpu().clone();
         let memory = GuestMemory::new(initial, &program.image, data_file.as_deref())?;
@@ -130,7 +136,7 @@ impl Instance {
         while step_count > 0 && self.cpu.status == Status::Running {
             cancellation.ensure_active()?;
             let slice_steps = step_count.min(SLICE_STEPS);
-            self.program.interpreter.run_steps(&mut self.cpu, &mut self.memory, slice_steps);
+            self.program.interpreter.run_steps(&mut self.cpu, &mut self.memory, slice_steps)?;
             step_count -= slice_steps;
         }
         Ok(())
@@ -152,7 +158,12 @@ impl Instance {
             if let LoadedProgram { translator: Some(translator), interpreter, .. } = &*self.program
             {
                 let step_count = step - self.cpu.step_count;
-                translator.prefetch_steps(interpreter, &mut self.cpu, &mut self.memory, step_count);
+                translator.prefetch_steps(
+                    interpreter,
+                    &mut self.cpu,
+                    &mut self.memory,
+                    step_count,
+                )?;
             }
             self.interpret_steps(step - self.cpu.step_count, cancellation)?;
             self.memory.undo_log.get_or_insert_default().record_state(&self.cpu);
@@ -170,8 +181,9 @@ impl Instance {
         gerdt_vm::create_terminal_state(&self.cpu, self.memory.update_tree())
     }
 
-    pub fn create_witness(&mut self) -> Witness {
-        gerdt_vm::create_witness(&self.cpu, self.memory.update_tree())
+    pub fn create_witness(&mut self) -> Result<Witness, ChunkError> {
+        let memory = self.memory.update_tree();
+        gerdt_vm::create_witness(&self.cpu, memory, &memory.dataset)
     }
 
     pub fn read_result(&mut self) -> Vec<u8> {

@@ -1,14 +1,15 @@
 //! The portable engine: instructions decoded once per program, and one dispatch per step.
 //!
 //! It executes only steps that leave the machine running. Exits, traps and the step limit go to
-//! [`execute_step`], so they are defined once.
+//! [`execute_steps`], so they are defined once.
 
 use std::sync::Arc;
 
+use gerdt_vm::dataset::ChunkError;
 use gerdt_vm::float::NAN_BOX;
 use gerdt_vm::instruction::register::F0;
 use gerdt_vm::instruction::{Condition, Operation, Register};
-use gerdt_vm::{Cpu, Instruction, Memory, Status, execute_step, raises_invalid_flag};
+use gerdt_vm::{Cpu, Instruction, Memory, Status, execute_steps, raises_invalid_flag};
 
 use crate::host_float::execute_float;
 use crate::listing::{Listing, get_target_index};
@@ -229,15 +230,21 @@ impl Interpreter {
     }
 
     /// Applies the step function `step_count` times.
-    pub fn run_steps(&self, cpu: &mut Cpu, memory: &mut GuestMemory, mut step_count: u64) {
+    pub fn run_steps(
+        &self,
+        cpu: &mut Cpu,
+        memory: &mut GuestMemory,
+        mut step_count: u64,
+    ) -> Result<(), ChunkError> {
         while step_count > 0 && cpu.status == Status::Running {
             let available_steps = step_count.min(cpu.step_limit.saturating_sub(cpu.step_count));
             step_count -=
                 self.run_ordinary_steps(cpu, memory, available_steps.saturating_sub(1), |_, _| {
                     false
-                }) + 1;
-            execute_step(cpu, memory);
+                });
+            step_count -= execute_steps(cpu, memory, step_count)?;
         }
+        Ok(())
     }
 
     /// Runs 1 to `max_steps` steps, fewer than remain to the step limit, and replaces `observations` by them.
@@ -250,7 +257,7 @@ impl Interpreter {
         max_steps: u64,
         observations: &mut Vec<Observation>,
         mut should_stop: impl FnMut(Observation, &[u64]) -> bool,
-    ) {
+    ) -> Result<(), ChunkError> {
         observations.clear();
         let step_count =
             self.run_ordinary_steps(cpu, memory, max_steps, |observation, registers| {
@@ -258,11 +265,12 @@ impl Interpreter {
                 should_stop(observation, registers)
             });
         if step_count == 0 {
-            execute_step(cpu, memory);
+            execute_steps(cpu, memory, max_steps)?;
         }
+        Ok(())
     }
 
-    /// Runs up to `max_steps` and returns the count. It stops before a step that needs [`execute_step`],
+    /// Runs up to `max_steps` and returns the count. It stops before a step that needs [`execute_steps`],
     /// and after one for which `observe_step` returns true.
     #[inline(never)]
     fn run_ordinary_steps(

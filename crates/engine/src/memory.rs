@@ -3,9 +3,10 @@
 use std::io;
 use std::ops::Range;
 
+use gerdt_vm::dataset::ChunkError;
 use gerdt_vm::layout::{INPUT_BASE, LEAF_BYTES, PAGE_BYTES, PARAMETERS_BASE};
 use gerdt_vm::merkle::{Leaf, LeafTree, NodeCache, PAGE_LEVEL, Page, ZERO_PAGE, hash_pages};
-use gerdt_vm::{Hash, InitialMemory, Memory, MemoryTree, Program, split_access};
+use gerdt_vm::{DatasetReader, Hash, InitialMemory, Memory, MemoryTree, Program, split_access};
 
 use crate::address_space::{AddressSpace, DataFile};
 use crate::undo_log::UndoLog;
@@ -22,6 +23,7 @@ pub(crate) enum WriteDensity {
 pub(crate) struct GuestMemory {
     pub space: AddressSpace,
     pub initial: InitialMemory,
+    pub dataset: DatasetReader,
     /// Up to date except for the dirty pages.
     pub nodes: NodeCache,
     /// If present, it records the calls of [`Self::store_bytes`]. Translated code bypasses it.
@@ -53,6 +55,7 @@ impl GuestMemory {
         let is_page_dirty = vec![false; (writable_end / PAGE_BYTES) as usize];
         Ok(Self {
             space,
+            dataset: initial.open_dataset(),
             initial,
             nodes: NodeCache::default(),
             undo_log: None,
@@ -192,6 +195,18 @@ pub(crate) fn load_value<'a>(
 impl Memory for GuestMemory {
     fn load(&mut self, address: u64, byte_count: usize) -> u64 {
         load_value(address, byte_count, |index| self.get_leaf(index))
+    }
+
+    fn store_leaf(&mut self, address: u64, leaf: &Leaf) {
+        if let Some(log) = &mut self.undo_log {
+            let read_word = |address| *self.space.get_bytes(address).expect("address is writable");
+            log.record_store(address, leaf.len(), read_word);
+        }
+        self.write_bytes(address, leaf);
+    }
+
+    fn load_dataset_leaf(&mut self, slot: usize, offset: u64) -> Result<Leaf, ChunkError> {
+        self.dataset.load_leaf(slot, offset)
     }
 
     fn store(&mut self, address: u64, byte_count: usize, value: u64) {

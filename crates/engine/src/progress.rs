@@ -92,7 +92,13 @@ mod tests {
     fn create_job(kernel: Kernel, seed: u64, stride: u64) -> JobDefinition {
         let workload = Workload { kernel, steps: 2_000_000, seed, result_bytes: 64 };
         let program = LoadedProgram::load(workload.get_elf(), Engine::default()).unwrap();
-        JobDefinition { program, config: workload.create_machine_config(), data: None, stride }
+        JobDefinition {
+            program,
+            config: workload.create_machine_config(),
+            data: None,
+            stride,
+            dataset: None,
+        }
     }
 
     fn run_job(job: &JobDefinition, initial_bytes: Option<Vec<u8>>) -> (JobOutput, Vec<Vec<u8>>) {

@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// The digest of the correct traces.
-const EXPECTED_DIGEST: &str = "75812b4cd6af67a79ced042adfe108df4abbb2de5f21f48295b5b45b6eb526db";
+const EXPECTED_DIGEST: &str = "4bf97e741dbc3fadd0b4cc7bbe23ae71d244336c6e5872cf041dcb9ad2fb2e79";
 
 /// Runs known jobs on `engine` and compares their traces with the recorded ones.
 ///
@@ -23,7 +23,7 @@ pub fn run_self_test(engine: Engine) -> Result<(), EngineError> {
         let config = Workload { kernel, steps: 160_000, seed: 1, result_bytes: 5_000 }
             .create_machine_config();
         let program = LoadedProgram::load(kernel.get_elf(), engine)?;
-        let job = JobDefinition { program, config, data: None, stride: 140_001 };
+        let job = JobDefinition { program, config, data: None, stride: 140_001, dataset: None };
         traces.push(
             Execution::new(job, cache.clone())?.compute_trace(&Cancellation::default())?.trace,
         );

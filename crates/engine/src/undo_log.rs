@@ -44,7 +44,7 @@ struct LeafBatch<'a> {
 }
 
 impl UndoLog {
-    /// Saves the words that a store of 1 to 8 bytes at `address` is about to change.
+    /// Saves the words that a store of `byte_count` bytes at `address` is about to change.
     #[inline(never)]
     pub fn record_store(
         &mut self,

@@ -178,6 +178,8 @@ impl JobReader {
                         .unwrap_or(program.commitment.get_default_memory_bytes()),
                     input: self.parse_input(row)?,
                     data: program.data,
+                    arguments: Vec::new(),
+                    dataset: None,
                 };
                 program.validate_limits(row, &job).map(|()| job)?
             }

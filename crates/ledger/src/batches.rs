@@ -139,9 +139,11 @@ impl Ledger<'_> {
                 let id = JobId { batch: number, index };
                 ledger.put_row::<JobNames>(&(number, name_hash), &index);
                 ledger.put_row::<JobSpecs>(&id, spec);
-                if spec.input.len() > MAX_SMALL_INPUT_BYTES {
-                    ledger
-                        .put_row::<JobHeaders>(&id, &JobSpec { input: Vec::new(), ..spec.clone() });
+                if spec.count_input_bytes() > MAX_SMALL_INPUT_BYTES {
+                    ledger.put_row::<JobHeaders>(
+                        &id,
+                        &JobSpec { input: Vec::new(), arguments: Vec::new(), ..spec.clone() },
+                    );
                 }
                 ledger.create_job(id, state)?;
             }

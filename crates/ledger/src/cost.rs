@@ -113,7 +113,7 @@ impl Ledger<'_> {
                 let spec = self.get_existing_row::<JobSpecs>(job)?;
                 let stride = compute_stride(spec.step_limit, self.rules.min_stride_steps);
                 let trace_bytes = spec.step_limit.div_ceil(stride) * size_of::<Hash>() as u64;
-                CHALLENGE_US + (trace_bytes + spec.input.len() as u64) / BYTES_PER_US
+                CHALLENGE_US + (trace_bytes + spec.count_input_bytes() as u64) / BYTES_PER_US
             }
             // Each missing attestation is charged an equal share, as for an acknowledgement.
             Action::Attest(statement) => {

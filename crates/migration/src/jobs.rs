@@ -67,6 +67,8 @@ fn convert_spec(spec: &OldJobSpec) -> Result<JobSpec> {
         memory_bytes: spec.memory_bytes,
         input: spec.input.clone(),
         data: recode_value(&spec.data)?,
+        arguments: Vec::new(),
+        dataset: None,
     })
 }
 

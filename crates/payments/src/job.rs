@@ -15,7 +15,7 @@ pub struct JobFacts {
     pub normalized_id: String,
     pub beneficiary: String,
     pub limit: Amount,
-    /// The hash of the input and the data file.
+    /// The hash of the input, the arguments, and the data file or dataset.
     pub reading: Hash,
     pub id_key: PaidKey,
     /// Equal for the same id, beneficiary, reading and program.
@@ -47,11 +47,17 @@ impl JobFacts {
             program,
             input,
             data,
+            dataset,
+            arguments,
             expected_steps: _,
             step_limit: _,
             memory_bytes: _,
         } = spec;
-        let (normalized_id, reading) = (normalize_id(name), hash_value("reading", &(input, data)));
+        let normalized_id = normalize_id(name);
+        let reading = match (dataset, arguments.as_slice()) {
+            (None, []) => hash_value("reading", &(input, data)),
+            _ => hash_value("command", &(input, data, dataset, arguments)),
+        };
         let suffix = normalized_id.char_indices().nth_back(ID_SUFFIX_LENGTH - 1);
         let id_prefix = &normalized_id[..suffix.map_or(0, |(offset, _)| offset)];
         Self {

@@ -69,8 +69,13 @@ pub fn compute_output(
     cancellation: &Cancellation,
 ) -> Result<JobOutput> {
     // The outcome does not depend on the stride, and one segment needs no intermediate hashes.
-    let definition =
-        JobDefinition { program, config: job.to_machine_config(), data, stride: job.step_limit };
+    let definition = JobDefinition {
+        program,
+        config: job.to_machine_config(),
+        data,
+        stride: job.step_limit,
+        dataset: None,
+    };
     let execution = Execution::new(definition, SnapshotCache::new(0).into())?;
     Ok(execution.compute_trace(cancellation)?)
 }

@@ -135,8 +135,13 @@ pub(crate) fn execute_prefix(
     loop {
         let config = MachineConfig { step_limit, ..job.to_machine_config() };
         let stride = compute_stride(job.step_limit, DEFAULT_STRIDE);
-        let definition =
-            JobDefinition { program: program.clone(), config, data: data.cloned(), stride };
+        let definition = JobDefinition {
+            program: program.clone(),
+            config,
+            data: data.cloned(),
+            stride,
+            dataset: None,
+        };
         let execution = Execution::new(definition, SnapshotCache::new(0).into())?;
         let start_time = ThreadTime::now();
         let state = execution.compute_trace(&Cancellation::default())?.trace.terminal_state;

@@ -170,7 +170,7 @@ impl Sample<'_> {
                     observation.max_data_offset.max(Some(address - DATA_BASE));
             }
             _ => {}
-        });
+        })?;
         observation.status =
             Some(machine.get_cpu().status).filter(|status| *status != Status::Running);
         if observation.get_trap() == Some(Violation::AbsentPath.to_trap()) {

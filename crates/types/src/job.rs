@@ -73,6 +73,12 @@ wire_types! {
         #[schemars(with = "gerdt_vm::HexSchema")]
         pub input: Vec<u8>,
         pub data: Option<DataCommitment>,
+        /// The root of the directory tree that the job sees instead of a data file.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub dataset: Option<Hash>,
+        /// Those that follow the program's name.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub arguments: Vec<String>,
     }
 
     /// The stage of a job.
@@ -163,7 +169,14 @@ impl JobSpec {
             memory_bytes: self.memory_bytes,
             input: self.input.clone(),
             data: self.data,
+            dataset: self.dataset,
+            arguments: self.arguments.clone(),
         }
+    }
+
+    /// Returns the size of the input and the arguments.
+    pub fn count_input_bytes(&self) -> usize {
+        self.input.len() + gerdt_vm::count_argument_bytes(&self.arguments) as usize
     }
 }
 

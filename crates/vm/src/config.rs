@@ -5,13 +5,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::instruction::register::SP;
 use crate::layout::{
-    ADDRESS_SPACE_BYTES, DATA_BASE, DATA_LENGTH_ADDRESS, INPUT_BASE, INPUT_LENGTH_ADDRESS,
-    MAX_DATA_BYTES, MAX_ELF_BYTES, MAX_IMAGE_END, MAX_INPUT_BYTES, MAX_MEMORY_BYTES, PAGE_BYTES,
-    PARAMETERS_BASE, PROGRAM_BASE, RAM_END_ADDRESS,
+    ADDRESS_SPACE_BYTES, ARGUMENT_COUNT_ADDRESS, ARGUMENTS_ADDRESS, DATA_BASE, DATA_LENGTH_ADDRESS,
+    HAS_DATASET_ADDRESS, INPUT_BASE, INPUT_LENGTH_ADDRESS, MAX_ARGUMENT_BYTES, MAX_DATA_BYTES,
+    MAX_ELF_BYTES, MAX_IMAGE_END, MAX_INPUT_BYTES, MAX_MEMORY_BYTES, PAGE_BYTES, PARAMETERS_BASE,
+    PROGRAM_BASE, RAM_END_ADDRESS,
 };
 use crate::merkle::{NodeCache, Page, ZERO_PAGE, ZeroMemory, get_level, pad_to_pages};
 use crate::{
-    Cpu, DataCommitment, Extension, FileEnds, Hash, MachineVersion, ProgramCommitment, Status,
+    Cpu, DataCommitment, DatasetState, Extension, FileEnds, Hash, MachineVersion,
+    ProgramCommitment, Status,
 };
 
 /// Steps between checkpoints, unless the step limit needs more.
@@ -28,6 +30,7 @@ pub fn compute_stride(step_limit: u64, min_stride: u64) -> u64 {
 #[derive(
     Clone,
     Debug,
+    Default,
     PartialEq,
     Eq,
     Hash,
@@ -47,6 +50,12 @@ pub struct MachineConfig {
     pub input: Vec<u8>,
     /// The shared read-only data file.
     pub data: Option<DataCommitment>,
+    /// The root of the directory tree that the job sees.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dataset: Option<Hash>,
+    /// Those that follow the program's name.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub arguments: Vec<String>,
 }
 
 /// Parameters from which no machine can start.
@@ -70,6 +79,16 @@ pub enum ConfigError {
     InvalidCodeEnd(u64),
     #[error("shared data is {actual:?}, but the job names {expected:?}")]
     DataMismatch { expected: Option<DataCommitment>, actual: Option<DataCommitment> },
+    #[error("the dataset is {actual:?}, but the job names {expected:?}")]
+    DatasetMismatch { expected: Option<Hash>, actual: Option<Hash> },
+    #[error("the arguments have {0} bytes, above the limit of {MAX_ARGUMENT_BYTES}")]
+    ArgumentsTooLarge(u64),
+    #[error("an argument has a zero byte")]
+    ZeroInArgument,
+    #[error("a job has a data file or a dataset, but not both")]
+    DataAndDataset,
+    #[error("only a job of machine version 4 can have arguments or a dataset")]
+    RetiredMachine,
 }
 
 impl MachineConfig {
@@ -92,6 +111,21 @@ impl MachineConfig {
         {
             Err(ConfigError::InvalidCodeEnd(program.code_end))
         } else {
+            self.validate_command(program.get_machine_version())
+        }
+    }
+
+    fn validate_command(&self, version: MachineVersion) -> Result<(), ConfigError> {
+        let argument_bytes = count_argument_bytes(&self.arguments);
+        if argument_bytes > MAX_ARGUMENT_BYTES {
+            Err(ConfigError::ArgumentsTooLarge(argument_bytes))
+        } else if self.arguments.iter().any(|argument| argument.contains('\0')) {
+            Err(ConfigError::ZeroInArgument)
+        } else if self.data.is_some() && self.dataset.is_some() {
+            Err(ConfigError::DataAndDataset)
+        } else if !version.has_datasets() && (argument_bytes > 0 || self.dataset.is_some()) {
+            Err(ConfigError::RetiredMachine)
+        } else {
             Ok(())
         }
     }
@@ -108,6 +142,11 @@ impl MachineConfig {
     fn get_data_length(&self) -> u64 {
         self.data.map_or(0, |data| data.length_bytes)
     }
+}
+
+/// Returns the size of `arguments` in the guest's memory.
+pub fn count_argument_bytes(arguments: &[String]) -> u64 {
+    arguments.iter().map(|argument| argument.len() as u64 + 1).sum()
 }
 
 /// The part of the initial state that follows from commitments, without the program's or the data's bytes.
@@ -141,7 +180,9 @@ impl InitialState {
             version @ (MachineVersion::V3 | MachineVersion::V4) => {
                 let file_ends = Some(config.compute_file_ends());
                 let is_version_4 = version == MachineVersion::V4;
-                cpu.extension = Some(Extension { file_ends, is_version_4, ..Extension::default() });
+                let dataset = config.dataset.map(|root| DatasetState::new(root).into());
+                cpu.extension =
+                    Some(Extension { file_ends, is_version_4, dataset, ..Extension::default() });
             }
         }
 
@@ -150,10 +191,15 @@ impl InitialState {
             (INPUT_LENGTH_ADDRESS, config.input.len() as u64),
             (DATA_LENGTH_ADDRESS, config.get_data_length()),
             (RAM_END_ADDRESS, ram_end),
+            (HAS_DATASET_ADDRESS, config.dataset.is_some().into()),
+            (ARGUMENT_COUNT_ADDRESS, config.arguments.len() as u64),
         ] {
             parameters[(address - PARAMETERS_BASE) as usize..][..8]
                 .copy_from_slice(&value.to_le_bytes());
         }
+        let arguments = config.arguments.join("\0");
+        parameters[(ARGUMENTS_ADDRESS - PARAMETERS_BASE) as usize..][..arguments.len()]
+            .copy_from_slice(arguments.as_bytes());
         let input = pad_to_pages(config.input.clone());
         let input_pages = (INPUT_BASE / PAGE_BYTES..).zip(input.as_chunks().0);
 

@@ -3,31 +3,42 @@
 use std::sync::Arc;
 
 use crate::config::InitialState;
+use crate::dataset::Dataset;
 use crate::layout::{DATA_BASE, INPUT_BASE, LEAF_BYTES, PAGE_BYTES, PARAMETERS_BASE};
 use crate::merkle::{MemoryTree, Page, get_region_page};
-use crate::{ConfigError, Cpu, Hash, MachineConfig, Program, SharedData};
+use crate::{ConfigError, Cpu, DatasetReader, Hash, MachineConfig, Program, SharedData};
 
 /// The immutable base over which an engine keeps the pages that a job has written.
 #[derive(Clone, Debug)]
 pub struct InitialMemory {
     pub(crate) program: Arc<Program>,
     data: Option<Arc<SharedData>>,
+    dataset: Option<Arc<Dataset>>,
     state: InitialState,
 }
 
 impl InitialMemory {
-    /// Validates `config`, and checks that `data` is the file that it names.
+    /// Validates `config`, and checks that it names `data` and `dataset`.
     pub fn new(
         program: Arc<Program>,
         config: &MachineConfig,
         data: Option<Arc<SharedData>>,
+        dataset: Option<Arc<Dataset>>,
     ) -> Result<Self, ConfigError> {
         let state = InitialState::new(&program.get_commitment(), config)?;
         let actual = data.as_ref().map(|data| data.get_commitment());
         if actual != config.data {
             return Err(ConfigError::DataMismatch { expected: config.data, actual });
         }
-        Ok(Self { program, data, state })
+        let actual = dataset.as_ref().map(|dataset| dataset.get_root());
+        if actual != config.dataset {
+            return Err(ConfigError::DatasetMismatch { expected: config.dataset, actual });
+        }
+        Ok(Self { program, data, dataset, state })
+    }
+
+    pub fn open_dataset(&self) -> DatasetReader {
+        DatasetReader::new(self.dataset.clone())
     }
 
     /// Returns the registers and limits before the first step.

@@ -33,6 +33,12 @@ pub const INPUT_LENGTH_ADDRESS: u64 = PARAMETERS_BASE;
 pub const DATA_LENGTH_ADDRESS: u64 = PARAMETERS_BASE + 8;
 /// Address of `ram_end` (`u64`).
 pub const RAM_END_ADDRESS: u64 = PARAMETERS_BASE + 16;
+/// Address of a `u64` that is 1 if the job has a dataset.
+pub const HAS_DATASET_ADDRESS: u64 = PARAMETERS_BASE + 24;
+/// Address of the number of arguments (`u64`).
+pub const ARGUMENT_COUNT_ADDRESS: u64 = PARAMETERS_BASE + 32;
+/// Start of the arguments, each of which ends with a zero.
+pub const ARGUMENTS_ADDRESS: u64 = PARAMETERS_BASE + PAGE_BYTES - MAX_ARGUMENT_BYTES;
 /// Start of the shared read-only data file.
 pub const DATA_BASE: u64 = 0x6000_0000;
 
@@ -40,6 +46,8 @@ pub const DATA_BASE: u64 = 0x6000_0000;
 pub const MAX_ELF_BYTES: u64 = 4 << 20;
 /// Maximum size of a job's input.
 pub const MAX_INPUT_BYTES: u64 = 64 << 10;
+/// Maximum size of a job's arguments, counting one more byte for each.
+pub const MAX_ARGUMENT_BYTES: u64 = 4000;
 /// Maximum size of the shared data file.
 pub const MAX_DATA_BYTES: u64 = 256 << 20;
 /// Maximum size of a result in any machine version.

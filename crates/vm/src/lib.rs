@@ -9,7 +9,7 @@
 //!
 //! let code = [vec![addi(A1, ZERO, 42)], store_payout(A1), exit_program(0)].concat();
 //! let program = Program::from_elf(&build_elf(&code, &[]))?;
-//! let config = MachineConfig { step_limit: 100, memory_bytes: 4096, input: vec![], data: None };
+//! let config = MachineConfig { step_limit: 100, memory_bytes: 4096, ..MachineConfig::default() };
 //! let mut machine = Machine::new(program.into(), &config, None)?;
 //!
 //! machine.run_until(5);
@@ -25,6 +25,7 @@ pub mod assembler;
 mod config;
 mod data;
 pub mod dataset;
+mod dataset_read;
 mod disassembly;
 mod elf;
 pub mod float;
@@ -51,15 +52,20 @@ mod witness;
 
 pub use config::{
     ConfigError, DEFAULT_STRIDE, MAX_SEGMENT_COUNT, MachineConfig, compute_initial_hash,
-    compute_stride,
+    compute_stride, count_argument_bytes,
 };
 pub use data::{DataCommitment, SharedData};
+pub use dataset_read::{
+    DatasetReader, DatasetState, FETCH_STEPS, READ_DATASET_CALL, RESIDENT_CHUNK_COUNT,
+    continue_dataset_read,
+};
 pub use elf::ElfError;
 pub use hash::{Hash, HexSchema};
 pub use initial_memory::InitialMemory;
 pub use instruction::{Instruction, decode_instruction};
 pub use layout::{
-    MAX_DATA_BYTES, MAX_ELF_BYTES, MAX_INPUT_BYTES, MAX_MEMORY_BYTES, MAX_RESULT_BYTES,
+    MAX_ARGUMENT_BYTES, MAX_DATA_BYTES, MAX_ELF_BYTES, MAX_INPUT_BYTES, MAX_MEMORY_BYTES,
+    MAX_RESULT_BYTES,
 };
 pub use machine::Machine;
 pub use merkle::MemoryTree;
@@ -72,7 +78,7 @@ pub use proof::LeafProof;
 pub use rules::raises_invalid_flag;
 pub use runtime::{AbsentBytes, Violation, read_standard_error};
 pub use state::{Cpu, Extension, FileEnds, Outcome, OutcomeError, Status, TerminalState, Trap};
-pub use step::{EXIT_SYSCALL, Memory, execute_step, split_access};
+pub use step::{EXIT_SYSCALL, Memory, execute_step, execute_steps, split_access};
 pub use transfer::{
     ImportedState, StateError, compute_max_state_bytes, export_state, import_state, write_state,
 };

@@ -2,15 +2,20 @@
 
 use std::{fmt, sync::Arc};
 
+use crate::dataset::{ChunkError, Dataset};
 use crate::layout::PAGE_BYTES;
 use crate::memory::PagedMemory;
-use crate::merkle::{MemoryTree, ZERO_PAGE};
+use crate::merkle::{Leaf, MemoryTree, ZERO_PAGE};
 use crate::{
     ConfigError, Cpu, Hash, InitialMemory, MachineConfig, Memory, Program, SharedData, StateError,
     Status, TerminalState, Witness,
 };
 
+const UNAVAILABLE_CHUNK: &str = "the reference machine's dataset is available";
+
 /// One execution of a job. A clone copies the pages written so far.
+///
+/// Except in [`Self::observe_loads`], it panics if a chunk of the dataset is unavailable.
 #[derive(Clone)]
 pub struct Machine {
     cpu: Cpu,
@@ -25,8 +30,16 @@ impl Machine {
         config: &MachineConfig,
         data: Option<Arc<SharedData>>,
     ) -> Result<Self, ConfigError> {
-        let initial = InitialMemory::new(program, config, data)?;
-        Ok(Self { cpu: initial.get_cpu().clone(), memory: PagedMemory::new(initial) })
+        InitialMemory::new(program, config, data, None).map(Self::from)
+    }
+
+    /// Like [`Self::new`], for a job whose `config` names `dataset`.
+    pub fn with_dataset(
+        program: Arc<Program>,
+        config: &MachineConfig,
+        dataset: Arc<Dataset>,
+    ) -> Result<Self, ConfigError> {
+        InitialMemory::new(program, config, None, Some(dataset)).map(Self::from)
     }
 
     /// Runs until exactly `step_count` steps have been executed in total, or the state is terminal.
@@ -36,18 +49,23 @@ impl Machine {
 
     /// Applies the step function `step_count` times. Use this on an imported state, whose own count may be fabricated.
     pub fn run_steps(&mut self, step_count: u64) {
-        run_steps(&mut self.cpu, &mut self.memory, step_count);
+        run_steps(&mut self.cpu, &mut self.memory, step_count).expect(UNAVAILABLE_CHUNK);
         self.memory.update_hashes();
     }
 
     /// Like [`Self::run_steps`], and passes the address of every load to `on_load`.
-    pub fn observe_loads(&mut self, step_count: u64, on_load: impl FnMut(u64)) {
-        run_steps(
+    pub fn observe_loads(
+        &mut self,
+        step_count: u64,
+        on_load: impl FnMut(u64),
+    ) -> Result<(), ChunkError> {
+        let result = run_steps(
             &mut self.cpu,
             &mut ObservedMemory { memory: &mut self.memory, on_load },
             step_count,
         );
         self.memory.update_hashes();
+        result
     }
 
     /// Returns the status, the step count, the pc and the registers.
@@ -67,7 +85,8 @@ impl Machine {
 
     /// Creates the witness for the next step (D3).
     pub fn create_witness(&self) -> Witness {
-        crate::create_witness(&self.cpu, &self.memory)
+        crate::create_witness(&self.cpu, &self.memory, &self.memory.dataset)
+            .expect(UNAVAILABLE_CHUNK)
     }
 
     /// Returns the preimage of the state hash, unless the machine is running.
@@ -106,13 +125,21 @@ impl Machine {
     }
 }
 
-fn run_steps(cpu: &mut Cpu, memory: &mut impl Memory, step_count: u64) {
-    for _ in 0..step_count {
-        if cpu.status != Status::Running {
-            break;
-        }
-        crate::execute_step(cpu, memory);
+impl From<InitialMemory> for Machine {
+    fn from(initial: InitialMemory) -> Self {
+        Self { cpu: initial.get_cpu().clone(), memory: PagedMemory::new(initial) }
     }
+}
+
+fn run_steps(
+    cpu: &mut Cpu,
+    memory: &mut impl Memory,
+    mut step_count: u64,
+) -> Result<(), ChunkError> {
+    while step_count > 0 && cpu.status == Status::Running {
+        step_count -= crate::execute_steps(cpu, memory, step_count)?;
+    }
+    Ok(())
 }
 
 struct ObservedMemory<'a, F> {
@@ -128,6 +155,10 @@ impl<F: FnMut(u64)> Memory for ObservedMemory<'_, F> {
 
     fn store(&mut self, address: u64, byte_count: usize, value: u64) {
         self.memory.store(address, byte_count, value);
+    }
+
+    fn load_dataset_leaf(&mut self, slot: usize, offset: u64) -> Result<Leaf, ChunkError> {
+        self.memory.load_dataset_leaf(slot, offset)
     }
 
     fn fetch_parcel(&mut self, address: u64) -> u32 {

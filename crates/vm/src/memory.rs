@@ -1,9 +1,10 @@
 //! The reference machine's memory: copy-on-write pages over an [`InitialMemory`], rehashed incrementally.
 
+use crate::dataset::ChunkError;
 use crate::layout::{ADDRESS_SPACE_BYTES, PAGE_BYTES};
-use crate::merkle::{MemoryTree, NodeCache, Page};
+use crate::merkle::{Leaf, MemoryTree, NodeCache, Page};
 use crate::step::split_access;
-use crate::{Hash, InitialMemory, Memory};
+use crate::{DatasetReader, Hash, InitialMemory, Memory};
 
 const PAGES_PER_TABLE: usize = 1024;
 
@@ -23,12 +24,19 @@ pub(crate) struct PagedMemory {
     /// Pages written since the last `update_hashes`.
     dirty_page_indices: Vec<u64>,
     nodes: NodeCache,
+    pub dataset: DatasetReader,
 }
 
 impl PagedMemory {
     pub fn new(initial: InitialMemory) -> Self {
         let tables = vec![None; (ADDRESS_SPACE_BYTES / PAGE_BYTES) as usize / PAGES_PER_TABLE];
-        Self { initial, tables, dirty_page_indices: Vec::new(), nodes: NodeCache::default() }
+        Self {
+            dataset: initial.open_dataset(),
+            initial,
+            tables,
+            dirty_page_indices: Vec::new(),
+            nodes: NodeCache::default(),
+        }
     }
 
     /// Writes `bytes` at `address`, without a permission check.
@@ -96,6 +104,10 @@ impl Memory for PagedMemory {
     #[inline]
     fn store(&mut self, address: u64, byte_count: usize, value: u64) {
         self.write_bytes(address, &value.to_le_bytes()[..byte_count]);
+    }
+
+    fn load_dataset_leaf(&mut self, slot: usize, offset: u64) -> Result<Leaf, ChunkError> {
+        self.dataset.load_leaf(slot, offset)
     }
 
     #[inline(always)]

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::Hash;
+use crate::dataset::ChunkError;
 use crate::layout::{ADDRESS_SPACE_BYTES, LEAF_BYTES};
 use crate::merkle::{Leaf, LeafTree, ROOT_LEVEL, hash_leaf, hash_with_sibling};
 use crate::step::{Memory, split_access};
@@ -66,11 +67,20 @@ pub(crate) struct PartialMemory<F> {
     proofs: BTreeMap<u64, LeafProof>,
     /// Returns the proof of a leaf index under the initial root.
     prove_leaf: F,
+    /// What a read of the dataset gets, and the index that the step has asked for.
+    pub dataset_leaf: Leaf,
+    pub dataset_index: Option<u64>,
 }
 
 impl<F: FnMut(u64) -> LeafProof> PartialMemory<F> {
     pub fn new(root: Hash, prove_leaf: F) -> Self {
-        Self { root, proofs: BTreeMap::new(), prove_leaf }
+        Self {
+            root,
+            proofs: BTreeMap::new(),
+            prove_leaf,
+            dataset_leaf: [0; _],
+            dataset_index: None,
+        }
     }
 
     pub fn get_proof(&mut self, index: u64) -> &mut LeafProof {
@@ -98,6 +108,16 @@ impl<F: FnMut(u64) -> LeafProof> Memory for PartialMemory<F> {
             bytes[range].copy_from_slice(source);
         }
         u64::from_le_bytes(bytes)
+    }
+
+    fn store_leaf(&mut self, address: u64, leaf: &Leaf) {
+        self.get_proof(address / LEAF_BYTES).bytes = *leaf;
+        self.rehash_leaf(address / LEAF_BYTES);
+    }
+
+    fn load_dataset_leaf(&mut self, _slot: usize, offset: u64) -> Result<Leaf, ChunkError> {
+        self.dataset_index = Some(offset / LEAF_BYTES);
+        Ok(self.dataset_leaf)
     }
 
     fn store(&mut self, address: u64, byte_count: usize, value: u64) {

@@ -9,12 +9,12 @@ use std::{fmt, ops::Range};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::MachineVersion;
 use crate::hash::{DomainKey, Hash, create_domain_key, hash_value};
 use crate::layout::{
     ADDRESS_SPACE_BYTES, DATA_BASE, INPUT_BASE, MAX_RESULT_BYTES, PAGE_BYTES, PARAMETERS_BASE, v1,
     v2,
 };
+use crate::{DatasetState, MachineVersion};
 
 const MACHINE_KEY: DomainKey = create_domain_key("gerdt machine 1 state");
 const TERMINAL_KEY: DomainKey = create_domain_key("gerdt machine 1 terminal");
@@ -22,6 +22,8 @@ const TERMINAL_KEY: DomainKey = create_domain_key("gerdt machine 1 terminal");
 const VERSION_2_MARKER: u8 = 0x82;
 const VERSION_3_MARKER: u8 = 0x83;
 const VERSION_4_MARKER: u8 = 0x84;
+/// That of version 4 with a dataset.
+const DATASET_MARKER: u8 = 0x85;
 /// Ends the `machine_hash` of a terminal state of version 3.
 pub(crate) const VERSION_3_HASH_TAG: [u8; 4] = *b"GDT3";
 
@@ -135,6 +137,10 @@ pub struct Extension {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_version_4: bool,
+    /// Ignored before version 4. [`Cpu`] encodes it.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dataset: Option<Box<DatasetState>>,
 }
 
 /// The addresses at which the readable pages of the input and of the data file end.
@@ -186,6 +192,14 @@ impl BorshSerialize for Cpu {
             Some(extension @ Extension { file_ends: None, .. }) => {
                 borsh::to_writer(writer, &(VERSION_2_MARKER, fields, extension))
             }
+            Some(
+                extension @ Extension {
+                    file_ends: Some(file_ends),
+                    is_version_4: true,
+                    dataset: Some(dataset),
+                    ..
+                },
+            ) => borsh::to_writer(writer, &(DATASET_MARKER, fields, extension, file_ends, dataset)),
             Some(extension @ Extension { file_ends: Some(file_ends), .. }) => {
                 let marker =
                     if extension.is_version_4 { VERSION_4_MARKER } else { VERSION_3_MARKER };
@@ -198,17 +212,19 @@ impl BorshSerialize for Cpu {
 impl BorshDeserialize for Cpu {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let first_byte = [u8::deserialize_reader(reader)?];
-        let has_extension = matches!(first_byte, [VERSION_2_MARKER..=VERSION_4_MARKER]);
+        let has_extension = matches!(first_byte, [VERSION_2_MARKER..=DATASET_MARKER]);
         let reader = &mut first_byte[usize::from(has_extension)..].chain(reader);
         let (status, step_count, pc, registers, step_limit, code_end, ram_end) =
             BorshDeserialize::deserialize_reader(reader)?;
         let mut extension =
             has_extension.then(|| Extension::deserialize_reader(reader)).transpose()?;
-        if let (Some(extension), [VERSION_3_MARKER | VERSION_4_MARKER]) =
+        if let (Some(extension), [marker @ VERSION_3_MARKER..=DATASET_MARKER]) =
             (&mut extension, first_byte)
         {
             extension.file_ends = Some(FileEnds::deserialize_reader(reader)?);
-            extension.is_version_4 = first_byte == [VERSION_4_MARKER];
+            extension.is_version_4 = marker >= VERSION_4_MARKER;
+            extension.dataset =
+                (marker == DATASET_MARKER).then(|| Box::deserialize_reader(reader)).transpose()?;
         }
         Ok(Self { status, step_count, pc, registers, step_limit, code_end, ram_end, extension })
     }

@@ -4,6 +4,8 @@
 
 use std::ops::Range;
 
+use crate::dataset::ChunkError;
+use crate::dataset_read::{DatasetReader, continue_dataset_read, read_dataset};
 use crate::float::{Format, Rounding};
 use crate::instruction::register::{A0, A7, F0, SP};
 use crate::instruction::{
@@ -11,6 +13,7 @@ use crate::instruction::{
     Operation, Register,
 };
 use crate::layout::{INPUT_BASE, PROGRAM_BASE, v2, v4};
+use crate::merkle::Leaf;
 use crate::rules::raises_invalid_flag;
 use crate::{AbsentBytes, BOUNDED_FLAG, Cpu, Extension, MachineVersion, Status, Trap, Violation};
 
@@ -31,6 +34,30 @@ pub trait Memory {
     #[inline(always)]
     fn fetch_parcel(&mut self, address: u64) -> u32 {
         self.load(address, 2) as u32
+    }
+
+    /// Writes `leaf` at `address`, which is a multiple of its size.
+    fn store_leaf(&mut self, address: u64, leaf: &Leaf) {
+        for (address, word) in (address..).step_by(8).zip(leaf.as_chunks().0) {
+            self.store(address, 8, u64::from_le_bytes(*word));
+        }
+    }
+
+    /// Returns the dataset's leaf that contains `offset`, whose chunk is resident in `slot`.
+    fn load_dataset_leaf(&mut self, slot: usize, offset: u64) -> Result<Leaf, ChunkError> {
+        DatasetReader::default().load_leaf(slot, offset)
+    }
+}
+
+/// Why an instruction has not completed.
+pub(crate) enum Stop {
+    Terminal(Status),
+    Unavailable(Box<ChunkError>),
+}
+
+impl From<Status> for Stop {
+    fn from(status: Status) -> Self {
+        Self::Terminal(status)
     }
 }
 
@@ -56,23 +83,40 @@ pub fn split_access(
 ///
 /// An instruction that halts or traps counts as a step, and the step that reaches `step_limit`
 /// sets the status itself. So the first terminal state is always the one after `step_count` steps (C3).
+///
+/// If `memory` cannot get a leaf of the dataset, the state does not change.
 #[inline(always)]
-pub fn execute_step(cpu: &mut Cpu, memory: &mut impl Memory) {
+pub fn execute_step(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<(), ChunkError> {
     if cpu.status == Status::Running && cpu.step_count < cpu.step_limit {
-        cpu.step_count += 1;
         match execute_instruction(cpu, memory) {
             Ok(next_pc) => cpu.pc = next_pc,
-            Err(status) => cpu.status = status,
+            Err(Stop::Terminal(status)) => cpu.status = status,
+            Err(Stop::Unavailable(error)) => return Err(*error),
         }
+        cpu.step_count += 1;
     }
     if cpu.status == Status::Running && cpu.step_count >= cpu.step_limit {
         cpu.status = Status::StepLimit;
+    }
+    Ok(())
+}
+
+/// Executes one step, or up to `max_steps > 0` of a read of the dataset, and returns how many.
+#[inline(always)]
+pub fn execute_steps(
+    cpu: &mut Cpu,
+    memory: &mut impl Memory,
+    max_steps: u64,
+) -> Result<u64, ChunkError> {
+    match continue_dataset_read(cpu, memory, max_steps)? {
+        0 => execute_step(cpu, memory).map(|()| 1),
+        step_count => Ok(step_count),
     }
 }
 
 /// Returns the next pc, or a terminal status with registers and memory unchanged.
 #[inline(always)]
-fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, Status> {
+fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, Stop> {
     let (bits, length) = fetch_encoding(cpu, memory, cpu.pc)?;
     let (pc, next_pc) = (cpu.pc, cpu.pc + length);
     let version = cpu.get_version();
@@ -161,12 +205,15 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
             return Ok(v2::SYSTEM_CALL_ENTRY);
         }
         Instruction::Mret => return Ok(cpu.get_extension().return_pc),
+        Instruction::Ecall if cpu.has_dataset_call() => {
+            return Ok(if read_dataset(cpu, memory)? { next_pc } else { pc });
+        }
         Instruction::Ecall => {
             validate_exit(cpu, memory)?;
-            return Err(Status::Halted);
+            return Err(Status::Halted.into());
         }
-        Instruction::Ebreak => return Err(Status::Trapped(Trap::Breakpoint)),
-        Instruction::Illegal => return Err(Status::Trapped(Trap::IllegalInstruction)),
+        Instruction::Ebreak => return Err(Status::Trapped(Trap::Breakpoint).into()),
+        Instruction::Illegal => return Err(Status::Trapped(Trap::IllegalInstruction).into()),
     }
     Ok(next_pc)
 }

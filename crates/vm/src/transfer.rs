@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::layout::{LEAF_BYTES, PAGE_BYTES};
 use crate::merkle::{Leaf, LeafTree, MemoryTree, PAGE_LEVEL, get_zero_hash};
-use crate::{Cpu, FileEnds, MachineVersion};
+use crate::{Cpu, FileEnds, Hash, MachineVersion};
 
 const ZERO_LEAF: Leaf = [0; _];
 
@@ -26,6 +26,8 @@ pub enum StateError {
     WrongLimits { expected: [u64; 3], actual: [u64; 3] },
     #[error("state has {actual:?}, but the job has {expected:?}")]
     WrongFileEnds { expected: Option<FileEnds>, actual: Option<FileEnds> },
+    #[error("state has the dataset {actual:?}, but the job has {expected:?}")]
+    WrongDataset { expected: Option<Hash>, actual: Option<Hash> },
     #[error("leaf at {0:#x} is read-only, all zero, repeated or out of order")]
     InvalidLeaf(u64),
 }
@@ -44,7 +46,8 @@ pub const fn compute_max_state_bytes(version: MachineVersion, memory_bytes: u64)
     let max_cpu_bytes = match version {
         MachineVersion::V1 => 306,
         MachineVersion::V2 => 580,
-        MachineVersion::V3 | MachineVersion::V4 => 596,
+        MachineVersion::V3 => 596,
+        MachineVersion::V4 => 772,
     };
     let fixed_range = version.get_fixed_writable_range();
     let leaf_count = memory_bytes / LEAF_BYTES + (fixed_range.end - fixed_range.start) / LEAF_BYTES;
@@ -115,6 +118,10 @@ pub fn import_state<'a>(
     let [expected, actual] = [initial_cpu, &cpu].map(Cpu::get_file_ends);
     if actual != expected {
         return Err(StateError::WrongFileEnds { expected, actual });
+    }
+    let [expected, actual] = [initial_cpu, &cpu].map(|cpu| Some(cpu.get_dataset()?.root));
+    if actual != expected {
+        return Err(StateError::WrongDataset { expected, actual });
     }
     let leaves = read_leaves(bytes, &cpu)?;
     Ok(ImportedState { cpu, leaves })

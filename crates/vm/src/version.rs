@@ -33,6 +33,11 @@ impl MachineVersion {
         }
     }
 
+    /// Whether a job may have a dataset and arguments.
+    pub const fn has_datasets(self) -> bool {
+        matches!(self, Self::V4)
+    }
+
     /// Returns the lowest readable and executable address.
     pub const fn get_code_start(self) -> u64 {
         match self {

@@ -3,16 +3,18 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::merkle::{LeafTree, ROOT_LEVEL};
+use crate::dataset::{ChunkError, DatasetProof};
+use crate::layout::LEAF_BYTES;
+use crate::merkle::{Leaf, LeafTree, ROOT_LEVEL};
 use crate::proof::{LeafProof, PartialMemory};
 use crate::step::fetch_encoding;
 use crate::{
-    Cpu, Hash, Instruction, MachineVersion, Status, TerminalState, create_terminal_state,
-    execute_step,
+    Cpu, DatasetReader, Hash, Instruction, MachineVersion, Status, TerminalState,
+    create_terminal_state, execute_step,
 };
 
 /// Maximum size of a valid witness in its borsh encoding.
-pub const MAX_WITNESS_BYTES: u64 = 4624;
+pub const MAX_WITNESS_BYTES: u64 = 5024;
 
 /// Returns the number of leaves of an instruction, plus the two of a straddling access or an exit.
 const fn get_max_proof_count(version: MachineVersion) -> usize {
@@ -45,6 +47,14 @@ pub enum Witness {
     },
     /// A terminal state, which maps to itself (C2).
     Terminal(TerminalState),
+    /// A running state whose step copies a leaf of the dataset.
+    DatasetRead {
+        cpu: Box<Cpu>,
+        memory_root: Hash,
+        proofs: Vec<LeafProof>,
+        /// Under the root in `cpu`.
+        dataset_proof: Box<DatasetProof>,
+    },
 }
 
 /// Why a witness proves nothing about a pre-state.
@@ -60,27 +70,38 @@ pub enum WitnessError {
     InvalidProof(u64),
     #[error("witness proves leaves {actual:?}, but the step accesses {expected:?}")]
     WrongLeaves { expected: Vec<u64>, actual: Vec<u64> },
+    #[error("proof of the dataset's leaf {0} does not match the dataset's root")]
+    InvalidDatasetProof(u64),
+    #[error("witness proves the dataset's leaf {actual:?}, but the step reads {expected:?}")]
+    WrongDatasetLeaf { expected: Option<u64>, actual: Option<u64> },
 }
 
 impl Witness {
-    /// Returns the pre-state's pc, unless it is terminal.
-    pub fn get_pc(&self) -> Option<u64> {
+    fn get_running_state(&self) -> Option<(&Cpu, Hash, &[LeafProof])> {
         match self {
-            Self::Running { cpu, .. } => Some(cpu.pc),
+            Self::Running { cpu, memory_root, proofs }
+            | Self::DatasetRead { cpu, memory_root, proofs, .. } => {
+                Some((cpu, *memory_root, proofs))
+            }
             Self::Terminal(_) => None,
         }
     }
 
+    /// Returns the pre-state's pc, unless it is terminal.
+    pub fn get_pc(&self) -> Option<u64> {
+        Some(self.get_running_state()?.0.pc)
+    }
+
     /// Returns the instruction that the step fetches, if any. Its `Display` is the disassembly.
     pub fn get_instruction(&self) -> Option<Instruction> {
-        let Self::Running { cpu, .. } = self else { return None };
+        let (cpu, ..) = self.get_running_state()?;
         Some(cpu.get_version().decode_instruction(self.get_instruction_word()?))
     }
 
     /// Returns the encoding of the instruction that the step fetches, if any.
     pub fn get_instruction_word(&self) -> Option<u32> {
-        let Self::Running { cpu, memory_root, proofs } = self else { return None };
-        let mut memory = PartialMemory::new(*memory_root, |index| find_proof(proofs, index));
+        let (cpu, memory_root, proofs) = self.get_running_state()?;
+        let mut memory = PartialMemory::new(memory_root, |index| find_proof(proofs, index));
         fetch_encoding(cpu, &mut memory, cpu.pc)
             .ok()
             .filter(|_| !proofs.is_empty())
@@ -95,24 +116,37 @@ fn find_proof(proofs: &[LeafProof], index: u64) -> LeafProof {
 }
 
 /// Creates the witness for the next step of the state that `cpu` and `tree` form.
-pub fn create_witness(cpu: &Cpu, tree: &impl LeafTree) -> Witness {
+pub fn create_witness(
+    cpu: &Cpu,
+    tree: &impl LeafTree,
+    dataset: &DatasetReader,
+) -> Result<Witness, ChunkError> {
     if let Some(state) = create_terminal_state(cpu, tree) {
-        return Witness::Terminal(state);
+        return Ok(Witness::Terminal(state));
     }
     let memory_root = tree.compute_node(ROOT_LEVEL, 0);
     let mut proofs = Vec::new();
-    compute_post_state(cpu, memory_root, |index| {
+    let prove_leaf = |index| {
         let proof = LeafProof::new(tree, index);
         proofs.push(proof.clone());
         proof
-    });
-    Witness::Running { cpu: Box::new(cpu.clone()), memory_root, proofs }
+    };
+    let (_, dataset_index) = compute_post_state(cpu, memory_root, prove_leaf, [0; _]);
+    let cpu = Box::new(cpu.clone());
+    let Some(offset) = dataset_index.map(|index| index * LEAF_BYTES) else {
+        return Ok(Witness::Running { cpu, memory_root, proofs });
+    };
+    let dataset_proof = dataset.get_dataset(offset)?.prove_leaf(offset)?.into();
+    Ok(Witness::DatasetRead { cpu, memory_root, proofs, dataset_proof })
 }
 
 /// Checks an untrusted `witness` against `pre_state`, and returns the state hash after one step (D3).
 pub fn verify_step(pre_state: &Hash, witness: &Witness) -> Result<Hash, WitnessError> {
     let (status, actual) = match witness {
-        Witness::Running { cpu, memory_root, .. } => (cpu.status, cpu.compute_hash(memory_root)),
+        Witness::Running { cpu, memory_root, .. }
+        | Witness::DatasetRead { cpu, memory_root, .. } => {
+            (cpu.status, cpu.compute_hash(memory_root))
+        }
         Witness::Terminal(state) => (state.status, state.compute_hash()),
     };
     if actual != *pre_state {
@@ -120,7 +154,10 @@ pub fn verify_step(pre_state: &Hash, witness: &Witness) -> Result<Hash, WitnessE
     }
     match (witness, status == Status::Running) {
         (Witness::Running { cpu, memory_root, proofs }, true) => {
-            verify_running_step(cpu, *memory_root, proofs)
+            verify_running_step(cpu, *memory_root, proofs, None)
+        }
+        (Witness::DatasetRead { cpu, memory_root, proofs, dataset_proof }, true) => {
+            verify_running_step(cpu, *memory_root, proofs, Some(dataset_proof))
         }
         (Witness::Terminal(_), false) => Ok(actual),
         _ => Err(WitnessError::WrongStatus(status)),
@@ -131,6 +168,7 @@ fn verify_running_step(
     cpu: &Cpu,
     memory_root: Hash,
     proofs: &[LeafProof],
+    dataset_proof: Option<&DatasetProof>,
 ) -> Result<Hash, WitnessError> {
     let (count, limit) = (proofs.len(), get_max_proof_count(cpu.get_version()));
     if count > limit {
@@ -139,28 +177,43 @@ fn verify_running_step(
     if let Some(proof) = proofs.iter().find(|proof| !proof.is_valid(&memory_root)) {
         return Err(WitnessError::InvalidProof(proof.index));
     }
-    // `Memory` is infallible, so the step runs on a placeholder for a missing leaf.
-    // Its index is recorded, and the comparison below discards the post-state.
+    if let Some(proof) = dataset_proof
+        && cpu.get_dataset().is_none_or(|state| !proof.is_valid(&state.root))
+    {
+        return Err(WitnessError::InvalidDatasetProof(proof.index));
+    }
+    // The step runs on a placeholder for a missing leaf. Its index is recorded, and the comparisons
+    // below discard the post-state.
     let mut expected = Vec::new();
-    let post_state = compute_post_state(cpu, memory_root, |index| {
+    let prove_leaf = |index| {
         expected.push(index);
         find_proof(proofs, index)
-    });
+    };
+    let dataset_leaf = dataset_proof.map_or([0; _], |proof| proof.bytes);
+    let (post_state, dataset_index) =
+        compute_post_state(cpu, memory_root, prove_leaf, dataset_leaf);
     let actual: Vec<u64> = proofs.iter().map(|proof| proof.index).collect();
-    if actual == expected {
-        Ok(post_state)
-    } else {
-        Err(WitnessError::WrongLeaves { expected, actual })
+    if actual != expected {
+        return Err(WitnessError::WrongLeaves { expected, actual });
+    }
+    match (dataset_index, dataset_proof.map(|proof| proof.index)) {
+        (expected, actual) if actual != expected => {
+            Err(WitnessError::WrongDatasetLeaf { expected, actual })
+        }
+        _ => Ok(post_state),
     }
 }
 
+/// Returns the state hash after one step, and the index at which that has read `dataset_leaf`, if at all.
 fn compute_post_state(
     cpu: &Cpu,
     memory_root: Hash,
     prove_leaf: impl FnMut(u64) -> LeafProof,
-) -> Hash {
+    dataset_leaf: Leaf,
+) -> (Hash, Option<u64>) {
     let mut cpu = cpu.clone();
     let mut memory = PartialMemory::new(memory_root, prove_leaf);
-    execute_step(&mut cpu, &mut memory);
-    memory.compute_state_hash(&cpu)
+    memory.dataset_leaf = dataset_leaf;
+    execute_step(&mut cpu, &mut memory).expect("a partial memory has a leaf for every offset");
+    (memory.compute_state_hash(&cpu), memory.dataset_index)
 }

@@ -144,6 +144,7 @@ impl WorkerRuntime {
                 .await
                 .transpose()?,
             stride: self.client.get_genesis().compute_job_terms(spec).stride,
+            dataset: None,
         };
         let create_cache = || ExecutionCache::new(&definition.config, self.snapshots.clone());
         let cache = self.executions.lock().get_or_insert(job, create_cache).clone();

@@ -138,6 +138,8 @@ impl Workload {
             memory_bytes: self.kernel.get_memory_bytes(),
             input: [iteration_count, self.seed, self.result_bytes].map(u64::to_le_bytes).concat(),
             data: None,
+            arguments: Vec::new(),
+            dataset: None,
         }
     }
 

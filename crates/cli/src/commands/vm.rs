@@ -107,12 +107,15 @@ impl Arguments {
             memory_bytes: self.memory_bytes.unwrap_or(program.get_default_memory_bytes()),
             input,
             data: data.as_ref().map(|data| data.get_commitment()),
+            arguments: Vec::new(),
+            dataset: None,
         };
         Ok(JobDefinition {
             program,
             config,
             data,
             stride: compute_stride(self.step_limit, DEFAULT_STRIDE),
+            dataset: None,
         })
     }
 }

@@ -32,8 +32,14 @@ fn create_model(result_bytes: u64) -> Vec<u8> {
 
 /// Returns the first step from `min_step` on that executes `fsqrt.d`.
 fn find_square_root(elf: &[u8], min_step: u64) -> u64 {
-    let config =
-        MachineConfig { step_limit: STEP_LIMIT, memory_bytes: 4096, input: vec![], data: None };
+    let config = MachineConfig {
+        step_limit: STEP_LIMIT,
+        memory_bytes: 4096,
+        input: vec![],
+        data: None,
+        arguments: Vec::new(),
+        dataset: None,
+    };
     let mut machine = Machine::new(Program::from_elf(elf).unwrap().into(), &config, None).unwrap();
     let is_square_root = |instruction: Instruction| instruction.get_mnemonic() == "fsqrt.d";
     let step = (min_step..min_step + 100).find(|&step| {

@@ -20,6 +20,8 @@ pub fn create_request(job_count: u32) -> BatchRequest {
         memory_bytes: 1 << 20,
         input: vec![0; 100],
         data: None,
+        arguments: Vec::new(),
+        dataset: None,
     });
     BatchRequest {
         rates: Default::default(),

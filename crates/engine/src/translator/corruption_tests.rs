@@ -63,8 +63,16 @@ fn run_program(elf: &[u8], engine: Engine, skips_baseline_tier: bool) -> (JobOut
         memory_bytes: generator::MEMORY_BYTES,
         input: Vec::new(),
         data: None,
+        arguments: Vec::new(),
+        dataset: None,
     };
-    let job = JobDefinition { program: program.clone(), config, data: None, stride: 200_000 };
+    let job = JobDefinition {
+        program: program.clone(),
+        config,
+        data: None,
+        stride: 200_000,
+        dataset: None,
+    };
     let execution = Execution::new(job, SnapshotCache::new(0).into()).unwrap();
     (execution.compute_trace(&Cancellation::default()).unwrap(), program.get_rejection_count())
 }

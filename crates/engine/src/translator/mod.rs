@@ -62,7 +62,9 @@ use std::io;
 use std::sync::Arc;
 
 use gerdt_vm::instruction::register::RA;
-use gerdt_vm::{AbsentBytes, Cpu, Instruction, Program, Status, Trap, Violation};
+use gerdt_vm::{
+    AbsentBytes, Cpu, Instruction, Program, Status, Trap, Violation, continue_dataset_read,
+};
 use parking_lot::Mutex;
 
 use self::equivalence::Rejection;
@@ -191,7 +193,7 @@ impl Translator {
                 }
             }
             let exit_step = run.exit_step;
-            interpreter.run_steps(cpu, sandbox.memory, end_step - cpu.step_count);
+            interpreter.run_steps(cpu, sandbox.memory, end_step - cpu.step_count)?;
             // Liveness assumes that memory accesses and arithmetic succeed, so such a trap can expose
             // a dead register.
             let is_unforeseen = match cpu.status {
@@ -235,7 +237,7 @@ impl Translator {
         while cpu.status == Status::Running && cpu.step_count < end_step {
             cancellation.ensure_active()?;
             let step_count = MAX_MISS_STEPS.min(end_step - cpu.step_count);
-            interpreter.observe_steps(cpu, memory, step_count, &mut steps, |_, _| false);
+            interpreter.observe_steps(cpu, memory, step_count, &mut steps, |_, _| false)?;
             let accesses = &mut self.tiering.lock().profile.bounded_accesses;
             steps
                 .iter()
@@ -302,23 +304,31 @@ impl Translator {
         cpu: &mut Cpu,
         memory: &mut GuestMemory,
         step_count: u64,
-    ) {
-        self.prefetcher.prefetch_steps(interpreter, cpu, memory, step_count);
+    ) -> Result<(), EngineError> {
+        Ok(self.prefetcher.prefetch_steps(interpreter, cpu, memory, step_count)?)
     }
 }
 
 impl Run<'_, '_> {
-    /// Runs some steps towards `end_step`, and ends less than [`MARGIN_STEPS`] after it.
+    /// Runs some steps towards `last_step`, and ends less than [`MARGIN_STEPS`] after it.
     fn run_slice(
         &mut self,
-        end_step: u64,
+        last_step: u64,
         cancellation: &Cancellation,
     ) -> Result<RunEnd, EngineError> {
         let (step_count, sample_weight) =
-            self.translator.tiering.lock().start_slice(end_step - self.cpu.step_count);
-        let end_step = self.cpu.step_count + step_count;
+            self.translator.tiering.lock().start_slice(last_step - self.cpu.step_count);
+        let mut end_step = self.cpu.step_count + step_count;
         while self.cpu.status == Status::Running && self.cpu.step_count < end_step {
             cancellation.ensure_active()?;
+            // A read of the dataset is no part of the slice, or its steps would fill the profile.
+            let max_steps = last_step - self.cpu.step_count;
+            if let read_steps @ 1.. =
+                continue_dataset_read(self.cpu, self.sandbox.memory, max_steps)?
+            {
+                end_step = end_step.saturating_add(read_steps).min(last_step);
+                continue;
+            }
             self.update_activation()?;
             if let Some(activation) = &mut self.activation {
                 let budget = end_step - self.cpu.step_count;
@@ -353,7 +363,7 @@ impl Run<'_, '_> {
                 }
             }
             if self.cpu.step_count < end_step {
-                self.interpret_miss(MAX_MISS_STEPS.min(end_step - self.cpu.step_count));
+                self.interpret_miss(MAX_MISS_STEPS.min(end_step - self.cpu.step_count))?;
             }
         }
         if let Some(weight) = sample_weight.filter(|_| self.cpu.status == Status::Running) {
@@ -364,7 +374,7 @@ impl Run<'_, '_> {
                 SAMPLE_STEPS,
                 &mut self.observations,
                 |_, _| false,
-            );
+            )?;
             self.translator.record_steps(&self.observations, weight);
             if follows_exit {
                 let Translator { code, prefetcher, .. } = self.translator;
@@ -375,7 +385,7 @@ impl Run<'_, '_> {
     }
 
     /// Interprets 1 to `max_steps` steps, up to the next entry point.
-    fn interpret_miss(&mut self, max_steps: u64) {
+    fn interpret_miss(&mut self, max_steps: u64) -> Result<(), EngineError> {
         let translation = self.activation.as_ref().map(|activation| &*activation.translation);
         let (mut call_depth, mut step_count) = (0u32, 0);
         let can_enter = |step: Observation, registers: &[u64]| {
@@ -399,12 +409,13 @@ impl Run<'_, '_> {
             max_steps,
             &mut self.observations,
             can_enter,
-        );
+        )?;
         self.translator.record_steps(&self.observations, 1);
         self.translator
             .tiering
             .lock()
             .record_miss(step_count, start_index.filter(|_| step_count > MAX_OVERRUN_STEPS));
+        Ok(())
     }
 
     /// Translates the program if that is due, and switches to the latest translation.

@@ -21,7 +21,13 @@ impl Translator {
         Err(EngineError::UnsupportedHost)
     }
 
-    pub fn prefetch_steps(&self, _: &Interpreter, _: &mut Cpu, _: &mut GuestMemory, _: u64) {
+    pub fn prefetch_steps(
+        &self,
+        _: &Interpreter,
+        _: &mut Cpu,
+        _: &mut GuestMemory,
+        _: u64,
+    ) -> Result<(), EngineError> {
         match *self {}
     }
 

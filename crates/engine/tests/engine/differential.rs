@@ -46,12 +46,15 @@ pub fn create_jobs(elf: &[u8], step_limit: u64) -> [JobDefinition; 2] {
         memory_bytes: MEMORY_BYTES,
         input,
         data: Some(data.get_commitment()),
+        arguments: Vec::new(),
+        dataset: None,
     };
     [Engine::default(), Engine::Interpreter].map(|engine| JobDefinition {
         program: load_program(elf, engine),
         config: config.clone(),
         data: Some(data.clone()),
         stride: step_limit,
+        dataset: None,
     })
 }
 

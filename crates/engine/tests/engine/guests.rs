@@ -46,8 +46,10 @@ pub fn run_guest(elf: &[u8], engine: Engine, input: &[u8], data: &[u8]) -> JobOu
         memory_bytes: program.get_default_memory_bytes(),
         input: input.to_vec(),
         data: Some(data.get_commitment()),
+        arguments: Vec::new(),
+        dataset: None,
     };
-    let job = JobDefinition { program, config, data: Some(data), stride: 1 << 20 };
+    let job = JobDefinition { program, config, data: Some(data), stride: 1 << 20, dataset: None };
     create_execution(&job).compute_trace(&Cancellation::default()).unwrap()
 }
 

@@ -10,7 +10,13 @@ pub const VERSION_1_FLOOD_ELF: &[u8] = include_bytes!("../../../../guests/elf/fl
 
 pub fn create_job(workload: Workload, stride: u64) -> JobDefinition {
     let program = LoadedProgram::load(workload.get_elf(), Engine::default()).unwrap();
-    JobDefinition { program, config: workload.create_machine_config(), data: None, stride }
+    JobDefinition {
+        program,
+        config: workload.create_machine_config(),
+        data: None,
+        stride,
+        dataset: None,
+    }
 }
 
 pub fn create_execution(job: &JobDefinition) -> Execution {
@@ -19,7 +25,8 @@ pub fn create_execution(job: &JobDefinition) -> Execution {
 
 pub fn create_reference(elf: &[u8], job: &JobDefinition) -> Machine {
     let program = gerdt_vm::Program::from_elf(elf).unwrap();
-    Machine::new(program.into(), &job.config, job.data.clone()).unwrap()
+    let (data, dataset) = (job.data.clone(), job.dataset.clone());
+    gerdt_vm::InitialMemory::new(program.into(), &job.config, data, dataset).unwrap().into()
 }
 
 pub fn run_workload(workload: Workload) -> JobOutput {

@@ -19,8 +19,10 @@ fn create_job(elf: &[u8], engine: Engine, step_limit: u64, stride: u64) -> JobDe
         memory_bytes: program.get_default_memory_bytes(),
         input,
         data: None,
+        arguments: Vec::new(),
+        dataset: None,
     };
-    JobDefinition { program, config, data: None, stride }
+    JobDefinition { program, config, data: None, stride, dataset: None }
 }
 
 /// Compares the state after every `stride` steps, and a replay from one of them without a profile.

@@ -88,7 +88,7 @@ fn stored_jobs_of_versions_1_and_2_keep_their_traces() {
         config.input[..8].copy_from_slice(&(156_250 / iteration_steps).to_le_bytes());
         let program =
             LoadedProgram::load_for_version(elf, MachineVersion::V2, Engine::default()).unwrap();
-        let job = JobDefinition { program, config, data: None, stride: 140_001 };
+        let job = JobDefinition { program, config, data: None, stride: 140_001, dataset: None };
         create_execution(&job).compute_trace(&Cancellation::default()).unwrap().trace
     });
     assert_eq!(

@@ -206,6 +206,8 @@ fn convert_job((id, spec, job): &OldJob) -> Result<JobEvidence, EvidenceError> {
         memory_bytes: spec.memory_bytes,
         input: spec.input.clone(),
         data: decode(&encode(&spec.data))?,
+        arguments: Vec::new(),
+        dataset: None,
     };
     Ok(JobEvidence { id: *id, spec, settlement: decode(&encode(&job.settlement))?, is_placeholder })
 }

@@ -77,12 +77,15 @@ impl Night {
             memory_bytes: 0,
             input: Vec::new(),
             data: None,
+            arguments: Vec::new(),
+            dataset: None,
         }));
         let definition = JobDefinition {
             program: LoadedProgram::load(&elf, Engine::default())?,
             config: jobs[0].to_machine_config(),
             data: None,
             stride: genesis.compute_job_terms(&jobs[0]).stride,
+            dataset: None,
         };
         let execution = Execution::new(definition, SnapshotCache::new(0).into())?;
         let output = execution.compute_trace(&Cancellation::default())?;

@@ -191,7 +191,7 @@ define_tables! {
     ExecutionCounts = 86: JobId => u8;
     /// How often each registered worker has been suspended (S4).
     SuspensionCounts = 88: WorkerId => u64;
-    /// [`JobSpecs`] with an empty `input`, for each job whose input is larger than
+    /// [`JobSpecs`] without `input` and `arguments`, for each job in which those are larger than
     /// [`limits::MAX_SMALL_INPUT_BYTES`] (C1).
     JobHeaders = 90: JobId => JobSpec;
     /// The height of the latest rule change that can delay the windows of a program's

@@ -143,6 +143,7 @@ impl Replayer {
                     config: command.config.clone(),
                     data: self.data.clone(),
                     stride: command.stride,
+                    dataset: None,
                 };
                 Execution::new(definition, self.snapshots.clone())?
             }

@@ -90,6 +90,8 @@ pub fn sign_lease_setup(genesis: &Genesis) -> [Transaction; 4] {
         memory_bytes: 1 << 20,
         input: Vec::new(),
         data: None,
+        arguments: Vec::new(),
+        dataset: None,
     });
     let batch = BatchSpec {
         name: "batch".to_owned(),

@@ -48,8 +48,15 @@ fn generate_cpu(rng: &mut ChaCha8Rng) -> Cpu {
     let file_ends = FileEnds { input_end: generate_value(), data_end: generate_value() };
     let (fcsr, file_ends) = (rng.random(), rng.random_bool(0.5).then_some(file_ends));
     let is_version_4 = file_ends.is_some() && rng.random();
-    let extension =
-        Extension { float_registers, fcsr, reservation, return_pc, file_ends, is_version_4 };
+    let extension = Extension {
+        float_registers,
+        fcsr,
+        reservation,
+        return_pc,
+        file_ends,
+        is_version_4,
+        dataset: None,
+    };
     let extension = rng.random_bool(0.5).then_some(extension);
     Cpu {
         status: Status::Running,
@@ -78,8 +85,10 @@ fn every_running_state_has_a_witness_and_a_different_successor() {
             rng.random(),
         ];
         let memory = UniformMemory::new(*words.choose(rng).unwrap());
-        let (pre_state, witness) =
-            (compute_state_hash(&cpu, &memory), create_witness(&cpu, &memory));
+        let (pre_state, witness) = (
+            compute_state_hash(&cpu, &memory),
+            create_witness(&cpu, &memory, &Default::default()).unwrap(),
+        );
         assert_ne!(verify_step(&pre_state, &witness).unwrap(), pre_state);
         let Witness::Running { proofs, .. } = witness else { panic!("{witness:?}") };
         cases_by_proof_count[proofs.len().min(3)] += 1;

@@ -35,7 +35,14 @@ pub const EDGE_VALUES: [u64; 20] = [
 ];
 
 pub fn create_config() -> MachineConfig {
-    MachineConfig { step_limit: 10_000_000, memory_bytes: MEMORY_BYTES, input: vec![], data: None }
+    MachineConfig {
+        step_limit: 10_000_000,
+        memory_bytes: MEMORY_BYTES,
+        input: vec![],
+        data: None,
+        arguments: Vec::new(),
+        dataset: None,
+    }
 }
 
 pub fn load_machine(elf: &[u8], config: &MachineConfig) -> Machine {

@@ -7,8 +7,8 @@ use gerdt_vm::layout::v2::{
 };
 use gerdt_vm::layout::{PROGRAM_BASE, v1};
 use gerdt_vm::{
-    Cpu, MAX_WITNESS_BYTES, Machine, MachineVersion, StateError, Status, Trap, Witness,
-    compute_max_state_bytes, compute_result_root,
+    Cpu, Machine, MachineVersion, StateError, Status, Trap, Witness, compute_max_state_bytes,
+    compute_result_root,
 };
 
 use crate::fixtures::{
@@ -92,7 +92,7 @@ fn an_invalid_dynamic_rounding_mode_is_an_illegal_instruction() {
 }
 
 #[test]
-fn the_largest_witness_has_a_straddling_instruction_and_a_straddling_store() {
+fn the_largest_witness_without_a_dataset_has_a_straddling_instruction_and_a_straddling_store() {
     const COMPRESSED_NOP: u32 = 1;
     let (mut code, store) = (load_immediate(A0, RAM_START + 252), sd(A0, A0, 0));
     code.resize(63, COMPRESSED_NOP << 16 | COMPRESSED_NOP);
@@ -102,7 +102,7 @@ fn the_largest_witness_has_a_straddling_instruction_and_a_straddling_store() {
     let witness = check_step(&mut machine);
     assert_eq!(witness.get_instruction_word(), Some(store));
     let bytes = borsh::to_vec(&witness).unwrap();
-    assert_eq!(bytes.len() as u64, MAX_WITNESS_BYTES);
+    assert_eq!(bytes.len(), 4624);
     assert_eq!(borsh::from_slice::<Witness>(&bytes).unwrap(), witness);
     assert_eq!(serde_json::from_value::<Witness>(serde_json::json!(witness)).unwrap(), witness);
 }

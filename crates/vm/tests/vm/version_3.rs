@@ -95,8 +95,14 @@ fn versions_2_and_3_keep_their_hashes() {
         let program = Program::load_for_version(elf, version).unwrap();
         let memory_bytes =
             program.get_commitment().static_bytes.next_multiple_of(4096) + (64 << 20);
-        let config =
-            MachineConfig { step_limit: 5000, memory_bytes, input: b"x".into(), data: None };
+        let config = MachineConfig {
+            step_limit: 5000,
+            memory_bytes,
+            input: b"x".into(),
+            data: None,
+            arguments: Vec::new(),
+            dataset: None,
+        };
         let mut machine = Machine::new(program.into(), &config, None).unwrap();
         machine.run_until(u64::MAX);
         assert_eq!(machine.compute_hash().to_string(), expected);

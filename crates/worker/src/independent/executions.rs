@@ -367,7 +367,8 @@ mod tests {
         let config =
             workload.create_job_spec("a".into(), "b".into(), Amount::ZERO).to_machine_config();
         let program = LoadedProgram::load(workload.get_elf(), Engine::Interpreter).unwrap();
-        let definition = JobDefinition { program, config, data: None, stride: 1 << 30 };
+        let definition =
+            JobDefinition { program, config, data: None, stride: 1 << 30, dataset: None };
         Execution::new(definition, SnapshotCache::new(0).into()).unwrap()
     }
 

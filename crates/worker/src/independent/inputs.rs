@@ -91,7 +91,7 @@ async fn prefetch_inputs(client: Client, mut receiver: mpsc::UnboundedReceiver<I
         if !ids.is_empty()
             && let Ok(rows) = client.get_rows::<JobSpecs>(&ids).await
         {
-            let input_sizes = rows.value.iter().flatten().map(|spec| spec.input.len());
+            let input_sizes = rows.value.iter().flatten().map(|spec| spec.count_input_bytes());
             job_count = MAX_GROUP_JOB_COUNT.min(TARGET_GROUP_BYTES / input_sizes.fold(1, Ord::max));
             group.send_replace(Some(InputGroup { specs: rows.value, _permit: permit }));
         }

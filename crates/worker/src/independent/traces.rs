@@ -163,8 +163,13 @@ mod tests {
         let workload = Workload { steps: 1000, result_bytes: 0, ..Workload::default() };
         let spec = workload.create_job_spec("a".into(), "b".into(), Amount::ZERO);
         let program = LoadedProgram::load(workload.get_elf(), Engine::Interpreter).unwrap();
-        let definition =
-            JobDefinition { program, config: spec.to_machine_config(), data: None, stride: 10_000 };
+        let definition = JobDefinition {
+            program,
+            config: spec.to_machine_config(),
+            data: None,
+            stride: 10_000,
+            dataset: None,
+        };
         let execution = Execution::new(definition, SnapshotCache::new(0).into()).unwrap();
         let trace = execution.compute_trace(&Cancellation::default()).unwrap().trace;
 

@@ -41,7 +41,8 @@ async fn start_executor(
     let counter = run_count.clone();
     let run_move = move |cancellation: &Cancellation| loop {
         let (program, config) = (program.clone(), config.clone());
-        let definition = JobDefinition { program, config, data: None, stride: 1 << 20 };
+        let definition =
+            JobDefinition { program, config, data: None, stride: 1 << 20, dataset: None };
         let execution = Execution::new(definition, SnapshotCache::new(0).into()).unwrap();
         if execution.compute_trace(cancellation).is_err() {
             return;

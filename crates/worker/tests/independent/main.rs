@@ -126,6 +126,8 @@ impl Fixture {
             memory_bytes: 1 << 20,
             input: Vec::new(),
             data: None,
+            arguments: Vec::new(),
+            dataset: None,
         }
     }
 

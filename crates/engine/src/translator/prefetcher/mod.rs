@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use cpu_time::ThreadTime;
 use gerdt_vm::Cpu;
+use gerdt_vm::dataset::ChunkError;
 use parking_lot::Mutex;
 
 use self::address_slice::AddressSlice;
@@ -107,17 +108,19 @@ impl Prefetcher {
         cpu: &mut Cpu,
         memory: &mut GuestMemory,
         step_count: u64,
-    ) {
+    ) -> Result<(), ChunkError> {
         let loops = self.0.lock();
         let search_steps = if loops.is_empty() { 0 } else { step_count.min(SEARCH_STEPS) };
-        let target = (0..search_steps).find_map(|_| {
-            interpreter.run_steps(cpu, memory, 1);
-            loops.get(&cpu.pc).cloned()
-        });
         drop(loops);
-        if let Some(target) = target {
-            target.prefetch_burst(cpu, memory, step_count);
+        for _ in 0..search_steps {
+            // A step may wait for a chunk of the dataset, so it runs without the lock.
+            interpreter.run_steps(cpu, memory, 1)?;
+            if let Some(target) = self.find_loop(cpu.pc) {
+                target.prefetch_burst(cpu, memory, step_count);
+                break;
+            }
         }
+        Ok(())
     }
 
     fn find_loop(&self, pc: u64) -> Option<Arc<PrefetchedLoop>> {

@@ -34,7 +34,14 @@ pub fn remove_violations(mut elf: Vec<u8>) -> Vec<u8> {
 
 fn find_violation(elf: &[u8]) -> Option<u64> {
     let (step_limit, memory_bytes) = (VALID_STEP_COUNT, MEMORY_BYTES);
-    let config = MachineConfig { step_limit, memory_bytes, input: Vec::new(), data: None };
+    let config = MachineConfig {
+        step_limit,
+        memory_bytes,
+        input: Vec::new(),
+        data: None,
+        arguments: Vec::new(),
+        dataset: None,
+    };
     let mut machine = Machine::new(Program::from_elf(elf).unwrap().into(), &config, None).unwrap();
     machine.run_until(u64::MAX);
     let Status::Trapped(trap) = machine.get_cpu().status else { return None };

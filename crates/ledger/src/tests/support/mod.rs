@@ -109,6 +109,8 @@ pub fn create_job_spec(index: usize, program: Hash, step_limit: u64) -> JobSpec 
         memory_bytes: 0,
         input: Vec::new(),
         data: None,
+        arguments: Vec::new(),
+        dataset: None,
     }
 }
 

@@ -177,6 +177,7 @@ fn compute_traces(genesis: &Genesis, list: &JobList) -> Result<Vec<Trace>> {
             config: job.to_machine_config(),
             data: None,
             stride: genesis.compute_job_terms(job).stride,
+            dataset: None,
         };
         let execution = Execution::new(definition, SnapshotCache::new(0).into())?;
         Ok(execution.compute_trace(&Cancellation::default())?.trace)

@@ -100,7 +100,7 @@ impl VmBench {
         let stride = compute_stride(config.step_limit, DEFAULT_STRIDE);
         let cache = SnapshotCache::new(u64::from(self.options.snapshot_cache_mib) << 20);
         Ok(Execution::new(
-            JobDefinition { program: program.clone(), config, data: None, stride },
+            JobDefinition { program: program.clone(), config, data: None, stride, dataset: None },
             cache.into(),
         )?)
     }

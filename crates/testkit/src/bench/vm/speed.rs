@@ -128,6 +128,8 @@ impl VmBench {
             memory_bytes: program.get_default_memory_bytes(),
             input: input.to_vec(),
             data: None,
+            arguments: Vec::new(),
+            dataset: None,
         };
         let start_time = ThreadTime::now();
         let execution = self.create_execution(program, config)?;
