@@ -43,6 +43,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. �
 - [The cost of a silent storm](silent-storm.md)
 - [Replays outside the validator's process](replay-isolation.md)
 - [A watcher that is not a verifier](independent-watcher.md)
+- [What an independent watcher can protect](watcher-reserves.md)
 - [Large storms](large-storms.md) †
 - [Ordinary jobs beside a playing storm](storm-throttle.md) †
 - [The time per move](turn-hints.md) †

@@ -31,13 +31,14 @@ tests:
       - {series: gerdt_worker_active, values: 0x120}
       - {series: gerdt_worker_slashed_cents, values: 0x100 5x20}
       - {series: gerdt_worker_failed, values: 1x120}
+      - {series: gerdt_watch_uncovered_jobs, values: 1x120}
       - {series: 'gerdt_watch_jobs{state="missed"}', values: 0x100 1x20}
       - {series: 'gerdt_watch_jobs{state="contradicted"}', values: 0x100 1x20}
       - {series: 'up{job="gerdt-monitor"}', values: 0x120}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 2h
-        exp_samples: [{value: 17}]
+        exp_samples: [{value: 18}]
   - name: a loss during a long outage raises its alert for an hour
     interval: 1m
     input_series:

@@ -97,6 +97,11 @@ groups:
         annotations: {summary: The worker has finished no lease on time since a late one}
 
       # The gauge restarts with its process, so any value after a change or a gap can be of new jobs.
+      - alert: GerdtWatchUncovered
+        expr: gerdt_watch_uncovered_jobs > 0
+        labels: {severity: critical}
+        annotations: {summary: The independent watcher lacks the funds or cores to protect a job}
+
       - alert: GerdtWatchMissed
         expr: |
           gerdt_watch_jobs{state="missed"} > 0 and (

@@ -1,4 +1,4 @@
-# A bond takes the reserve for a longer lie (open)
+# A bond takes the reserve for a longer lie
 
 **Found by** a model that tested the watcher's reserves.
 
@@ -19,4 +19,7 @@ The ledger is the same in both cases when the watcher must choose.
 **Rejected, not implemented.** Extensions on credit, secured by the posted bond. A liar would spend that credit before its bond is slashed. Only the
 burned half (B2) can secure it without making delays cheaper or taking the winners' reward, and that half would not stop the test's lie.
 
-**Test.** `a_bond_leaves_the_extensions_of_a_longer_lie` is expected to fail.
+**Fix.** [Bonds and reserves have half of the funds each](../watcher-reserves.md), so a bond no longer decides which jobs are covered. The watcher
+above extends the first lie and covers the second. The limit remains for a job that costs more than half of the funds, which is named at its admission.
+
+**Test.** `a_bond_leaves_the_extensions_of_a_longer_lie_that_is_admitted_later`.

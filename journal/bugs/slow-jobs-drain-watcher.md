@@ -1,4 +1,4 @@
-# Slow jobs make a watcher pay for the jobs behind them (open)
+# Slow jobs make a watcher pay for the jobs behind them
 
 **Found by** a model that read the watcher's queue.
 
@@ -7,7 +7,7 @@ a lie becomes final.
 
 **Cause.** It executes in order of admission, and an execution kept its core until it ended.
 
-**Partial fix.** An unclaimed job that has exceeded its checking time pauses for a claimed job whose window assumes that it has started.
+**First attempt, since removed.** An unclaimed job that has exceeded its checking time pauses for a claimed job whose window assumes that it has started.
 It resumes when that job ends or when it is claimed itself. Jobs that keep their checking time run as before.
 A claimed job pauses too, for a job whose checking time is below its own overrun. The two alternate, and its time slices double.
 
@@ -17,7 +17,7 @@ more extensions.
 **Rejected, not implemented.** Cancelling a job at its checking time, and running it again later. An honest batch with a slightly low
 estimate would run twice, and its first jobs would need every extension.
 
-**Open.** Each claimed slow job costs its own extensions. Jobs behind it still pay if they are long, or if each core has two slow jobs.
+**Why that failed.** Each claimed slow job costs its own extensions. Jobs behind it still pay if they are long, or if each core has two slow jobs.
 A job whose [download](downloads-delay-watcher.md) exceeds its checking time is slow too.
 
 No order of execution stops the drain: the owner can execute one slow job, and claim its trace for any number of copies. The watcher
@@ -33,4 +33,7 @@ for nothing, against P6. If the owner pays, the stranger drains the owner.
 
 **Untried.** A deterministic cost model, with weighted steps, in a new machine version.
 
-**Tests.** The worker's `slow_jobs` module. `a_claimed_slow_job_costs_the_watcher_only_transaction_fees` is expected to fail.
+**Fix.** [Each job spends only its own reserve](../watcher-reserves.md), so slow jobs can no longer let a lie through on a covered job, and any other
+job is named at its admission. They still cost their own extensions: the expected failure that demanded otherwise asked for what is shown impossible above.
+
+**Tests.** `slow_jobs_spend_only_their_own_reserves_and_the_others_are_named_at_once`, and the worker's `slow_jobs` module.

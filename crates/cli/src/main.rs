@@ -46,7 +46,9 @@ fn main() -> ExitCode {
         }
         Err(error) => {
             output::print_fatal_error(format_args!("{error:#}"));
-            match error.is::<commands::PartialExport>() {
+            match error.is::<commands::PartialExport>()
+                || error.is::<commands::UncoveredSettlements>()
+            {
                 true => commands::PartialExport::EXIT_STATUS.into(),
                 false => ExitCode::FAILURE,
             }

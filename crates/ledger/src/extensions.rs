@@ -4,11 +4,13 @@
 //! is still executing therefore buys time. The last extension escalates the job to a whole replay,
 //! which bounds both the delay and what the watcher pays, and never favours the standing claim.
 
-use crate::job::AdmissionTerms;
 use crate::ledger::{Ledger, Plan, PlanResult, is_planted, require_condition};
 use crate::stage::StageEvent;
 use gerdt_types::limits::{EXTENSION_WINDOW_FACTOR, MAX_EXTENSION_COUNT};
-use gerdt_types::{AccountId, Height, JobId, Lane, Refusal, hash_value, validate_range};
+use gerdt_types::{
+    AccountId, Height, Job, JobId, Lane, Refusal, compute_extension_price, hash_value,
+    validate_range,
+};
 
 impl Ledger<'_> {
     /// Every change of a deadline leaves at least `base_window_blocks`, so a sender whose
@@ -25,17 +27,18 @@ impl Ledger<'_> {
         validate_range("the number of standing traces", trace_count, 1..=u32::MAX.into())?;
         let current_height = job.record.window_deadline_height.expect("a trace stands");
         let is_obsolete =
-            deadline_height < current_height || job.state.extension_count == MAX_EXTENSION_COUNT;
+            deadline_height < current_height || job.record.extension_count == MAX_EXTENSION_COUNT;
         require_condition(!is_obsolete, Refusal::Duplicate)?;
         validate_range("deadline_height", deadline_height, current_height..=current_height)?;
-        let AdmissionTerms { min_bond, base_window_blocks, .. } = job.state.admission;
-        let price = job.state.terms.compute_extension_price(min_bond, job.state.extension_count);
+        let Job { full_extension_price, extension_count: index, .. } = job.record;
+        let price = compute_extension_price(full_extension_price, index..index + 1);
         let plan = Plan::new(move |ledger| {
             ledger.charge_fee(&account, price)?;
-            job.state.extension_count += 1;
-            let block_count = EXTENSION_WINDOW_FACTOR * base_window_blocks;
+            job.record.extension_count += 1;
+            let block_count = EXTENSION_WINDOW_FACTOR * job.state.admission.base_window_blocks;
             job.extend_window(current_height.max(ledger.height) + block_count);
-            if job.state.extension_count < MAX_EXTENSION_COUNT || is_planted!(LastExtensionCloses) {
+            if job.record.extension_count < MAX_EXTENSION_COUNT || is_planted!(LastExtensionCloses)
+            {
                 job.state.apply_event(StageEvent::WindowExtended);
             } else {
                 job.state.apply_event(StageEvent::ExtensionsExhausted);

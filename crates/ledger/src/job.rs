@@ -33,7 +33,6 @@ pub struct JobState {
     pub leader: Option<LeadingTrace>,
     /// Standing traces other than the leading one.
     pub rival_count: u32,
-    pub extension_count: u8,
     pub review: Option<Review>,
     /// The latest defender against which a challenge was escalated.
     pub escalated_defender: Option<ClaimIndex>,
@@ -65,8 +64,6 @@ pub struct AdmissionTerms {
     /// What the job adds to [`OutstandingWork`] (C6).
     pub check_ms: u64,
     pub base_window_blocks: u64,
-    /// Prices the job's extensions (C10).
-    pub min_bond: Amount,
 }
 
 /// A job that is being changed. [`Ledger::save_job`] writes it back.
@@ -85,21 +82,6 @@ impl JobState {
         self.stage = stage
             .find_successor(event)
             .unwrap_or_else(|| panic!("{event:?} cannot occur in stage {stage:?}"));
-    }
-
-    /// Returns the terms that the job's admission fixed.
-    pub fn get_terms(&self) -> JobTerms {
-        self.terms
-    }
-
-    /// Returns the number of extensions that all accounts have bought for the job (C10).
-    pub fn get_extension_count(&self) -> u8 {
-        self.extension_count
-    }
-
-    /// Returns the `min_bond` that prices the job's extensions (C10).
-    pub fn get_min_bond(&self) -> Option<Amount> {
-        Some(self.admission.min_bond)
     }
 
     pub fn find_verifier(&self, account: AccountId) -> Option<&Verifier> {
@@ -183,6 +165,9 @@ impl Ledger<'_> {
             settlement: None,
             verification_deadline_height: None,
             void_claim_count: 0,
+            bond: state.terms.bond,
+            full_extension_price: state.terms.compute_full_extension_price(self.rules.min_bond),
+            extension_count: 0,
         };
         self.save_job(JobEntry { id, record, state, stored: None })
     }
@@ -231,7 +216,7 @@ impl Ledger<'_> {
             true => run_ms,
             false => self.rules.compute_check_ms(spec, rates),
         };
-        let Parameters { base_window_blocks, min_bond, .. } = self.rules;
+        let Parameters { base_window_blocks, .. } = self.rules;
         let verifiers =
             batch.spec.verifiers.iter().map(|&account| Verifier { account, claim: None });
         JobState {
@@ -243,7 +228,6 @@ impl Ledger<'_> {
             verifiers: verifiers.collect(),
             leader: None,
             rival_count: 0,
-            extension_count: 0,
             review: None,
             escalated_defender: None,
             segment_cost_steps: 0,
@@ -254,7 +238,7 @@ impl Ledger<'_> {
             claimant_reward: Amount::ZERO,
             event_count: 0,
             schedule: Schedule::new(batch.owner, run_ms, &batch.spec.verifiers),
-            admission: AdmissionTerms { check_ms, base_window_blocks, min_bond },
+            admission: AdmissionTerms { check_ms, base_window_blocks },
         }
     }
 

@@ -68,7 +68,7 @@ pub use cost::estimate_base_cost_us;
 pub use executor::{BlockExecutor, Classification, apply_block};
 pub use genesis::{GenesisError, create_genesis_changes, validate_genesis};
 pub use rules::validate_rule_change;
-pub use schema::{ChainStates, JobStates};
+pub use schema::ChainStates;
 pub use timers::has_deadline_between;
 pub use validators::find_approved_validators;
 

@@ -88,6 +88,10 @@ fn convert_record(record: &OldJob) -> Result<Job> {
         settlement: recode_value(&record.settlement)?,
         verification_deadline_height: None,
         void_claim_count: 0,
+        // `copy_state` sets these for a job that has not been pruned.
+        bond: Amount::ZERO,
+        full_extension_price: Amount::ZERO,
+        extension_count: 0,
     })
 }
 
@@ -141,7 +145,7 @@ impl Migrator<'_> {
             return Ok(());
         };
         let mut job = self.ledger.restore_pruned_job(id, record)?;
-        copy_state(&old_state, &mut job)?;
+        copy_state(&old_state, &mut job, self.ledger.rules.min_bond)?;
         if !job.record.has_ended() {
             self.reopen_job(&old_state, &mut job)?;
             // What the verifier has not reclaimed of these bonds is in its balance now.
@@ -159,8 +163,8 @@ impl Migrator<'_> {
     fn reopen_job(&mut self, old_state: &OldJobState, job: &mut JobEntry) -> Result<()> {
         // The last extension may be saved with a deadline that the restart makes obsolete. Unlike the
         // earlier ones, it buys more than time.
-        if job.state.extension_count >= MAX_EXTENSION_COUNT - 1 {
-            (job.state.extension_count, job.state.stage) = (MAX_EXTENSION_COUNT, Stage::Replaying);
+        if job.record.extension_count >= MAX_EXTENSION_COUNT - 1 {
+            (job.record.extension_count, job.state.stage) = (MAX_EXTENSION_COUNT, Stage::Replaying);
             job.record.first_challenge_height.get_or_insert(self.ledger.height);
             self.ledger.request_job_replay(job);
         } else {
@@ -195,7 +199,11 @@ impl Migrator<'_> {
 }
 
 /// Copies the terms, the claims and the evidence. The frozen rules have finished every review.
-fn copy_state(old: &OldJobState, JobEntry { state, .. }: &mut JobEntry) -> Result<()> {
+fn copy_state(
+    old: &OldJobState,
+    JobEntry { state, record, .. }: &mut JobEntry,
+    mut min_bond: Amount,
+) -> Result<()> {
     state.terms = recode_value(&old.terms)?;
     state.executor_claim = old.runs[0].claim;
     for (verifier, run) in state.verifiers.iter_mut().zip(old.get_verifier_runs()) {
@@ -218,10 +226,12 @@ fn copy_state(old: &OldJobState, JobEntry { state, .. }: &mut JobEntry) -> Resul
             (schedule.run_ms, old.get_check_ms());
     }
     if let Some(terms) = old.admission.0 {
-        let (base_window_blocks, min_bond) = (terms.base_window_blocks, Amount(terms.min_bond.0));
-        state.admission = AdmissionTerms { check_ms: terms.check_ms, base_window_blocks, min_bond };
-        state.extension_count = terms.extension_count;
+        let base_window_blocks = terms.base_window_blocks;
+        state.admission = AdmissionTerms { check_ms: terms.check_ms, base_window_blocks };
+        (min_bond, record.extension_count) = (Amount(terms.min_bond.0), terms.extension_count);
     }
+    record.bond = state.terms.bond;
+    record.full_extension_price = state.terms.compute_full_extension_price(min_bond);
     Ok(())
 }
 

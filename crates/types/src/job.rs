@@ -130,6 +130,12 @@ wire_types! {
         pub verification_deadline_height: Option<Height>,
         /// The claims that were removed because their keys were barred on other jobs (W3).
         pub void_claim_count: u32,
+        /// What a claim locks, unless a verifier's bond backs it (B2).
+        pub bond: Amount,
+        /// What all extensions of the window burn together (C10).
+        pub full_extension_price: Amount,
+        /// The extensions that all accounts have bought.
+        pub extension_count: u8,
     }
 }
 

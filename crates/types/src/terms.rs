@@ -60,22 +60,21 @@ pub fn compute_upload_work_bytes(chunk_count: u32, chunk_bytes: usize) -> u64 {
 }
 
 impl JobTerms {
-    /// Returns the most that all extensions of a job cost (C10).
-    pub fn compute_full_extension_price(min_bond: Amount, replay_share: Amount) -> Amount {
-        Amount(min_bond.0.saturating_add(replay_share.0.saturating_mul(2)))
+    /// Returns the price of all extensions of the job (C10). It omits the job's limit, which costs
+    /// an owner nothing.
+    pub fn compute_full_extension_price(&self, min_bond: Amount) -> Amount {
+        self.bond.min(Amount(min_bond.0.saturating_add(self.replay_share.0.saturating_mul(2))))
     }
+}
 
-    /// Returns the price of the extension that follows `earlier_count` others (C10). The total grows
-    /// with the square of their number, so only a short delay is cheap. It omits the job's limit,
-    /// which costs an owner nothing, so the owner cannot choose what a watcher pays.
-    pub fn compute_extension_price(&self, min_bond: Amount, earlier_count: u8) -> Amount {
-        let full_price = Self::compute_full_extension_price(min_bond, self.replay_share).0;
-        let compute_total = |count: u8| {
-            let dividend = u128::from(full_price.min(self.bond.0)) * u128::from(count).pow(2);
-            dividend.div_ceil(u128::from(MAX_EXTENSION_COUNT).pow(2)) as u64
-        };
-        Amount(compute_total(earlier_count + 1) - compute_total(earlier_count))
-    }
+/// Returns the price of the extensions `indexes` of a job, counted from zero (C10). The total grows
+/// with the square of their number, so only a short delay is cheap.
+pub fn compute_extension_price(full_price: Amount, indexes: std::ops::Range<u8>) -> Amount {
+    let compute_total = |count: u8| {
+        let dividend = u128::from(full_price.0) * u128::from(count).pow(2);
+        dividend.div_ceil(u128::from(MAX_EXTENSION_COUNT).pow(2)) as u64
+    };
+    Amount(compute_total(indexes.end).saturating_sub(compute_total(indexes.start)))
 }
 
 impl JobSpec {

@@ -29,7 +29,9 @@ pub use config::WorkerConfig;
 pub use daemon::run_daemon;
 pub use error::WorkerError;
 pub use game::{GameChannel, play_game};
-pub use independent::{Coverage, JobSelection, run_independent_watcher};
+pub use independent::{
+    Coverage, JobSelection, Shortage, UncoveredJob, WatchStatus, run_independent_watcher,
+};
 pub use requests::{RETRY_DELAY, skip_outage};
 pub use runtime::WorkerRuntime;
 pub use supply::supply_state;

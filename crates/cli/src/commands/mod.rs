@@ -29,6 +29,7 @@ mod worker;
 mod worker_metrics;
 
 pub use payment::PartialExport;
+pub use watch::UncoveredSettlements;
 
 use crate::context::{Context, block_on};
 use crate::process::{disable_core_dumps, exit_on_panic, exit_on_signal};

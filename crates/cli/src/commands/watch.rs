@@ -5,8 +5,10 @@ use crate::{context::Context, output::write_stdout, stderr::FINAL_WRITE_TIMEOUT}
 use anyhow::{Result, ensure};
 use gerdt_client::files;
 use gerdt_types::tables::{Accounts, Authorizations};
-use gerdt_types::{AccountId, Refusal};
-use gerdt_worker::{Coverage, JobSelection, RETRY_DELAY, run_independent_watcher, skip_outage};
+use gerdt_types::{AccountId, Amount, JobId, Refusal, escape_text};
+use gerdt_worker::{Coverage, JobSelection, RETRY_DELAY, Shortage, UncoveredJob, WatchStatus};
+use gerdt_worker::{run_independent_watcher, skip_outage};
+use serde::Serialize;
 use std::io::{self, Write};
 use tokio::sync::{oneshot, watch};
 
@@ -26,6 +28,32 @@ pub struct Arguments {
     beneficiaries: Vec<String>,
 }
 
+/// Every job has settled correctly, but the watcher could not have stopped a lie on some.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{0} job(s) were uncovered when they settled; add funds or threads, or narrow the selection"
+)]
+pub struct UncoveredSettlements(usize);
+
+/// One change of the status.
+#[derive(Serialize)]
+struct Update<'a> {
+    #[serde(flatten)]
+    coverage: Coverage,
+    uncovered_count: usize,
+    settled_uncovered_count: usize,
+    needed_funds: Amount,
+    /// The jobs that have become uncovered since the previous update, or whose details have changed.
+    new_uncovered_jobs: Vec<NamedJob<'a>>,
+}
+
+#[derive(Serialize)]
+struct NamedJob<'a> {
+    job: JobId,
+    #[serde(flatten)]
+    details: &'a UncoveredJob,
+}
+
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let config = files::load_config(context.get_config_path()?)?;
@@ -36,8 +64,8 @@ impl Arguments {
             skip_outage::<()>(Err(error.downcast()?))?;
             tokio::time::sleep(RETRY_DELAY).await;
         }
-        let (coverage_sender, coverage_receiver) = watch::channel(Coverage::default());
-        start_worker_metrics(&config, Some(coverage_receiver.clone())).await?;
+        let (status_sender, status_receiver) = watch::channel(WatchStatus::default());
+        start_worker_metrics(&config, Some(status_receiver.clone())).await?;
         let selection = JobSelection {
             owner: self.owner,
             batch_ids: self.batch_ids.into_iter().collect(),
@@ -46,20 +74,26 @@ impl Arguments {
         let is_json = context.json;
         let (completion_sender, completion) = oneshot::channel();
         std::thread::spawn(move || {
-            print_updates(coverage_receiver, is_json);
+            print_updates(status_receiver, is_json);
             completion_sender.send(())
         });
-        let publish_coverage =
-            move |coverage: &Coverage| _ = coverage_sender.send_replace(*coverage);
+        let publish_status =
+            move |status: &WatchStatus| _ = status_sender.send_replace(status.clone());
         crate::allocator::start_background_purging()?;
-        let Coverage { confirmed_count, missed_count, contradicted_count, .. } =
-            run_independent_watcher(config, selection, publish_coverage).await?;
+        let WatchStatus { coverage, settled_uncovered_count, .. } =
+            run_independent_watcher(config, selection, publish_status).await?;
+        let Coverage { confirmed_count, replayed_count, missed_count, contradicted_count, .. } =
+            coverage;
         let _ = tokio::time::timeout(FINAL_WRITE_TIMEOUT, completion).await;
         ensure!(
             missed_count + contradicted_count == 0,
             "{missed_count} job(s) settled before this watcher executed them, and {contradicted_count} on another trace"
         );
-        ensure!(confirmed_count > 0, "the batches have no job that matches the selection");
+        ensure!(
+            confirmed_count + replayed_count > 0,
+            "the batches have no job that matches the selection"
+        );
+        ensure!(settled_uncovered_count == 0, UncoveredSettlements(settled_uncovered_count));
         Ok(())
     }
 
@@ -90,26 +124,54 @@ impl Arguments {
     }
 }
 
-/// Prints the latest coverage until its sender is dropped. It needs its own thread, because a
+/// Prints the latest status until its sender is dropped. It needs its own thread, because a
 /// blocked or failing stdout must not stop the challenges.
-fn print_updates(mut receiver: watch::Receiver<Coverage>, is_json: bool) {
+fn print_updates(mut receiver: watch::Receiver<WatchStatus>, is_json: bool) {
+    let mut last_status = WatchStatus::default();
     while futures::executor::block_on(receiver.changed()).is_ok() {
-        let coverage = *receiver.borrow_and_update();
-        drop(write_stdout(|stdout| write_coverage(stdout, &coverage, is_json)));
+        let status = receiver.borrow_and_update().clone();
+        let jobs = status.uncovered_jobs.iter();
+        let new_jobs = jobs.filter(|&(id, job)| last_status.uncovered_jobs.get(id) != Some(job));
+        let update = Update {
+            coverage: status.coverage,
+            uncovered_count: status.uncovered_jobs.len(),
+            settled_uncovered_count: status.settled_uncovered_count,
+            needed_funds: status.needed_funds,
+            new_uncovered_jobs: new_jobs.map(|(&job, details)| NamedJob { job, details }).collect(),
+        };
+        if write_stdout(|stdout| write_update(stdout, &update, is_json)).is_ok() {
+            last_status = status;
+        }
     }
 }
 
-fn write_coverage(output: &mut dyn Write, coverage: &Coverage, is_json: bool) -> io::Result<()> {
+fn write_update(output: &mut dyn Write, update: &Update, is_json: bool) -> io::Result<()> {
     if is_json {
-        return writeln!(output, "{}", serde_json::to_string(coverage)?);
+        return writeln!(output, "{}", serde_json::to_string(update)?);
     }
+    for NamedJob { job, details } in &update.new_uncovered_jobs {
+        let shortage = match details.shortage {
+            Shortage::Cores => "too few threads",
+            Shortage::Time => "too little time",
+            Shortage::Funds if details.has_lie => "a standing trace differs, and too few funds",
+            Shortage::Funds => "too few funds",
+        };
+        let (name, height) = (escape_text(&details.name), details.deadline_height);
+        writeln!(
+            output,
+            "uncovered job {job} ({name}): {shortage}; its window can close at height {height}"
+        )?;
+    }
+    let Update { coverage, uncovered_count, needed_funds, .. } = update;
     writeln!(
         output,
-        "queued {}, backlog {}, checked {}, challenged {}; settled: confirmed {}, missed {}, contradicted {}",
+        "queued {}, backlog {}, checked {}, challenged {}; uncovered {uncovered_count}, needed funds \
+         {needed_funds}; settled: replayed {}, confirmed {}, missed {}, contradicted {}",
         coverage.queued_count,
         coverage.backlog_count,
         coverage.checked_count,
         coverage.challenged_count,
+        coverage.replayed_count,
         coverage.confirmed_count,
         coverage.missed_count,
         coverage.contradicted_count

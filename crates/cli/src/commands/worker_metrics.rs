@@ -7,11 +7,13 @@ use gerdt_client::{Client, ClientError, ClientOptions, decode_rows};
 use gerdt_types::tables::{Accounts, Table, WorkerStates, Workers};
 use gerdt_types::{Account, AccountId, PublicKey, TaskKey, Worker};
 use gerdt_validator::Metrics;
-use gerdt_worker::{Coverage, WorkerConfig};
+use gerdt_worker::{Shortage, WatchStatus, WorkerConfig};
 use std::time::Duration;
 use tokio::sync::watch;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// The most urgent uncovered jobs have a series each.
+const MAX_NAMED_JOB_COUNT: usize = 100;
 
 /// A client that is separate from the daemon's, and the worker's public identity.
 pub struct WorkerReader {
@@ -58,11 +60,11 @@ impl WorkerReader {
     }
 }
 
-/// Serves metrics in the background if `metrics_address` is set. `coverage` is that of
+/// Serves metrics in the background if `metrics_address` is set. `status` is that of
 /// `gerdt watch`, which takes no leases and so has no registration.
 pub async fn start_worker_metrics(
     config: &WorkerConfig,
-    coverage: Option<watch::Receiver<Coverage>>,
+    status: Option<watch::Receiver<WatchStatus>>,
 ) -> Result<()> {
     let Some(address) = config.metrics_address else { return Ok(()) };
     let (reader, server) = (WorkerReader::new(config)?, MetricsServer::start(address).await?);
@@ -81,8 +83,8 @@ pub async fn start_worker_metrics(
             if let Some(rows) = &last_rows {
                 rows.add_task_gauges(&mut metrics);
                 rows.add_account_gauges(&mut metrics);
-                match &coverage {
-                    Some(coverage) => add_coverage_gauges(&mut metrics, &coverage.borrow()),
+                match &status {
+                    Some(status) => add_watch_gauges(&mut metrics, &status.borrow().clone()),
                     None => rows.add_registration_gauges(&mut metrics),
                 }
             }
@@ -142,18 +144,34 @@ impl WorkerRows {
     }
 }
 
-fn add_coverage_gauges(metrics: &mut Metrics, coverage: &Coverage) {
+fn add_watch_gauges(metrics: &mut Metrics, status: &WatchStatus) {
+    let WatchStatus { coverage, uncovered_jobs, needed_funds, .. } = status;
     let samples = [
         ("queued", coverage.queued_count),
         ("backlog", coverage.backlog_count),
         ("checked", coverage.checked_count),
         ("challenged", coverage.challenged_count),
+        ("replayed", coverage.replayed_count),
         ("confirmed", coverage.confirmed_count),
         ("missed", coverage.missed_count),
         ("contradicted", coverage.contradicted_count),
     ];
     let samples = samples.map(|(state, count)| (state.into(), count as u64));
     metrics.add_labelled_gauge("gerdt_watch_jobs", "The selected jobs", "state", samples);
+    let shortages =
+        [("cores", Shortage::Cores), ("funds", Shortage::Funds), ("time", Shortage::Time)];
+    let samples = shortages.map(|(name, shortage)| {
+        (name.into(), uncovered_jobs.values().filter(|job| job.shortage == shortage).count() as u64)
+    });
+    let help = "The unsettled jobs on which a lie may not be stopped";
+    metrics.add_labelled_gauge("gerdt_watch_uncovered_jobs", help, "shortage", samples);
+    let mut jobs = Vec::from_iter(uncovered_jobs.iter());
+    jobs.sort_by_key(|(_, job)| (!job.has_lie, job.deadline_height));
+    let samples = jobs.iter().map(|(id, job)| (id.to_string(), job.deadline_height));
+    let (name, help) = ("gerdt_watch_uncovered_deadline_height", "Its window's earliest close");
+    metrics.add_labelled_gauge(name, help, "job", samples.take(MAX_NAMED_JOB_COUNT));
+    let help = "The balance plus bonds that cover every unsettled job";
+    metrics.add_gauge("gerdt_watch_needed_funds_cents", help, needed_funds.0);
 }
 
 fn add_gauges<const COUNT: usize>(metrics: &mut Metrics, gauges: [(&str, &str, u64); COUNT]) {

@@ -204,6 +204,31 @@ async fn independent_watcher_confirms_a_job_that_settled_while_it_was_down() {
 }
 
 #[tokio::test]
+async fn independent_watcher_names_an_uncovered_job_at_once_and_exits_with_status_3() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 0, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    network.create_worker_keys().await;
+    network.run_command(&format!("bond withdraw 49800 {BOND_KEY} --transfer-id out")).await;
+    let owner = network.devnet.load_submitter().unwrap().get_account();
+    let text = "job_id,beneficiary,limit,steps,result_bytes\na,b,1,2000000,0\n";
+    std::fs::write(network.get_file_path("night.csv"), text).unwrap();
+    let executor = network.devnet.get_node("executor-0").unwrap();
+    executor.send_signal(Signal::STOP);
+    network.run_command("batch submit night.csv --batch-id night --no-verifier").await;
+
+    let watch = format!("watch --config worker/worker.toml --owner {owner} --batch-id night");
+    let mut watcher = network.create_command(&watch).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(watcher.stdout.take().unwrap()).lines();
+    let mut read_line =
+        async || timeout(TIMEOUT, lines.next_line()).await.unwrap().unwrap().unwrap();
+    let line = read_line().await;
+    assert!(line.starts_with("uncovered job 0/0 (a): too few funds"), "{line}");
+    while !read_line().await.contains("checked 1, challenged 0; uncovered 1, needed funds 283.") {}
+    executor.send_signal(Signal::CONT);
+    assert_eq!(timeout(TIMEOUT, watcher.wait()).await.unwrap().unwrap().code(), Some(3));
+}
+
+#[tokio::test]
 async fn independent_watcher_waits_out_an_outage_at_its_start() {
     let options = DevnetOptions { executor_count: 1, watcher_count: 0, ..Default::default() };
     let mut network = TestNetwork::create(options).await;

@@ -391,7 +391,7 @@ impl Simulation {
         });
         let state = self.chain.get_job_state(id);
         let extension_blocks =
-            u64::from(state.extension_count) * 2 * state.admission.base_window_blocks;
+            u64::from(job.extension_count) * 2 * state.admission.base_window_blocks;
         let bound =
             terms.window_blocks + 2 * (terms.game_blocks + terms.replay_blocks) + extension_blocks;
         claim.is_some_and(|claim| self.chain.height > claim.height + bound)

@@ -1,4 +1,4 @@
-//! Gets an independent watcher's claim onto the ledger, and reports whether it is saved (T3, T4).
+//! Gets an independent watcher's claims and extensions onto the ledger (T3, T4).
 
 use std::{sync::Arc, time::Duration};
 
@@ -6,27 +6,26 @@ use gerdt_client::{Client, Signer};
 use gerdt_types::api::MAX_RESEND_INTERVAL_MS;
 use gerdt_types::{Action, Height, JobId, Trace, TraceReference, Transaction};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{requests::send_actions, view::CHALLENGE_ATTEMPT};
 
-pub(super) const RESEND_INTERVAL: Duration = Duration::from_millis(MAX_RESEND_INTERVAL_MS * 5 / 6);
+const RESEND_INTERVAL: Duration = Duration::from_millis(MAX_RESEND_INTERVAL_MS * 5 / 6);
 
 /// Sends the claim to every validator at the pace that T3 requires, until the task is aborted.
-/// `deadline_height` follows the job's window. Nothing is sent while `permission` is false.
+/// `deadline_height` follows the job's window.
 pub(super) async fn repeat_claim(
     client: Client,
     signer: Arc<Signer>,
     job: JobId,
     trace: Trace,
     deadline_height: watch::Receiver<Option<Height>>,
-    mut permission: watch::Receiver<bool>,
 ) {
     let action = Action::Claim { job, trace: TraceReference::Full(trace.into()), shards: None };
     let chain_id = client.get_chain_id();
     let claim = Transaction::sign(&chain_id, &signer.key, signer.principal, None, action.clone());
     let mut was_in_time = None;
-    while permission.wait_for(|&is_permitted| is_permitted).await.is_ok() {
+    loop {
         let send = async {
             send_actions(&client, &signer, vec![action.clone()], CHALLENGE_ATTEMPT).await;
             if was_in_time != Some(true)
@@ -47,5 +46,24 @@ pub(super) async fn repeat_claim(
             }
         };
         let _ = tokio::join!(timeout(RESEND_INTERVAL, send), sleep(RESEND_INTERVAL));
+    }
+}
+
+/// Sends the latest `extensions` to every validator at the pace that T3 requires.
+pub(super) async fn repeat_extensions(
+    client: Client,
+    signer: Arc<Signer>,
+    mut extensions: watch::Receiver<Vec<Action>>,
+) {
+    loop {
+        let (actions, end_time) =
+            (extensions.borrow_and_update().clone(), Instant::now() + RESEND_INTERVAL);
+        if !actions.is_empty() {
+            _ = timeout_at(end_time, send_actions(&client, &signer, actions, CHALLENGE_ATTEMPT))
+                .await;
+        }
+        if let Ok(Err(_)) = timeout_at(end_time, extensions.changed()).await {
+            return;
+        }
     }
 }

@@ -1,20 +1,19 @@
 //! Finds the selected jobs. It is a task of its own, because an owner decides how much it reads.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{convert::Infallible, ops::Range, time::Duration};
+use std::{convert::Infallible, ops::Range};
 
 use gerdt_client::{Client, ClientError, decode_rows};
 use gerdt_types::tables::{
     BatchNames, Batches, DeclaredRates, JobHeaders, JobSpecs, Jobs, ProgramCaps, Table,
 };
-use gerdt_types::{
-    Batch, BatchNumber, JobId, JobSpec, JobTerms, KeyRange, ProgramRates, Row, Trace,
-};
+use gerdt_types::{Batch, BatchNumber, JobId, JobSpec, KeyRange, ProgramRates, Row, Trace};
 use gerdt_vm::MachineVersion;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc::UnboundedSender, watch};
 
 use super::executions::PartialSpec;
+use super::job::{JobProgress, WatchedJob};
 use super::resume::ResumeState;
 use super::trace_writer::TraceWriter;
 use super::traces::TraceStore;
@@ -25,17 +24,6 @@ use crate::requests::skip_outage;
 /// Consecutive job indexes of one batch.
 type JobRange = (BatchNumber, Range<u32>);
 
-/// A selected job, with what an earlier process has saved about it.
-pub(super) struct SelectedJob {
-    pub spec: PartialSpec,
-    /// Under the current rules, which may have changed since its admission.
-    pub terms: JobTerms,
-    /// Its expected steps at the capped rate (C9).
-    pub checking_time: Duration,
-    pub trace: Option<Trace>,
-    pub verdict: Option<Verdict>,
-}
-
 /// What earlier processes have saved about some jobs.
 struct SavedState {
     traces: BTreeMap<JobId, Trace>,
@@ -44,10 +32,8 @@ struct SavedState {
 
 /// The result of one poll.
 pub(super) struct Discovery {
-    pub jobs: Vec<(JobId, SelectedJob)>,
-    /// Whether batches are named, and all of their jobs have been read.
-    pub is_complete: bool,
-    /// Absent from a poll of the closing windows, and if batches are named.
+    pub jobs: Vec<(JobId, WatchedJob)>,
+    /// Absent from a poll of the closing windows.
     pub unread_batches: Option<UnreadBatches>,
 }
 
@@ -56,6 +42,8 @@ pub(super) struct Discovery {
 pub(super) struct UnreadBatches {
     pub next_number: BatchNumber,
     pub open_numbers: BTreeSet<BatchNumber>,
+    /// Whether batches are named, and all of their jobs have been read.
+    pub is_complete: bool,
 }
 
 pub(super) struct JobFinder {
@@ -142,7 +130,7 @@ impl JobFinder {
         let mut last_state = None;
         loop {
             if let Some(discovery) = skip_outage(self.discover_jobs().await)?
-                && let state = (discovery.is_complete, discovery.unread_batches.clone())
+                && let state = discovery.unread_batches.clone()
                 && (last_state.replace(state.clone()) != Some(state) || !discovery.jobs.is_empty())
             {
                 _ = sender.send(discovery);
@@ -165,7 +153,7 @@ impl JobFinder {
             closing_jobs.send_replace(ids.clone());
             let jobs = skip_outage(self.read_unread_jobs(ids).await)?.unwrap_or_default();
             if !jobs.is_empty() {
-                _ = sender.send(Discovery { jobs, is_complete: false, unread_batches: None });
+                _ = sender.send(Discovery { jobs, unread_batches: None });
             }
         }
     }
@@ -250,18 +238,19 @@ impl JobFinder {
         }
         let named_count = self.selection.batch_ids.len();
         let is_complete = named_count > 0 && progress.complete_batch_count == named_count;
-        let unread_batches = (named_count == 0).then(|| UnreadBatches {
+        let unread_batches = Some(UnreadBatches {
+            is_complete,
             next_number: progress.next_number,
             open_numbers: progress.open_batches.keys().copied().collect(),
         });
-        Ok(Discovery { jobs, is_complete, unread_batches })
+        Ok(Discovery { jobs, unread_batches })
     }
 
     /// Reads those of `ids` that are unread and belong to a selected batch.
     async fn read_unread_jobs(
         &self,
         mut ids: BTreeSet<JobId>,
-    ) -> Result<Vec<(JobId, SelectedJob)>, ClientError> {
+    ) -> Result<Vec<(JobId, WatchedJob)>, ClientError> {
         ids.retain(|&id| self.progress.lock().is_unread(id));
         if ids.is_empty() {
             return Ok(Vec::new());
@@ -308,8 +297,9 @@ impl JobFinder {
         job_ranges: Vec<JobRange>,
     ) -> Result<BTreeMap<JobId, PartialSpec>, ClientError> {
         let create_entry = |(id, spec): (JobId, JobSpec), has_input| {
-            let version = MachineVersion::for_batch(batches[&id.batch].spec.machine_version);
-            (id, PartialSpec::new(spec, has_input, version))
+            let machine_version =
+                MachineVersion::for_batch(batches[&id.batch].spec.machine_version);
+            (id, PartialSpec { fields: spec.into(), has_input, machine_version })
         };
         let key_ranges = job_ranges.iter().map(encode_job_range::<JobHeaders>).collect();
         let header_rows = self.client.read_ranges(key_ranges).await?.value;
@@ -331,7 +321,7 @@ impl JobFinder {
         &self,
         batches: &BTreeMap<BatchNumber, Batch>,
         job_ranges: Vec<JobRange>,
-    ) -> Result<Vec<(JobId, SelectedJob)>, ClientError> {
+    ) -> Result<Vec<(JobId, WatchedJob)>, ClientError> {
         if job_ranges.is_empty() {
             return Ok(Vec::new());
         }
@@ -353,7 +343,7 @@ impl JobFinder {
         let caps = BTreeMap::from_iter(caps.value);
         let quorum_count = self.client.get_validators().get_quorum_count();
         let selected_specs = specs.iter().filter(|(_, spec)| is_selected(&spec.fields));
-        let mut saved = self.load_saved_state(batches, selected_specs.collect()).await;
+        let mut saved = self.load_saved_state(selected_specs.collect()).await;
         let mut jobs = Vec::new();
         for (id, spec) in specs {
             let open_batches = &mut self.progress.lock().open_batches;
@@ -366,16 +356,19 @@ impl JobFinder {
                     declared: rates.get(&(id.batch, fields.program)).copied(),
                     cap: caps.get(&fields.program).copied(),
                 };
-                let terms = rules.compute_job_terms(quorum_count, fields, rates);
-                let checking_blocks = terms.window_blocks - rules.base_window_blocks;
-                let checking_time =
-                    Duration::from_millis(checking_blocks.saturating_mul(rules.block_interval_ms));
+                let window_blocks =
+                    rules.compute_job_terms(quorum_count, fields, rates).window_blocks;
+                let check_ms = rules.compute_check_ms(fields, rates);
                 let trace = saved.traces.remove(&id);
-                let verdict = saved
+                let saved_verdict = saved
                     .verdicts
                     .get_mut(&id.batch)
                     .and_then(|verdicts| verdicts.remove(&id.index));
-                jobs.push((id, SelectedJob { spec, terms, checking_time, trace, verdict }));
+                let progress = JobProgress::default();
+                jobs.push((
+                    id,
+                    WatchedJob { spec, window_blocks, check_ms, trace, saved_verdict, progress },
+                ));
             } else if self.saved_jobs.contains(&id) {
                 self.writer.delete_trace(id);
             }
@@ -383,28 +376,15 @@ impl JobFinder {
         Ok(jobs)
     }
 
-    /// Reads the files of `specs`, which lie in `batches`, without blocking the other polls.
-    async fn load_saved_state(
-        &self,
-        batches: &BTreeMap<BatchNumber, Batch>,
-        specs: Vec<(&JobId, &PartialSpec)>,
-    ) -> SavedState {
+    /// Reads the files of `specs` without blocking the other polls.
+    async fn load_saved_state(&self, specs: Vec<(&JobId, &PartialSpec)>) -> SavedState {
         let numbers = BTreeSet::from_iter(specs.iter().map(|(id, _)| id.batch));
         let (store, numbers) = (self.traces.clone(), &numbers & &self.verdict_batches);
         let saved_specs = specs.into_iter().filter(|(id, _)| self.saved_jobs.contains(id));
-        let jobs = Vec::from_iter(
-            saved_specs
-                .map(|(&id, spec)| (id, spec.clone(), batches[&id.batch].spec.machine_version)),
-        );
+        let jobs = Vec::from_iter(saved_specs.map(|(&id, spec)| (id, spec.fields.clone())));
         let task = tokio::task::spawn_blocking(move || {
-            let traces = (jobs.into_iter()).filter_map(|(id, spec, version)| {
-                let saved_trace = store.read_trace(id, version)?;
-                let trace = saved_trace.verify_checksum(&spec.fields);
-                if trace.is_none() && !spec.has_input && saved_trace.allows_format_1() {
-                    spec.set_unverified_trace(saved_trace);
-                }
-                Some((id, trace?))
-            });
+            let traces =
+                jobs.iter().filter_map(|(id, spec)| Some((*id, store.load_trace(*id, spec)?)));
             let verdicts = numbers.into_iter().map(|number| (number, store.load_verdicts(number)));
             SavedState { traces: traces.collect(), verdicts: verdicts.collect() }
         });

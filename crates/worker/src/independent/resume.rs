@@ -1,13 +1,12 @@
 //! Which batches a restarted watcher reports although they are settled.
 
 use std::collections::BTreeSet;
-use std::{fs, path::Path};
 
-use gerdt_client::files::AtomicFile;
-use gerdt_types::{BatchNumber, decode, encode};
+use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::BatchNumber;
 
 /// The progress of a watcher of all batches of one owner.
-#[derive(Clone, PartialEq)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct ResumeState {
     /// The first batch of any owner that has not been read.
     pub next_number: BatchNumber,
@@ -17,24 +16,6 @@ pub(super) struct ResumeState {
 }
 
 impl ResumeState {
-    pub fn load_file(path: &Path) -> Option<Self> {
-        let fields = fs::read(path).ok().and_then(|bytes| decode(&bytes).ok());
-        if fields.is_none() && path.exists() {
-            tracing::warn!(?path, "cannot load the progress; settled batches are not reported");
-        }
-        let (next_number, pending_batches, contradicted_batches) = fields?;
-        Some(Self { next_number, pending_batches, contradicted_batches })
-    }
-
-    pub fn save_file(&self, path: &Path) {
-        let bytes = encode(&(self.next_number, &self.pending_batches, &self.contradicted_batches));
-        let result = AtomicFile::create(path)
-            .and_then(|file| file.commit(|output| output.write_all(&bytes)));
-        if let Err(error) = result {
-            tracing::warn!(%error, "cannot save the progress in data_dir");
-        }
-    }
-
     /// An operator dismisses a contradicted batch by deleting its file of verdicts.
     pub fn includes_batch(&self, number: BatchNumber, has_verdict_file: bool) -> bool {
         number >= self.next_number

@@ -7,10 +7,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use gerdt_types::{JobId, JobSpec, Trace};
+use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_client::files::AtomicFile;
+use gerdt_types::{JobId, JobSpec, Trace, decode, encode};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::{Verdict, resume::ResumeState, traces::TraceStore};
+use super::{Verdict, traces::TraceStore};
 
 const VERDICT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -83,10 +86,6 @@ impl TraceWriter {
         self.send_operation(Operation::SaveVerdict(job, verdict));
     }
 
-    pub fn save_resume_state(&self, path: PathBuf, state: ResumeState) {
-        self.push_operation(move |_| state.save_file(&path));
-    }
-
     /// Waits for all earlier operations.
     pub async fn flush_queue(&self) {
         let (sender, receiver) = oneshot::channel();
@@ -100,5 +99,43 @@ impl TraceWriter {
 
     fn send_operation(&self, operation: Operation) {
         self.0.send(operation).expect("the trace writer's thread panicked");
+    }
+}
+
+/// A file that holds the latest of a series of values.
+pub(super) struct StateFile {
+    path: PathBuf,
+    last_bytes: Vec<u8>,
+    /// A stalled disk leaves only one write queued.
+    unsaved_bytes: Arc<Mutex<Option<Vec<u8>>>>,
+}
+
+impl StateFile {
+    /// Also returns the saved value.
+    pub fn open<T: BorshDeserialize>(path: PathBuf) -> (Self, Option<T>) {
+        let last_bytes = std::fs::read(&path).unwrap_or_default();
+        let value = decode(&last_bytes).ok();
+        if value.is_none() && path.exists() {
+            tracing::warn!(?path, "cannot load the file; starting without it");
+        }
+        (Self { path, last_bytes, unsaved_bytes: Arc::default() }, value)
+    }
+
+    pub fn save_value(&mut self, writer: &TraceWriter, value: &impl BorshSerialize) {
+        let old_bytes = std::mem::replace(&mut self.last_bytes, encode(value));
+        if old_bytes == self.last_bytes
+            || self.unsaved_bytes.lock().replace(self.last_bytes.clone()).is_some()
+        {
+            return;
+        }
+        let (path, unsaved_bytes) = (self.path.clone(), self.unsaved_bytes.clone());
+        writer.push_operation(move |_| {
+            let bytes = unsaved_bytes.lock().take().expect("each write has its own bytes");
+            let result = AtomicFile::create(&path)
+                .and_then(|file| file.commit(|output| output.write_all(&bytes)));
+            if let Err(error) = result {
+                tracing::warn!(%error, "cannot save a file in data_dir");
+            }
+        });
     }
 }

@@ -11,14 +11,11 @@ use std::{fs, io::Write};
 use gerdt_client::files::FileError;
 use gerdt_engine::Engine;
 use gerdt_types::{BatchNumber, ChainId, Hash, JobId, JobSpec, Trace, decode, encode, hash_value};
-use gerdt_vm::MachineVersion;
 
 use super::Verdict;
 
 /// Versions the files. Each holds a checksum and a trace.
 const FORMAT_TAG: &str = "saved trace v2";
-/// The tag of release 0.4.0, which ran batches of machine version 3 on version 2.
-const FORMAT_1_TAG: &str = "saved trace v1";
 const DIRECTORY_NAME: &str = "traces";
 /// Each line of its files holds a job's index and one of [`VERDICT_NAMES`].
 const VERDICT_DIRECTORY_NAME: &str = "verdicts";
@@ -33,27 +30,6 @@ pub(super) struct TraceStore {
     engine: Engine,
 }
 
-/// The content of a trace file. In format 1, its checksum also covers a large input.
-pub(super) struct UnverifiedTrace {
-    store: TraceStore,
-    machine_version: u32,
-    checksum: Hash,
-    trace: Trace,
-}
-
-impl UnverifiedTrace {
-    pub fn allows_format_1(&self) -> bool {
-        self.machine_version < MachineVersion::V3 as u32
-    }
-
-    /// Returns the trace if it is undamaged and was saved for `spec`.
-    pub fn verify_checksum(&self, spec: &JobSpec) -> Option<Trace> {
-        let has_format = |tag| self.checksum == self.store.compute_checksum(tag, spec, &self.trace);
-        (has_format(FORMAT_TAG) || (self.allows_format_1() && has_format(FORMAT_1_TAG)))
-            .then(|| self.trace.clone())
-    }
-}
-
 impl TraceStore {
     pub fn open(data_dir: &Path, chain_id: ChainId, engine: Engine) -> Result<Self, FileError> {
         let [directory, verdict_directory] =
@@ -65,15 +41,16 @@ impl TraceStore {
     }
 
     pub fn save_trace(&self, job: JobId, spec: &JobSpec, trace: &Trace) {
-        let bytes = encode(&(self.compute_checksum(FORMAT_TAG, spec, trace), trace));
+        let bytes = encode(&(self.compute_checksum(spec, trace), trace));
         if let Err(error) = fs::write(self.get_path(job), bytes) {
             tracing::warn!(%job, %error, "cannot save a trace in data_dir");
         }
     }
 
-    pub fn read_trace(&self, job: JobId, machine_version: u32) -> Option<UnverifiedTrace> {
-        let (checksum, trace) = decode(&fs::read(self.get_path(job)).ok()?).ok()?;
-        Some(UnverifiedTrace { store: self.clone(), machine_version, checksum, trace })
+    /// Returns the trace if it is undamaged and was saved for `spec`.
+    pub fn load_trace(&self, job: JobId, spec: &JobSpec) -> Option<Trace> {
+        let (checksum, trace): (Hash, Trace) = decode(&fs::read(self.get_path(job)).ok()?).ok()?;
+        (checksum == self.compute_checksum(spec, &trace)).then_some(trace)
     }
 
     /// After an error, the next start finds the file again.
@@ -139,8 +116,8 @@ impl TraceStore {
 
     /// A claim on a wrong trace loses its bond. An operator who changes the engine distrusts the
     /// old one's traces.
-    fn compute_checksum(&self, tag: &str, spec: &JobSpec, trace: &Trace) -> Hash {
-        hash_value(tag, &(self.chain_id, self.engine.to_string(), spec, trace))
+    fn compute_checksum(&self, spec: &JobSpec, trace: &Trace) -> Hash {
+        hash_value(FORMAT_TAG, &(self.chain_id, self.engine.to_string(), spec, trace))
     }
 }
 
@@ -151,12 +128,6 @@ mod tests {
     use gerdt_types::Amount;
 
     use super::*;
-
-    impl TraceStore {
-        fn load_trace(&self, job: JobId, spec: &JobSpec, machine_version: u32) -> Option<Trace> {
-            self.read_trace(job, machine_version)?.verify_checksum(spec)
-        }
-    }
 
     #[test]
     fn a_trace_is_loaded_only_undamaged_and_for_its_chain_engine_and_job() {
@@ -181,14 +152,11 @@ mod tests {
         let [job, other_job] = [0, 1].map(|batch| JobId { batch, index: 0 });
         [job, other_job].iter().for_each(|&id| store.save_trace(id, &spec, &trace));
         store.retain_batches(|batch| batch == job.batch);
-        assert_eq!(
-            open_store(1, Engine::Translator).load_trace(job, &spec, 3),
-            Some(trace.clone())
-        );
-        assert_eq!(store.load_trace(other_job, &spec, 3), None);
-        assert_eq!(open_store(2, Engine::Translator).load_trace(job, &spec, 3), None);
-        assert_eq!(open_store(1, Engine::Interpreter).load_trace(job, &spec, 3), None);
-        assert_eq!(store.load_trace(job, &JobSpec { input: Vec::new(), ..spec.clone() }, 3), None);
+        assert_eq!(open_store(1, Engine::Translator).load_trace(job, &spec), Some(trace.clone()));
+        assert_eq!(store.load_trace(other_job, &spec), None);
+        assert_eq!(open_store(2, Engine::Translator).load_trace(job, &spec), None);
+        assert_eq!(open_store(1, Engine::Interpreter).load_trace(job, &spec), None);
+        assert_eq!(store.load_trace(job, &JobSpec { input: Vec::new(), ..spec.clone() }), None);
 
         let bytes = fs::read(store.get_path(job)).unwrap();
         for index in 0..bytes.len() {
@@ -196,14 +164,9 @@ mod tests {
             damaged_bytes[index] ^= 1;
             for content in [&damaged_bytes, &bytes[..index]] {
                 fs::write(store.get_path(job), content).unwrap();
-                assert_eq!(store.load_trace(job, &spec, 3), None);
+                assert_eq!(store.load_trace(job, &spec), None);
             }
         }
-
-        let checksum = store.compute_checksum("saved trace v1", &spec, &trace);
-        fs::write(store.get_path(job), encode(&(checksum, &trace))).unwrap();
-        assert_eq!(store.load_trace(job, &spec, 3), None, "release 0.4.0 has no machine version 3");
-        assert_eq!(store.load_trace(job, &spec, 2), Some(trace));
     }
 
     #[test]

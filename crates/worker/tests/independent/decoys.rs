@@ -45,7 +45,7 @@ async fn a_window_is_extended_until_the_input_arrives_and_a_right_claim_is_then_
 async fn a_posted_bond_is_not_reserved_again() {
     let mut genesis = create_genesis();
     let Parameters { min_bond, limit_to_bond_ratio, .. } = genesis.parameters;
-    genesis.balances.insert(create_signer(WATCHER).get_account(), Amount(15 * min_bond.0));
+    genesis.balances.insert(create_signer(WATCHER).get_account(), Amount(21 * min_bond.0));
     let fixture = Fixture::start_with_genesis(genesis).await;
     let limit = Amount(9 * min_bond.0 * limit_to_bond_ratio);
     let spec = JobSpec { limit, ..fixture.create_spec(1, SELECTED_BENEFICIARY) };

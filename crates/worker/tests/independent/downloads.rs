@@ -56,18 +56,10 @@ async fn the_programs_of_queued_jobs_are_downloaded_while_the_only_core_is_busy(
 }
 
 #[tokio::test]
-async fn the_files_of_overtaken_jobs_do_not_stop_the_prefetch() {
-    // The programs of the first 64 jobs hold all permits of the prefetch.
-    let fixture = slow_jobs::submit_jobs([Some(slow_jobs::ENDLESS_STEP_COUNT); 70]).await;
-    let (role, machine_version) = (Role::Executor, gerdt_vm::MACHINE_VERSION);
-    let action = Action::RegisterWorker(Registration::new(role, 256, 256, machine_version));
-    fixture.apply_actions(EXECUTOR, [action]);
-    fixture.claim_payout(JobId { index: 68, ..JOB }, 42);
-    // Its window assumes one block for each earlier job.
-    for _ in 0..68 {
-        fixture.network.chain.lock().produce_block();
-    }
+async fn the_files_of_started_jobs_do_not_stop_the_prefetch() {
+    // The prefetch has permits for 64 programs, and two jobs start.
+    let fixture = slow_jobs::submit_jobs([Some(slow_jobs::ENDLESS_STEP_COUNT); 66]).await;
     let counts = count_downloads(&fixture);
     let _watcher = fixture.start_watcher(&[]).await;
-    wait_until(|| counts.lock().len() == 70).await;
+    wait_until(|| counts.lock().len() == 66).await;
 }

@@ -68,39 +68,6 @@ async fn a_job_that_is_admitted_during_a_poll_is_read_without_its_input() {
 }
 
 #[tokio::test]
-async fn a_trace_of_release_0_4_0_decides_a_settled_job_only_if_its_checksum_matches() {
-    let confirmed = Coverage { confirmed_count: 1, ..Coverage::default() };
-    let missed = Coverage { missed_count: 1, ..Coverage::default() };
-    let engine = WorkerConfig::default().engine.to_string();
-    for (engine, expected) in [(engine, confirmed), ("other".into(), missed)] {
-        let fixture = Fixture::start().await;
-        let spec = create_large_spec(&fixture, 0, SELECTED_BENEFICIARY);
-        let mut actions = create_batch_actions(0, std::slice::from_ref(&spec));
-        let Action::CreateBatch(batch) = &mut actions[0] else { unreachable!() };
-        batch.machine_version = 1;
-        fixture.apply_actions(OWNER, actions);
-        let mut watcher = fixture.start_watcher(&["night-0"]).await;
-        watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
-        drop(watcher);
-
-        let path = fixture.directory.path().join("data/traces/0-0");
-        let (_, trace): (Hash, Trace) = decode(&std::fs::read(&path).unwrap()).unwrap();
-        let chain_id = fixture.network.chain.lock().genesis.compute_chain_id();
-        let checksum = hash_value("saved trace v1", &(chain_id, engine, &spec, &trace));
-        std::fs::write(path, encode(&(checksum, &trace))).unwrap();
-        let trace = TraceReference::Full(trace.into());
-        fixture.apply_actions(EXECUTOR, [Action::Claim { job: JOB, trace, shards: None }]);
-        assert_eq!(fixture.get_job(JOB).claim_count, 1);
-        fixture.settle_job(JOB);
-        // Without the program, only the saved trace can confirm the job.
-        fixture.block_reads(|range| range.start[0] == Programs::ID);
-        let mut watcher = fixture.start_watcher(&["night-0"]).await;
-        let is_settled = |coverage: &Coverage| [confirmed, missed].contains(coverage);
-        assert_eq!(watcher.wait_for_coverage(is_settled).await, expected);
-    }
-}
-
-#[tokio::test]
 #[should_panic(expected = "known issue upgrade-counts-confirmed-as-missed")]
 async fn a_job_that_release_0_4_0_has_confirmed_is_not_missed() {
     let fixture = Fixture::start().await;

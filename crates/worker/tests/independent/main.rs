@@ -17,7 +17,9 @@ use gerdt_client::files;
 use gerdt_types::tables::{JobSpecs, Jobs, Programs, Table};
 use gerdt_types::*;
 use gerdt_vm::{Machine, Program, assembler::*};
-use gerdt_worker::{Coverage, JobSelection, WorkerConfig, run_independent_watcher};
+use gerdt_worker::{
+    Coverage, JobSelection, Shortage, WatchStatus, WorkerConfig, run_independent_watcher,
+};
 use mock::*;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -40,15 +42,23 @@ struct Fixture {
 
 /// A watcher that stops when it is dropped.
 struct RunningWatcher {
-    coverage: watch::Receiver<Option<Coverage>>,
+    status: watch::Receiver<Option<WatchStatus>>,
     _task: AbortOnDropHandle<()>,
 }
 
 impl RunningWatcher {
     async fn wait_for_coverage(&mut self, is_expected: impl Fn(&Coverage) -> bool) -> Coverage {
-        let change = self.coverage.wait_for(|value| value.as_ref().is_some_and(&is_expected));
-        run_with_timeout(change).await.unwrap().unwrap()
+        self.wait_for_status(|status| is_expected(&status.coverage)).await.coverage
     }
+
+    async fn wait_for_status(&mut self, is_expected: impl Fn(&WatchStatus) -> bool) -> WatchStatus {
+        let change = self.status.wait_for(|value| value.as_ref().is_some_and(&is_expected));
+        run_with_timeout(change).await.unwrap().clone().unwrap()
+    }
+}
+
+fn list_uncovered_jobs(status: &WatchStatus) -> Vec<(JobId, Shortage)> {
+    status.uncovered_jobs.iter().map(|(&id, job)| (id, job.shortage)).collect()
 }
 
 async fn wait_until(condition: impl Fn() -> bool) {
@@ -91,6 +101,10 @@ impl Fixture {
 
     async fn start_with_genesis(mut genesis: Genesis) -> Self {
         genesis.parameters.watch_cores = 1;
+        Self::start_with_exact_genesis(genesis).await
+    }
+
+    async fn start_with_exact_genesis(genesis: Genesis) -> Self {
         let network = Network::start_with_genesis(genesis.clone()).await;
         network.chain.lock().is_stopped = true;
         let code = [vec![addi(A1, ZERO, 42)], store_payout(A1), exit_program(0)].concat();
@@ -183,7 +197,11 @@ impl Fixture {
 
     /// Includes an extension of [`JOB`] in the last block of its window.
     async fn include_extension(&self) {
-        let (chain, job) = (&self.network.chain, JOB);
+        self.include_extension_of(JOB).await
+    }
+
+    async fn include_extension_of(&self, job: JobId) {
+        let chain = &self.network.chain;
         let deadline_height = self.get_job(job).window_deadline_height.unwrap();
         while chain.lock().get_height() + 1 < deadline_height {
             chain.lock().produce_block();
@@ -219,12 +237,12 @@ impl Fixture {
             batch_ids: batch_ids.iter().map(|id| id.to_string()).collect(),
             beneficiaries: [SELECTED_BENEFICIARY.into()].into(),
         };
-        let (sender, coverage) = watch::channel(None);
-        let on_change = move |coverage: &Coverage| _ = sender.send_replace(Some(*coverage));
+        let (sender, status) = watch::channel(None);
+        let on_change = move |status: &WatchStatus| _ = sender.send_replace(Some(status.clone()));
         let task =
             async { _ = run_independent_watcher(config, selection, on_change).await.unwrap() };
         let mut watcher =
-            RunningWatcher { coverage, _task: AbortOnDropHandle::new(tokio::spawn(task)) };
+            RunningWatcher { status, _task: AbortOnDropHandle::new(tokio::spawn(task)) };
         watcher.wait_for_coverage(|_| true).await;
         watcher
     }

@@ -1,4 +1,4 @@
-//! A watcher whose funds suffice for the extensions of [`JOB`] must not spend them on [`OTHER_JOB`].
+//! A covered job is always protected, and an uncovered one is named before its window closes.
 
 use super::*;
 
@@ -60,7 +60,7 @@ async fn a_deferred_claim_ends_when_the_lie_is_eliminated() {
 
 #[tokio::test]
 async fn a_restart_reserves_only_the_remaining_extensions() {
-    let (fixture, specs) = start_chain(206).await;
+    let (fixture, specs) = start_chain(207).await;
     let (chain, jobs) = (&fixture.network.chain, [JOB, OTHER_JOB]);
     fixture.apply_actions(OWNER, create_batch_actions(0, &specs));
     jobs.into_iter().for_each(|job| fixture.claim_payout(job, 7));
@@ -183,7 +183,8 @@ async fn assert_backlog_leaves_reserve(is_last_job_readable: bool) {
         range.start[0] == Programs::ID || (!is_last_job_readable && range.contains(&last_key))
     });
     let _watcher = fixture.start_watcher(&[]).await;
-    fixture.include_next(|action| action.get_job() == Some(jobs[135])).await;
+    fixture.include_next(|action| action.get_job() == Some(JOB)).await;
+    fixture.network.chain.lock().produce_block();
     let balance = fixture.network.get_balance(create_signer(WATCHER).get_account());
     assert!(balance >= chain.lock().genesis.parameters.min_bond, "the balance is {balance}");
 }
@@ -215,4 +216,85 @@ async fn the_reserve_covers_the_oldest_job_after_a_fall_of_a_high_min_bond() {
     fixture.apply_actions(OWNER, create_batch_actions(0, &specs));
     change_min_bond(&fixture, 1, min_bond);
     assert_lie_leaves_balance(&fixture, high_min_bond).await;
+}
+
+/// The owner claims more endless jobs than the funds cover, and lies on a fast job behind them.
+#[tokio::test]
+async fn slow_jobs_spend_only_their_own_reserves_and_the_others_are_named_at_once() {
+    let (fixture, specs) = start_chain(600).await;
+    let (program, upload) = create_upload(build_elf(&exit_program(0), &[]));
+    fixture.apply_actions(OWNER, [upload]);
+    // No download of this program ends, so its jobs are never executed.
+    fixture.block_reads(move |range| range.contains(&Programs::encode_key(&program)));
+    let slow_specs =
+        (1..9).map(|index| JobSpec { program, ..fixture.create_spec(index, SELECTED_BENEFICIARY) });
+    let specs = Vec::from_iter([specs[0].clone()].into_iter().chain(slow_specs));
+    fixture.apply_actions(OWNER, create_batch_actions(0, &specs));
+    let ids = Vec::from_iter((0..9).map(|index| JobId { index, ..JOB }));
+    let mut watcher = fixture.start_watcher(&[]).await;
+    let status = watcher.wait_for_status(|status| status.coverage.checked_count == 1).await;
+    let expected = Vec::from_iter(ids[2..].iter().map(|&id| (id, Shortage::Funds)));
+    assert_eq!(list_uncovered_jobs(&status), expected);
+    let full_price = fixture.get_job(JOB).full_extension_price.0;
+    assert_eq!(status.needed_funds, Amount(2 * 9 * (full_price + 16 * 256)));
+
+    ids[1..].iter().for_each(|&id| fixture.claim_payout(id, 42));
+    for _ in 0..limits::MAX_EXTENSION_COUNT {
+        fixture.include_extension_of(OTHER_JOB).await;
+    }
+    fixture.claim_payout(JOB, 7);
+    for _ in 0..limits::MAX_EXTENSION_COUNT {
+        fixture.include_extension().await;
+    }
+    let is_replayed = |id| fixture.get_job(id).extension_count == limits::MAX_EXTENSION_COUNT;
+    assert!(is_replayed(JOB) && is_replayed(OTHER_JOB));
+    let missed_count = ids.iter().filter(|&&id| fixture.get_job(id).has_ended()).count();
+    let status =
+        watcher.wait_for_status(|status| status.coverage.missed_count == missed_count).await;
+    assert!(missed_count > 0 && status.settled_uncovered_count == missed_count, "{status:?}");
+}
+
+#[tokio::test]
+async fn a_restart_keeps_the_reserves_although_lies_need_all_funds() {
+    let (fixture, specs) = start_chain(300).await;
+    let specs = (0..4).map(|index| JobSpec { name: index.to_string(), ..specs[0].clone() });
+    fixture.apply_actions(OWNER, create_batch_actions(0, &Vec::from_iter(specs)));
+    let mut watcher = fixture.start_watcher(&[]).await;
+    // The reserves were queued for the disk before the traces.
+    let status = watcher.wait_for_status(|status| status.coverage.checked_count == 4).await;
+    let ids = [1, 2, 3].map(|index| JobId { index, ..JOB });
+    assert_eq!(list_uncovered_jobs(&status), ids.map(|id| (id, Shortage::Funds)));
+    let paths = || fixture.directory.path().join("data").read_dir().unwrap().flatten();
+    wait_until(|| paths().any(|path| path.file_name().as_encoded_bytes().starts_with(b"reserves")))
+        .await;
+    drop(watcher);
+    ids.into_iter().for_each(|id| fixture.claim_payout(id, 7));
+    let mut watcher = fixture.start_watcher(&[]).await;
+    let status = watcher.wait_for_status(|status| status.coverage.challenged_count == 3).await;
+    assert_eq!(Vec::from_iter(status.uncovered_jobs.keys()), [&ids[1], &ids[2]]);
+    assert!(status.uncovered_jobs.values().all(|job| job.has_lie));
+
+    let (recipient, amount) = (create_signer(WATCHER).get_account(), status.needed_funds);
+    fixture.apply_actions(OWNER, [Action::NamedTransfer { name: "a".into(), recipient, amount }]);
+    watcher.wait_for_status(|status| status.uncovered_jobs.is_empty()).await;
+}
+
+#[tokio::test]
+async fn with_too_few_threads_a_job_is_covered_only_if_it_starts_in_time() {
+    let mut genesis = create_genesis();
+    genesis.parameters.watch_cores = 3;
+    let fixture = Fixture::start_with_exact_genesis(genesis).await;
+    fixture.block_reads(|range| range.start[0] == Programs::ID);
+    let specs = (0..3).map(|index| JobSpec {
+        expected_steps: 1 << 34,
+        step_limit: 1 << 34,
+        ..fixture.create_spec(index, SELECTED_BENEFICIARY)
+    });
+    fixture.apply_actions(OWNER, create_batch_actions(0, &Vec::from_iter(specs)));
+    for thread_count in 1..=3 {
+        let mut watcher = fixture.start_watcher_with_threads(&[], thread_count).await;
+        let ids = (thread_count as u32..3).map(|index| (JobId { index, ..JOB }, Shortage::Cores));
+        let status = watcher.wait_for_status(|_| true).await;
+        assert_eq!(list_uncovered_jobs(&status), Vec::from_iter(ids));
+    }
 }

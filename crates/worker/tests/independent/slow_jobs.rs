@@ -81,37 +81,14 @@ async fn a_claimed_slow_job_costs_no_extension_of_a_fast_one() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue slow-jobs-drain-watcher")]
-async fn a_claimed_slow_job_costs_the_watcher_only_transaction_fees() {
-    let fixture = submit_jobs([Some(ENDLESS_STEP_COUNT)]).await;
-    fixture.claim_payout(JOB, 42);
-    let _watcher = fixture.start_watcher(&[]).await;
-    for _ in 0..limits::MAX_EXTENSION_COUNT {
-        fixture.include_extension().await;
-    }
-    let cost = BALANCE - fixture.network.get_balance(create_signer(WATCHER).get_account());
-    assert!(
-        cost < Amount::from_units(1),
-        "known issue slow-jobs-drain-watcher: it has paid {cost}"
-    );
-}
-
-#[tokio::test]
-async fn a_paused_job_resumes_when_it_is_claimed_or_the_other_job_ends() {
-    for is_claimed in [true, false] {
-        let fixture = submit_jobs([Some(1 << 32), Some(ENDLESS_STEP_COUNT)]).await;
-        let has_next_job_started = create_start_flag(&fixture, NEXT_JOB);
-        fixture.claim_payout(NEXT_JOB, 42);
-        let mut watcher = fixture.start_watcher(&[]).await;
-        wait_until(|| has_next_job_started.load(Ordering::Relaxed)).await;
-        match is_claimed {
-            true => fixture.claim_payout(JOB, 7),
-            false => fixture.settle_job(NEXT_JOB),
-        }
-        watcher
-            .wait_for_coverage(|coverage| coverage.checked_count + coverage.challenged_count == 1)
-            .await;
-    }
+async fn a_slow_job_continues_beside_the_next_one() {
+    let fixture = submit_jobs([Some(1 << 32), Some(ENDLESS_STEP_COUNT)]).await;
+    let has_next_job_started = create_start_flag(&fixture, NEXT_JOB);
+    fixture.claim_payout(NEXT_JOB, 42);
+    let mut watcher = fixture.start_watcher(&[]).await;
+    wait_until(|| has_next_job_started.load(Ordering::Relaxed)).await;
+    fixture.claim_payout(JOB, 7);
+    watcher.wait_for_coverage(|coverage| coverage.challenged_count == 1).await;
 }
 
 /// Returns a flag that is set when `job` reads its program. A prefetch, which reads several, fails.
@@ -131,21 +108,7 @@ fn create_start_flag(fixture: &Fixture, job: JobId) -> Arc<AtomicBool> {
 }
 
 #[tokio::test]
-async fn a_paused_late_job_resumes_on_the_next_free_core() {
-    let late_job = JobId { index: 2, ..JOB };
-    let fixture = submit_jobs([ENDLESS_STEP_COUNT, ENDLESS_STEP_COUNT, 1 << 32].map(Some)).await;
-    let has_started = create_start_flag(&fixture, late_job);
-    [NEXT_JOB, late_job].into_iter().for_each(|job| fixture.claim_payout(job, 42));
-    let mut watcher = fixture.start_watcher_with_threads(&[], 2).await;
-    wait_until(|| has_started.load(Ordering::Relaxed)).await;
-    fixture.claim_payout(JOB, 42);
-    fixture.settle_job(NEXT_JOB);
-    assert!([JOB, late_job].iter().all(|&job| fixture.get_job(job).settlement.is_none()));
-    watcher.wait_for_coverage(|coverage| coverage.challenged_count == 1).await;
-}
-
-#[tokio::test]
-async fn a_late_job_that_outlives_the_interrupted_job_pauses_too() {
+async fn a_second_slow_job_lets_the_next_one_start_once_the_first_has_ended() {
     let fixture = submit_jobs([Some(ENDLESS_STEP_COUNT), Some(ENDLESS_STEP_COUNT), None]).await;
     let has_started = create_start_flag(&fixture, NEXT_JOB);
     (0..3).for_each(|index| fixture.claim_payout(JobId { index, ..JOB }, 42));
@@ -157,7 +120,7 @@ async fn a_late_job_that_outlives_the_interrupted_job_pauses_too() {
 }
 
 #[tokio::test]
-async fn successive_short_late_jobs_do_not_starve_a_claimed_slow_job() {
+async fn successive_short_jobs_do_not_starve_a_claimed_slow_job() {
     const JOB_COUNT: u32 = 255;
     let fixture = submit_jobs([Some(1 << 33)]).await;
     let (role, machine_version) = (Role::Executor, gerdt_vm::MACHINE_VERSION);

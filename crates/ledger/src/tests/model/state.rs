@@ -60,7 +60,7 @@ impl ModelState {
         bytes.extend(encode(&(
             state.segment_cost_steps,
             state.is_job_replay_requested,
-            state.extension_count,
+            job.extension_count,
             &state.certificates,
         )));
         bytes.extend(
