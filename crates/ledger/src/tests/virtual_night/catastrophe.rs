@@ -103,9 +103,12 @@ impl Catastrophe {
 
     fn inject_faults(&mut self) {
         let now_ms = self.simulation.now_ms;
-        let is_lost =
-            |index: usize| self.loses_region && now_ms >= REGION_LOSS_MS && index % 4 == 3;
         let indexes = self.list_honest_workers();
+        let pool_size = indexes.len() / 2;
+        let lost_indexes = indexes.chunks(pool_size).flat_map(|pool| &pool[..pool_size / 4]);
+        let lost_indexes = Vec::from_iter(lost_indexes.copied());
+        let is_lost =
+            |index| self.loses_region && now_ms >= REGION_LOSS_MS && lost_indexes.contains(&index);
         if now_ms >= PREEMPTION_INTERVAL_MS && now_ms.is_multiple_of(PREEMPTION_INTERVAL_MS) {
             for &index in indexes.sample(&mut self.random, indexes.len().div_ceil(10)) {
                 self.simulation.stop_worker(index);
@@ -149,6 +152,10 @@ impl Catastrophe {
                 counted_ms += 1000;
                 self.update_floor(total_steps);
             }
+        }
+        // Slow executors and jobs that only one party executes can end a night before its floor.
+        while self.capacities.iter().any(|&capacity| capacity < total_steps) {
+            self.update_floor(total_steps);
         }
         self.simulation.assert_jobs_are_right();
         assert_eq!(self.simulation.sum_losses(true), Amount::ZERO);
