@@ -171,6 +171,8 @@ impl JobReader {
                     name,
                     beneficiary,
                     limit,
+                    payer: None,
+                    policy: None,
                     program: program.hash,
                     expected_steps: expected_steps.unwrap_or(step_limit),
                     step_limit,

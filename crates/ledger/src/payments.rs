@@ -3,13 +3,15 @@
 //! The ledger does not judge an entry. It guarantees that its sender had seen every earlier one.
 
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, is_planted, require_condition};
-use gerdt_types::tables::{DeclaredBatches, PaidKeys, PaymentEntries, PaymentLogs, RunPayments};
+use gerdt_types::tables::{
+    DeclaredBatches, PaidKeys, PaymentEntries, PaymentLogs, PolicyPayments, RunPayments,
+};
 use gerdt_types::{
     AccountId, BatchNumber, LogChange, PaymentAction, PaymentEntry, PaymentLog, PaymentRefusal,
     PaymentRun, PaymentSequence, PendingRun, Refusal, RunChunk, hash_value, validate_range,
 };
 
-/// What a row of `PaidKeys` pays for beyond the bytes of its key (B3).
+/// What a row of an index pays for beyond the bytes of its key (B3).
 const KEY_WORK_BYTES: u64 = 20;
 
 impl Ledger<'_> {
@@ -45,7 +47,7 @@ impl Ledger<'_> {
             ledger.add_run_chunk(owner, sequence, pending, chunk_index, chunk);
             Ok(())
         });
-        let work_bytes = KEY_WORK_BYTES * chunk.new_keys.len() as u64;
+        let work_bytes = KEY_WORK_BYTES * chunk.count_keys();
         let conflict_key = Some(hash_value("run chunk slot", &(owner, sequence, chunk_index)));
         Ok(Plan { work_bytes, conflict_key, ..plan })
     }
@@ -130,6 +132,10 @@ impl Ledger<'_> {
         self.put_row::<RunPayments>(&(batch, run_sequence, chunk_index), &chunk.payments);
         for key in &chunk.new_keys {
             self.put_row::<PaidKeys>(&(owner, *key), &(batch, run_sequence));
+        }
+        for (key, job_index, amount) in &chunk.policy_payments {
+            let payment = (batch, run_sequence, *job_index);
+            self.put_row::<PolicyPayments>(&(owner, *key, payment), amount);
         }
         pending.missing_chunk_count -= 1;
         if pending.missing_chunk_count == 0 {

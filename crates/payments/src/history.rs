@@ -2,8 +2,9 @@
 
 use crate::{JobFacts, JobOutcome, PaymentError};
 use gerdt_types::{
-    AccountDigests, Amount, BatchEvent, BatchNumber, ChainId, Height, PaidKey, PaymentDecision,
-    PaymentEntry, PaymentRun, PaymentSequence, PublicKey, RunPayment, hash_run_payments,
+    AccountDigests, Amount, BankReply, BatchEvent, BatchNumber, ChainId, Height, PaidKey,
+    PaymentDecision, PaymentEntry, PaymentRun, PaymentSequence, PublicKey, RunPayment,
+    hash_run_payments,
 };
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -32,6 +33,7 @@ pub struct RecordedRun {
     /// The keys whose votes have approved the run.
     pub approvers: Option<Vec<PublicKey>>,
     pub cancellers: Option<Vec<PublicKey>>,
+    pub replies: Vec<BankReply>,
     pub payments: Vec<RunPayment>,
 }
 
@@ -90,6 +92,14 @@ impl BatchHistory {
                 PaymentEntry::RunAccounts { run_sequence, accounts } => {
                     for run in history.runs.iter_mut().filter(|run| run.sequence == run_sequence) {
                         run.add_accounts(&accounts);
+                    }
+                }
+                PaymentEntry::BankReplies { replies, .. } => {
+                    for reply in replies {
+                        let mut runs = history.runs.iter_mut();
+                        if let Some(run) = runs.find(|run| run.sequence == reply.run_sequence) {
+                            run.replies.push(reply);
+                        }
                     }
                 }
                 PaymentEntry::RunVerdict { run_sequence, verdict, keys } => {

@@ -39,11 +39,13 @@ pub enum JobOutcome {
 impl JobFacts {
     /// `job` is absent before the submission. The ledger stores the keys, so they must never change.
     pub fn new(index: u32, spec: &JobSpec, job: Option<&Job>) -> Self {
-        // An operator may change the last three for a retry. A new field has to be classified here.
+        // An operator may change the ignored ones for a retry. A new field has to be classified here.
         let JobSpec {
             name,
             beneficiary,
             limit,
+            payer: _,
+            policy: _,
             program,
             input,
             data,

@@ -11,8 +11,8 @@ impl RecordedRun {
     /// The caller adds `payments`.
     pub fn new(sequence: PaymentSequence, height: Height, header: PaymentRun) -> Self {
         let accounts = header.files.iter().map(|file| file.accounts).collect();
-        let (payments, approvers, cancellers) = Default::default();
-        Self { sequence, height, header, accounts, approvers, cancellers, payments }
+        let (payments, approvers, cancellers, replies) = Default::default();
+        Self { sequence, height, header, accounts, approvers, cancellers, replies, payments }
     }
 
     pub(crate) fn add_accounts(&mut self, accounts: &[AccountDigests]) {

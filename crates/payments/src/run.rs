@@ -60,6 +60,7 @@ impl EventHistory {
             BTreeSet::<PaidKey>::from_iter(keys.filter(|key| !self.first_payers.contains_key(key)));
         let (mut keys, mut payments) = (keys.into_iter(), payments.chunks(MAX_CHUNK_PAYMENT_COUNT));
         let chunks = (0..payments.len().max(1)).map(|_| RunChunk {
+            policy_payments: Vec::new(),
             payments: payments.next().unwrap_or_default().to_vec(),
             new_keys: keys.by_ref().take(MAX_CHUNK_KEY_COUNT).collect(),
         });

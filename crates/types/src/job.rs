@@ -57,6 +57,14 @@ wire_types! {
         Aborted,
     }
 
+    /// Bounds the sum of an owner's payments for one policy and period, across all events.
+    pub struct PolicyLimit {
+        pub policy_id: String,
+        /// A label, such as the policy year.
+        pub period: String,
+        pub aggregate_limit: Amount,
+    }
+
     /// What a submitter fixes for one job (C1).
     pub struct JobSpec {
         /// The submitter's identifier, unique in the batch.
@@ -64,6 +72,11 @@ wire_types! {
         /// An opaque reference to the payee.
         pub beneficiary: String,
         pub limit: Amount,
+        /// An opaque reference to the party whose account pays the beneficiary.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub payer: Option<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub policy: Option<Box<PolicyLimit>>,
         pub program: Hash,
         /// Sizes leases and windows, and orders the queue.
         pub expected_steps: u64,
@@ -159,13 +172,59 @@ impl Batch {
     }
 }
 
+/// Returns the `jobs_digest` of a batch. Jobs that have only the fields of protocol version 5 keep
+/// their digest, so that a batch of an earlier release is still recognized.
+pub fn hash_jobs<'a>(jobs: impl IntoIterator<Item = &'a JobSpec>) -> Hash {
+    let jobs = Vec::from_iter(jobs);
+    let released_fields = jobs.iter().map(|job| match job {
+        JobSpec {
+            name,
+            beneficiary,
+            limit,
+            payer: None,
+            policy: None,
+            program,
+            expected_steps,
+            step_limit,
+            memory_bytes,
+            input,
+            data,
+            dataset: None,
+            arguments,
+        } if arguments.is_empty() => Some((
+            name,
+            beneficiary,
+            limit,
+            program,
+            expected_steps,
+            step_limit,
+            memory_bytes,
+            input,
+            data,
+        )),
+        _ => None,
+    });
+    match released_fields.collect::<Option<Vec<_>>>() {
+        Some(fields) => crate::hash_value("jobs", &fields),
+        None => crate::hash_value("extended jobs", &jobs),
+    }
+}
+
 impl JobSpec {
     /// Checks everything that needs no state. The ledger also requires a unique name, a known
     /// program, and [`MachineConfig::validate_limits`] for that program.
     pub fn validate(&self) -> Result<(), Refusal> {
         validate_name("job name", &self.name)?;
         validate_name("beneficiary", &self.beneficiary)?;
+        self.list_optional_names().try_for_each(|(field, name)| validate_name(field, name))?;
         validate_range("step_limit", self.step_limit, 1..=crate::limits::MAX_STEP_LIMIT)
+    }
+
+    /// Returns the payer, policy id and period that the job has, each after the name of its field.
+    pub(crate) fn list_optional_names(&self) -> impl Iterator<Item = (&'static str, &String)> {
+        let policy = self.policy.iter();
+        let names = policy.flat_map(|row| [("policy_id", &row.policy_id), ("period", &row.period)]);
+        self.payer.iter().map(|payer| ("payer", payer)).chain(names)
     }
 
     /// Returns the part of the job that, with the program, fixes its initial state.

@@ -78,9 +78,10 @@ fn replace_confusable(character: char) -> String {
 }
 
 impl JobSpec {
-    /// Applies [`validate_csv_name`] to the job's name and beneficiary.
+    /// Applies [`validate_csv_name`] to each of the job's names.
     pub fn validate_csv_names(&self) -> Result<(), Refusal> {
         validate_csv_name(&self.name)?;
+        self.list_optional_names().try_for_each(|(_, name)| validate_csv_name(name))?;
         validate_csv_name(&self.beneficiary)
     }
 }

@@ -9,7 +9,7 @@ use crate::{
 
 /// Orders the entries of one owner. It is 0 before the first.
 pub type PaymentSequence = u64;
-/// A short hash of a job's id, or of its content.
+/// A short hash of a job's id, of its content, or of its policy and period.
 pub type PaidKey = [u8; 12];
 
 /// The end of the year 9999, the latest time that a payment file can state.
@@ -22,11 +22,15 @@ pub const MAX_RUN_CHUNK_COUNT: u32 =
 pub const MAX_RUN_FILE_COUNT: usize = 500;
 /// Ranges of consecutive jobs in one hold or release.
 pub const MAX_DECISION_RANGE_COUNT: usize = 8192;
+/// The replies in one entry. Together they have at most [`MAX_DECISION_RANGE_COUNT`] ranges.
+pub const MAX_BANK_REPLY_COUNT: usize = 256;
+/// That of a proprietary reason code in ISO 20022.
+pub const MAX_REASON_BYTES: usize = 35;
 
 pub(crate) mod tables {
     use super::{
-        AccountId, BatchNumber, Hash, Height, PaidKey, PaymentEntry, PaymentLog, PaymentSequence,
-        RunPayment,
+        AccountId, Amount, BatchNumber, Hash, Height, PaidKey, PaymentEntry, PaymentLog,
+        PaymentSequence, RunPayment,
     };
 
     crate::define_tables! {
@@ -40,6 +44,9 @@ pub(crate) mod tables {
         DeclaredBatches = 183: (AccountId, Hash, BatchNumber) => ();
         /// The first run that has paid a job with this key. It counts only if that entry is a run.
         PaidKeys = 184: (AccountId, PaidKey) => (BatchNumber, PaymentSequence);
+        /// By the key of a policy and period, the amount of each payment with its run and job index.
+        /// It counts only if that entry is a run.
+        PolicyPayments = 105: (AccountId, PaidKey, (BatchNumber, PaymentSequence, u32)) => Amount;
     }
 }
 
@@ -87,6 +94,30 @@ wire_types! {
         RunAccounts { run_sequence: PaymentSequence, accounts: Vec<AccountDigests> },
         /// Only the ledger appends it, once enough `keys` have voted for `verdict`.
         RunVerdict { run_sequence: PaymentSequence, verdict: crate::RunVerdict, keys: Vec<crate::PublicKey> },
+        /// What the bank's file with `file_digest` adds to the earlier replies.
+        BankReplies { file_digest: Hash, replies: Vec<BankReply> },
+    }
+
+    /// One answer about some payments of a run.
+    pub struct BankReply {
+        pub run_sequence: PaymentSequence,
+        pub answer: BankAnswer,
+        /// The bank's reason code.
+        pub reason: Option<String>,
+        /// Positions in the run's list of payments, each a start and an exclusive end.
+        pub position_ranges: Vec<(u32, u32)>,
+    }
+
+    #[derive(Copy, PartialOrd, Ord)]
+    #[serde(rename_all = "snake_case")]
+    pub enum BankAnswer {
+        /// The bank has the payment. So it does if it refuses a second copy.
+        Accepted,
+        Rejected,
+        Paid,
+        Returned,
+        /// One booking has this sum of those payments that the bank has not rejected, or of all.
+        BookedTotal(Amount),
     }
 
     /// The owner's statement of what a batch is.
@@ -163,6 +194,9 @@ wire_types! {
         pub payments: Vec<RunPayment>,
         /// Some of the run's keys that no earlier run has.
         pub new_keys: Vec<PaidKey>,
+        /// Some of the run's payments that have an aggregate limit: the policy's key, the job's
+        /// index and the amount.
+        pub policy_payments: Vec<(PaidKey, u32, Amount)>,
     }
 
     #[derive(Copy)]
@@ -249,6 +283,13 @@ impl PaymentRun {
     }
 }
 
+impl RunChunk {
+    /// Returns the number of index rows that the chunk writes.
+    pub fn count_keys(&self) -> u64 {
+        (self.new_keys.len() + self.policy_payments.len()) as u64
+    }
+}
+
 impl LogChange {
     pub fn get_chunk(&self) -> Option<&RunChunk> {
         match self {
@@ -262,9 +303,14 @@ impl LogChange {
         let validate_count = |field, count: usize, max_count: usize| {
             validate_range(field, count as u64, 0..=max_count as u64)
         };
-        if let Some(RunChunk { payments, new_keys }) = self.get_chunk() {
+        if let Some(RunChunk { payments, new_keys, policy_payments }) = self.get_chunk() {
             validate_count("the number of payments", payments.len(), MAX_CHUNK_PAYMENT_COUNT)?;
             validate_count("the number of keys", new_keys.len(), MAX_CHUNK_KEY_COUNT)?;
+            validate_count(
+                "the number of policy payments",
+                policy_payments.len(),
+                MAX_CHUNK_PAYMENT_COUNT,
+            )?;
         }
         match self {
             Self::Append(PaymentEntry::Run(_)) => Err(PaymentRefusal::RunWithoutChunks.into()),
@@ -276,6 +322,16 @@ impl LogChange {
             }
             Self::Append(PaymentEntry::Decision { index_ranges, .. }) => {
                 validate_count("the number of ranges", index_ranges.len(), MAX_DECISION_RANGE_COUNT)
+            }
+            Self::Append(PaymentEntry::BankReplies { replies, .. }) => {
+                let range_count = replies.iter().map(|reply| reply.position_ranges.len()).sum();
+                validate_count("the number of replies", replies.len(), MAX_BANK_REPLY_COUNT)?;
+                validate_count("the number of ranges", range_count, MAX_DECISION_RANGE_COUNT)?;
+                replies.iter().filter_map(|reply| reply.reason.as_ref()).try_for_each(|reason| {
+                    validate_count("the byte length of a reason", reason.len(), MAX_REASON_BYTES)?;
+                    validate_name("reason", reason)?;
+                    validate_csv_name(reason)
+                })
             }
             Self::StartRun { run, .. } => {
                 validate_name("run id", &run.name)?;

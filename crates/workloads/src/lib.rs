@@ -132,6 +132,8 @@ impl Workload {
             name,
             beneficiary,
             limit,
+            payer: None,
+            policy: None,
             program: hash,
             expected_steps,
             step_limit: expected_steps.saturating_add(expected_steps / 8 + STEP_LIMIT_SLACK),

@@ -3,7 +3,7 @@
 use super::BatchError;
 use crate::{Client, ClientError};
 use gerdt_types::{
-    Batch, BatchNumber, Job, JobId, JobSpec, JobStatus, hash_value,
+    Batch, BatchNumber, Job, JobId, JobSpec, JobStatus, hash_jobs,
     tables::{JobSpecs, Jobs},
 };
 use serde::Serialize;
@@ -36,7 +36,7 @@ impl SubmissionState {
             Self::Cancelled
         } else if batch.added_count < batch.spec.job_count {
             Self::Partial
-        } else if hash_value("jobs", &specs) != batch.spec.jobs_digest {
+        } else if hash_jobs(specs) != batch.spec.jobs_digest {
             Self::Cancelled
         } else {
             Self::Complete

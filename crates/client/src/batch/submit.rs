@@ -5,8 +5,8 @@ use super::{BatchError, FundsEstimate, validate_complete};
 use crate::{Client, EventDeclaration, Signer};
 use futures::future::try_join_all;
 use gerdt_types::{
-    AccountId, Action, Amount, Batch, BatchNumber, BatchSpec, Hash, Height, JobSpec, hash_name,
-    hash_value,
+    AccountId, Action, Amount, Batch, BatchNumber, BatchSpec, Hash, Height, JobSpec, hash_jobs,
+    hash_name,
     limits::{MAX_BATCH_JOB_COUNT, MAX_STEP_LIMIT, MAX_VERIFIER_COUNT},
     storage::DataManifest,
     tables::{JobNames, Programs, SubmitterAuthorizations},
@@ -90,7 +90,7 @@ impl BatchRequest {
             machine_version: MachineVersion::V1 as u32,
             job_count: job_count as u32,
             total_limit,
-            jobs_digest: hash_value("jobs", &self.jobs),
+            jobs_digest: hash_jobs(&self.jobs),
             verifiers,
         })
     }

@@ -6,9 +6,7 @@ use gerdt_payments::{
     BatchHistory, EventBatches, JobFacts, PaymentError, list_lineage, validate_move,
     validate_repeated_ids, validate_unambiguous,
 };
-use gerdt_types::{
-    AccountId, BatchEvent, BatchNumber, Height, LogChange, PaymentEntry, hash_value,
-};
+use gerdt_types::{AccountId, BatchEvent, BatchNumber, Height, LogChange, PaymentEntry, hash_jobs};
 use std::collections::HashSet;
 
 /// Stands for a batch that is not submitted yet, and is therefore newer than every other.
@@ -176,8 +174,7 @@ impl Client {
             let specs = Vec::from_iter(
                 reader.read_jobs(number).await?.into_iter().map(|(_, (spec, _))| spec),
             );
-            is_complete &=
-                hash_value("jobs", &specs) == self.fetch_batch(number).await?.spec.jobs_digest;
+            is_complete &= hash_jobs(&specs) == self.fetch_batch(number).await?.spec.jobs_digest;
             original_ids.extend(specs.into_iter().map(|spec| spec.name));
         }
         // A submission declares its event before its first job, so until then the event is unknown.

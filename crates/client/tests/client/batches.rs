@@ -14,6 +14,8 @@ pub fn create_request(job_count: u32) -> BatchRequest {
         name: format!("job-{index}"),
         beneficiary: "payee".into(),
         limit: Amount(100),
+        payer: None,
+        policy: None,
         program,
         expected_steps: 100,
         step_limit: 100,

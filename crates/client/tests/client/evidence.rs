@@ -140,7 +140,11 @@ async fn a_run_that_pays_more_than_a_payout_or_has_another_digest_is_invalid() {
         };
         let change = LogChange::StartRun {
             run,
-            first_chunk: RunChunk { payments: create_payments(amount), new_keys: Vec::new() },
+            first_chunk: RunChunk {
+                policy_payments: Vec::new(),
+                payments: create_payments(amount),
+                new_keys: Vec::new(),
+            },
         };
         client
             .submit_action(

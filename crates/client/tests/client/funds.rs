@@ -31,7 +31,7 @@ pub async fn create_empty_batch(client: &Client, signer: &Signer, request: &Batc
         machine_version: get_machine_version(client),
         job_count: request.jobs.len() as u32,
         total_limit: request.jobs.iter().map(|job| job.limit).sum(),
-        jobs_digest: hash_value("jobs", &request.jobs),
+        jobs_digest: gerdt_types::hash_jobs(&request.jobs),
         verifiers: Vec::new(),
     };
     client.submit_action(signer, Action::CreateBatch(spec)).await.unwrap();

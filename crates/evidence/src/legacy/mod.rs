@@ -200,6 +200,8 @@ fn convert_job((id, spec, job): &OldJob) -> Result<JobEvidence, EvidenceError> {
         name: spec.name.clone(),
         beneficiary: spec.beneficiary.clone(),
         limit: Amount(spec.limit.0),
+        payer: None,
+        policy: None,
         program: Hash(spec.program.0),
         expected_steps: spec.expected_steps,
         step_limit: spec.step_limit,

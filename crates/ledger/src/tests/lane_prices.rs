@@ -111,7 +111,10 @@ fn an_owner_prepays_half_of_the_trace_copies_that_its_verifiers_can_send() {
 #[test]
 fn a_run_pays_for_the_rows_of_its_keys() {
     let new_keys = Vec::from_iter((0..MAX_CHUNK_KEY_COUNT).map(super::payments::create_paid_key));
-    let change = super::payments::create_run_start(1, RunChunk { payments: Vec::new(), new_keys });
+    let change = super::payments::create_run_start(
+        1,
+        RunChunk { policy_payments: Vec::new(), payments: Vec::new(), new_keys },
+    );
     assert_hourly_fee(vec![(
         SUBMITTER,
         Action::from(PaymentAction { batch: 0, previous_sequence: 0, change }),

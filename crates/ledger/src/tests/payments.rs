@@ -8,7 +8,19 @@ pub fn create_paid_key(index: usize) -> PaidKey {
 
 pub fn create_chunk(job_index: u32) -> RunChunk {
     let payments = vec![RunPayment { job_index, amount: Amount(5), is_additional: false }];
-    RunChunk { payments, new_keys: vec![create_paid_key(job_index as usize)] }
+    let key = create_paid_key(job_index as usize);
+    RunChunk { payments, new_keys: vec![key], policy_payments: vec![(key, job_index, Amount(5))] }
+}
+
+pub fn create_bank_replies(reason: &str, reply_count: usize, range_count: usize) -> LogChange {
+    let reply = BankReply {
+        run_sequence: 2,
+        answer: BankAnswer::Rejected,
+        reason: Some(reason.into()),
+        position_ranges: vec![(0, 1); range_count],
+    };
+    let replies = vec![reply; reply_count];
+    LogChange::Append(PaymentEntry::BankReplies { file_digest: Hash([2; 32]), replies })
 }
 
 pub fn create_run_start(chunk_count: u32, first_chunk: RunChunk) -> LogChange {
@@ -161,7 +173,10 @@ fn malformed_changes_are_refused() {
         create_start(PaymentRun { timestamp_s: MAX_RUN_TIMESTAMP_S + 1, ..run }),
         create_run_start(0, create_chunk(0)),
         create_run_start(MAX_RUN_CHUNK_COUNT + 1, create_chunk(0)),
-        create_run_start(1, RunChunk { payments: Vec::new(), new_keys }),
+        create_run_start(
+            1,
+            RunChunk { policy_payments: Vec::new(), payments: Vec::new(), new_keys },
+        ),
         create_declaration(BatchEvent::Named("flood\n".into())),
         create_declaration(BatchEvent::Corrects(1)),
     ] {
@@ -176,7 +191,10 @@ const SAMPLE_DIVISOR: u32 = 128;
 /// Returns the keys that fill a block. A leader counts a microsecond as 7 bytes.
 fn count_block_keys() -> usize {
     let new_keys = Vec::from_iter((0..MAX_CHUNK_KEY_COUNT).map(create_paid_key));
-    let change = create_run_start(1, RunChunk { payments: Vec::new(), new_keys });
+    let change = create_run_start(
+        1,
+        RunChunk { policy_payments: Vec::new(), payments: Vec::new(), new_keys },
+    );
     let action = PaymentAction { batch: 0, previous_sequence: 0, change }.into();
     let transaction = create_chain().create_transaction(SUBMITTER, SUBMITTER, action);
     limits::MAX_BLOCK_BYTES / (7 * crate::estimate_base_cost_us(&transaction) as usize)
@@ -208,4 +226,20 @@ fn the_tree_nodes_of_one_export_block_need_no_checkpoint() {
         create_rows(row_count..row_count + count_block_keys() / SAMPLE_DIVISOR as usize);
     store.commit(1, &block_rows, &Changes::new()).unwrap();
     assert!(!store.is_checkpoint_due());
+}
+
+#[test]
+fn bank_replies_have_bounded_sizes_and_plain_reasons() {
+    let (mut chain, reason) = (create_chain(), "x".repeat(MAX_REASON_BYTES));
+    let range_count = MAX_DECISION_RANGE_COUNT / MAX_BANK_REPLY_COUNT;
+    for change in [
+        create_bank_replies("=1+1", 1, 1),
+        create_bank_replies("a;=1", 1, 1),
+        create_bank_replies(&format!("{reason}x"), 1, 1),
+        create_bank_replies("AC04", MAX_BANK_REPLY_COUNT + 1, 1),
+        create_bank_replies("AC04", MAX_BANK_REPLY_COUNT, range_count + 1),
+    ] {
+        chain.change_log(0, change).unwrap_err();
+    }
+    chain.change_log(0, create_bank_replies(&reason, MAX_BANK_REPLY_COUNT, range_count)).unwrap();
 }

@@ -171,10 +171,12 @@ impl RandomChain {
 
     fn plan_payment_action(&mut self, owner: AccountId, batch: BatchNumber) -> Action {
         use super::payments::{
-            create_chunk, create_decision, create_declaration, create_run_start,
+            create_bank_replies, create_chunk, create_decision, create_declaration,
+            create_run_start,
         };
         let index = self.random.random_range(0..3);
         let change = match self.random.random_range(0..5) {
+            0 if index == 0 => create_bank_replies("AC04", 1, 1),
             0 => create_decision(PaymentDecision::Hold, index),
             1 => create_declaration(BatchEvent::RetryOf(self.random.random_range(0..=batch))),
             2 => create_run_start(index + 1, create_chunk(0)),

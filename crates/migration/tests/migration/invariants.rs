@@ -80,6 +80,10 @@ impl TestChain {
                 continue;
             };
             assert_eq!(encode(&new.settlement), encode(&old.settlement));
+            let old_spec = before.find_old_row::<old::JobSpecs>(&old_id).unwrap();
+            let spec = self.find_row::<JobSpecs>(&recode_value(&old_id)).unwrap();
+            // Otherwise the batch would no longer match its `jobs_digest`, and count as cancelled.
+            assert_eq!(hash_jobs([&spec]), hash_value("jobs", &vec![old_spec]));
             assert_eq!((new.claim_count, new.defender), (old.claim_count, old.defender));
             assert!(new.window_deadline_height >= old.window_deadline_height);
         }

@@ -13,7 +13,7 @@ use gerdt_types::storage::{EncodingNumber, Shard, ShardCommitment};
 use gerdt_types::tables::{Batches, Claims, Encodings, GameTasks, Jobs, Programs, Tasks, Workers};
 use gerdt_types::{
     Action, Amount, BatchSpec, ChainId, Expiry, Genesis, Hash, JobId, JobSpec, Role, SecretKey,
-    StorageError, TableRead, Task, Trace, TraceReference, Transaction, hash_program, hash_value,
+    StorageError, TableRead, Task, Trace, TraceReference, Transaction, hash_program,
 };
 use gerdt_vm::assembler::{
     A1, A2, T6, addi, build_elf, exit_program, load_immediate, sd, store_payout,
@@ -68,6 +68,8 @@ impl Night {
             name: format!("job-{index}"),
             beneficiary: "policy".into(),
             limit: Amount(RESULT_BYTES),
+            payer: None,
+            policy: None,
             program: hash_program(&elf),
             expected_steps: match has_disputes {
                 true => DisputeKind::derive(index as u32).get_expected_steps(STEP_LIMIT),
@@ -176,7 +178,7 @@ impl Night {
                 machine_version: 1,
                 job_count: self.jobs.len() as u32,
                 total_limit: self.jobs.iter().map(|job| job.limit).sum(),
-                jobs_digest: hash_value("jobs", &self.jobs),
+                jobs_digest: gerdt_types::hash_jobs(&self.jobs),
                 verifiers: vec![self.owner_key.get_public_key()],
             })));
         }

@@ -84,6 +84,8 @@ pub fn sign_lease_setup(genesis: &Genesis) -> [Transaction; 4] {
         name: index.to_string(),
         beneficiary: "payee".to_owned(),
         limit: Amount(1),
+        payer: None,
+        policy: None,
         program,
         expected_steps: 1,
         step_limit: STEP_COUNT,

@@ -134,6 +134,8 @@ impl Fixture {
             name: format!("job-{index}"),
             beneficiary: beneficiary.into(),
             limit: Amount(100),
+            payer: None,
+            policy: None,
             program: hash_program(&self.elf),
             expected_steps: 100,
             step_limit: 100,

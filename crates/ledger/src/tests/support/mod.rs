@@ -103,6 +103,8 @@ pub fn create_job_spec(index: usize, program: Hash, step_limit: u64) -> JobSpec 
         name: format!("job-{index}"),
         beneficiary: format!("policy-{}", index % 1000),
         limit: Amount::from_units(1000),
+        payer: None,
+        policy: None,
         program,
         expected_steps: step_limit,
         step_limit,
@@ -120,7 +122,7 @@ pub fn create_batch_spec(name: &str, jobs: &[JobSpec], verifiers: &[AccountId]) 
         machine_version: 1,
         job_count: jobs.len() as u32,
         total_limit: jobs.iter().map(|job| job.limit).sum(),
-        jobs_digest: hash_value("jobs", &jobs),
+        jobs_digest: hash_jobs(jobs),
         verifiers: verifiers.to_vec(),
     }
 }

@@ -14,7 +14,7 @@ use gerdt_engine::Engine;
 use gerdt_jobs_file::JobList;
 use gerdt_reference::execute_jobs;
 use gerdt_types::limits::MAX_BATCH_JOB_COUNT;
-use gerdt_types::{Action, Amount, BatchNumber, BatchSpec, Job, JobSpec, hash_value};
+use gerdt_types::{Action, Amount, BatchNumber, BatchSpec, Job, JobSpec};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::ops::{Range, RangeBounds};
@@ -80,7 +80,7 @@ impl<'a> OrdinaryJobs<'a> {
             machine_version: gerdt_vm::MACHINE_VERSION,
             job_count: MAX_BATCH_JOB_COUNT,
             total_limit: Amount(max_limit.0 * u64::from(MAX_BATCH_JOB_COUNT)),
-            jobs_digest: hash_value("jobs", &jobs),
+            jobs_digest: gerdt_types::hash_jobs(&jobs),
             verifiers: vec![submitter.get_account()],
         };
         client.submit_action(submitter, Action::CreateBatch(spec)).await?;
