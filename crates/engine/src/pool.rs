@@ -57,9 +57,15 @@ struct Queues {
     prefers_background: bool,
     waiting: BTreeMap<WorkKey, Work>,
     started: BTreeMap<WorkKey, Cancellation>,
+    /// By submission number, the key of work whose rank has changed.
+    changed_keys: BTreeMap<u64, WorkKey>,
 }
 
 impl Queues {
+    fn get_current_key(&self, key: WorkKey) -> WorkKey {
+        self.changed_keys.get(&key.1).copied().unwrap_or(key)
+    }
+
     fn count_urgent_work(&self) -> usize {
         self.started.range(..FIRST_BACKGROUND_KEY).count()
     }
@@ -113,6 +119,23 @@ impl ComputePool {
         {
             self.spawn_threads(self.schedule_work(&mut queues));
         }
+    }
+
+    /// Replaces the rank of each background work by `map_rank` of it, in order of submission.
+    pub fn change_background_ranks(&self, mut map_rank: impl FnMut([u64; 3]) -> [u64; 3]) {
+        let queues = &mut *self.queues.lock();
+        let mut keys = Vec::from_iter(queues.started.keys().chain(queues.waiting.keys()).copied());
+        keys.sort_unstable_by_key(|(_, number)| *number);
+        for old_key @ (priority, number) in keys {
+            let Priority::Background(rank) = priority else { continue };
+            let key = (Priority::Background(map_rank(rank)), number);
+            if key != old_key {
+                queues.changed_keys.insert(number, key);
+                queues.started.remove(&old_key).map(|run| queues.started.insert(key, run));
+                queues.waiting.remove(&old_key).map(|work| queues.waiting.insert(key, work));
+            }
+        }
+        self.spawn_threads(self.schedule_work(queues));
     }
 
     fn submit_work(&self, priority: Priority, work: Work) -> WorkGuard<'_> {
@@ -204,6 +227,7 @@ impl ComputePool {
     fn finish_work(&self, (key, work, cancellation): StartedWork) -> Option<StartedWork> {
         work(&cancellation);
         let mut queues = self.queues.lock();
+        let key = queues.changed_keys.remove(&key.1).unwrap_or(key);
         queues.started.remove(&key);
         self.work_finished.notify_all();
         let mut starts = self.schedule_work(&mut queues);
@@ -221,8 +245,10 @@ fn spawn_thread(run: impl FnOnce() + Send + 'static) {
 impl Drop for WorkGuard<'_> {
     fn drop(&mut self) {
         let mut queues = self.pool.queues.lock();
-        queues.waiting.remove(&self.key);
-        if let Some(cancellation) = queues.started.get(&self.key) {
+        let key = queues.get_current_key(self.key);
+        if queues.waiting.remove(&key).is_some() {
+            queues.changed_keys.remove(&key.1);
+        } else if let Some(cancellation) = queues.started.get(&key) {
             cancellation.cancel();
         }
     }
@@ -291,6 +317,23 @@ mod tests {
         drop(endless_run);
         block_on(queued_runs);
         assert_eq!(Vec::from_iter(receiver.try_iter()), [9, 1, 2]);
+    }
+
+    #[test]
+    fn running_work_whose_rank_rises_pauses_and_can_still_be_cancelled() {
+        let pool = ComputePool::new(NonZeroUsize::MIN);
+        let mut endless_run =
+            Box::pin(pool.run_work(Priority::Background([0, 0, 0]), |cancellation| {
+                while cancellation.ensure_active().is_ok() {}
+            }));
+        let mut waiting_run = Box::pin(pool.run_work(Priority::Background([1, 0, 0]), |_| 1));
+        assert_eq!((&mut endless_run).now_or_never(), None);
+        assert_eq!((&mut waiting_run).now_or_never(), None);
+        pool.change_background_ranks(|rank| [2 - rank[0], 0, 0]);
+        assert_eq!(block_on(waiting_run), 1);
+        drop(endless_run);
+        block_on(pool.run_work(Priority::Background([3, 0, 0]), |_| {}));
+        assert!(pool.queues.lock().changed_keys.is_empty());
     }
 
     #[test]

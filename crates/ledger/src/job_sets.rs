@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::{KeyPart, Table};
 
 /// The job indexes that one row covers.
-const PAGE_JOB_COUNT: u32 = 1024;
+pub const PAGE_JOB_COUNT: u32 = 1024;
 
 /// A job's index divided by [`PAGE_JOB_COUNT`].
 pub type PageIndex = u32;

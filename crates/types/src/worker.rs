@@ -34,7 +34,7 @@ wire_types! {
     /// What a worker offers to the scheduler.
     pub struct Registration {
         pub role: Role,
-        /// The leases that it holds at a time. With zero it gets no new ones.
+        /// The leases that it holds at a time, besides late ones (L4). With zero it gets no new ones.
         pub slot_count: u32,
         /// The jobs that it executes at a time. The other slots hold prefetched leases.
         pub core_count: u32,
@@ -71,6 +71,8 @@ wire_types! {
     pub struct OwnerLoad {
         /// Its leases that occupy a slot.
         pub lease_count: u32,
+        /// Those of them that are late.
+        pub late_count: u32,
         /// How much more of the worker's time it has had than the waiting owner with the least.
         pub lead_ms: u64,
     }
@@ -83,6 +85,12 @@ wire_types! {
         pub owners: BTreeSet<AccountId>,
         /// The declared time of the jobs in its used slots.
         pub backlog_ms: u64,
+        /// The late leases in its used slots, and their part of `backlog_ms`.
+        pub late_count: u32,
+        pub late_backlog_ms: u64,
+        /// The height times the block interval at which its only late lease has had as much time as the
+        /// leases that have borrowed its core (L4).
+        pub loan_end_ms: u64,
         /// How far its prefetch window has grown beyond the minimum (S2).
         pub extra_prefetch_ms: u64,
         /// The height of an executor's latest claim, or of any sign of life of a watcher.

@@ -14,7 +14,8 @@ use crate::cpu_time::Corrections;
 use crate::plan::{Effect, WorkerPlan, plan_actions};
 use crate::requests::{RETRY_DELAY, fetch_specs, register_worker, send_actions, skip_outage};
 use crate::results::store_result;
-use crate::view::{IDLE_TICK_INTERVAL, Progress, TICK_INTERVAL, TaskId, View};
+use crate::task::create_late_rank_map;
+use crate::view::{IDLE_TICK_INTERVAL, Progress, TICK_INTERVAL, TaskId, TaskState, View};
 use crate::{Capacity, TaskContext, TaskOutput, WorkerError, WorkerHooks, WorkerRuntime};
 
 /// The time in which a barred key returns its leases.
@@ -103,8 +104,20 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                     }
                     self.runtime.results.cache.retain_results(|job| self.view.needs_result(job));
                     self.runtime.pool.set_background_preference(self.view.has_overdue_execution());
+                    self.lend_late_cores();
                 }
             }
+        }
+    }
+
+    fn lend_late_cores(&self) {
+        let Self { view, runtime, .. } = self;
+        let is_late =
+            |state: &&TaskState| state.progress == Progress::Running && view.lends_core(state);
+        let late_count = view.tasks.values().filter(is_late).count() as u32;
+        if let Some(capacity) = view.capacity.as_ref().filter(|_| late_count > 0) {
+            let kept_count = late_count.min(capacity.core_count) / 2;
+            runtime.pool.change_background_ranks(create_late_rank_map(view.height, kept_count));
         }
     }
 

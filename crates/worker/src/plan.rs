@@ -251,12 +251,16 @@ fn plan_return(view: &View) -> Vec<Effect> {
     }));
     leases.sort_unstable();
     let (mut tasks, mut attempt) = (Vec::new(), 0);
-    for (index, (.., id, finish_height)) in leases.into_iter().enumerate() {
+    // Late leases and the others each have the cores in turn.
+    let mut lease_counts = [0; 2];
+    for (.., id, finish_height) in leases {
         let state = &view.tasks[&id];
+        let lease_count = &mut lease_counts[usize::from(view.lends_core(state))];
+        *lease_count += 1;
         let finish_height = finish_height.max(view.estimate_height(view.now));
         if (view.is_barred
             || end_height.is_some_and(|height| finish_height >= height)
-            || (is_shared && index >= capacity.core_count as usize && view.is_overdue(state)))
+            || (is_shared && *lease_count > capacity.core_count && view.is_overdue(state)))
             && let Some(due_attempt) = view.get_due_attempt(state)
         {
             tasks.push(id);

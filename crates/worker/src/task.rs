@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use gerdt_client::Signer;
 use gerdt_engine::{Cancellation, EngineError, Execution, Priority};
 use gerdt_types::storage::ShardCommitment;
-use gerdt_types::{Action, Interval, JobId, JobSpec, ReplayTarget, Task, Trace};
+use gerdt_types::{Action, Height, Interval, JobId, JobSpec, ReplayTarget, Task, Trace};
 
 use crate::core_queue::read_clock_ms;
 use crate::results::{execute_job, store_result};
@@ -89,6 +89,26 @@ pub(crate) fn get_lease_rank(task: &Task, spec: &JobSpec) -> Option<[u64; 3]> {
     Some([assigned_height, late_height, u64::MAX - spec.expected_steps])
 }
 
+/// Returns the map of ranks that moves the executions whose leases are late at `height`, except the
+/// first `kept_count`, behind those that are on time (L4).
+pub(crate) fn create_late_rank_map(
+    height: Height,
+    mut kept_count: u32,
+) -> impl FnMut([u64; 3]) -> [u64; 3] {
+    const LATE_RANK: u64 = u64::MAX - 1;
+    move |rank| {
+        let ([LATE_RANK, assigned_height, late_height] | [assigned_height, late_height, _]) = rank;
+        if !(assigned_height..height).contains(&late_height) {
+            rank
+        } else if kept_count > 0 {
+            kept_count -= 1;
+            [assigned_height, late_height, 0]
+        } else {
+            [LATE_RANK, assigned_height, late_height]
+        }
+    }
+}
+
 impl TaskContext {
     /// Like [`Self::run_engine`], but `work` also waits for a core that no other worker uses.
     pub(crate) async fn run_lease<T: Send + 'static>(
@@ -168,5 +188,19 @@ impl TaskContext {
 
     fn get_start_step(&self, segment_index: u32) -> u64 {
         u64::from(segment_index) * self.execution.get_job().stride
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_late_executions_beyond_the_kept_ones_follow_those_on_time() {
+        let ranks = [[1, 8, 5], [2, 9, 5], [3, 10, 5], [4, 0, 0]];
+        let [kept, lent, on_time, other] = ranks.map(create_late_rank_map(10, 1));
+        assert!(kept < on_time && on_time < lent && lent < [u64::MAX; 3]);
+        assert_eq!([on_time, other], ranks[2..]);
+        assert!(create_late_rank_map(10, 1)(lent) < on_time);
     }
 }

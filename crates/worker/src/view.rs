@@ -197,6 +197,12 @@ impl View {
         self.find_overdue_height(state).is_some_and(|height| height <= self.height)
     }
 
+    /// Whether the lease of `state` is late while owners compete, and so yields to the others (L4).
+    pub fn lends_core(&self, state: &TaskState) -> bool {
+        self.worker.as_ref().is_some_and(|worker| worker.is_shared)
+            && matches!(state.task, Task::Execute { late_height, .. } if late_height < self.height)
+    }
+
     /// Whether an executor's lease needs the whole core. With a quarter of it until the lease is overdue,
     /// and all of it from then on, even a job that runs to its step limit ends before the expiry.
     pub fn has_overdue_execution(&self) -> bool {

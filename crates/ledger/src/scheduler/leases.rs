@@ -21,7 +21,7 @@ pub(super) const MAX_EXCLUSIVE_LEASE_COUNT: u8 = 2;
 /// The idle watchers that one late lease suspends.
 const MAX_PROBED_WATCHER_COUNT: usize = 1024;
 /// A shorter job still holds a slot for a round trip, so its owner is charged this time.
-const MIN_CHARGED_MS: u64 = 250;
+pub(super) const MIN_CHARGED_MS: u64 = 250;
 
 impl Ledger<'_> {
     /// Returns the part of the time after which a lease is late that does not grow with its job.
@@ -101,6 +101,9 @@ impl Ledger<'_> {
         let held_ms = (self.height - held.lease.start_height) * self.rules.block_interval_ms;
         self.update_worker(held.lease.worker, |worker| {
             worker.update_load(owner, |load| load.lease_count = load.lease_count.saturating_sub(1));
+            if held.stage == LeaseStage::Late {
+                worker.count_late_lease(owner, declared_ms, -1);
+            }
             let WorkerEntry { record, state } = worker;
             record.used_slot_count -= 1;
             record.backlog_steps -= job.state.terms.run_steps;
@@ -199,6 +202,11 @@ impl Ledger<'_> {
                 let leases = run.leases.iter_mut().filter(|other| **other == held);
                 leases.for_each(|held| held.stage = LeaseStage::Late);
                 self.count_failure(job, run_index, held, true)?;
+                if held.stage == LeaseStage::OnTime {
+                    self.update_worker(held.lease.worker, |worker| {
+                        worker.count_late_lease(schedule.owner, schedule.declared_ms, 1)
+                    })?;
+                }
                 row_count +=
                     self.suspend_silent_workers(held.lease.worker, &schedule.runs[run_index].pool)?;
             }

@@ -3,6 +3,7 @@
 //! The ready worker with the best rank takes a job of the owner that has had the least of its time.
 //! That time is counted per worker, so what one worker reports affects no other.
 
+use super::loans::get_loan_rank;
 use super::queues::{Offer, QueueClass, Share, ShareQueue};
 use super::ranks::{BUSY_RANK, WorkerGroup, WorkerRank};
 use super::{Pool, ShareId};
@@ -18,8 +19,6 @@ use std::collections::{BTreeMap, BTreeSet};
 pub const JOB_BUDGET: usize = 8192;
 /// The shares of each tier that one block visits, in rotation.
 pub const SHARE_BUDGET: usize = 512;
-/// The leases of failed jobs that a tier's shares divide. Unlike first leases, nobody pays for them.
-const RETRY_BUDGET: usize = 512;
 /// The pairs of a worker and a share that one block passes over. Each tier's groups divide it.
 pub const SKIP_BUDGET: usize = 16_384;
 /// A group that exceeds its part suspends that part over this of its first workers, so keeping a fit
@@ -42,7 +41,8 @@ pub enum Tier {
 
 /// The ready workers of a group that have not been passed over, and the shares that they serve.
 struct GroupCursor {
-    rows: KeyRange,
+    /// Those with a free core or slot, then those that can lend a core.
+    rows: [KeyRange; 2],
     tier: Tier,
     queue_indexes: Vec<usize>,
     skip_count: usize,
@@ -57,7 +57,7 @@ struct Matching {
 }
 
 impl Ledger<'_> {
-    pub(super) fn is_long_search(&self) -> bool {
+    fn is_long_search(&self) -> bool {
         self.height.is_multiple_of(SEARCH_PERIOD_BLOCKS)
     }
 
@@ -68,7 +68,7 @@ impl Ledger<'_> {
         {
             let height = self.height;
             let share =
-                Share { lease_order: (height, 0), front_height: height, absent_height: None };
+                Share { lease_order: (height, 0), front_height: height, ..Share::default() };
             self.put_row::<Shares>(&(self.find_tier(id)?, id), &share);
         }
         Ok(())
@@ -88,8 +88,7 @@ impl Ledger<'_> {
         for tier in [Tier::Default, Tier::Other] {
             let shares = self.take_next_shares(tier)?;
             for &(id, share) in &shares {
-                let queue = ShareQueue::new(self, id, share, RETRY_BUDGET / shares.len())?;
-                matching.add_queue(queue, self.rules.compute_prefetch_ms());
+                matching.add_queue(self, ShareQueue::new(self, id, share, shares.len())?);
                 old_rows.push((tier, share));
             }
         }
@@ -98,6 +97,7 @@ impl Ledger<'_> {
             if queue.id.0 == Pool::Executors && self.is_long_search() {
                 self.mark_unserved_jobs(&mut queue, &mut matching.job_count)?;
             }
+            queue.record_search_position();
             let is_empty = self.get_first_row::<JobQueues>(&queue.id)?.is_none();
             if is_empty || queue.tier != old_tier {
                 self.delete_row::<Shares>(&(old_tier, queue.id));
@@ -132,7 +132,7 @@ impl Ledger<'_> {
         let mut has_busy_executor = false;
         for group in list_groups(queue) {
             has_busy_executor |=
-                self.get_first_row::<RankedWorkers>(&(group, BUSY_RANK))?.is_some();
+                self.get_first_row::<RankedWorkers>(&(group, BUSY_RANK.0))?.is_some();
         }
         let absent_height = queue.share.absent_height.take().unwrap_or(self.height);
         while let Some((id, class)) = queue.find_first_job(self)?
@@ -141,7 +141,7 @@ impl Ledger<'_> {
         {
             let mut job = self.load_job(id)?;
             let (front_height, terms) = (queue.share.front_height, job.state.terms);
-            let end_height = if has_busy_executor || queue.max_funds >= terms.bond {
+            let end_height = if has_busy_executor || queue.limits.max_funds >= terms.bond {
                 // The bonds of the owner's earlier jobs return by this job's earliest close.
                 front_height.max(job.record.window_deadline_height.unwrap_or(0))
                     + BUSY_WAIT_FACTOR * (self.rules.base_lease_blocks + terms.window_blocks)
@@ -175,9 +175,15 @@ fn list_groups(queue: &ShareQueue) -> Vec<WorkerGroup> {
 }
 
 impl Matching {
-    fn add_queue(&mut self, queue: ShareQueue, max_wait_ms: u64) {
+    fn add_queue(&mut self, ledger: &Ledger, queue: ShareQueue) {
         for group in list_groups(&queue) {
-            let rows = get_key_range::<RankedWorkers>(&group, &(group, max_wait_ms + 1));
+            let [first_loan, end_loan] =
+                [0, ledger.height + 1].map(|height| (group, get_loan_rank(height, 0)));
+            let end_wait_ms = ledger.rules.compute_prefetch_ms() + 1;
+            let rows = [
+                get_key_range::<RankedWorkers>(&group, &(group, end_wait_ms)),
+                get_key_range::<RankedWorkers>(&first_loan, &end_loan),
+            ];
             let (queue_indexes, skip_count, passed_ids) = Default::default();
             let cursor =
                 GroupCursor { rows, tier: queue.tier, queue_indexes, skip_count, passed_ids };
@@ -200,7 +206,7 @@ impl Matching {
             // A lease through another group may have changed its rank.
             let has_rank = |worker: &WorkerEntry| ledger.compute_worker_rank(worker) == Some(rank);
             let (is_leased, skip_count) = match ledger.load_worker(id)?.filter(has_rank) {
-                Some(worker) => self.lease_job(ledger, (id, worker), rank.0)?,
+                Some(worker) => self.lease_job(ledger, (id, worker), rank)?,
                 None => (true, 0),
             };
             let cursor = self.groups.get_mut(&group).expect("every head has a cursor");
@@ -224,14 +230,14 @@ impl Matching {
         Ok(())
     }
 
-    /// Leases one job to the worker `id`, which has `wait_ms` of work. Returns whether it has found
-    /// one, and what it has passed over.
+    /// Leases one job to the worker `id`. Returns whether it has found one, and what it has passed over.
     fn lease_job(
         &mut self,
         ledger: &mut Ledger,
         (id, old): (WorkerId, WorkerEntry),
-        wait_ms: u64,
+        rank: WorkerRank,
     ) -> Result<(bool, usize)> {
+        let loan_wait_ms = old.find_loan_wait_ms().filter(|_| rank.0 == BUSY_RANK.0);
         let cursors = old.list_groups().into_iter().filter_map(|group| self.groups.get(&group));
         let mut indexes = Vec::from_iter(cursors.flat_map(|cursor| cursor.queue_indexes.clone()));
         let min_count = indexes.iter().map(|&index| self.queues[index].load.lease_count).min();
@@ -243,7 +249,9 @@ impl Matching {
         let mut skip_count = 0;
         for (position, &index) in indexes.iter().enumerate() {
             let queue = &mut self.queues[index];
-            if queue.find_first_job(ledger)?.is_none() {
+            if (loan_wait_ms.is_some() && !old.may_borrow_core(queue.id.1))
+                || queue.find_first_job(ledger)?.is_none()
+            {
                 continue;
             }
             skip_count += 1;
@@ -256,6 +264,10 @@ impl Matching {
             for load in worker.state.owner_loads.values_mut() {
                 load.lead_ms = load.lead_ms.saturating_sub(min_ms);
             }
+            if loan_wait_ms.is_some() {
+                ledger.record_loan(&mut worker, job.state.schedule.declared_ms);
+            }
+            let wait_ms = loan_wait_ms.unwrap_or(rank.0);
             ledger.start_lease(&mut job, queue.id.0, &offer, &mut worker, wait_ms)?;
             worker.record.is_shared = indexes.len() > 1 || worker.state.owner_loads.len() > 1;
             ledger.save_worker(id, Some(old), worker)?;
@@ -274,8 +286,12 @@ impl GroupCursor {
         &mut self,
         ledger: &Ledger,
     ) -> Result<Option<(WorkerRank, WorkerId, WorkerGroup)>> {
-        let row = ledger.take_row::<RankedWorkers>(&mut self.rows)?;
-        Ok(row.map(|((group, rank, id), ())| (rank, id, group)))
+        for rows in &mut self.rows {
+            if let Some(((group, rank, id), ())) = ledger.take_row::<RankedWorkers>(rows)? {
+                return Ok(Some((rank, id, group)));
+            }
+        }
+        Ok(None)
     }
 }
 

@@ -6,10 +6,12 @@
 
 pub mod actions;
 mod leases;
+mod loans;
 pub mod matching;
 pub mod queues;
 pub mod ranks;
 pub mod reputation;
+mod search;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::KeyPart;

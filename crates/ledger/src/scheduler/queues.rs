@@ -1,21 +1,25 @@
-//! The queue of a share, and one block's search of it.
+//! The queue of a share.
 
-use super::{EXECUTOR_RUN, Pool, Schedule, ShareId};
+use super::search::{QueuePosition, Search, SearchLimits, SearchResult, get_job_id};
+use super::{EXECUTOR_RUN, Schedule, ShareId};
 use super::{matching::Tier, ranks::ShareLoad};
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result, is_planted};
-use crate::schema::{JobQueues, ShareLoads};
+use crate::schema::ShareLoads;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_types::tables::{Batches, Table};
+use gerdt_types::tables::Table;
 use gerdt_types::{
-    AccountId, Amount, BatchNumber, BatchSpec, Height, Job, JobId, JobTerms, KeyRange, StateRead,
-    TableRow, WorkerId,
+    AccountId, Amount, BatchNumber, Height, Job, JobId, JobTerms, KeyRange, StateRead, TableRow,
+    WorkerId,
 };
-use std::collections::VecDeque;
 
-/// The jobs or batches that a worker passes over in a default owner's long search, and in any other.
-pub const LONG_SEARCH_LENGTH: usize = 256;
-const SHORT_SEARCH_LENGTH: usize = 16;
+/// The jobs or batches that a worker passes over at the front of a queue.
+const FRONT_SEARCH_LENGTH: usize = 16;
+/// Those that it then passes over in the rest, and the sum of that length over a tier's shares.
+pub const DEEP_SEARCH_LENGTH: usize = 256;
+const DEEP_SEARCH_BUDGET: usize = 1024;
+/// The leases of failed jobs that a tier's shares divide. Unlike first leases, nobody pays for them.
+const RETRY_BUDGET: usize = 512;
 
 /// The order within a share: the class, the batch, and the order within the batch.
 pub type QueueRank = (u8, BatchNumber, u32);
@@ -38,7 +42,7 @@ pub enum QueueClass {
 }
 
 /// A share that may have queued jobs.
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Share {
     /// The height of its latest lease or else its first job, and that lease's order in its block.
     pub lease_order: (Height, u32),
@@ -46,6 +50,8 @@ pub struct Share {
     pub front_height: Height,
     /// The height since which no executor can take that job, even once it is free.
     pub absent_height: Option<Height>,
+    /// Where a worker that can take none of the first jobs continues its search.
+    pub search_position: QueuePosition,
 }
 
 /// What a worker can take from one share.
@@ -59,31 +65,16 @@ pub(super) struct Offer {
     pub is_trusted: bool,
 }
 
-/// The queued jobs of one class and batch.
-struct Section {
-    class: u8,
-    batch: BatchSpec,
-    rows: KeyRange,
-    /// The jobs before `rows`, each with its bond once that has been read.
-    jobs: VecDeque<(JobId, Amount)>,
-}
-
-/// The part of a queue that one block has read. A job that one worker passes over stays for the next.
+/// A share during one block.
 pub(super) struct ShareQueue {
     pub id: ShareId,
     pub tier: Tier,
     pub share: Share,
     pub load: ShareLoad,
-    /// The further leases of failed jobs in this block, for untrusted and for trusted accounts.
-    pub retry_quotas: [usize; 2],
-    /// The largest funds of a fit executor whose balance was too low for a job.
-    pub max_funds: Amount,
-    /// The jobs and batches that one worker passes over.
-    search_length: usize,
-    /// Those that all workers have read in vain. Beyond twice that length, the first ends a search.
-    read_count: usize,
-    rows: KeyRange,
-    sections: Vec<Section>,
+    pub limits: SearchLimits,
+    front: Search,
+    /// Continues where the previous block's has stopped, so that no number of jobs hides a later one.
+    deep: Search,
 }
 
 impl Ledger<'_> {
@@ -128,123 +119,52 @@ impl Ledger<'_> {
     }
 }
 
-impl Section {
-    fn get_job(&mut self, ledger: &Ledger, index: usize) -> Result<Option<(JobId, Amount)>> {
-        if index == self.jobs.len()
-            && let Some((((_, (_, batch, _)), page_index), bitmap)) =
-                ledger.take_row::<JobQueues>(&mut self.rows)?
-        {
-            let ids = bitmap.list_indexes(page_index).map(|index| JobId { batch, index });
-            self.jobs.extend(ids.map(|id| (id, Amount::ZERO)));
-        }
-        Ok(self.jobs.get(index).copied())
-    }
-
-    /// A verifier's own executors would count as both parties.
-    fn accepts_worker(&self, pool: Pool, offer: &Offer) -> bool {
-        let is_verifier = pool == Pool::Executors && self.batch.verifiers.contains(&offer.account);
-        offer.machine_version >= self.batch.machine_version
-            && (!is_verifier || is_planted!(VerifierExecutes))
-            && (offer.is_trusted || self.class != QueueClass::Backup as u8)
-    }
-}
-
 impl ShareQueue {
-    pub fn new(ledger: &Ledger, id: ShareId, share: Share, retry_quota: usize) -> Result<Self> {
-        let (tier, load) =
-            (ledger.find_tier(id)?, ledger.get_row::<ShareLoads>(&id)?.unwrap_or_default());
-        let (rows, retry_quotas) = (JobQueues::get_prefix_range(&id), [retry_quota; 2]);
-        let is_long = tier == Tier::Default && ledger.is_long_search();
-        let search_length = if is_long { LONG_SEARCH_LENGTH } else { SHORT_SEARCH_LENGTH };
-        let (max_funds, read_count, sections) = Default::default();
+    /// `share_count` shares divide their tier's budgets.
+    pub fn new(ledger: &Ledger, id: ShareId, share: Share, share_count: usize) -> Result<Self> {
+        let deep_length =
+            (DEEP_SEARCH_BUDGET / share_count).clamp(FRONT_SEARCH_LENGTH, DEEP_SEARCH_LENGTH);
+        let retry_quotas = [RETRY_BUDGET / share_count; 2];
         Ok(Self {
             id,
-            tier,
+            tier: ledger.find_tier(id)?,
             share,
-            load,
-            retry_quotas,
-            max_funds,
-            search_length,
-            read_count,
-            rows,
-            sections,
+            load: ledger.get_row::<ShareLoads>(&id)?.unwrap_or_default(),
+            limits: SearchLimits { retry_quotas, max_funds: Amount::ZERO },
+            front: Search::new(id, QueuePosition::default(), FRONT_SEARCH_LENGTH),
+            deep: Search::new(id, share.search_position, deep_length),
         })
-    }
-
-    /// Returns whether the section `index` exists, reading it if it is the next one.
-    fn load_section(&mut self, ledger: &Ledger, index: usize) -> Result<bool> {
-        if index == self.sections.len()
-            && let Some((((_, (class, batch, _)), _), _)) =
-                ledger.take_row::<JobQueues>(&mut self.rows)?
-        {
-            let rows = JobQueues::get_prefix_range(&(self.id, class, batch));
-            self.rows.start = rows.end.clone().expect("a table's identifier is below 255");
-            let batch = ledger.get_existing_row::<Batches>(&batch)?.spec;
-            self.read_count += 1;
-            self.sections.push(Section { class, batch, rows, jobs: VecDeque::new() });
-        }
-        Ok(index < self.sections.len())
     }
 
     /// Returns the queue's first job with its class.
     pub fn find_first_job(&mut self, ledger: &Ledger) -> Result<Option<(JobId, u8)>> {
-        while self.load_section(ledger, 0)? {
-            match self.sections[0].get_job(ledger, 0)? {
-                Some((id, _)) => return Ok(Some((id, self.sections[0].class))),
-                None => drop(self.sections.remove(0)),
-            }
-        }
-        Ok(None)
+        Ok(self
+            .front
+            .find_first_position(ledger)?
+            .map(|position| (get_job_id(position), position.0.0)))
     }
 
     pub fn remove_first_job(&mut self) {
-        self.sections[0].jobs.pop_front();
+        self.front.remove_first_job();
     }
 
     /// Removes the first job that `offer` can take.
     pub fn take_job(&mut self, ledger: &Ledger, offer: &Offer) -> Result<Option<JobEntry>> {
-        let (mut section_index, mut index, pool) = (0, 0, self.id.0);
-        let max_read_count = self.read_count.max(2 * self.search_length);
-        for _ in 0..self.search_length {
-            if self.read_count > max_read_count || !self.load_section(ledger, section_index)? {
-                break;
-            }
-            let section = &mut self.sections[section_index];
-            let quota = &mut self.retry_quotas[usize::from(offer.is_trusted)];
-            let is_open = section.accepts_worker(pool, offer)
-                && (*quota > 0 || section.class != QueueClass::Retry as u8);
-            let next = if is_open { section.get_job(ledger, index)? } else { None };
-            let Some((id, mut bond)) = next else {
-                (section_index, index) = (section_index + 1, 0);
-                continue;
-            };
-            if bond <= offer.balance {
-                let job = ledger.load_job(id)?;
-                let schedule = &job.state.schedule;
-                let run = &schedule.runs[schedule.find_run_index(pool).expect("it is queued")];
-                let quota_count = usize::from(run.failure_count > 0);
-                bond = job.state.terms.bond;
-                section.jobs[index].1 = bond;
-                if bond <= offer.balance
-                    && quota_count <= *quota
-                    && schedule.find_worker_lease(offer.worker).is_none()
-                    && run.list_active_leases().all(|held| held.lease.account != offer.account)
-                    && (pool != Pool::Executors || !ledger.has_claimed(&job, offer.account)?)
-                {
-                    *quota -= quota_count;
-                    section.jobs.remove(index);
-                    if (section_index, index) == (0, 0) {
-                        self.share.front_height = ledger.height;
-                    }
-                    return Ok(Some(job));
-                }
-                self.read_count += 1;
-            }
-            if bond > offer.balance {
-                self.max_funds = self.max_funds.max(offer.funds);
-            }
-            index += 1;
+        let first_position = self.front.find_first_position(ledger)?;
+        let found = match self.front.take_job(ledger, offer, &mut self.limits)? {
+            SearchResult::Stopped => self.deep.take_job(ledger, offer, &mut self.limits)?,
+            result => result,
+        };
+        let SearchResult::Found(position, job) = found else { return Ok(None) };
+        self.front.forget_job(position);
+        self.deep.forget_job(position);
+        if Some(position) == first_position {
+            self.share.front_height = ledger.height;
         }
-        Ok(None)
+        Ok(Some(*job))
+    }
+
+    pub fn record_search_position(&mut self) {
+        self.share.search_position = self.deep.get_next_position();
     }
 }

@@ -6,7 +6,7 @@ use crate::schema::{RankedWorkers, ShareLoads};
 use crate::workers::WorkerEntry;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::MAX_SLOT_COUNT;
-use gerdt_types::{AccountId, Height, OwnerLoad, Role, WorkerId};
+use gerdt_types::{AccountId, Height, OwnerLoad, Role, Worker, WorkerId};
 
 /// The backlog per core up to which every worker gets a further lease.
 const MIN_PREFETCH_MS: u64 = 250;
@@ -19,7 +19,7 @@ pub type WorkerRank = (u64, u32, u64, Height);
 
 /// The rank of every worker without a free slot or beyond its prefetch window. One that claims a
 /// job and gets the next in the same block therefore keeps its row.
-pub const BUSY_RANK: WorkerRank = (u64::MAX, 0, 0, 0);
+pub const BUSY_RANK: WorkerRank = (u64::MAX, 1, 0, 0);
 
 /// The leases of one share that occupy a slot, and the sum of their expected times.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -61,12 +61,33 @@ impl WorkerEntry {
         pool: ShareLoad,
         min_count: u64,
     ) -> (u32, u64) {
-        let OwnerLoad { lease_count, lead_ms } = self.get_load(owner);
-        let has_idle_core = self.record.used_slot_count < self.record.core_count;
+        let OwnerLoad { lease_count, lead_ms, .. } = self.get_load(owner);
+        let on_time_count = self.record.used_slot_count - self.state.late_count;
+        let has_idle_core = on_time_count < self.record.core_count;
         let wait_ms =
             if pool.lease_count > min_count { pool.total_ms / pool.lease_count } else { 0 };
         let rank = (if has_idle_core { lease_count } else { 0 }, lead_ms.saturating_add(wait_ms));
         if is_planted!(SharesIgnoreLoad) { (0, 0) } else { rank }
+    }
+
+    pub(super) fn get_prefetch_ms(&self) -> u64 {
+        MIN_PREFETCH_MS + self.state.extra_prefetch_ms
+    }
+
+    /// Returns how long a further lease waits for `lease_count` leases of `backlog_ms` on `core_count`
+    /// cores, unless that exceeds the prefetch window.
+    pub(super) fn find_wait_ms(
+        &self,
+        lease_count: u32,
+        core_count: u32,
+        backlog_ms: u64,
+    ) -> Option<u64> {
+        if lease_count < core_count {
+            return Some(0);
+        }
+        let wait_ms = backlog_ms.div_ceil(core_count.into());
+        // After a failure its backlog may be far longer than declared, and would never leave a core idle.
+        (wait_ms <= self.get_prefetch_ms() && !self.state.has_failed).then_some(wait_ms)
     }
 
     pub(super) fn record_answer(&mut self, held: RunLease, height: Height) {
@@ -79,8 +100,8 @@ impl WorkerEntry {
         update(loads.entry(owner).or_default());
         loads.retain(|_, load| *load != OwnerLoad::default());
         if loads.len() > MAX_OWNER_LOAD_COUNT {
-            let smallest = loads.iter().map(|(owner, load)| (load.lead_ms, *owner)).min();
-            smallest.map(|(_, owner)| loads.remove(&owner));
+            let ranks = loads.iter().map(|(owner, load)| (load.late_count, load.lead_ms, *owner));
+            ranks.min().map(|(.., owner)| loads.remove(&owner));
         }
     }
 }
@@ -101,16 +122,14 @@ impl Ledger<'_> {
         if record.is_suspended || record.slot_count == 0 {
             return None;
         }
-        let wait_ms = match record.used_slot_count {
-            count if count >= record.slot_count => return Some(BUSY_RANK),
-            count if count < record.core_count => 0,
-            // Its backlog may be far longer than declared, and would never leave a core idle.
-            _ if state.has_failed => return Some(BUSY_RANK),
-            _ => state.backlog_ms.div_ceil(record.core_count.into()),
+        let Worker { used_slot_count, slot_count, core_count, .. } = *record;
+        // Nothing is prefetched behind a late lease, which may never end.
+        let has_capacity =
+            used_slot_count < slot_count && (used_slot_count < core_count || state.late_count == 0);
+        let wait_ms = entry.find_wait_ms(used_slot_count, core_count, state.backlog_ms);
+        let Some(wait_ms) = wait_ms.filter(|_| has_capacity) else {
+            return Some(self.find_loan_rank(entry).unwrap_or(BUSY_RANK));
         };
-        if wait_ms > MIN_PREFETCH_MS + state.extra_prefetch_ms {
-            return Some(BUSY_RANK);
-        }
         // Executors compete for fees, so all that have answered in one period rank equally.
         let answer_rank = match record.role {
             Role::Executor if state.has_failed => 0,

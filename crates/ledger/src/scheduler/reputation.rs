@@ -17,7 +17,7 @@ pub type ReputationId = (AccountId, AccountId);
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Reputation {
     pub halving_count: u8,
-    halving_height: Height,
+    pub halving_height: Height,
     /// The height until which it is trusted, which a final claim sets and a failed lease clears.
     trust_end_height: Height,
 }

@@ -82,7 +82,8 @@ pub enum Fault {
     SharesIgnoreLoad,
     /// S6 serves owners with equal loads in the order of their keys.
     SharesIgnoreWaitTime,
-    /// Both of these and `LatenessKeepsAllowance`, so S6 serves all owners in the order of their keys.
+    /// Both of these, `LatenessKeepsAllowance` and `LateLeasesKeepCores`, so S6 serves all owners in the
+    /// order of their keys.
     SharesIgnoreLoadAndWaitTime,
     /// A late lease leaves its account's allowance as it is.
     LatenessKeepsAllowance,
@@ -90,6 +91,8 @@ pub enum Fault {
     SybilsKeepJobs,
     /// The ledger ignores the CPU time that workers report.
     SharesIgnoreCorrections,
+    /// L4 lends no core of a late lease to another owner.
+    LateLeasesKeepCores,
     /// A lease ends as soon as it is late.
     LateLeaseExpires,
     /// S1 lets a verifier's executor lease and claim its jobs.
@@ -116,7 +119,10 @@ impl Fault {
     pub fn is_planted(self) -> bool {
         let is_share_fault = matches!(
             self,
-            Self::SharesIgnoreLoad | Self::SharesIgnoreWaitTime | Self::LatenessKeepsAllowance
+            Self::SharesIgnoreLoad
+                | Self::SharesIgnoreWaitTime
+                | Self::LatenessKeepsAllowance
+                | Self::LateLeasesKeepCores
         );
         PLANTED_FAULT.get() == Some(self)
             || (is_share_fault && Self::SharesIgnoreLoadAndWaitTime.is_planted())

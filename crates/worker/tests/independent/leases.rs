@@ -126,3 +126,28 @@ async fn a_drain_with_a_timeout_returns_a_longer_lease_and_ends() {
     run_with_timeout(daemon).await.unwrap();
     assert_eq!(fixture.get_job(JOB).status, JobStatus::Queued);
 }
+
+#[tokio::test]
+async fn a_late_lease_lends_its_core_to_the_job_of_another_owner() {
+    let fixture = Fixture::start().await;
+    submit_endless_job(&fixture, (OWNER, 0), 1 << 46);
+    let _executor = AbortOnDropHandle::new(tokio::spawn(run_executor(create_runtime(&fixture))));
+    fixture.include_next(|action| matches!(action, Action::RegisterWorker(_))).await;
+    let (chain, worker) = (&fixture.network.chain, create_signer(EXECUTOR).get_account());
+    while !chain
+        .lock()
+        .get_state()
+        .get_row::<tables::Workers>(&worker)
+        .unwrap()
+        .unwrap()
+        .is_suspended
+    {
+        chain.lock().produce_block();
+    }
+    let lease = fixture.get_job(JOB).lease;
+    fixture.apply_actions(WATCHER, create_batch_actions(1, &[fixture.create_spec(0, "b")]));
+    fixture.include_next(|action| matches!(action, Action::RegisterWorker(_))).await;
+    fixture.include_next(|action| matches!(action, Action::Claim { .. })).await;
+    assert_eq!(fixture.get_job(JobId { batch: 1, index: 0 }).claim_count, 1);
+    assert_eq!(fixture.get_job(JOB).lease, lease);
+}

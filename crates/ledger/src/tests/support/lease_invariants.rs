@@ -20,7 +20,7 @@ impl TestChain {
 
     pub fn assert_lease_invariants(&self, unsettled: &BTreeSet<JobId>) {
         let mut outstanding_ms = BTreeMap::new();
-        let mut slots = BTreeMap::<WorkerId, Vec<(AccountId, u64, u64)>>::new();
+        let mut slots = BTreeMap::<WorkerId, Vec<(AccountId, u64, u64, bool)>>::new();
         let mut loads = BTreeMap::<_, (u64, u64)>::new();
         let mut task_keys = BTreeSet::new();
         for (id, state) in self.list_job_states() {
@@ -40,7 +40,9 @@ impl TestChain {
                     assert!(state.leader.is_none() && held.stage != LeaseStage::Executed);
                 }
                 if held.stage != LeaseStage::Executed {
-                    let slot = (schedule.owner, schedule.declared_ms, state.terms.run_steps);
+                    let is_late = held.stage == LeaseStage::Late;
+                    let slot =
+                        (schedule.owner, schedule.declared_ms, state.terms.run_steps, is_late);
                     let load =
                         loads.entry((schedule.runs[run_index].pool, schedule.owner)).or_default();
                     *load = (load.0 + 1, load.1 + held.load_ms);
@@ -59,7 +61,12 @@ impl TestChain {
             assert_eq!(record.used_slot_count as usize, slots.len());
             assert_eq!(state.backlog_ms, slots.iter().map(|slot| slot.1).sum::<u64>());
             assert_eq!(record.backlog_steps, slots.iter().map(|slot| slot.2).sum::<u64>());
+            let late_slots = slots.iter().filter(|slot| slot.3);
+            assert_eq!(state.late_count as usize, late_slots.clone().count());
+            assert_eq!(state.late_backlog_ms, late_slots.clone().map(|slot| slot.1).sum::<u64>());
             for (owner, load) in state.owner_loads {
+                let late_count = late_slots.clone().filter(|slot| slot.0 == owner).count();
+                assert!(load.late_count as usize <= late_count);
                 assert!(
                     load.lease_count as usize
                         <= slots.iter().filter(|slot| slot.0 == owner).count()

@@ -1,12 +1,13 @@
 //! Jobs that wait for funds or for a fit worker hold up no other job, and bonds never deadlock (S5, P10).
 
+mod endless_jobs;
 mod equal_loads;
 mod fleet;
 mod simulation;
 mod understated_times;
 
 use super::support::*;
-use crate::scheduler::queues::LONG_SEARCH_LENGTH;
+use crate::scheduler::queues::DEEP_SEARCH_LENGTH;
 use crate::schema::Shares;
 use fleet::*;
 
@@ -132,12 +133,11 @@ fn more_waiting_jobs_than_one_block_passes_over_hide_no_later_job() {
         if has_busy_executor {
             start_busy_executor(&mut fleet, WATCHER);
         }
-        let bonds = [vec![LARGE_BOND; 5 * LONG_SEARCH_LENGTH], vec![SMALL_BOND; 2]].concat();
+        let bonds = [vec![LARGE_BOND; 5 * DEEP_SEARCH_LENGTH], vec![SMALL_BOND; 2]].concat();
         fleet.submit_batch(SUBMITTER, &bonds, &[], 1);
         fleet.run_blocks(15);
         fleet.start_worker(ACCOUNTS[0], Role::Executor, 1, 1);
-        // Only the large jobs' long wait for the busy executor moves them back.
-        fleet.run_blocks(if has_busy_executor { 200 } else { 15 });
+        fleet.run_blocks(15);
         let jobs = fleet.chain.list_rows::<Jobs>(&());
         assert_eq!(jobs.iter().filter(|(_, job)| job.claim_count > 0).count(), 2);
     }
@@ -150,7 +150,7 @@ fn an_executor_without_funds_delays_no_lease_of_another() {
     fleet.chain.is_audited = false;
     fleet.start_worker(ACCOUNTS[0], Role::Executor, 1, 1);
     let id = fleet.start_worker(EXECUTOR, Role::Executor, 1, 1);
-    fleet.submit_batch(SUBMITTER, &[SMALL_BOND; 2 * LONG_SEARCH_LENGTH], &[], 1);
+    fleet.submit_batch(SUBMITTER, &[SMALL_BOND; 2 * DEEP_SEARCH_LENGTH], &[], 1);
     for job in (0..8).map(get_job_id) {
         fleet.chain.advance_blocks(1);
         fleet
@@ -256,7 +256,7 @@ fn the_time_of_a_block_does_not_grow_with_the_jobs_that_wait_for_funds() {
         fleet.chain.is_audited = false;
         start_busy_executor(&mut fleet, WATCHER);
         (0..2000).for_each(|index| _ = fleet.start_worker(get_sybil(index), Role::Executor, 1, 1));
-        let bonds = Vec::from_iter((0..LONG_SEARCH_LENGTH as u64).map(|index| LARGE_BOND - index));
+        let bonds = Vec::from_iter((0..DEEP_SEARCH_LENGTH as u64).map(|index| LARGE_BOND - index));
         (0..batch_count).for_each(|_| _ = fleet.submit_batch(SUBMITTER, &bonds, &[], 1));
         let chain = &mut fleet.chain;
         chain.height =

@@ -99,10 +99,13 @@ impl Simulation {
         }
         let owner = chain.get_row::<Batches>(&job.batch).owner;
         let reputation = chain.find_row::<Reputations>(&(owner, account)).unwrap_or_default();
+        // An idle executor holds no lease, so only a backoff, from the second halving on, stops it (L1).
+        let backoff_count = (1 << reputation.halving_count.saturating_sub(1)) - 1;
+        let backoff_blocks = backoff_count * chain.genesis.parameters.base_lease_blocks / 2;
         !batch.verifiers.contains(&account)
             && chain.list_rows::<Claims>(&job).iter().all(|(_, claim)| claim.account != account)
             && chain.get_account(account).balance >= chain.get_job_state(job).terms.bond
-            && reputation.halving_count == 0
+            && chain.height > reputation.halving_height + backoff_blocks
     }
 
     /// Returns the longest time for which a queued run has had a worker that could take it.

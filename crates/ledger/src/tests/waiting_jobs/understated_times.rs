@@ -8,18 +8,18 @@ const JOB_COUNT: usize = 1500;
 const BLOCK_MS: u64 = 400;
 
 /// A worker that acts as the daemon does. Its jobs of batch `index` take `run_blocks[index]`.
-struct MeasuringWorker {
+pub struct MeasuringWorker {
     account: AccountId,
     registration: Registration,
     run_blocks: [u64; 2],
     /// The executed blocks and the declared time of each lease.
     progress: BTreeMap<JobId, (u64, u64)>,
     /// By batch, the blocks that its cores have spent.
-    used_blocks: [u64; 2],
+    pub used_blocks: [u64; 2],
 }
 
 impl MeasuringWorker {
-    fn new(account: AccountId, role: Role, core_count: u32, run_blocks: [u64; 2]) -> Self {
+    pub fn new(account: AccountId, role: Role, core_count: u32, run_blocks: [u64; 2]) -> Self {
         let registration = Registration::new(role, 16 * core_count, core_count, 1);
         Self { account, registration, run_blocks, progress: BTreeMap::new(), used_blocks: [0; 2] }
     }
@@ -38,7 +38,7 @@ impl MeasuringWorker {
         }
     }
 
-    fn run_block(&mut self, chain: &mut TestChain) {
+    pub fn run_block(&mut self, chain: &mut TestChain) {
         self.register_if_due(chain);
         let tasks = chain.list_rows::<Tasks>(&self.account).into_iter();
         let mut leases = Vec::from_iter(tasks.filter_map(|((_, job, _), task)| match task {
@@ -51,7 +51,10 @@ impl MeasuringWorker {
             } => Some((assigned_height, late_height, job, declared_ms)),
             _ => None,
         }));
-        leases.sort();
+        let is_shared = chain.get_row::<Workers>(&self.account).is_shared;
+        let height = chain.height;
+        let is_yielding = |late_height| is_shared && late_height < height;
+        leases.sort_by_key(|&lease| (is_yielding(lease.1), lease));
         for &(.., job, declared_ms) in &leases {
             self.progress.entry(job).or_insert((0, declared_ms));
         }
@@ -60,15 +63,19 @@ impl MeasuringWorker {
             let excess_ms = (block_count * BLOCK_MS) as i64 - declared_ms as i64;
             *self.registration.corrections_ms.entry(job.batch).or_default() += excess_ms;
         }
-        let waiting = leases.split_off(leases.len().min(self.registration.core_count as usize));
+        let core_count = self.registration.core_count as usize;
+        let waiting = (leases.chunk_by(|left, right| is_yielding(left.1) == is_yielding(right.1)))
+            .flat_map(|class| class.iter().skip(core_count));
         let overdue_height = chain.height + chain.genesis.parameters.compute_renewal_blocks();
-        let jobs = Vec::from_iter(
-            waiting.iter().filter(|lease| lease.1 <= overdue_height).map(|lease| lease.2),
-        );
-        if !jobs.is_empty() {
+        let jobs =
+            Vec::from_iter(waiting.filter(|lease| lease.1 <= overdue_height).map(|lease| lease.2));
+        if is_shared && !jobs.is_empty() {
             chain.apply_action(self.account, create_return(&jobs));
         }
-        for (.., job, _) in leases {
+        let late_count = leases.iter().filter(|lease| is_yielding(lease.1)).count();
+        let kept_end = leases.len() - late_count + late_count.min(core_count) / 2;
+        leases[..kept_end].rotate_right(late_count.min(core_count) / 2);
+        for (.., job, _) in leases.into_iter().take(core_count) {
             let (block_count, _) = self.progress.get_mut(&job).unwrap();
             *block_count += 1;
             self.used_blocks[job.batch as usize] += 1;
@@ -103,21 +110,23 @@ impl MeasuringWorker {
     }
 }
 
-/// The jobs of `ACCOUNTS[index]` declare `declared_steps[index]`, at 1,000 per block.
-fn create_chain(declared_steps: [u64; 2]) -> TestChain {
-    let mut fleet = Fleet::new(&[10_000_000; 2]);
-    fleet.chain.is_audited = false;
+/// Submits `job_count` jobs of `ACCOUNTS[index]` that declare `declared_steps`, at 1,000 per block.
+pub fn submit_jobs(chain: &mut TestChain, index: usize, job_count: usize, declared_steps: u64) {
+    let program = hash_program(&create_program(10));
+    let jobs = (0..job_count).map(|index| create_job_spec(index, program, declared_steps));
+    chain.submit_owned_batch(ACCOUNTS[index], &Vec::from_iter(jobs), &[WATCHER]);
+}
+
+/// Each of `batches` has the job count and the declared steps of one owner.
+pub fn create_chain(batches: &[(usize, u64)]) -> TestChain {
+    let mut chain = Fleet::new(&[10_000_000; 2]).chain;
+    chain.is_audited = false;
     // The production window of 10 s.
-    std::sync::Arc::make_mut(&mut fleet.chain.genesis).parameters.prefetch_steps = 100_000;
-    for (owner, expected_steps) in ACCOUNTS.into_iter().zip(declared_steps) {
-        let jobs = Vec::from_iter((0..JOB_COUNT).map(|index| JobSpec {
-            expected_steps,
-            step_limit: expected_steps,
-            ..fleet.create_job(index, SMALL_BOND)
-        }));
-        fleet.chain.submit_owned_batch(owner, &jobs, &[WATCHER]);
+    std::sync::Arc::make_mut(&mut chain.genesis).parameters.prefetch_steps = 100_000;
+    for (index, &(job_count, declared_steps)) in batches.iter().enumerate() {
+        submit_jobs(&mut chain, index, job_count, declared_steps);
     }
-    fleet.chain
+    chain
 }
 
 fn list_share_percents(run_blocks: [u64; 2], declared_steps: [u64; 2]) -> [u64; 4] {
@@ -125,7 +134,10 @@ fn list_share_percents(run_blocks: [u64; 2], declared_steps: [u64; 2]) -> [u64; 
     std::array::from_fn(|index| {
         let ((account, role), core_count) = (workers[index / 2], [1, 4][index % 2]);
         let worker = MeasuringWorker::new(account, role, core_count, run_blocks);
-        worker.measure_share_percent(create_chain(declared_steps), |_| {})
+        worker.measure_share_percent(
+            create_chain(&declared_steps.map(|steps| (JOB_COUNT, steps))),
+            |_| {},
+        )
     })
 }
 
@@ -166,6 +178,6 @@ fn a_lying_worker_takes_no_share_of_another_worker_from_an_owner() {
         _ = chain.apply_action(SUBMITTER, Action::RegisterWorker(registration.clone()))
     };
     let worker = MeasuringWorker::new(EXECUTOR, Role::Executor, 4, [4, 4]);
-    let percent = worker.measure_share_percent(create_chain([4000; 2]), lie);
+    let percent = worker.measure_share_percent(create_chain(&[(JOB_COUNT, 4000); 2]), lie);
     assert!((45..=55).contains(&percent), "{percent}%");
 }
