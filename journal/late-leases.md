@@ -25,8 +25,8 @@ The second owner's share of one worker in the 600 blocks after its arrival, besi
 
 | It arrives | Without loans | With | First execution |
 |---|--:|--:|--:|
-| With the endless jobs | | SHARE1 | Within 22 blocks |
-| 3,000 blocks later | Under 20% | SHARE2 | In the next block |
+| With the endless jobs | | 45 to 68% | Within 22 blocks |
+| 3,000 blocks later | Under 20% | 49 to 87% | In the next block |
 
 **Wrong guess: the ledger's count of cores is enough.** At first the worker ran every lease that was on time before any late one. Prefetched
 leases then filled all cores: the second owner had 85% of four, and three of four honest jobs that overran never finished. The worker now keeps

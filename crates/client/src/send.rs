@@ -292,7 +292,7 @@ impl Client {
 }
 
 fn has_job(transactions: &[Transaction]) -> bool {
-    transactions.iter().any(|transaction| transaction.body.action.get_job().is_some())
+    transactions.iter().any(|transaction| transaction.body.action.concerns_jobs())
 }
 
 /// A Byzantine validator chooses the strings of its refusal, which reach terminals and logs.

@@ -4,6 +4,8 @@
 //! with the rows and bytes that every applied transaction touches (journal/transaction-costs.md).
 
 use crate::ledger::{Ledger, Result};
+use crate::scheduler::{Pool, Run};
+use crate::schema::JobStates;
 use crate::settlement::IMMEDIATE_CLAIM_COUNT;
 use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_SERVED_OWNER_COUNT};
 use gerdt_types::storage::{count_holder_bits, list_group_members};
@@ -12,8 +14,8 @@ use gerdt_types::tables::{
     Traces, WorkerStates,
 };
 use gerdt_types::{
-    AccountId, Action, Hash, JobId, Lane, MAX_VALIDATOR_COUNT, TraceReference, Transaction,
-    get_encoded_length,
+    AccountId, Action, Hash, Job, JobId, Lane, MAX_VALIDATOR_COUNT, TraceReference, Transaction,
+    TransactionBody, get_encoded_length,
 };
 use gerdt_types::{Registration, TaskKey, tables::Tasks};
 use gerdt_vm::{Program, compute_stride};
@@ -25,6 +27,10 @@ const BYTES_PER_US: u64 = 128;
 const PROGRAM_PAGE_US: u64 = 12;
 /// What each verifier after the first adds to a job: its queue entry.
 const VERIFIER_RUN_US: u64 = 4;
+/// Admitting a claim, with the lease that it ends and its job's settlement.
+const CLAIM_US: u64 = 70;
+/// Each further lease that a claim ends.
+const ENDED_LEASE_US: u64 = 30;
 /// Starting a game, without the bytes of the job's traces and input.
 const CHALLENGE_US: u64 = 60;
 /// Refunding one claim of a settled job, and paying its reward.
@@ -82,7 +88,8 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         Action::ReleaseSlots { jobs } | Action::ReturnLeases { jobs, .. } => {
             10 + MAX_WORKER_US + 2 * jobs.len() as u64
         }
-        Action::Claim { .. } | Action::ExtendWindow { .. } => 70,
+        Action::Claim { .. } | Action::ExtendWindow { .. } => CLAIM_US,
+        Action::ClaimJobs { members } => CLAIM_US * members.len() as u64,
         Action::AcknowledgeData { .. } => 100,
         // It reads the approval of every validator.
         Action::ApproveIssuance(_) => 30 + 2 * MAX_VALIDATOR_COUNT as u64,
@@ -103,16 +110,24 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
     action_us + get_encoded_length(transaction) as u64 / BYTES_PER_US
 }
 
+/// The lane does not tell that for a verifier's claim (W1).
+fn may_start_game(record: &Job, trace: &TraceReference, lane: Lane) -> bool {
+    matches!(lane, Lane::Challenge | Lane::Dispute)
+        || record.first_challenge_height.is_some()
+        || record.void_claim_count > 0
+        || (record.defender.is_some() && matches!(trace, TraceReference::Full(_)))
+}
+
 impl Ledger<'_> {
     /// Returns the cost of `transaction`, which is valid and belongs to `lane`.
     pub fn estimate_cost_us(&self, transaction: &Transaction, lane: Lane) -> Result<u64> {
         let state_us = match &transaction.body.action {
-            Action::Claim { job, trace, .. } if self.may_start_game(job, trace, lane)? => {
-                // It compares two traces of any valid length, and may hash the input.
-                let spec = self.get_existing_row::<JobSpecs>(job)?;
-                let stride = compute_stride(spec.step_limit, self.rules.min_stride_steps);
-                let trace_bytes = spec.step_limit.div_ceil(stride) * size_of::<Hash>() as u64;
-                CHALLENGE_US + (trace_bytes + spec.count_input_bytes() as u64) / BYTES_PER_US
+            Action::Claim { job, trace, .. } => {
+                self.estimate_claims_us(&transaction.body, [(job, trace)], lane)?
+            }
+            Action::ClaimJobs { members } => {
+                let claims = members.iter().map(|member| (&member.job, &member.trace));
+                self.estimate_claims_us(&transaction.body, claims, lane)?
             }
             // Each missing attestation is charged an equal share, as for an acknowledgement.
             Action::Attest(statement) => {
@@ -120,10 +135,6 @@ impl Ledger<'_> {
                 let threshold = self.validators.get_max_faulty_count() + 1;
                 CERTIFICATE_US
                     .div_ceil(threshold.saturating_sub(replay.attestations.len()).max(1) as u64)
-            }
-            &Action::Claim { job, trace: TraceReference::Digest(digest), .. } => {
-                let trace = self.state.read_bytes(&Traces::encode_key(&(job, digest)))?;
-                trace.map_or(0, |bytes| bytes.len() as u64) / BYTES_PER_US
             }
             Action::AddJobs { batch, jobs, .. } => {
                 let verifier_count = self.get_existing_row::<Batches>(batch)?.spec.verifiers.len();
@@ -146,39 +157,51 @@ impl Ledger<'_> {
             }
             _ => 0,
         };
-        let claimant_us = match transaction.body.action {
-            Action::Claim { .. } => {
-                let state = self.get_row::<WorkerStates>(&transaction.body.signer)?;
-                let owner_count = state.map_or(0, |state| state.owners.len());
-                LISTED_OWNER_US * owner_count as u64
-            }
-            _ => 0,
-        };
-        let action = &transaction.body.action;
-        let settlement_us = match action {
-            Action::Claim { job, .. } => {
-                self.estimate_settlement_us(job, &transaction.body.get_account())?
-            }
-            _ => 0,
-        };
         let policy_key = KeyPolicies::encode_key(&transaction.body.get_account());
         let policy_bytes = self.state.read_bytes(&policy_key)?.map_or(0, |bytes| bytes.len());
         let policy_us = policy_bytes as u64 / BYTES_PER_US;
-        Ok(estimate_base_cost_us(transaction) + policy_us + state_us + claimant_us + settlement_us)
+        Ok(estimate_base_cost_us(transaction) + policy_us + state_us)
     }
 
-    /// The lane does not tell that for a verifier's claim (W1).
-    fn may_start_game(&self, id: &JobId, trace: &TraceReference, lane: Lane) -> Result<bool> {
-        let record = self.get_existing_row::<Jobs>(id)?;
-        Ok(matches!(lane, Lane::Challenge | Lane::Dispute)
-            || record.first_challenge_height.is_some()
-            || record.void_claim_count > 0
-            || (record.defender.is_some() && matches!(trace, TraceReference::Full(_))))
+    /// Returns what the state adds to `claims`, which `body` makes in `lane`.
+    fn estimate_claims_us<'t>(
+        &self,
+        body: &TransactionBody,
+        claims: impl IntoIterator<Item = (&'t JobId, &'t TraceReference)>,
+        lane: Lane,
+    ) -> Result<u64> {
+        let state = self.get_row::<WorkerStates>(&body.signer)?;
+        let worker_us = LISTED_OWNER_US * state.map_or(0, |state| state.owners.len()) as u64;
+        let mut total_us = 0;
+        for (id, trace) in claims {
+            // A member of a valid group may name any job.
+            let Some(record) = self.get_row::<Jobs>(id)? else { continue };
+            total_us +=
+                worker_us + self.estimate_settlement_us(id, &record, &body.get_account())?;
+            if let Some(state) = self.get_row::<JobStates>(id)? {
+                let own_pool = Pool::Watchers(body.get_account());
+                let is_ended = |run: &&Run| [Pool::Executors, own_pool].contains(&run.pool);
+                let runs = state.schedule.runs.iter().filter(is_ended);
+                let lease_count = runs.map(|run| run.leases.len() as u64).sum::<u64>();
+                total_us += ENDED_LEASE_US * lease_count.saturating_sub(1);
+            }
+            if may_start_game(&record, trace, lane) {
+                // It compares two traces of any valid length, and may hash the input.
+                let spec = self.get_existing_row::<JobSpecs>(id)?;
+                let stride = compute_stride(spec.step_limit, self.rules.min_stride_steps);
+                let trace_bytes = spec.step_limit.div_ceil(stride) * size_of::<Hash>() as u64;
+                total_us +=
+                    CHALLENGE_US + (trace_bytes + spec.count_input_bytes() as u64) / BYTES_PER_US;
+            } else if let TraceReference::Digest(digest) = *trace {
+                let trace = self.state.read_bytes(&Traces::encode_key(&(*id, digest)))?;
+                total_us += trace.map_or(0, |bytes| bytes.len() as u64) / BYTES_PER_US;
+            }
+        }
+        Ok(total_us)
     }
 
     /// After the window's deadline, the last verifier's claim settles the job `id` (C6).
-    fn estimate_settlement_us(&self, id: &JobId, account: &AccountId) -> Result<u64> {
-        let record = self.get_existing_row::<Jobs>(id)?;
+    fn estimate_settlement_us(&self, id: &JobId, record: &Job, account: &AccountId) -> Result<u64> {
         if record.window_deadline_height > Some(self.height) {
             return Ok(0);
         }

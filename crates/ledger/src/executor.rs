@@ -1,5 +1,6 @@
 //! Blocks and the envelope of a transaction: size, expiry, authority, fee and receipt.
 
+use crate::claim_groups::MemberKey;
 use crate::claims::ClaimRequest;
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
 use crate::scheduler::actions::LeaseUpdate;
@@ -73,6 +74,15 @@ impl<'a> BlockExecutor<'a> {
     ) -> Result<Result<Classification, Refusal>> {
         let planned = split_error(self.ledger.plan_transaction(transaction, id))?;
         Ok(planned.map(|planned| planned.classification))
+    }
+
+    /// Returns the job and conflict key of each valid member of `transaction`, which is valid itself, or
+    /// a member's refusal if a mempool must not hold it (C11).
+    pub fn check_members(
+        &self,
+        transaction: &Transaction,
+    ) -> Result<Result<Vec<MemberKey>, Refusal>> {
+        self.ledger.check_members(&transaction.body)
     }
 
     /// Returns the time to execute and commit `transaction`, which is valid and belongs to `lane`.
@@ -221,6 +231,7 @@ impl Ledger<'_> {
             Action::Claim { job, ref trace, shards } => {
                 self.plan_claim(ClaimRequest { account, worker: body.signer, job, trace, shards })
             }
+            Action::ClaimJobs { ref members } => self.plan_claim_group(body, members),
             Action::ExtendWindow { job, deadline_height } => {
                 self.plan_extension(account, job, deadline_height)
             }

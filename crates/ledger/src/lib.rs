@@ -20,6 +20,7 @@ mod approvals;
 mod audit;
 mod batches;
 mod block_times;
+mod claim_groups;
 mod claims;
 
 mod cost;

@@ -134,6 +134,7 @@ impl Action {
             | Self::ReturnLeases { .. }
             | Self::ReleaseSlots { .. }
             | Self::Claim { .. }
+            | Self::ClaimJobs { .. }
             | Self::ExtendWindow { .. }
             | Self::Refute(_) => Authority::Worker,
             Self::Attest(_)

@@ -50,6 +50,8 @@ pub const MAX_ABORTED_JOB_COUNT: u32 = 512;
 pub const MAX_SLOT_COUNT: u32 = 1024;
 /// Jobs whose leases one transaction releases or returns.
 pub const MAX_LEASE_UPDATE_COUNT: usize = 64;
+/// Claims in one group (C11).
+pub const MAX_CLAIM_MEMBER_COUNT: usize = 256;
 /// Batches whose measured time one registration reports.
 pub const MAX_CORRECTED_BATCH_COUNT: usize = 32;
 /// Size of a state key.

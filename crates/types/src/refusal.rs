@@ -108,6 +108,8 @@ wire_types! {
         LateClose(BatchNumber),
         #[error("the replay share of job {job} is {replay_share}, but verifier_bond covers at most {max}")]
         ReplayShareTooHigh { job: JobId, replay_share: Amount, max: Amount },
+        #[error("the claim on job {0} needs funds or another lane, so it needs its own transaction (C11)")]
+        UngroupableClaim(JobId),
     }
 }
 
@@ -156,6 +158,7 @@ impl Refusal {
                 | Self::NotLeaseHolder
                 | Self::WindowClosed
                 | Self::VoidClaimPending
+                | Self::UngroupableClaim(_)
                 | Self::UnknownTrace(_)
                 | Self::UnknownTurn
                 | Self::UnknownReplay

@@ -21,6 +21,13 @@ wire_types! {
         Digest(Hash),
     }
 
+    /// One claim of [`Action::ClaimJobs`], with the fields of [`Action::Claim`].
+    pub struct ClaimMember {
+        pub job: JobId,
+        pub trace: TraceReference,
+        pub shards: Option<ShardCommitment>,
+    }
+
     /// What a transaction asks the ledger to do. A tag is signed, so none is ever reused.
     #[serde(rename_all = "snake_case")]
     #[borsh(use_discriminant = true)]
@@ -101,6 +108,9 @@ wire_types! {
         /// Gives up the leases of `jobs` that the signer had at `observed_height`. It is valid if it
         /// applies to the first job.
         ReturnLeases { jobs: Vec<JobId>, observed_height: Height } = 51,
+        /// Makes each of these claims that is valid, free and of the claim lane (C11). They are in
+        /// ascending order of their jobs.
+        ClaimJobs { members: Vec<ClaimMember> } = 120,
         /// Changes the payment log of the account.
         Payment(Box<crate::PaymentAction>) = 60,
         /// Changes nothing. A state that has its receipt has every write that was final before it.
@@ -148,7 +158,7 @@ wire_types! {
 impl Action {
     /// Returns whether a second copy of this action can do no harm, so that it needs no expiry.
     pub fn is_idempotent(&self) -> bool {
-        self.get_job().is_some()
+        self.concerns_jobs()
             || self.is_acknowledgement()
             || matches!(
                 self,
@@ -171,6 +181,16 @@ impl Action {
     /// Returns whether this is a claim or an extension, which only an open window admits.
     pub fn needs_open_window(&self) -> bool {
         matches!(self, Self::Claim { .. } | Self::ExtendWindow { .. })
+    }
+
+    /// Returns whether this is a claim, a group of claims, an extension, a move or an attestation.
+    pub fn concerns_jobs(&self) -> bool {
+        self.get_job().is_some() || matches!(self, Self::ClaimJobs { .. })
+    }
+
+    /// Returns the members of a group of claims. Any other action has none.
+    pub fn get_members(&self) -> &[ClaimMember] {
+        if let Self::ClaimJobs { members } = self { members } else { &[] }
     }
 
     /// Returns the job of a claim, extension, move or attestation.

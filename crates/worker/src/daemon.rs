@@ -11,11 +11,13 @@ use gerdt_types::tables::{GameTasks, Table, Tasks, Workers};
 use gerdt_types::{Action, Height, JobId, JobSpec, KeyRange, Refusal, Row, Task, TaskKey};
 
 use crate::cpu_time::Corrections;
-use crate::plan::{Effect, WorkerPlan, plan_actions};
+use crate::plan::{Effect, WorkerPlan, is_holding_claims, plan_actions};
 use crate::requests::{RETRY_DELAY, fetch_specs, register_worker, send_actions, skip_outage};
 use crate::results::store_result;
 use crate::task::create_late_rank_map;
-use crate::view::{IDLE_TICK_INTERVAL, Progress, TICK_INTERVAL, TaskId, TaskState, View};
+use crate::view::{
+    IDLE_TICK_INTERVAL, Progress, SendRecord, TICK_INTERVAL, TaskId, TaskState, View,
+};
 use crate::{Capacity, TaskContext, TaskOutput, WorkerError, WorkerHooks, WorkerRuntime};
 
 /// The time in which a barred key returns its leases.
@@ -91,7 +93,11 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                     }
                     let has_sent = self.view.tasks.values().any(|state| state.last_send.is_some());
                     let is_urgent = has_sent || self.view.drain_deadline.is_some();
-                    let interval = if is_urgent { TICK_INTERVAL } else { IDLE_TICK_INTERVAL };
+                    let interval = match is_urgent {
+                        _ if is_holding_claims(&self.view) => self.view.block_interval / 4,
+                        true => TICK_INTERVAL,
+                        false => IDLE_TICK_INTERVAL,
+                    };
                     let has_tick = is_urgent || self.view.has_unfinished_execution();
                     let mut next_event = tokio::select! {
                         event = self.futures.next() => event,
@@ -160,10 +166,10 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
             }
             Event::FinishedTask(id, output) => {
                 self.running_tasks.remove(&id);
-                self.view
-                    .tasks
-                    .entry(id)
-                    .and_modify(|state| state.progress = Progress::Done(output));
+                self.view.tasks.entry(id).and_modify(|state| {
+                    (state.progress, state.finish_time) =
+                        (Progress::Done(output), Some(Instant::now()))
+                });
             }
             Event::Sent => self.view.active_send_count -= 1,
             Event::DrainRequested(timeout) => self.start_drain(timeout),
@@ -238,10 +244,10 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                 Effect::Send { tasks, action, attempt } => {
                     let record = self.view.create_send_record(attempt);
                     for id in tasks {
-                        self.view
-                            .tasks
-                            .entry(id)
-                            .and_modify(|state| state.last_send = Some(record));
+                        self.view.tasks.entry(id).and_modify(|state| {
+                            let send_count = 1 + state.last_send.map_or(0, |old| old.send_count);
+                            state.last_send = Some(SendRecord { send_count, ..record })
+                        });
                     }
                     actions_by_attempt.entry(attempt).or_default().push(action);
                 }

@@ -4,12 +4,15 @@
 //! from, and in that a watcher's job becomes claimable only after the lease holder's claim (C5).
 //! A challenge is not a separate decision: it is a claim whose trace differs from the leading one.
 
+mod claim_groups;
+
 use gerdt_types::limits::MAX_LEASE_UPDATE_COUNT;
 use gerdt_types::{Action, Height, JobId, Role, Task, TraceReference, Worker};
 
 use crate::task::get_lease_rank;
 use crate::view::{CHALLENGE_ATTEMPT, Progress, RESEND_ATTEMPT, TaskId, TaskState, View};
 use crate::{Capacity, TaskOutput};
+pub(crate) use claim_groups::is_holding_claims;
 
 /// Further transactions wait and then share a request, so slow validators get fewer requests
 /// instead of more. A challenge never waits (T3).
@@ -57,7 +60,8 @@ pub(crate) fn plan_actions(view: &View) -> WorkerPlan {
     let mut effects = Vec::from_iter(plan_registration(view));
     effects.extend(plan_spec_fetch(view));
     effects.extend(plan_task_starts(view));
-    effects.extend(view.tasks.iter().filter_map(|(&id, state)| plan_send(view, id, state)));
+    let sends = view.tasks.iter().filter_map(|(&id, state)| plan_send(view, id, state));
+    effects.extend(claim_groups::group_claims(view, sends));
     effects.extend(view.needs_refresh().then_some(Effect::Refresh));
     effects.extend(plan_slot_release(view));
     effects.extend(plan_return(view));

@@ -75,6 +75,8 @@ pub(crate) struct View {
 pub(crate) struct TaskState {
     pub task: Task,
     pub progress: Progress,
+    /// When `progress` became [`Progress::Done`].
+    pub finish_time: Option<Instant>,
     /// The latest send since `task` last changed.
     pub last_send: Option<SendRecord>,
 }
@@ -89,6 +91,8 @@ pub(crate) enum Progress {
 #[derive(Clone, Copy)]
 pub(crate) struct SendRecord {
     pub attempt: u32,
+    /// The sends of its task so far.
+    pub send_count: u32,
     pub height: Height,
     pub time: Instant,
 }
@@ -128,11 +132,14 @@ impl View {
         let mut obsolete_tasks = std::mem::take(&mut self.tasks);
         let mut old_specs = std::mem::take(&mut self.specs);
         for (id, task) in rows {
-            let mut state = TaskState { task, progress: Progress::New, last_send: None };
+            let mut state =
+                TaskState { task, progress: Progress::New, finish_time: None, last_send: None };
             match obsolete_tasks.remove(&id) {
                 Some(old) if old.task == state.task => state = old,
                 // The flags of an execution change what is sent, but not what is computed.
-                Some(old) if id.1 == TaskKey::Execute => state.progress = old.progress,
+                Some(old) if id.1 == TaskKey::Execute => {
+                    (state.progress, state.finish_time) = (old.progress, old.finish_time)
+                }
                 old => obsolete_tasks.extend(old.map(|old| (id, old))),
             }
             self.tasks.insert(id, state);
@@ -162,11 +169,11 @@ impl View {
         self.height + (age_ms / self.block_interval.as_millis().max(1)) as Height
     }
 
-    /// Returns the record of a send at `self.now`.
+    /// Returns the record of a first send at `self.now`.
     pub fn create_send_record(&self, attempt: u32) -> SendRecord {
         let height =
             self.estimate_height(self.now).min(self.height + Height::from(RESEND_INTERVAL_BLOCKS));
-        SendRecord { attempt, height, time: self.now }
+        SendRecord { attempt, send_count: 1, height, time: self.now }
     }
 
     /// Returns the attempt number if the transaction of `state` is due (T3).
@@ -176,7 +183,9 @@ impl View {
     /// alone would make every worker repeat itself just when the ledger is slow. Blocks alone
     /// would resend too early, because the height of a send is an estimate.
     pub fn get_due_attempt(&self, state: &TaskState) -> Option<u32> {
-        let Some(SendRecord { attempt, height, time }) = state.last_send else { return Some(0) };
+        let Some(SendRecord { attempt, height, time, .. }) = state.last_send else {
+            return Some(0);
+        };
         let is_due = if attempt == CHALLENGE_ATTEMPT {
             self.now + 2 * TICK_INTERVAL >= time + Duration::from_millis(MAX_RESEND_INTERVAL_MS)
         } else {

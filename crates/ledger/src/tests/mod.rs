@@ -4,6 +4,7 @@ mod account_keys;
 mod accounts;
 mod batches;
 mod challenger_fees;
+mod claim_groups;
 mod claims;
 mod clock_attack;
 mod costs;
@@ -76,6 +77,10 @@ pub enum Fault {
     QueueUsesDeclaredRate,
     /// C10 lets the window close after its last extension, instead of requesting a replay.
     LastExtensionCloses,
+    /// C11 admits a bonded challenge as a member.
+    GroupsTakeChallenges,
+    /// C11 skips the members after a refused one.
+    GroupEndsAtRefusal,
     /// T4 needs f+1 watermarks instead of 2f+1.
     MinorityExpiresDeadlines,
     /// S6 serves owners in round-robin order, whatever their loads.

@@ -216,6 +216,10 @@ impl RandomChain {
             Task::Execute { .. } if self.random.random() => {
                 Action::ReleaseSlots { jobs: vec![job] }
             }
+            Task::Execute { .. } if self.random.random() => {
+                let jobs = (0..4).map(|index| JobId { index, ..job });
+                create_group(&Vec::from_iter(jobs.map(|job| self.plan_claim(account, job))))
+            }
             Task::Execute { .. } => self.plan_claim(account, job),
             Task::Play(pairing) => {
                 let opponent = pairing.opponent_worker;

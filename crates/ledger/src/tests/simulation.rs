@@ -1,7 +1,7 @@
 //! Seeded random runs of whole batches against colluding executors, sybils and f validators.
 //!
 //! The adversary claims true and false traces, plays on the wrong history, hoards leases, orders
-//! each block, holds honest transactions back and repeats old ones. `GERDT_SEED` selects the first
+//! each block, holds honest transactions back, groups claims and repeats old ones. `GERDT_SEED` selects the first
 //! seed and `GERDT_SEED_COUNT` their number.
 
 use super::support::*;
@@ -36,6 +36,8 @@ struct Simulation {
     /// By job, the height at which a slow independent watcher has executed it. It extends the
     /// window until then, and sybils extend windows too (C10).
     execution_heights: Option<Vec<Height>>,
+    /// Whether a group has differed from its members (C11).
+    has_wrong_group: bool,
     /// Probabilities per block, in percent. With zero, that party is dead.
     claim_percent: u32,
     sybil_move_percent: u32,
@@ -98,6 +100,7 @@ impl Simulation {
             is_verifier,
             faulty_job: None,
             execution_heights: None,
+            has_wrong_group: false,
             sybil_move_percent,
             honest_move_percent,
             segment_replay_percent,
@@ -278,6 +281,32 @@ impl Simulation {
             .extend(signers.map(|(index, heights)| self.chain.create_watermark(index, heights)));
     }
 
+    /// In every other block, each key's groupable claims become one group. It also gets the key's other
+    /// claims, which stay in the block, and claims of the settled jobs.
+    fn group_claims(&mut self, transactions: &mut Vec<Transaction>) {
+        if self.chain.height.is_multiple_of(2) {
+            return;
+        }
+        let mut claims = BTreeMap::<_, Vec<Action>>::new();
+        transactions.retain(|transaction @ Transaction { body, .. }| {
+            if matches!(body.action, Action::Claim { .. }) {
+                claims.entry(body.signer).or_default().push(body.action.clone());
+            }
+            !self.chain.is_groupable(transaction)
+        });
+        for (key, mut claims) in claims {
+            for (id, _) in
+                self.chain.list_rows::<Jobs>(&()).into_iter().filter(|row| row.1.has_ended())
+            {
+                let trace = TraceReference::Digest(self.get_true_digest(id));
+                claims.push(Action::Claim { job: id, trace, shards: None });
+            }
+            let group = self.create_transaction(key, create_group(&claims));
+            self.has_wrong_group |= claims.len() > 1 && !self.chain.is_group_equivalent(&group);
+            transactions.push(group);
+        }
+    }
+
     fn run_block(&mut self) {
         for (account, action) in self.plan_honest_actions() {
             let transaction = self.create_transaction(account, action);
@@ -322,6 +351,7 @@ impl Simulation {
         transactions
             .extend(received.map(|(_, transaction)| transaction).filter(has_capacity).cloned());
         transactions.extend(self.watermarks.extract_if(.., |_| self.random.random_ratio(2, 3)));
+        self.group_claims(&mut transactions);
         transactions.shuffle(&mut self.random);
         self.chain.end_block_with(transactions);
         self.mempool.retain(|_, (_, transaction)| {
@@ -335,6 +365,9 @@ impl Simulation {
         let mut own_bond = Amount::ZERO;
         for _ in 0..5000 {
             self.run_block();
+            if self.has_wrong_group {
+                return Some("C11");
+            }
             for (_, claim) in
                 self.faulty_job.iter().flat_map(|id| self.chain.list_rows::<Claims>(id))
             {
@@ -431,6 +464,8 @@ fn random_adversary_finds_each_planted_fault() {
         (Fault::WindowNeverReopens, "P5"),
         (Fault::StepEliminatesTrace, "P3"),
         (Fault::MinorityExpiresDeadlines, "P5"),
+        (Fault::GroupsTakeChallenges, "C11"),
+        (Fault::GroupEndsAtRefusal, "C11"),
     ] {
         PLANTED_FAULT.set(Some(fault));
         let seed = (0..1000).find(|&seed| Simulation::new(seed).find_violation() == Some(expected));

@@ -57,8 +57,7 @@ impl Mempool {
             candidates.retain_mut(|(id, transaction, verdict, admission)| {
                 let may_wait_on_disk = must_save(origin, transaction, verdict.lane)
                     && pool.has_disk_backlog(verdict.lane);
-                let is_full =
-                    !may_wait_on_disk && pool.refuse_if_full(*id, transaction, verdict.lane);
+                let is_full = !may_wait_on_disk && pool.refuse_if_full(*id, transaction, verdict);
                 if is_full {
                     **admission = Admission::Overloaded(verdict.lane);
                 }

@@ -38,6 +38,13 @@ impl<'a> Checker<'a> {
             Ok(classification) => classification,
             Err(refusal) => return Ok(Err(refusal)),
         };
+        let (job, turns) = match self.executor.check_members(transaction)? {
+            Ok(keys) if keys.is_empty() => {
+                (transaction.body.action.get_job(), vec![classification.conflict_key])
+            }
+            Ok(keys) => (Some(keys[0].0), keys.into_iter().map(|(_, turn)| turn).collect()),
+            Err(refusal) => return Ok(Err(refusal)),
+        };
         let funds = classification.reserved_funds;
         let account = match funds {
             Amount::ZERO => None,
@@ -45,7 +52,8 @@ impl<'a> Checker<'a> {
         };
         Ok(Ok(Verdict {
             lane: classification.lane,
-            turn: classification.conflict_key,
+            job,
+            turns,
             funds,
             balance: account.unwrap_or_default().balance,
             reads: self.state.take_reads(),

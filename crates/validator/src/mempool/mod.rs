@@ -172,5 +172,7 @@ pub(crate) fn start_dissemination(
 }
 
 fn collect_jobs(transactions: &[Transaction]) -> BTreeSet<JobId> {
-    transactions.iter().filter_map(|transaction| transaction.body.action.get_job()).collect()
+    let actions = transactions.iter().map(|transaction| &transaction.body.action);
+    let members = actions.clone().flat_map(|action| action.get_members());
+    actions.filter_map(|action| action.get_job()).chain(members.map(|member| member.job)).collect()
 }

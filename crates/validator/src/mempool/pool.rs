@@ -18,8 +18,10 @@ const SHORT_LIFETIME_CAPACITY_DIVISOR: usize = 8;
 #[derive(Clone, Debug)]
 pub struct Verdict {
     pub lane: Lane,
-    /// Equal for transactions of which at most one can take effect.
-    pub turn: Hash,
+    /// The job whose share of the lane it uses. For a group of claims, that of its first valid member.
+    pub job: Option<JobId>,
+    /// Of the transactions that share a turn, at most one can take effect. A group has that of each valid member.
+    pub turns: Vec<Hash>,
     /// The funds that the transaction takes from its account.
     pub funds: Amount,
     /// The account's balance, if `funds` is not zero.
@@ -44,7 +46,7 @@ pub struct Entry {
 }
 
 impl Entry {
-    /// A claim's lane must be current, and only its own job's rows make it stale.
+    /// A single claim's lane must be current, and only its own job's rows make it stale.
     pub fn is_deferrable(&self) -> bool {
         self.transaction.body.action.get_job().is_none()
     }
@@ -158,9 +160,15 @@ impl TransactionPool {
 
     /// Returns whether `lane` has no capacity for `transaction`, and if so records the overflow
     /// (T3). The signature may be unchecked: a full lane holds its watermark anyway.
-    pub fn refuse_if_full(&mut self, id: Hash, transaction: &Transaction, lane: Lane) -> bool {
+    pub fn refuse_if_full(
+        &mut self,
+        id: Hash,
+        transaction: &Transaction,
+        verdict: &Verdict,
+    ) -> bool {
+        let lane = verdict.lane;
         let (item, capacity_bytes) =
-            (self.create_item(id, transaction, lane), self.lane_capacity_bytes[lane as usize]);
+            (self.create_item(id, transaction, verdict), self.lane_capacity_bytes[lane as usize]);
         let is_full = self.lanes[lane as usize].would_refuse(&item, capacity_bytes);
         if is_full {
             self.record_overflow(lane);
@@ -203,13 +211,14 @@ impl TransactionPool {
         self.lane_syncs[lane as usize] = LaneSync::Lost { tick: self.tick };
     }
 
-    fn create_item(&self, id: Hash, transaction: &Transaction, lane: Lane) -> QueueItem {
+    fn create_item(&self, id: Hash, transaction: &Transaction, verdict: &Verdict) -> QueueItem {
         QueueItem {
             id,
-            group: Group::from_transaction(&transaction.body, lane),
+            group: Group::from_transaction(&transaction.body, verdict),
             sequence: self.next_sequence,
             size_bytes: get_encoded_length(transaction),
-            cost_us: 0,
+            cost_us: verdict.cost_us,
+            turn_count: verdict.turns.len(),
         }
     }
 
@@ -224,7 +233,7 @@ impl TransactionPool {
         if self.entries.contains_key(&id) {
             return Admission::Pending;
         }
-        let item = self.create_item(id, &transaction, verdict.lane);
+        let item = self.create_item(id, &transaction, &verdict);
         self.next_sequence += 1;
         let (admission_tick, overdue_tick) = (self.tick, self.tick + INCLUSION_TICKS);
         self.insert_entry(Box::new(Entry {
@@ -241,7 +250,8 @@ impl TransactionPool {
     /// Applies the verdict of a newer state to the entry `id`. `None` removes it.
     pub fn update_verdict(&mut self, id: &Hash, verdict: Option<Verdict>) {
         if let (Some(mut entry), Some(verdict)) = (self.remove_entry(id), verdict) {
-            entry.item.group = Group::from_transaction(&entry.transaction.body, verdict.lane);
+            let item = self.create_item(*id, &entry.transaction, &verdict);
+            entry.item = QueueItem { sequence: entry.item.sequence, ..item };
             (entry.verdict, entry.stale_height) = (verdict, None);
             self.insert_entry(entry);
         }
@@ -261,7 +271,7 @@ impl TransactionPool {
         let body = &entry.transaction.body;
         self.lanes[entry.verdict.lane as usize].remove_item(&entry.item);
         self.ids_by_job.remove(&(body.action.get_job(), entry.item.sequence));
-        self.turns.remove(&entry.verdict.turn);
+        entry.verdict.turns.iter().for_each(|turn| _ = self.turns.remove(turn));
         let account = body.get_account();
         self.set_reserved_funds(account, self.get_reserved_funds(&account) - entry.verdict.funds);
         Some(entry)
@@ -269,11 +279,10 @@ impl TransactionPool {
 
     /// A conflict over a turn or over funds is not a loss: the sender can create such conflicts
     /// for free, and the transaction that won stands in for the one refused.
-    fn insert_entry(&mut self, mut entry: Box<Entry>) -> Admission {
-        entry.item.cost_us = entry.verdict.cost_us;
-        let (&Verdict { lane, turn, funds, balance, .. }, item) = (&entry.verdict, entry.item);
+    fn insert_entry(&mut self, entry: Box<Entry>) -> Admission {
+        let (&Verdict { lane, ref turns, funds, balance, .. }, item) = (&entry.verdict, entry.item);
         let account = entry.transaction.body.get_account();
-        if self.turns.contains(&turn) {
+        if turns.iter().any(|turn| self.turns.contains(turn)) {
             return Admission::Conflicting;
         }
         let reserved = self.get_reserved_funds(&account);
@@ -281,7 +290,7 @@ impl TransactionPool {
             return Admission::Conflicting;
         }
         self.set_reserved_funds(account, reserved + funds);
-        self.turns.insert(turn);
+        self.turns.extend(turns);
         self.ids_by_job.insert((entry.transaction.body.action.get_job(), item.sequence), item.id);
         self.lanes[lane as usize].insert_item(item);
         self.entries.insert(item.id, entry);

@@ -1,10 +1,14 @@
 //! The fair queue of one lane (T2).
 
+use super::pool::Verdict;
 use gerdt_types::{AccountId, Action, Hash, JobId, Lane, PublicKey, TransactionBody};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 /// The memory of a decoded transaction and its index entries, beyond its encoded size.
 pub const ENTRY_OVERHEAD_BYTES: usize = 768;
+
+/// The same for each further member of a group of claims: its decoded form, turn and read set.
+const MEMBER_OVERHEAD_BYTES: usize = 256;
 
 /// A lane's limits on bytes and on execution time are about in this ratio.
 const BYTES_PER_US: usize = 7;
@@ -19,10 +23,10 @@ pub enum Group {
 }
 
 impl Group {
-    pub fn from_transaction(body: &TransactionBody, lane: Lane) -> Self {
-        match (&body.action, body.action.get_job()) {
+    pub fn from_transaction(body: &TransactionBody, verdict: &Verdict) -> Self {
+        match (&body.action, verdict.job) {
             (Action::Attest(_), _) => Self::Attester(body.signer),
-            (_, Some(job)) if lane != Lane::General => Self::Job(job),
+            (_, Some(job)) if verdict.lane != Lane::General => Self::Job(job),
             _ => Self::Account(body.get_account()),
         }
     }
@@ -39,11 +43,18 @@ pub struct QueueItem {
     pub size_bytes: usize,
     /// Its estimated execution time.
     pub cost_us: u64,
+    /// The valid members of a group of claims, and otherwise 1.
+    pub turn_count: usize,
 }
 
 impl QueueItem {
     pub fn get_memory_bytes(&self) -> usize {
-        self.size_bytes + ENTRY_OVERHEAD_BYTES
+        self.size_bytes + ENTRY_OVERHEAD_BYTES + (self.turn_count - 1) * MEMBER_OVERHEAD_BYTES
+    }
+
+    /// Returns the memory per job, so that no claim is evicted sooner for being in a group (P10).
+    fn get_share_bytes(&self) -> usize {
+        self.get_memory_bytes() / self.turn_count
     }
 
     /// Returns the item's share of a block: its bytes, or their equivalent in execution time.
@@ -74,19 +85,15 @@ impl LaneQueue {
     pub fn insert_item(&mut self, item: QueueItem) {
         self.items.insert((item.group, item.sequence), item);
         self.ids_by_sequence.insert(item.sequence, item.id);
-        self.set_group_bytes(
-            item.group,
-            self.get_group_bytes(item.group) + item.get_memory_bytes(),
-        );
+        self.set_group_bytes(item.group, self.get_group_bytes(item.group) + item.get_share_bytes());
+        self.memory_bytes += item.get_memory_bytes();
     }
 
     pub fn remove_item(&mut self, item: &QueueItem) {
         self.items.remove(&(item.group, item.sequence));
         self.ids_by_sequence.remove(&item.sequence);
-        self.set_group_bytes(
-            item.group,
-            self.get_group_bytes(item.group) - item.get_memory_bytes(),
-        );
+        self.set_group_bytes(item.group, self.get_group_bytes(item.group) - item.get_share_bytes());
+        self.memory_bytes -= item.get_memory_bytes();
     }
 
     /// Returns the item to drop after `inserted` overfilled the lane: the newest of the largest
@@ -100,7 +107,7 @@ impl LaneQueue {
 
     /// Returns whether inserting `item` would exceed `capacity_bytes` and evict `item` itself.
     pub fn would_refuse(&self, item: &QueueItem, capacity_bytes: usize) -> bool {
-        let group_bytes = self.get_group_bytes(item.group) + item.get_memory_bytes();
+        let group_bytes = self.get_group_bytes(item.group) + item.get_share_bytes();
         self.memory_bytes + item.get_memory_bytes() > capacity_bytes
             && self.groups_by_bytes.last().is_none_or(|(bytes, _)| *bytes <= group_bytes)
     }
@@ -136,7 +143,6 @@ impl LaneQueue {
     fn set_group_bytes(&mut self, group: Group, bytes: usize) {
         let previous_bytes = self.group_bytes.remove(&group).unwrap_or(0);
         self.groups_by_bytes.remove(&(previous_bytes, group));
-        self.memory_bytes = self.memory_bytes - previous_bytes + bytes;
         if bytes > 0 {
             self.group_bytes.insert(group, bytes);
             self.groups_by_bytes.insert((bytes, group));
@@ -174,6 +180,7 @@ mod tests {
             sequence: index.into(),
             size_bytes: 100,
             cost_us: 0,
+            turn_count: 1,
         };
         let items: Vec<_> = groups.iter().zip(0..).map(create_item).collect();
         let mut queue = LaneQueue::default();

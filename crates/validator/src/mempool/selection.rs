@@ -126,7 +126,7 @@ impl Mempool {
         // Neighboring jobs share pages of the state, which saves a tenth of the execution
         // (journal/job-cost.md). The claims of one job keep their order.
         let claims = &mut lanes[Lane::Claim as usize].selected;
-        claims.sort_by_cached_key(|entry| entry.transaction.body.action.get_job());
+        claims.sort_by_key(|entry| entry.verdict.job);
         let selected = LANE_PRIORITY.into_iter().flat_map(|lane| &lanes[lane as usize].selected);
         let (ids, mut transactions): (Vec<_>, Vec<_>) =
             selected.map(|entry| (entry.item.id, entry.transaction.clone())).unzip();

@@ -210,8 +210,7 @@ async fn handle_submission(
     validate_limit("transaction count", transactions.len(), MAX_SUBMISSION_TRANSACTION_COUNT)?;
     wait_for_min_height(&api.node, &reservation, min_height, EXECUTION_TIMEOUT).await?;
 
-    let has_claim =
-        transactions.iter().any(|transaction| transaction.body.action.get_job().is_some());
+    let has_claim = transactions.iter().any(|transaction| transaction.body.action.concerns_jobs());
     let queue = if has_claim { &api.claim_admissions } else { &api.admissions };
     let mut admissions = Vec::with_capacity(transactions.len());
     let mut transactions = transactions.into_iter();

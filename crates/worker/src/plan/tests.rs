@@ -303,7 +303,8 @@ fn resend_needs_both_blocks_and_time() {
     ] {
         let mut view = create_view([create_lease(1, true, None)]);
         finish_execution(&mut view, 0);
-        let record = SendRecord { attempt: 0, height: view.height, time: view.read_time };
+        let record =
+            SendRecord { send_count: 1, attempt: 0, height: view.height, time: view.read_time };
         get_task_mut(&mut view, 0).last_send = Some(record);
         view.height += block_count;
         view.read_time += view.block_interval * interval_count;
@@ -316,7 +317,7 @@ fn without_new_blocks_only_a_challenge_is_repeated() {
     for (leading_trace, attempt) in [(None, 0), (Some(Hash([9; 32])), CHALLENGE_ATTEMPT)] {
         let mut view = create_view([create_lease(1, true, leading_trace)]);
         finish_execution(&mut view, 0);
-        let record = SendRecord { attempt, height: view.height, time: view.now };
+        let record = SendRecord { send_count: 1, attempt, height: view.height, time: view.now };
         get_task_mut(&mut view, 0).last_send = Some(record);
         assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::Inclusion));
         view.now += std::time::Duration::from_millis(api::MAX_RESEND_INTERVAL_MS) - TICK_INTERVAL;
@@ -420,4 +421,70 @@ fn drain_does_not_finish_before_the_first_read() {
     assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::NoTasks));
     view.has_read_rows = true;
     assert_eq!(plan_actions(&view), WorkerPlan::Finished);
+}
+
+/// Returns the member counts of the transactions that are due, with 1 for a single claim.
+fn list_group_sizes(view: &View) -> Vec<usize> {
+    let WorkerPlan::Act(effects) = plan_actions(view) else { return Vec::new() };
+    let get_size = |effect: &Effect| match effect {
+        Effect::Send { tasks, action, .. } => {
+            assert_eq!(action.get_members().len().max(1), tasks.len());
+            assert!(get_encoded_length(action) < limits::MAX_TRANSACTION_BYTES - 512);
+            Some(tasks.len())
+        }
+        _ => None,
+    };
+    effects.iter().filter_map(get_size).collect()
+}
+
+/// Returns a view in which each of `leading_traces` has a lease that has just been executed.
+fn create_executed_view(leading_traces: &[Option<Hash>]) -> View {
+    let mut view = create_view([]);
+    let leases = leading_traces.iter().map(|digest| create_lease(1, true, *digest));
+    view.replace_tasks((0..).map(create_task_id).zip(leases));
+    view.is_fetching_specs = true;
+    for index in 0..leading_traces.len() as u32 {
+        finish_execution(&mut view, index);
+        get_task_mut(&mut view, index).finish_time = Some(view.now);
+    }
+    view
+}
+
+#[test]
+fn claims_share_transactions_up_to_the_limits_but_a_challenge_has_its_own() {
+    let digests = [None, Some(create_trace().compute_digest()), Some(Hash([9; 32])), None];
+    assert_eq!(list_group_sizes(&create_executed_view(&digests)), [1, 3]);
+    assert_eq!(list_group_sizes(&create_executed_view(&[None; 258])), [256, 2]);
+    let mut view = create_executed_view(&[None; 5]);
+    let trace = Box::new(Trace { checkpoints: vec![Hash([0; 32]); 1023], ..*create_trace() });
+    for state in view.tasks.values_mut() {
+        state.progress = Progress::Done(TaskOutput::Trace(trace.clone(), None));
+    }
+    assert_eq!(list_group_sizes(&view), [3, 2]);
+}
+
+#[test]
+fn claims_wait_half_a_block_for_a_short_job_and_a_challenge_never() {
+    for (run_ms, wait_ms, expected) in
+        [(200, 199, &[1][..]), (200, 200, &[1, 2]), (201, 0, &[1, 2])]
+    {
+        let mut view = create_executed_view(&[None, None, Some(Hash([9; 32])), None]);
+        let state = get_task_mut(&mut view, 3);
+        let Task::Execute { declared_ms, .. } = &mut state.task else { unreachable!() };
+        (*declared_ms, state.progress, state.finish_time) = (run_ms, Progress::Running, None);
+        view.now += std::time::Duration::from_millis(wait_ms);
+        assert_eq!(list_group_sizes(&view), expected);
+    }
+}
+
+#[test]
+fn a_claim_that_two_groups_have_not_delivered_is_sent_alone() {
+    let mut view = create_executed_view(&[None; 6]);
+    for (index, send_count) in [(0, 1), (1, 1), (2, 2), (3, 2)] {
+        let record = SendRecord { send_count, ..view.create_send_record(0) };
+        get_task_mut(&mut view, index).last_send = Some(record);
+    }
+    view.height += 100;
+    view.read_time += view.block_interval * 100;
+    assert_eq!(list_group_sizes(&view), [1, 1, 2, 2]);
 }

@@ -1,4 +1,4 @@
-//! Exhaustive search of the real ledger on one tiny job, for P1-P3, P5, P10, W1-W4 and the money supply.
+//! Exhaustive search of the real ledger on one tiny job, for P1-P3, P5, P10, C11, W1-W4 and the money supply.
 //!
 //! The job runs 5 steps in 3 segments, with k = 2. One account is honest, but the adversary decides
 //! whether and when each of its transactions lands, which covers crashes, eviction and held moves.
@@ -202,6 +202,9 @@ impl Model for LedgerModel {
             Property::<Self>::always("money and indexes", |_, state| {
                 std::panic::catch_unwind(|| state.chain.assert_invariants()).is_ok()
             }),
+            Property::<Self>::always("C11", |model, state| {
+                model.are_groups_equivalent(&state.chain)
+            }),
             Property::sometimes("D3", |_, state| {
                 has_evidence(state, |evidence| matches!(evidence, Evidence::Step { .. }))
             }),
@@ -287,6 +290,11 @@ fn no_wrong_trace_is_final_beside_a_watcher_that_never_finishes() {
 #[test]
 fn window_that_closes_after_its_last_extension_violates_p5() {
     assert_fault_violates(Fault::LastExtensionCloses, "P5");
+}
+
+#[test]
+fn group_with_a_bonded_challenge_violates_c11() {
+    assert_fault_violates(Fault::GroupsTakeChallenges, "C11");
 }
 
 #[test]

@@ -37,31 +37,37 @@ impl LedgerModel {
         job.window_deadline_height.filter(|_| job.defender.is_some())
     }
 
-    pub fn list_actions(&self, chain: &TestChain, actions: &mut Vec<ModelAction>) {
-        use ModelAction::*;
-        if chain.get_job().settlement.is_some() {
-            return;
-        }
-        actions.extend([EndByzantineBlock, EndHonestBlock, EndCongestedBlock]);
+    /// Appends the next claim or extension of each party.
+    fn list_claims(&self, chain: &TestChain, actions: &mut Vec<ModelAction>) {
+        use ModelAction::Submit;
         let may_send = self.role != HonestRole::SlowWatcher
             || self.find_extensible_deadline(chain).is_some_and(|height| height <= chain.height);
         if self.find_honest_claim(chain).is_none() && may_send {
             actions.push(Submit(self.honest_key, self.create_honest_claim(chain)));
         }
         let traces = || self.histories.iter().map(|history| chain.create_trace(history));
+        if self.conviction.is_some() && find_key_claim(chain, FAULTY_KEY).is_none() {
+            actions.extend(traces().map(|trace| Submit(FAULTY_KEY, create_claim(JOB, &trace))));
+        }
+        let mut sybils = self.sybils.iter().copied();
+        if let Some(sybil) = sybils.find(|&sybil| chain.find_claim_index(sybil).is_none()) {
+            actions.extend(traces().map(|trace| Submit(sybil, create_claim(JOB, &trace))));
+        }
+    }
+
+    pub fn list_actions(&self, chain: &TestChain, actions: &mut Vec<ModelAction>) {
+        use ModelAction::*;
+        if chain.get_job().settlement.is_some() {
+            return;
+        }
+        actions.extend([EndByzantineBlock, EndHonestBlock, EndCongestedBlock]);
+        self.list_claims(chain, actions);
         if let Some(conviction) = &self.conviction {
             if !chain.list_rows::<BarredKeys>(&()).is_empty() {
                 actions.push(EndBackloggedBlock);
             } else if !chain.is_barred(WATCHER, FAULTY_KEY) {
                 actions.push(Submit(SUBMITTER, conviction.clone()));
             }
-            if find_key_claim(chain, FAULTY_KEY).is_none() {
-                actions.extend(traces().map(|trace| Submit(FAULTY_KEY, create_claim(JOB, &trace))));
-            }
-        }
-        let mut sybils = self.sybils.iter().copied();
-        if let Some(sybil) = sybils.find(|&sybil| chain.find_claim_index(sybil).is_none()) {
-            actions.extend(traces().map(|trace| Submit(sybil, create_claim(JOB, &trace))));
         }
         for ((key, ..), task) in
             chain.list_rows::<GameTasks>(&()).into_iter().filter(|row| row.0.1 == JOB)
@@ -88,16 +94,33 @@ impl LedgerModel {
         Some(create_refutation(pairing.get_own_key(JOB), signer, assertion, witness))
     }
 
+    fn get_account(&self, key: PublicKey) -> AccountId {
+        if key == self.honest_key || key == FAULTY_KEY { self.honest_account } else { key }
+    }
+
+    /// Returns whether each possible claim, in a group with an invalid one, has its own effect or none.
+    /// Groups then reach no further state, so the other properties hold for them.
+    pub fn are_groups_equivalent(&self, chain: &TestChain) -> bool {
+        let mut actions = Vec::new();
+        self.list_claims(chain, &mut actions);
+        actions.into_iter().all(|action| {
+            let ModelAction::Submit(key, claim @ Action::Claim { .. }) = action else {
+                return true;
+            };
+            let trace = TraceReference::Digest(self.true_digest);
+            let invalid_claim = Action::Claim { job: get_job_id(1), trace, shards: None };
+            let (action, principal) =
+                (create_group([&claim, &invalid_claim]), Some(self.get_account(key)));
+            let body = TransactionBody { signer: key, principal, expiry: None, action };
+            chain.is_group_equivalent(&Transaction { body, signature: Signature([0; 64]) })
+        })
+    }
+
     pub fn apply_action(&self, mut state: ModelState, action: ModelAction) -> Option<ModelState> {
         match action {
             ModelAction::Submit(key, action) => {
-                let account = if key == self.honest_key || key == FAULTY_KEY {
-                    self.honest_account
-                } else {
-                    key
-                };
                 let old_deadline = self.find_extensible_deadline(&state.chain);
-                state.chain.submit_worker_action(account, key, action).ok()?;
+                state.chain.submit_worker_action(self.get_account(key), key, action).ok()?;
                 if key == self.honest_key
                     || self.find_extensible_deadline(&state.chain) != old_deadline
                 {

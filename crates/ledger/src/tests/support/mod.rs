@@ -1,6 +1,7 @@
 //! An in-memory chain, and players whose moves follow from a list of state hashes.
 
 mod chain;
+mod groups;
 mod history;
 mod invariants;
 mod lease_invariants;
@@ -10,6 +11,7 @@ mod watermarks;
 
 pub use chain::*;
 pub use gerdt_types::{tables::*, *};
+pub use groups::*;
 pub use history::*;
 pub use meter::MeteredState;
 pub use player::*;

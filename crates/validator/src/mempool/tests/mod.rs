@@ -1,6 +1,7 @@
 //! The mempool against the real ledger and store, with no consensus and no clock.
 
 mod admission;
+mod claim_groups;
 mod costs;
 mod lanes;
 mod peers;
@@ -91,7 +92,8 @@ impl TestChain {
             let (id, funds) = (transaction.body.compute_id(&mempool.chain_id), Amount::ZERO);
             let verdict = Verdict {
                 lane: Lane::Dispute,
-                turn: id,
+                job: transaction.body.action.get_job(),
+                turns: vec![id],
                 funds,
                 balance: funds,
                 reads: Default::default(),
