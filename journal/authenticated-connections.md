@@ -16,29 +16,48 @@ as for a challenge during a long poll, and a validator cannot tell a new connect
 
 ## Options
 
-None was measured against another. The tests count tasks on a runtime with one thread.
+The tests count tasks on a runtime with one thread. Each variant is the present code with one change, beside 100 anonymous connections of the watcher's
+address that pipeline requests. The figures are the flood's requests that are served first.
 
-| Option | Verdict |
-|---|---|
-| `tower`'s `ConcurrencyLimit`, `LoadShed` and `Buffer` | They refuse or queue the newcomer, so whoever holds the permits keeps a watcher out. None can evict, or has a key. We use hyper's limits on streams, heads and buffers, and `tower` only to call the router |
-| A runtime each for anonymous and established connections | Isolates the two kinds, but not accounts from each other |
-| A permit for each poll of a connection (the old design) | Every shared queue needed an exemption, and three bugs were missing ones. A turn for each socket read needs none, because a request runs in its own task |
-| HTTP/2 for everyone | An anonymous client could leave 256 replies unread on each of 8,192 connections. It needs a credential, and only the first is verified: one read can hold hundreds of requests |
-| Results and shards on the established connection | A challenge would wait behind 34 MiB in the socket's buffer, and uploads could take all 256 streams |
-| The operator key as the audience | A client with a configured URL must ask for it, and a Byzantine validator would name another's |
-| Client certificates | A proxy that ends TLS drops them, and chains without TLS would have none |
-| Funds per connection as the only rank | A rich executor's uploads would displace a poor watcher's only connection. So a key's further connections go first |
-| Weighting turns by funds | A rich account could then delay a poor one without bound. Funds decide only who keeps a slot |
+| Variant | First read | Each later read | New TLS connection | Established connection, beside 500 concurrent handshakes |
+|---|--:|--:|--:|--:|
+| **Chosen** | 100 | 4 | 16 | 12 |
+| No turns: the runtime schedules | Over 200 | 100 | 108 | 200 |
+| Turns by address, not by account | 199 | 103 | 115 | 209 |
+| One queue for handshakes and requests | 3 | 4 | 210 | 0 |
+| A full table refuses the newcomer, as `tower`'s limits do | Never, at the connection limit | 4 | 16 | 12 |
+
+The others were not built. Their figures are calculated.
+
+| Option | Figure | Verdict |
+|---|---|---|
+| A runtime each for anonymous and established connections | An account with 100 busy connections costs another 100 requests per read, as without turns | Isolates the two kinds, but not accounts |
+| A permit for each poll of a connection (the old design) | 1,463 lines against 1,402; four known issues against none | Every shared queue needed an exemption, and three bugs were missing ones. A request now runs in its own task |
+| HTTP/2 for everyone | 256 streams on each of 8,192 connections: 2.1 million unread replies | It needs a credential, and only the first is verified: one read can hold hundreds of requests |
+| Results and shards on the established connection | A challenge waits for up to 34 MiB: 2.9 s at 100 Mbit/s, and 29 s of a 60 s window at 10 | Rejected. Uploads could also take all 256 streams |
+| The operator key as the audience | One more round trip to each of 100 validators | A Byzantine validator would name another's key |
+| Client certificates | No protection behind a proxy that ends TLS, or without TLS | Rejected |
+| Funds per connection as the only rank | An account with 6,144 times a watcher's funds takes its only connection with uploads | A key's further connections go first |
+| That rule for requests too | One account with 2,560 keys and `min_bond` leaves any other key one buffer | Requests rank by funds alone: the attacker needs 1,280 times the funds of a watcher with two |
+| Weighting turns by funds | An account with 1,000 times the funds delays each read by 4,000 tasks instead of 4 | Funds decide only who keeps a slot |
 
 ## Costs
 
 - Every worker holds a connection to every validator, and sends each a request every 20 s. Before, an idle worker held one.
 - An account with 1,000 machines has the share of one with a single machine, once a queue is contended.
-- The count of requests alone bounds bodies of up to 40 KiB: 480 MiB at worst, and 160 MiB without funds. The buffer slots had held that to 122 MiB.
+- At first only the count of requests bounded bodies of up to 40 KiB, at 480 MiB. In a test, 8,001 were held at once. Now 2,560 may exceed 2 KiB, which is 119 MiB in all;
+  the old design had 122. Beyond that the newest is refused, because evicting the oldest [collapsed throughput](bugs/buffer-eviction-collapses-throughput.md).
 - A client that reaches a validator by an unlisted URL is anonymous. Workers log that.
 - TCP cannot tell a half-close from a close, so an abandoned request now runs to its end, unless it has `gerdt-cancel-on-close`.
 
 ## What remains
 
-A watcher that starts during a flood of handshakes from its own address competes with them for its first connection: nothing identifies it before the handshake.
-It retries until it has one, and then keeps it. Anonymous reads and downloads have no guarantee.
+A watcher that starts during a flood of handshakes from its own address competes with them for its first connection. Beside 500 concurrent ones it waits for
+2,496 requests of the flood, against 20 if they come from another address. It retries until it has a connection, and then keeps it.
+
+We found no way to make those handshakes harmless, and built neither of these:
+
+- A credential in the ClientHello is readable and replayable, and a forged one still needs a read and a signature check.
+- Serving the newest handshake first passes a test with a fixed backlog. But a few connections that keep sending single bytes would then starve every older one.
+
+So a verifier's windows wait for it, and every worker says that it lacks its connections. Anonymous reads and downloads have no guarantee.

@@ -11,4 +11,4 @@ If hundreds of other addresses are busy too, it can time out, so a lie can becom
 
 **Fix.** A watcher holds [established connections](../authenticated-connections.md), so it needs no handshake, and handshakes no longer wait behind requests.
 
-**Test.** `a_handshake_does_not_wait_after_many_others_of_its_address`.
+**Tests.** The listener's `handshakes` module.

@@ -11,4 +11,4 @@ each with its head and read buffers.
 
 **Cost.** Above 4,096 concurrent large bodies, retries close uploads in progress again.
 
-**Test.** `at_most_4096_concurrent_bodies_wait_or_hold_a_slot`.
+**Test.** `unfinished_bodies_total_at_most_122_mib_and_do_not_exclude_a_watcher`. No body [waits](../authenticated-connections.md#costs) any more.

@@ -67,11 +67,22 @@ impl EstablishedConnections {
 /// Runs [`hold_connection`] for each URL of the changing validator set.
 async fn hold_connections(shared: Weak<SharedState>) {
     let (mut tasks, factory) = (BTreeMap::new(), Arc::new(ClientFactory::default()));
+    let mut logged_count = None;
     while let Some(state) = shared.upgrade() {
         let urls = state.transport.get_urls();
         tasks.retain(|url, _| urls.contains(url));
         if let Some(connections) = &state.established {
-            connections.clients.lock().retain(|url, _| urls.contains(url));
+            let mut clients = connections.clients.lock();
+            clients.retain(|url, _| urls.contains(url));
+            let (established_count, url_count) = (clients.len(), tasks.len());
+            let low_count = Some(established_count).filter(|count| 3 * count < 2 * url_count);
+            if std::mem::replace(&mut logged_count, low_count) != low_count && low_count.is_some() {
+                tracing::error!(
+                    established_count,
+                    url_count,
+                    "too few validators have an established connection, so a flood can make this worker miss a window"
+                );
+            }
         }
         for url in urls {
             tasks.entry(url).or_insert_with_key(|url| {

@@ -164,17 +164,18 @@ impl Watcher {
                 polls.reset();
             }
             let is_read = skip_outage(self.poll_jobs().await)?.is_some();
-            if is_read {
-                self.save_resume_state();
-                let status = WatchStatus { coverage: self.count_jobs(), ..self.status.clone() };
-                if last_status.replace(status.clone()).as_ref() != Some(&status) {
-                    on_change(&status);
-                }
-                let batches = self.unread_batches.as_ref();
-                if self.jobs.is_empty() && batches.is_some_and(|batches| batches.is_complete) {
-                    self.traces.flush_queue().await;
-                    return Ok(status);
-                }
+            self.save_resume_state();
+            let (is_disconnected, coverage) = (!is_read, self.count_jobs());
+            let status = WatchStatus { is_disconnected, coverage, ..self.status.clone() };
+            if last_status.replace(status.clone()).as_ref() != Some(&status) {
+                on_change(&status);
+            }
+            let batches = self.unread_batches.as_ref();
+            if is_disconnected {
+                self.jobs.values_mut().for_each(|job| job.progress.is_covered = false);
+            } else if self.jobs.is_empty() && batches.is_some_and(|batches| batches.is_complete) {
+                self.traces.flush_queue().await;
+                return Ok(status);
             }
             tokio::select! {
                 biased;

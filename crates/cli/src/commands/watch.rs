@@ -38,6 +38,7 @@ pub struct UncoveredSettlements(usize);
 /// One change of the status.
 #[derive(Serialize)]
 struct Update<'a> {
+    is_disconnected: bool,
     #[serde(flatten)]
     coverage: Coverage,
     uncovered_count: usize,
@@ -133,6 +134,7 @@ fn print_updates(mut receiver: watch::Receiver<WatchStatus>, is_json: bool) {
         let jobs = status.uncovered_jobs.iter();
         let new_jobs = jobs.filter(|&(id, job)| last_status.uncovered_jobs.get(id) != Some(job));
         let update = Update {
+            is_disconnected: status.is_disconnected,
             coverage: status.coverage,
             uncovered_count: status.uncovered_jobs.len(),
             settled_uncovered_count: status.settled_uncovered_count,
@@ -161,6 +163,9 @@ fn write_update(output: &mut dyn Write, update: &Update, is_json: bool) -> io::R
             output,
             "uncovered job {job} ({name}): {shortage}; its window can close at height {height}"
         )?;
+    }
+    if update.is_disconnected {
+        return writeln!(output, "no validator replies, so no job is protected");
     }
     let Update { coverage, uncovered_count, needed_funds, .. } = update;
     writeln!(

@@ -40,10 +40,7 @@ impl ConnectionPool {
             verifier,
             max_connection_count,
             anonymous_slots: SlotTable::new(EvictionOrder::OldestFirst, 0),
-            established_slots: SlotTable::new(
-                EvictionOrder::NewestFirst,
-                RESERVED_CONNECTION_COUNT,
-            ),
+            established_slots: SlotTable::for_established_connections(RESERVED_CONNECTION_COUNT),
             turns: FairQueue::new(TURNS_PER_THREAD * thread_count.get()),
             handshake_turns: FairQueue::new(TURNS_PER_THREAD * thread_count.get()),
         }

@@ -12,14 +12,18 @@ use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{Request, StatusCode, Version};
-use std::{io, sync::Arc, time::Duration};
+use std::sync::{Arc, Weak};
+use std::{io, time::Duration};
 use tokio::io::Interest;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tower::ServiceExt;
 
-/// Each request can hold [`UNMETERED_BYTES`], so these counts bound memory.
 pub(super) const MAX_ANONYMOUS_REQUEST_COUNT: usize = 4096;
-const MAX_AUTHENTICATED_REQUEST_COUNT: usize = 8192;
+pub(super) const MAX_AUTHENTICATED_REQUEST_COUNT: usize = 8192;
+/// A request whose head and body, or whose reply, can exceed this size also needs a buffer slot.
+pub(super) const MAX_UNCOUNTED_BYTES: usize = 2 << 10;
+/// One for each of 2,048 workers, and 512 more. Each can hold [`UNMETERED_BYTES`] of a body.
+pub(super) const MAX_BUFFER_COUNT: usize = 2560;
 const RESERVED_REQUEST_COUNT: usize = 32;
 /// The refusal of an evicted HTTP/1 request waits this long. Its connection's next request would
 /// otherwise evict another at once, until no request lasts long enough to be answered.
@@ -34,13 +38,15 @@ const READ_PATHS: [&str; 4] = [QUERY_PATH, MAILBOX_PATH, CHUNK_DOWNLOAD_PATH, SH
 #[derive(Clone)]
 pub struct Caller {
     pub(super) identity: Identity,
-    slot: Option<(Arc<Slot>, CancellationToken)>,
+    slot: Option<(Arc<Slot>, CancellationToken, Weak<Connection>)>,
 }
 
 impl Caller {
+    /// Moves the request and its connection to the end of their eviction orders.
     pub(super) fn renew_slot(&self) {
-        if let Some((slot, eviction)) = &self.slot {
+        if let Some((slot, eviction, connection)) = &self.slot {
             slot.renew(false, eviction);
+            connection.upgrade().inspect(|connection| connection.record_progress());
         }
     }
 }
@@ -63,7 +69,7 @@ impl Drop for ActiveRequest {
 /// Part of a reply, which holds its request's slot until the connection has written or dropped it.
 struct UnsentBytes {
     bytes: Bytes,
-    _request: Arc<(Arc<Slot>, ActiveRequest)>,
+    _request: Arc<(Arc<Slot>, Option<Slot>, ActiveRequest)>,
 }
 
 impl AsRef<[u8]> for UnsentBytes {
@@ -76,12 +82,34 @@ pub(super) struct RequestService {
     router: Router,
     anonymous_slots: SharedSlotTable,
     authenticated_slots: SharedSlotTable,
+    /// Anonymous requests lose theirs first. Evicting the oldest would let retries end every upload.
+    buffer_slots: SharedSlotTable,
 }
 
 impl RequestService {
     pub fn new(router: Router) -> Self {
         let create_table = || SlotTable::new(EvictionOrder::OldestFirst, RESERVED_REQUEST_COUNT);
-        Self { router, anonymous_slots: create_table(), authenticated_slots: create_table() }
+        Self {
+            router,
+            anonymous_slots: create_table(),
+            authenticated_slots: create_table(),
+            buffer_slots: SlotTable::new(EvictionOrder::NewestFirst, RESERVED_REQUEST_COUNT),
+        }
+    }
+
+    /// Returns the buffer slot that `head_bytes` and `body` need, or `None` if they get none.
+    fn acquire_buffer(
+        &self,
+        identity: Identity,
+        head_bytes: usize,
+        body: &impl hyper::body::Body,
+        eviction: &CancellationToken,
+    ) -> Option<Option<Slot>> {
+        let max_bytes = (MAX_UNCOUNTED_BYTES as u64).checked_sub(head_bytes as u64);
+        if body.size_hint().upper().is_some_and(|size_bytes| Some(size_bytes) <= max_bytes) {
+            return Some(None);
+        }
+        Slot::acquire(&self.buffer_slots, MAX_BUFFER_COUNT, identity, eviction.clone()).map(Some)
     }
 
     /// Runs `request` in its own task. In that of its connection it could hold a position of a shared
@@ -121,12 +149,21 @@ impl RequestService {
         };
         let Some(slot) = Slot::acquire(table, max_count, identity, eviction.clone()).map(Arc::new)
         else {
-            return Ok(refuse_evicted_request(version, max_count).await);
+            return Ok(refuse_evicted_request(version).await);
+        };
+        let headers = request.headers().iter();
+        let head_bytes = headers.map(|(name, value)| name.as_str().len() + value.len()).sum();
+        let Some(buffer) = self.acquire_buffer(identity, head_bytes, request.body(), &eviction)
+        else {
+            return Ok(refuse_evicted_request(version).await);
         };
         let is_small =
             request.body().size_hint().upper().is_some_and(|size| size <= UNMETERED_BYTES as u64);
         let cancels_on_close = request.headers().contains_key(CANCEL_HEADER);
-        let caller = Caller { identity, slot: Some((slot.clone(), eviction.clone())) };
+        let caller = Caller {
+            identity,
+            slot: Some((slot.clone(), eviction.clone(), Arc::downgrade(&connection))),
+        };
         request.extensions_mut().insert(caller);
         let route_request = async {
             connection.wait_for_turn().await;
@@ -141,8 +178,16 @@ impl RequestService {
                 return Err(io::ErrorKind::ConnectionAborted.into());
             }
         };
+        drop(buffer);
         let Some(mut response) = response else {
-            return Ok(refuse_evicted_request(version, max_count).await);
+            return Ok(refuse_evicted_request(version).await);
+        };
+        // Only closing its connection frees a reply that the client does not read.
+        let Some(buffer) =
+            self.acquire_buffer(identity, 0, response.body(), &connection.disconnection)
+        else {
+            drop(response);
+            return Ok(refuse_evicted_request(version).await);
         };
         if is_anonymous
             && !is_small
@@ -150,9 +195,9 @@ impl RequestService {
         {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
-        // Only closing its connection frees a reply that the client does not read.
         slot.renew(false, &connection.disconnection);
-        let (request, size_bytes) = (Arc::new((slot, active)), response.body().size_hint().exact());
+        let (request, size_bytes) =
+            (Arc::new((slot, buffer, active)), response.body().size_hint().exact());
         if let Some(size_bytes) = size_bytes.filter(|&size_bytes| size_bytes > 0) {
             response.headers_mut().insert(hyper::header::CONTENT_LENGTH, size_bytes.into());
         }
@@ -182,12 +227,12 @@ fn identify_request(
     })
 }
 
-async fn refuse_evicted_request(version: Version, max_count: usize) -> Response {
+async fn refuse_evicted_request(version: Version) -> Response {
     if version == Version::HTTP_2 {
         // A body would stay in memory, without a slot, for as long as flow control holds it back.
         return StatusCode::TOO_MANY_REQUESTS.into_response();
     }
     tokio::time::sleep(EVICTION_DELAY).await;
-    let reason = format!("the limit of {max_count} concurrent requests has evicted this one");
+    let reason = "a limit on concurrent requests has evicted this one".to_owned();
     ApiError(StatusCode::TOO_MANY_REQUESTS, reason).into_response()
 }

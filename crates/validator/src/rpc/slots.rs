@@ -38,6 +38,9 @@ pub(super) struct SlotTable {
     order: EvictionOrder,
     /// The slots of a [`Holder::ReservedKey`] that are evicted last.
     reserved_count: usize,
+    /// Whether a key's further slots go before any key's only one. A worker needs only one connection,
+    /// but several requests, which one account with many keys could otherwise take from it.
+    protects_only_slots: bool,
     holdings: HashMap<Holder, Holding>,
     pub slot_count: usize,
     next_number: u64,
@@ -47,8 +50,17 @@ pub(super) type SharedSlotTable = Arc<Mutex<SlotTable>>;
 
 impl SlotTable {
     pub fn new(order: EvictionOrder, reserved_count: usize) -> SharedSlotTable {
-        let holdings = HashMap::new();
-        Mutex::new(Self { order, reserved_count, holdings, slot_count: 0, next_number: 0 }).into()
+        let (holdings, protects_only_slots, slot_count, next_number) = Default::default();
+        let table =
+            Self { order, reserved_count, protects_only_slots, holdings, slot_count, next_number };
+        Mutex::new(table).into()
+    }
+
+    /// Returns a table in which a rich account's uploads displace no watcher's connection.
+    pub fn for_established_connections(reserved_count: usize) -> SharedSlotTable {
+        let table = Self::new(EvictionOrder::NewestFirst, reserved_count);
+        table.lock().protects_only_slots = true;
+        table
     }
 
     fn insert_slot(&mut self, holder: Holder, member: Member, token: CancellationToken) -> SlotId {
@@ -75,15 +87,15 @@ impl SlotTable {
         Some(token)
     }
 
-    /// The greatest rank loses a slot. A key's further slots go before any key's only one, so that a
-    /// rich account's uploads displace no watcher. Then the least funds per slot decide.
+    /// The greatest rank loses a slot: an anonymous holder, or else that with the least funds per slot.
     fn rank_holding(&self, holder: Holder, holding: &Holding) -> (bool, u128) {
         let Holding { funds, slot_count, members } = holding;
         if matches!(holder, Holder::ReservedKey(_)) && *slot_count <= self.reserved_count {
             return (false, 0);
         }
         let slots_per_funds = ((*slot_count as u128) << 96) / u128::from(funds.0.max(1));
-        (holder.is_anonymous() || *slot_count > members.len(), slots_per_funds)
+        let has_further_slots = self.protects_only_slots && *slot_count > members.len();
+        (holder.is_anonymous() || has_further_slots, slots_per_funds)
     }
 
     /// Selects from the largest member of the holders with the greatest rank.
@@ -169,7 +181,14 @@ mod tests {
 
     /// Returns which of the slots of (account, signer, funds) remain. Account 0 is a reserved key.
     fn list_retained_slots(max_count: usize, slots: &[(u8, u8, u64)]) -> Vec<bool> {
-        let table = SlotTable::new(EvictionOrder::NewestFirst, 2);
+        list_retained_slots_in(SlotTable::for_established_connections(2), max_count, slots)
+    }
+
+    fn list_retained_slots_in(
+        table: SharedSlotTable,
+        max_count: usize,
+        slots: &[(u8, u8, u64)],
+    ) -> Vec<bool> {
         let slots = Vec::from_iter(slots.iter().map(|&(account, signer, funds)| {
             let (key, token) = (PublicKey([account; 32]), CancellationToken::new());
             let holder = if account == 0 { Holder::ReservedKey(key) } else { Holder::Account(key) };
@@ -202,6 +221,13 @@ mod tests {
     fn further_slots_of_a_rich_key_do_not_displace_the_only_one_of_another() {
         let actual = list_retained_slots(2, &[(1, 1, 1), (2, 2, 1000), (2, 2, 1000)]);
         assert_eq!(actual, [true, true, false]);
+    }
+
+    #[test]
+    fn the_keys_of_a_poor_account_do_not_displace_the_further_requests_of_another() {
+        let table = SlotTable::new(EvictionOrder::OldestFirst, 2);
+        let slots = [(1, 1, 100), (1, 1, 100), (2, 2, 100), (2, 3, 100), (2, 4, 100)];
+        assert_eq!(list_retained_slots_in(table, 4, &slots), [true, true, false, true, true]);
     }
 
     #[test]

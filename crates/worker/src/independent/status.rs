@@ -50,6 +50,8 @@ pub struct UncoveredJob {
 /// The state of a watcher after a poll.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct WatchStatus {
+    /// Whether the latest poll has failed. The watcher then protects no job, and the rest is outdated.
+    pub is_disconnected: bool,
     pub coverage: Coverage,
     pub uncovered_jobs: Arc<BTreeMap<JobId, UncoveredJob>>,
     /// The jobs that were uncovered when they settled, whatever their outcome.

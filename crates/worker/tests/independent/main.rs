@@ -245,7 +245,7 @@ impl Fixture {
             async { _ = run_independent_watcher(config, selection, on_change).await.unwrap() };
         let mut watcher =
             RunningWatcher { status, _task: AbortOnDropHandle::new(tokio::spawn(task)) };
-        watcher.wait_for_coverage(|_| true).await;
+        watcher.wait_for_status(|status| !status.is_disconnected).await;
         watcher
     }
 }

@@ -53,3 +53,13 @@ async fn a_contradicted_batch_is_reported_until_its_verdicts_are_deleted() {
     let coverage = fixture.start_watcher(&[]).await.wait_for_coverage(|_| true).await;
     assert_eq!((coverage.contradicted_count, coverage.missed_count), (0, 0));
 }
+
+#[tokio::test]
+async fn a_watcher_reports_that_no_validator_replies() {
+    let fixture = Fixture::start().await;
+    let mut watcher = fixture.watch_new_batch(0).await;
+    fixture.network.set_all_faults(Fault::Unavailable);
+    watcher.wait_for_status(|status| status.is_disconnected).await;
+    fixture.network.set_all_faults(Fault::None);
+    watcher.wait_for_status(|status| !status.is_disconnected).await;
+}

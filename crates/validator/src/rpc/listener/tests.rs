@@ -11,6 +11,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::oneshot;
 
+mod buffers;
+mod handshakes;
+
 // The seeds of keys.
 const WATCHER: u8 = 1;
 const WATCHER_WORKER: u8 = 2;
@@ -183,6 +186,34 @@ async fn a_queued_read_without_a_credential_survives_connections_from_its_addres
 async fn a_queued_read_survives_as_many_funded_accounts_as_connections() {
     let (credential, flood) = (sign_credential(WATCHER), SYBIL_ACCOUNTS.map(sign_credential));
     assert!(is_served_after_connection_flood(credential, flood).await);
+}
+
+#[tokio::test]
+async fn a_read_whose_task_has_started_outlasts_a_newer_connection() {
+    let (queue, (arrival_sender, mut arrivals)) =
+        (Arc::new(crate::rpc::FairQueue::new(1)), tokio::sync::mpsc::unbounded_channel());
+    let router = Router::new().fallback(async move |axum::Extension::<Caller>(caller)| {
+        let (start, end) = (oneshot::channel::<()>(), oneshot::channel::<()>());
+        arrival_sender.send((start.0, end.0)).unwrap();
+        _ = start.1.await;
+        let _position = queue.acquire_position(&caller).await;
+        arrival_sender.send((oneshot::channel().0, oneshot::channel().0)).unwrap();
+        _ = end.1.await;
+    });
+    let (address, mut reads) = (start_server(create_pool(2), router), Vec::new());
+    for _ in 0..2 {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(format_request("/", None).as_bytes()).await.unwrap();
+        reads.push((stream, arrivals.recv().await.unwrap()));
+    }
+    let (mut stream, (start, end)) = reads.remove(0);
+    drop(start);
+    arrivals.recv().await.unwrap();
+    let _third_stream = TcpStream::connect(address).await.unwrap();
+    let result = timeout(IDLE_TIMEOUT / 2, reads[0].0.read(&mut [0])).await;
+    assert!(matches!(result, Ok(Ok(0) | Err(_))), "the newer connection is open");
+    drop(end);
+    assert_eq!(read_status(&mut stream).await, 200);
 }
 
 #[tokio::test]
@@ -382,75 +413,6 @@ async fn a_new_connection_does_not_wait_behind_those_without_a_credential() {
         flood_count += 1;
     }
     assert!(flood_count < streams.len() / 2, "{flood_count}");
-}
-
-fn create_acceptor() -> (TlsAcceptor, rcgen::Certificate) {
-    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, identity.cert.pem() + &identity.signing_key.serialize_pem()).unwrap();
-    let tls = crate::rpc::TlsConfig {
-        certificate_file: file.path().into(),
-        key_file: file.path().into(),
-    };
-    (tls.load_acceptor().unwrap(), identity.cert)
-}
-
-/// Returns whether a watcher's first request over TLS is served before its address's busy connections
-/// have had one request each, if `handshake_count` other handshakes have just ended.
-async fn is_handshake_served_early(handshake_count: usize) -> bool {
-    use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs::default_provider};
-    // A blocking task keeps the paused clock from advancing.
-    let (_release, blocker) = oneshot::channel::<()>();
-    tokio::task::spawn_blocking(move || blocker.blocking_recv());
-    let (acceptor, certificate) = create_acceptor();
-    let mut roots = RootCertStore::empty();
-    roots.add(certificate.der().clone()).unwrap();
-    let builder = ClientConfig::builder_with_provider(default_provider().into());
-    let builder = builder.with_safe_default_protocol_versions().unwrap();
-    let config = Arc::new(builder.with_root_certificates(roots).with_no_client_auth());
-
-    let (path_sender, mut paths) = tokio::sync::mpsc::unbounded_channel();
-    let router = Router::new().fallback(async move |uri: hyper::Uri| _ = path_sender.send(uri));
-    crate::rpc::raise_descriptor_limit(crate::rpc::MIN_DESCRIPTOR_COUNT).unwrap();
-    let listener = crate::rpc::create_listener(([127, 0, 0, 1], 0).into()).unwrap();
-    let address = listener.local_addr().unwrap();
-    tokio::spawn(serve_streams(listener, Some(acceptor), create_pool(8192), router));
-    let open_stream = async || {
-        let stream = TcpStream::connect(address).await.unwrap();
-        stream.set_nodelay(true).unwrap();
-        let connector = tokio_rustls::TlsConnector::from(config.clone());
-        connector.connect(address.ip().into(), stream).await.unwrap()
-    };
-    let mut streams =
-        futures::future::join_all((0..FLOOD_CONNECTION_COUNT).map(|_| open_stream())).await;
-    for _ in 0..handshake_count {
-        open_stream().await;
-    }
-    for stream in &mut streams {
-        stream.write_all(format_request("/flood", None).repeat(64).as_bytes()).await.unwrap();
-    }
-    let mut receive_uri = async || paths.recv().await.unwrap();
-    for _ in 0..2 * streams.len() {
-        receive_uri().await;
-    }
-    let request = format_request("/read", Some(create_credential(WATCHER, WATCHER, OWN_URL)));
-    let mut stream = open_stream().await;
-    stream.write_all(request.as_bytes()).await.unwrap();
-    let mut flood_count = 0;
-    while receive_uri().await.path() != "/read" {
-        flood_count += 1;
-    }
-    flood_count < streams.len()
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_handshake_does_not_wait_behind_connections_without_a_credential() {
-    assert!(is_handshake_served_early(0).await);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_handshake_does_not_wait_after_many_others_of_its_address() {
-    assert!(is_handshake_served_early(1000).await);
 }
 
 #[tokio::test]
