@@ -26,6 +26,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [The schemas of jobs, payments and the archive](schemas.md)
 - [Watermarks instead of drained bits](watermarks.md)
 - [Groups of claims](claim-groups.md)
+- [Priorities](priorities.md)
 - [Leases without fines](leases-without-fines.md)
 - [The cores of late leases, and the search of a queue](late-leases.md)
 - [Scheduling and windows of version 4](scheduling.md)

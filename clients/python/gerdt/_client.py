@@ -119,6 +119,7 @@ class Client:
             columns: The file's heading for each column. `job_id` and `input` can join several.
             ignore_columns: Headings with no effect on a payout. `"*"` stands for all others.
             step_limit: That of each job whose row has none.
+            priority: That of each job whose row has none. Jobs of 9 run first, and of 0 last.
             expect_job_count: Refuse the jobs unless there are exactly this many.
             expect_total_limit: Refuse the jobs unless their limits have exactly this sum.
             rate: Declare this speed in steps per second instead of measuring it.

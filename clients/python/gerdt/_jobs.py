@@ -27,6 +27,7 @@ class WorkloadJob:
     seed: int | None = None
     kernel: str | None = None
     result_bytes: int | None = None
+    priority: int | None = None
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -40,6 +41,7 @@ class ProgramJob:
     input: bytes = b""
     expected_steps: int | None = None
     memory_bytes: int | None = None
+    priority: int | None = None
 
 
 Jobs = FilePath | Iterable[WorkloadJob] | Iterable[ProgramJob]
@@ -58,6 +60,7 @@ class SubmitOptions(TypedDict, total=False):
     columns: Mapping[str, str | Sequence[str]] | None
     ignore_columns: Sequence[str]
     step_limit: int | None
+    priority: int
     expect_job_count: int | None
     expect_total_limit: Decimal | int | None
     rate: int | None
@@ -88,6 +91,7 @@ class JobTable:
     columns: Mapping[str, str | Sequence[str]] | None = None
     ignore_columns: Sequence[str] = ()
     step_limit: int | None = None
+    priority: int = 0
     expect_job_count: int | None = None
     expect_total_limit: Decimal | int | None = None
     rate: int | None = None
@@ -106,6 +110,8 @@ class JobTable:
             value = getattr(self, name)
             if isinstance(value, int) and not 0 <= value < 1 << 64:
                 raise InvalidInputError(f"{name}: {value} is out of range")
+        if isinstance(self.priority, int) and not 0 <= self.priority <= 9:
+            raise InvalidInputError(f"priority is {self.priority}, expected 0 to 9")
         if set(self.read_to_end) - {"data"}:
             raise InvalidInputError(f"read_to_end is {self.read_to_end!r}, expected ['data']")
 

@@ -94,6 +94,7 @@ struct JobTable {
     column_mappings: Vec<(String, String)>,
     ignore_columns: Vec<String>,
     step_limit: Option<u64>,
+    priority: u8,
     expect_job_count: Option<u64>,
     expect_total_text: Option<String>,
     rate: Option<u64>,
@@ -146,6 +147,7 @@ impl JobTable {
         let options = JobsFileOptions {
             allows_zeroed_ids: self.allow_zeroed_ids,
             step_limit: self.step_limit,
+            priority: self.priority,
             declarations: ColumnDeclarations {
                 mappings: mappings.collect(),
                 ignored_headings: self.ignore_columns,

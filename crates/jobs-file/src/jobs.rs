@@ -12,7 +12,7 @@ use crate::{
 };
 use gerdt_types::{
     Genesis, Hash, JobSpec, hash_program,
-    limits::{MAX_BATCH_JOB_COUNT, MAX_STEP_LIMIT},
+    limits::{MAX_BATCH_JOB_COUNT, MAX_PRIORITY, MAX_STEP_LIMIT},
     normalize_id, validate_csv_name, validate_name,
 };
 use gerdt_vm::{ConfigError, DataCommitment};
@@ -66,6 +66,8 @@ pub struct JobsFileOptions {
     pub allows_zeroed_ids: bool,
     /// That of each job whose row has none.
     pub step_limit: Option<u64>,
+    /// That of each job whose row has none.
+    pub priority: u8,
     pub declarations: ColumnDeclarations,
     pub control_totals: ControlTotals,
 }
@@ -79,14 +81,16 @@ impl JobsFileOptions {
     fn create_schema(&self, has_program: bool) -> Schema {
         const COLUMNS: &[&str] = &["job_id", "beneficiary", "limit", "step_limit"];
         let step_limit_index = if has_program && self.step_limit.is_none() { 4 } else { 3 };
-        let (required, supplementary) = COLUMNS.split_at(step_limit_index);
         Schema {
-            required,
+            required: &COLUMNS[..step_limit_index],
             optional: match has_program {
                 true => &["input", "expected_steps", "memory_bytes"],
                 false => &["steps", "seed", "kernel", "result_bytes"],
             },
-            supplementary: if has_program { supplementary } else { &[] },
+            supplementary: match has_program && self.step_limit.is_some() {
+                true => &["step_limit", "priority"],
+                false => &["priority"],
+            },
             aliases: &[],
             currency: self.currency.as_deref().and_then(iso_currency::Currency::from_code),
             declarations: self.declarations.clone(),
@@ -110,6 +114,9 @@ pub fn read_jobs_with_options(
 ) -> Result<JobList, TableError> {
     if options.step_limit.is_some_and(|limit| !(1..=MAX_STEP_LIMIT).contains(&limit)) {
         return Err(TableError::File(format!("step_limit: expected 1 to {MAX_STEP_LIMIT}")));
+    }
+    if options.priority > MAX_PRIORITY {
+        return Err(TableError::File(format!("priority: expected 0 to {MAX_PRIORITY}")));
     }
     let mut reader = JobReader::default();
     let schema = options.create_schema(program.is_some());
@@ -173,6 +180,7 @@ impl JobReader {
                     limit,
                     payer: None,
                     policy: None,
+                    priority: 0,
                     program: program.hash,
                     expected_steps: expected_steps.unwrap_or(step_limit),
                     step_limit,
@@ -186,7 +194,9 @@ impl JobReader {
                 program.validate_limits(row, &job).map(|()| job)?
             }
         };
-        self.jobs.push(job);
+        let priority = parse_in_range(row, "priority", 0..=MAX_PRIORITY.into())?;
+        let priority = priority.map_or(options.priority, |priority| priority as u8);
+        self.jobs.push(JobSpec { priority, ..job });
         self.lines.push(row.record.line);
         Ok(())
     }

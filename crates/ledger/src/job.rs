@@ -10,11 +10,12 @@ use crate::traces::LeadingTrace;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use gerdt_types::tables::{
-    Batches, DeclaredRates, DisputeEvents, JobHeaders, JobSpecs, Jobs, OutstandingWork, ProgramCaps,
+    Batches, DeclaredRates, DisputeEvents, JobHeaders, JobSpecs, Jobs, OutstandingWork,
+    ProgramCaps, UrgentWork,
 };
 use gerdt_types::{
-    AccountId, Amount, Batch, BatchNumber, ClaimIndex, DisputeEvent, DisputeEventKind, Hash, Job,
-    JobId, JobSpec, JobStatus, JobTerms, Parameters, ProgramRates, PublicKey, Refusal,
+    AccountId, Amount, Backlog, Batch, BatchNumber, ClaimIndex, DisputeEvent, DisputeEventKind,
+    Hash, Job, JobId, JobSpec, JobStatus, JobTerms, Parameters, ProgramRates, PublicKey, Refusal,
 };
 use std::collections::BTreeMap;
 
@@ -144,8 +145,8 @@ impl JobEntry {
 impl Ledger<'_> {
     /// Admits a job, which fixes the earliest close of its window (P7).
     pub fn create_job(&mut self, id: JobId, state: JobState) -> Result<()> {
-        let (Schedule { owner, .. }, check_ms) = (&state.schedule, state.admission.check_ms);
-        let outstanding_ms = self.add_outstanding_work(*owner, check_ms as i64)?;
+        let check_ms = state.admission.check_ms;
+        let outstanding_ms = self.add_outstanding_work(&state.schedule, check_ms as i64)?;
         let outstanding_ms = if is_planted!(WindowIgnoresQueue) { 0 } else { outstanding_ms };
         let close_blocks = self.rules.compute_close_blocks(&state.terms, check_ms, outstanding_ms);
 
@@ -172,12 +173,22 @@ impl Ledger<'_> {
         self.save_job(JobEntry { id, record, state, stored: None })
     }
 
-    /// Adds `change_ms` to the checking time of the unsettled jobs of `owner`. Returns the old sum.
-    pub fn add_outstanding_work(&mut self, owner: AccountId, change_ms: i64) -> Result<u64> {
-        let old_ms = self.get_row::<OutstandingWork>(&owner)?.unwrap_or(0);
-        let new_ms = old_ms.saturating_add_signed(change_ms);
-        self.set_row::<OutstandingWork>(&owner, (new_ms > 0).then_some(&new_ms));
-        Ok(old_ms)
+    pub fn load_backlog(&self, owner: &AccountId) -> Result<Backlog> {
+        let total_ms = self.get_row::<OutstandingWork>(owner)?.unwrap_or(0);
+        Ok(Backlog { total_ms, urgent_ms: self.get_row::<UrgentWork>(owner)?.unwrap_or(0) })
+    }
+
+    /// Adds `change_ms` to the backlog of a job's owner. Returns what the job waits for without it.
+    pub fn add_outstanding_work(&mut self, job: &Schedule, change_ms: i64) -> Result<u64> {
+        let mut backlog = self.load_backlog(&job.owner)?;
+        let wait_ms = backlog.get_wait_ms(job.priority);
+        backlog.add_job(job.priority, change_ms);
+        let Backlog { total_ms, urgent_ms } = backlog;
+        self.set_row::<OutstandingWork>(&job.owner, (total_ms > 0).then_some(&total_ms));
+        if job.priority > 0 {
+            self.set_row::<UrgentWork>(&job.owner, (urgent_ms > 0).then_some(&urgent_ms));
+        }
+        Ok(wait_ms)
     }
 
     /// Derives the initial state of each of `specs`, which belong to the batch `number`.
@@ -237,7 +248,7 @@ impl Ledger<'_> {
             signer_reward: Amount::ZERO,
             claimant_reward: Amount::ZERO,
             event_count: 0,
-            schedule: Schedule::new(batch.owner, run_ms, &batch.spec.verifiers),
+            schedule: Schedule::new(batch.owner, run_ms, spec.priority, &batch.spec.verifiers),
             admission: AdmissionTerms { check_ms, base_window_blocks },
         }
     }
@@ -289,7 +300,7 @@ impl Ledger<'_> {
             self.put_row::<JobStates>(&id, &state);
         }
         if record.has_ended() && old_record.is_some_and(|old| !old.has_ended()) {
-            self.add_outstanding_work(state.schedule.owner, -(state.admission.check_ms as i64))?;
+            self.add_outstanding_work(&state.schedule, -(state.admission.check_ms as i64))?;
         }
         self.replace_job_rows(id, old_record.zip(old_state), (&record, &state))
     }

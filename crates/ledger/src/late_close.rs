@@ -3,7 +3,7 @@
 use crate::job::JobState;
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result};
 use gerdt_types::late_close::{ALL_PROGRAMS, MAX_UNCONFIRMED_CLOSE_S};
-use gerdt_types::tables::{Batches, OutstandingWork, ProgramCaps, RuleChangeHeights};
+use gerdt_types::tables::{Batches, ProgramCaps, RuleChangeHeights};
 use gerdt_types::{AccountId, Batch, BatchNumber, JobSpec, Refusal, RuleChange};
 use std::collections::BTreeSet;
 
@@ -50,16 +50,17 @@ impl Ledger<'_> {
         if change_height < Some(created_height) || allows_late_close {
             return Ok(());
         }
-        let mut queue_ms = self.get_row::<OutstandingWork>(&owner)?.unwrap_or(0);
+        let mut backlog = self.load_backlog(&owner)?;
         for state in states {
-            let check_ms = state.admission.check_ms;
+            let (check_ms, priority) = (state.admission.check_ms, state.schedule.priority);
+            let queue_ms = backlog.get_wait_ms(priority);
             let close_blocks = self.rules.compute_close_blocks(&state.terms, check_ms, queue_ms);
             let close_s = close_blocks.saturating_mul(self.rules.block_interval_ms) / 1000;
 
             if close_s > MAX_UNCONFIRMED_CLOSE_S {
                 Err(Refusal::LateClose(number))?;
             }
-            queue_ms = queue_ms.saturating_add(check_ms);
+            backlog.add_job(priority, check_ms as i64);
         }
         Ok(())
     }

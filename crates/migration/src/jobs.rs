@@ -63,6 +63,7 @@ fn convert_spec(spec: &OldJobSpec) -> Result<JobSpec> {
         limit: Amount(spec.limit.0),
         payer: None,
         policy: None,
+        priority: 0,
         program: Hash(spec.program.0),
         expected_steps: spec.expected_steps,
         step_limit: spec.step_limit,
@@ -249,7 +250,7 @@ pub fn restart_windows(migrator: &mut Migrator, rows: &[Row]) -> Result<()> {
             continue;
         }
         let (mut job, check_ms) = (ledger.load_job(id)?, state.admission.check_ms);
-        let outstanding_ms = ledger.add_outstanding_work(state.schedule.owner, check_ms as i64)?;
+        let outstanding_ms = ledger.add_outstanding_work(&state.schedule, check_ms as i64)?;
         let close_blocks =
             ledger.rules.compute_close_blocks(&state.terms, check_ms, outstanding_ms);
         job.extend_window(start_height + close_blocks);

@@ -54,6 +54,7 @@ impl JobFacts {
             expected_steps: _,
             step_limit: _,
             memory_bytes: _,
+            priority: _,
         } = spec;
         let normalized_id = normalize_id(name);
         let reading = match (dataset, arguments.as_slice()) {

@@ -92,6 +92,9 @@ wire_types! {
         /// Those that follow the program's name.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         pub arguments: Vec<String>,
+        /// An owner's jobs run in descending order of it. A job is *urgent* if it is above 0.
+        #[serde(default, skip_serializing_if = "is_default_priority")]
+        pub priority: u8,
     }
 
     /// The stage of a job.
@@ -152,6 +155,10 @@ wire_types! {
     }
 }
 
+fn is_default_priority(priority: &u8) -> bool {
+    *priority == 0
+}
+
 /// Returns the hash that names the ELF file `elf`.
 pub fn hash_program(elf: &[u8]) -> Hash {
     crate::hash_value("program", &elf)
@@ -183,6 +190,7 @@ pub fn hash_jobs<'a>(jobs: impl IntoIterator<Item = &'a JobSpec>) -> Hash {
             limit,
             payer: None,
             policy: None,
+            priority: 0,
             program,
             expected_steps,
             step_limit,
@@ -217,6 +225,7 @@ impl JobSpec {
         validate_name("job name", &self.name)?;
         validate_name("beneficiary", &self.beneficiary)?;
         self.list_optional_names().try_for_each(|(field, name)| validate_name(field, name))?;
+        validate_range("priority", self.priority.into(), 0..=crate::limits::MAX_PRIORITY.into())?;
         validate_range("step_limit", self.step_limit, 1..=crate::limits::MAX_STEP_LIMIT)
     }
 

@@ -27,6 +27,8 @@ pub const MAX_BATCH_JOB_COUNT: u32 = 1_000_000;
 pub const MAX_BUNDLE_BYTES: u64 = 8 << 30;
 /// Steps of one job: about a day of one core.
 pub const MAX_STEP_LIMIT: u64 = 1 << 46;
+/// The priority of the most urgent job.
+pub const MAX_PRIORITY: u8 = 9;
 /// Extensions of one job's window, of which the last requests a whole replay (C10).
 pub const MAX_EXTENSION_COUNT: u8 = 16;
 /// A handover also waits for receipts up to this far above its start (V1). The certified state, in

@@ -14,6 +14,8 @@ const MAX_RUN_MS: u64 = 1 << 40;
 const CLAIM_BASE_BYTES: u64 = 512;
 /// `prefetch_steps` refers to a core that is this many times faster than `steps_per_block`.
 const PREFETCH_SPEED_FACTOR: u64 = 4;
+/// Urgent jobs overtake windows that are already fixed, so theirs assume only this part of `watch_cores`.
+const URGENT_CORE_DIVISOR: u64 = 8;
 /// What loading one page of a program counts as (B3).
 const PROGRAM_PAGE_WORK_BYTES: u64 = 64;
 
@@ -45,6 +47,32 @@ pub struct ProgramRates {
     pub declared: Option<u64>,
     /// What validators have approved. Windows and bonds assume no higher rate.
     pub cap: Option<u64>,
+}
+
+/// The checking time of one owner's jobs that are not settled (C6).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Backlog {
+    pub total_ms: u64,
+    /// That of its urgent jobs.
+    pub urgent_ms: u64,
+}
+
+impl Backlog {
+    /// Returns the time that a new job with `priority` waits for, times `watch_cores`.
+    pub fn get_wait_ms(&self, priority: u8) -> u64 {
+        match priority {
+            0 => self.total_ms,
+            _ => self.total_ms.min(self.urgent_ms.saturating_mul(URGENT_CORE_DIVISOR)),
+        }
+    }
+
+    /// Adds a job's checking time, or removes it if `change_ms` is negative.
+    pub fn add_job(&mut self, priority: u8, change_ms: i64) {
+        self.total_ms = self.total_ms.saturating_add_signed(change_ms);
+        if priority > 0 {
+            self.urgent_ms = self.urgent_ms.saturating_add_signed(change_ms);
+        }
+    }
 }
 
 /// Returns the size of the largest program that a chunk of `chunk_bytes` can complete.
@@ -133,7 +161,7 @@ impl Parameters {
 
     /// Returns the blocks from a job's admission to the earliest close of its window (C6).
     ///
-    /// `outstanding_ms` sums `check_ms` over the owner's earlier jobs that are not settled. On
+    /// `outstanding_ms` is the job's [`Backlog::get_wait_ms`]. On
     /// `watch_cores` cores the job starts within that time over their number, and then runs on one.
     pub fn compute_close_blocks(
         &self,

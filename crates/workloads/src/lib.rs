@@ -134,6 +134,7 @@ impl Workload {
             limit,
             payer: None,
             policy: None,
+            priority: 0,
             program: hash,
             expected_steps,
             step_limit: expected_steps.saturating_add(expected_steps / 8 + STEP_LIMIT_SLACK),

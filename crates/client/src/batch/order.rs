@@ -3,6 +3,8 @@
 //! The ledger leases the longest job that it has (S1), and idle workers take each job as it
 //! arrives. A long job in the last rows would then start last, and its run and window would end the
 //! batch. So the longest jobs go first, each in its own transaction. Jobs keep their indexes.
+//!
+//! Windows follow the order of admission (C6), so the most urgent jobs go before even those.
 
 use crate::{program::CHUNK_BYTES, split_by_size};
 use gerdt_types::{JobSpec, get_encoded_length};
@@ -27,10 +29,13 @@ pub(super) fn plan_index_ranges(jobs: &[JobSpec]) -> Vec<Range<usize>> {
         }
         start = end + 1;
     }
+    ranges.sort_by_cached_key(|range| {
+        Reverse(jobs[range.clone()].iter().map(|job| job.priority).max())
+    });
     ranges
 }
 
-/// Returns the indexes of the jobs that go first, longest first.
+/// Returns the indexes of the jobs that go first: the most urgent, then the longest.
 fn list_long_jobs(jobs: &[JobSpec]) -> Vec<usize> {
     if get_encoded_length(&jobs) <= CHUNK_BYTES {
         return Vec::new();
@@ -38,8 +43,12 @@ fn list_long_jobs(jobs: &[JobSpec]) -> Vec<usize> {
     let mut indexes = Vec::from_iter(0..jobs.len());
     indexes.sort_by_key(|&index| Reverse(jobs[index].expected_steps));
     let min_steps = jobs[indexes[jobs.len() / 2]].expected_steps.saturating_mul(LONG_JOB_FACTOR);
+    indexes.sort_by_key(|&index| Reverse(jobs[index].priority));
+    let min_priority = jobs[indexes[jobs.len() - 1]].priority;
     indexes.truncate(jobs.len() / LONG_JOB_DIVISOR);
-    indexes.retain(|&index| jobs[index].expected_steps > min_steps);
+    indexes.retain(|&index| {
+        jobs[index].priority > min_priority || jobs[index].expected_steps > min_steps
+    });
     indexes
 }
 
@@ -54,4 +63,38 @@ pub(super) fn list_missing_ranges(
         end += run.len();
         (!run[0]).then(|| end - run.len()..end)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gerdt_types::Amount;
+
+    #[test]
+    fn scattered_urgent_jobs_go_first_and_every_job_is_sent_once() {
+        let create_job = |index: usize| JobSpec {
+            name: index.to_string(),
+            beneficiary: "payee".into(),
+            limit: Amount(1),
+            payer: None,
+            policy: None,
+            program: gerdt_types::Hash([0; 32]),
+            expected_steps: if index == 7 { 1000 } else { 10 },
+            step_limit: 1000,
+            memory_bytes: 0,
+            input: Vec::new(),
+            data: None,
+            priority: [(3000, 1), (4000, 9)]
+                .iter()
+                .find(|row| row.0 == index)
+                .map_or(0, |row| row.1),
+            arguments: Vec::new(),
+            dataset: None,
+        };
+        let ranges = plan_index_ranges(&Vec::from_iter((0..5000).map(create_job)));
+        assert_eq!(ranges[..3], [4000..4001, 3000..3001, 7..8]);
+        let mut indexes = Vec::from_iter(ranges.into_iter().flatten());
+        indexes.sort_unstable();
+        assert!(indexes.into_iter().eq(0..5000));
+    }
 }

@@ -2,8 +2,9 @@
 
 use super::{BatchError, BatchRequest, FundsEstimate, pricing::Pricing, validate_complete};
 use crate::Client;
+use gerdt_types::Backlog;
 use gerdt_types::late_close::MAX_UNCONFIRMED_CLOSE_S;
-use gerdt_types::tables::OutstandingWork;
+use gerdt_types::tables::{OutstandingWork, UrgentWork};
 use gerdt_types::{AccountId, Amount, BatchSpec, Hash, Height, JobSpec};
 use gerdt_vm::SharedData;
 use serde::Serialize;
@@ -111,20 +112,23 @@ struct WindowProjection {
 }
 
 impl WindowProjection {
-    /// `queue_ms` is the owner's [`OutstandingWork`].
     fn new<'a>(
         pricing: &Pricing,
         jobs: impl Iterator<Item = &'a JobSpec> + Clone,
-
-        mut queue_ms: u64,
+        mut backlog: Backlog,
     ) -> Self {
         let (parameters, mut window_blocks, mut close_blocks) = (&pricing.parameters, 0, 0);
         for job in jobs.clone() {
             let terms = pricing.compute_terms(job);
 
             let check_ms = parameters.compute_check_ms(job, pricing.get_rates(&job.program));
-            let blocks = parameters.compute_close_blocks(&terms, check_ms, queue_ms);
-            (close_blocks, queue_ms) = (close_blocks.max(blocks), queue_ms + check_ms);
+            let blocks = parameters.compute_close_blocks(
+                &terms,
+                check_ms,
+                backlog.get_wait_ms(job.priority),
+            );
+            close_blocks = close_blocks.max(blocks);
+            backlog.add_job(job.priority, check_ms as i64);
             window_blocks = window_blocks.max(terms.window_blocks);
         }
         let rates = list_planned_rates(pricing, jobs);
@@ -154,6 +158,19 @@ fn list_planned_rates<'a>(
 }
 
 impl Client {
+    async fn fetch_backlog(
+        &self,
+        owner: AccountId,
+    ) -> Result<crate::Verified<Backlog>, crate::ClientError> {
+        let (total, urgent) = tokio::try_join!(
+            self.get_row::<OutstandingWork>(&owner),
+            self.get_row::<UrgentWork>(&owner)
+        )?;
+        let urgent_ms = urgent.value.unwrap_or(0);
+        let value = Backlog { total_ms: total.value.unwrap_or(0), urgent_ms };
+        Ok(crate::Verified { height: total.height, value })
+    }
+
     /// Like [`BatchPlan::validate_close`], for the jobs that the existing batch of `request` lacks.
     /// They get the terms of their own admission, whatever the rules were at the first attempt.
     pub async fn validate_resumed_close(
@@ -167,12 +184,12 @@ impl Client {
             return Ok(());
         }
         // In this order, a job that a concurrent submission adds does not count twice.
-        let queue_ms = self.get_row::<OutstandingWork>(&account).await?.value.unwrap_or(0);
+        let backlog = self.fetch_backlog(account).await?.value;
         let is_added = self.fetch_added_flags(number, &request.jobs).await?;
         let pricing = self.fetch_batch_pricing(number).await?;
 
         let jobs = request.jobs.iter().zip(&is_added).filter(|row| !row.1).map(|row| row.0);
-        let late_close = WindowProjection::new(&pricing, jobs, queue_ms).late_close;
+        let late_close = WindowProjection::new(&pricing, jobs, backlog).late_close;
         let Some(close) = late_close else { return Ok(()) };
         Err(BatchError::ResumedLateClose {
             close: Box::new(close),
@@ -235,7 +252,7 @@ impl Client {
         let fetch_capacities = async {
             Ok(tokio::try_join!(
                 self.fetch_pricing(request.rates.clone()),
-                self.get_row::<OutstandingWork>(&account),
+                self.fetch_backlog(account),
                 self.fetch_executor_capacity(account, &request.verifiers, machine_version),
                 self.fetch_verifier_capacities(&request.verifiers, machine_version),
             )?)
@@ -246,8 +263,10 @@ impl Client {
 
         let (parameters, jobs) = (&pricing.parameters, &request.jobs);
 
-        let earlier_ms = outstanding.value.unwrap_or(0);
-        let windows = WindowProjection::new(&pricing, jobs.iter(), earlier_ms);
+        let backlog = outstanding.value;
+        let is_urgent = jobs.iter().all(|job| job.priority > 0);
+        let earlier_ms = if is_urgent { backlog.urgent_ms } else { backlog.total_ms };
+        let windows = WindowProjection::new(&pricing, jobs.iter(), backlog);
         let WindowProjection { window_blocks, close_blocks, late_close } = windows;
         let run_times_ms = jobs.iter().map(|job| pricing.compute_run_ms(job));
         let (work_ms, longest_ms) =

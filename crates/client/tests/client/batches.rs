@@ -16,6 +16,7 @@ pub fn create_request(job_count: u32) -> BatchRequest {
         limit: Amount(100),
         payer: None,
         policy: None,
+        priority: 0,
         program,
         expected_steps: 100,
         step_limit: 100,

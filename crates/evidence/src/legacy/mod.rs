@@ -202,6 +202,7 @@ fn convert_job((id, spec, job): &OldJob) -> Result<JobEvidence, EvidenceError> {
         limit: Amount(spec.limit.0),
         payer: None,
         policy: None,
+        priority: 0,
         program: Hash(spec.program.0),
         expected_steps: spec.expected_steps,
         step_limit: spec.step_limit,

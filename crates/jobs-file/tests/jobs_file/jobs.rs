@@ -616,3 +616,21 @@ fn a_dollar_sign_in_code_page_950_may_follow_the_heading_of_the_limit() {
     let result = read_jobs(&create_file_with_unit(b"\xa2\x43")[..], None);
     assert!(result.is_ok());
 }
+
+#[test]
+fn a_priority_comes_from_its_row_or_else_from_the_option_and_is_at_most_9() {
+    let read_priorities = |cell: &str, priority, program| {
+        let file = format!("job_id,beneficiary,limit,Priority\na,b,1,{cell}\nc,d,1,\n");
+        let step_limit = Some(1000);
+        let options =
+            gerdt_jobs_file::JobsFileOptions { priority, step_limit, ..Default::default() };
+        let list = gerdt_jobs_file::read_jobs_with_options(file.as_bytes(), program, &options);
+        let list = list.map_err(|error| error.to_string())?;
+        Ok::<_, String>(Vec::from_iter(list.jobs.iter().map(|job| job.priority)))
+    };
+    assert_eq!(read_priorities("9", 0, None), Ok(vec![9, 0]));
+    assert_eq!(read_priorities("0", 3, create_program()), Ok(vec![0, 3]));
+    for (cell, priority) in [("10", 0), ("high", 0), ("-1", 0), ("1", 10)] {
+        assert!(read_priorities(cell, priority, None).unwrap_err().contains("priority"), "{cell}");
+    }
+}

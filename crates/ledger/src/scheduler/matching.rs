@@ -11,6 +11,7 @@ use crate::ledger::{Ledger, Result, get_key_range, is_planted};
 use crate::schema::{JobQueues, RankedWorkers, ShareCursors, ShareLoads, Shares};
 use crate::workers::WorkerEntry;
 use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::limits::MAX_PRIORITY;
 use gerdt_types::tables::{AccountWorkers, Accounts, DefaultOwners, Table};
 use gerdt_types::{Account, Amount, KeyRange, Role, StateRead, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -136,7 +137,7 @@ impl Ledger<'_> {
         }
         let absent_height = queue.share.absent_height.take().unwrap_or(self.height);
         while let Some((id, class)) = queue.find_first_job(self)?
-            && class < QueueClass::Backup as u8
+            && class < QueueClass::Backup.get_rank(MAX_PRIORITY)
             && *job_count < JOB_BUDGET
         {
             let mut job = self.load_job(id)?;

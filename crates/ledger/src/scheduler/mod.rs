@@ -35,6 +35,7 @@ pub type ShareId = (Pool, AccountId);
 pub struct Schedule {
     pub owner: AccountId,
     pub declared_ms: u64,
+    pub priority: u8,
     pub runs: Vec<Run>,
     /// Whether any account may claim, and not only a lease holder.
     pub is_claimable: bool,
@@ -105,13 +106,14 @@ impl Run {
 }
 
 impl Schedule {
-    pub fn new(owner: AccountId, declared_ms: u64, verifiers: &[AccountId]) -> Self {
+    pub fn new(owner: AccountId, declared_ms: u64, priority: u8, verifiers: &[AccountId]) -> Self {
         let pools = verifiers.iter().copied().map(Pool::Watchers);
         let create_run =
             |pool| Run { pool, is_needed: true, leases: vec![], failure_count: 0, expiry_count: 0 };
         Self {
             owner,
             declared_ms,
+            priority,
             runs: [Pool::Executors].into_iter().chain(pools).map(create_run).collect(),
             is_claimable: false,
             was_leased: false,

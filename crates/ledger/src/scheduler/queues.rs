@@ -7,6 +7,7 @@ use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result, is_planted};
 use crate::schema::ShareLoads;
 use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::limits::MAX_PRIORITY;
 use gerdt_types::tables::Table;
 use gerdt_types::{
     AccountId, Amount, BatchNumber, Height, Job, JobId, JobTerms, KeyRange, StateRead, TableRow,
@@ -21,7 +22,7 @@ const DEEP_SEARCH_BUDGET: usize = 1024;
 /// The leases of failed jobs that a tier's shares divide. Unlike first leases, nobody pays for them.
 const RETRY_BUDGET: usize = 512;
 
-/// The order within a share: the class, the batch, and the order within the batch.
+/// The order within a share: the class with the priority, the batch, and the order within the batch.
 pub type QueueRank = (u8, BatchNumber, u32);
 
 /// The jobs of a share that have one rank. They are leased in the order of their indexes.
@@ -39,6 +40,17 @@ pub enum QueueClass {
     Unserved,
     /// No payout waits for it.
     Settled,
+}
+
+impl QueueClass {
+    /// Returns the first part of the [`QueueRank`] of a job with `priority`.
+    pub fn get_rank(self, priority: u8) -> u8 {
+        self as u8 * (MAX_PRIORITY + 1) + MAX_PRIORITY - priority
+    }
+
+    pub fn has_rank(self, rank: u8) -> bool {
+        rank / (MAX_PRIORITY + 1) == self as u8
+    }
 }
 
 /// A share that may have queued jobs.
@@ -107,7 +119,7 @@ impl Ledger<'_> {
             // so the jobs of one block share pages of the state tree (journal/linear-cost.md).
             _ => !run_blocks.try_into().unwrap_or(u32::MAX),
         };
-        Some(((run.pool, schedule.owner), (class as u8, id.batch, order)))
+        Some(((run.pool, schedule.owner), (class.get_rank(schedule.priority), id.batch, order)))
     }
 
     /// Returns the first row of `range`, and starts `range` after it.
@@ -136,7 +148,7 @@ impl ShareQueue {
         })
     }
 
-    /// Returns the queue's first job with its class.
+    /// Returns the queue's first job with the rank of its class and priority.
     pub fn find_first_job(&mut self, ledger: &Ledger) -> Result<Option<(JobId, u8)>> {
         Ok(self
             .front

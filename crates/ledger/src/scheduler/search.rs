@@ -35,7 +35,7 @@ pub(super) enum SearchResult {
     Ended,
 }
 
-/// The queued jobs of one class and batch.
+/// The queued jobs of one class, priority and batch.
 struct Section {
     /// No job of the section precedes it.
     start: QueuePosition,
@@ -82,8 +82,8 @@ impl Section {
         let ((class, ..), _) = self.start;
         offer.machine_version >= self.batch.machine_version
             && (!is_verifier || is_planted!(VerifierExecutes))
-            && (offer.is_trusted || class != QueueClass::Backup as u8)
-            && (retry_quota > 0 || class != QueueClass::Retry as u8)
+            && (offer.is_trusted || !QueueClass::Backup.has_rank(class))
+            && (retry_quota > 0 || !QueueClass::Retry.has_rank(class))
     }
 }
 

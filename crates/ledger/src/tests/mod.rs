@@ -25,6 +25,7 @@ mod model;
 mod night;
 mod overlay;
 mod payments;
+mod priorities;
 mod random_blocks;
 mod random_histories;
 mod replays;

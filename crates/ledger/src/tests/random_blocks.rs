@@ -123,6 +123,7 @@ impl RandomChain {
         let (owner, program) = (self.choose_account(), hash_program(&self.elf));
         let mut jobs = Vec::from_iter((0..self.random.random_range(1..4)).map(|index| JobSpec {
             expected_steps: self.random.random_range(1..=STEP_LIMIT),
+            priority: (index * self.chain.height as usize % 10) as u8,
             limit: Amount::from_units(self.choose_item(&[5, 1000, 90_000]).unwrap()),
             ..create_job_spec(index, program, STEP_LIMIT)
         }));

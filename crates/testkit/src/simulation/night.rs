@@ -70,6 +70,7 @@ impl Night {
             limit: Amount(RESULT_BYTES),
             payer: None,
             policy: None,
+            priority: 0,
             program: hash_program(&elf),
             expected_steps: match has_disputes {
                 true => DisputeKind::derive(index as u32).get_expected_steps(STEP_LIMIT),

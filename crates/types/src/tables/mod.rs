@@ -187,6 +187,8 @@ define_tables! {
     DeclaredRates = 84: (BatchNumber, Hash) => u64;
     /// By owner, the declared time in milliseconds of its jobs that are not settled (C6).
     OutstandingWork = 85: AccountId => u64;
+    /// The part of [`OutstandingWork`] whose jobs have a priority above 0.
+    UrgentWork = 201: AccountId => u64;
     /// The parties that executed a settled job, unless they are an executor and all verifiers.
     ExecutionCounts = 86: JobId => u8;
     /// How often each registered worker has been suspended (S4).

@@ -86,6 +86,7 @@ pub fn sign_lease_setup(genesis: &Genesis) -> [Transaction; 4] {
         limit: Amount(1),
         payer: None,
         policy: None,
+        priority: 0,
         program,
         expected_steps: 1,
         step_limit: STEP_COUNT,

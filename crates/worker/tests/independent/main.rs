@@ -136,6 +136,7 @@ impl Fixture {
             limit: Amount(100),
             payer: None,
             policy: None,
+            priority: 0,
             program: hash_program(&self.elf),
             expected_steps: 100,
             step_limit: 100,

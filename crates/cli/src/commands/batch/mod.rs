@@ -103,6 +103,9 @@ pub struct JobsFileArguments {
     /// The step_limit of each job whose row has none, such as 5e9
     #[arg(long, value_name = "STEPS", requires = "program", value_parser = parse_rate)]
     pub step_limit: Option<u64>,
+    /// The priority of each job whose row has none; an account's jobs of priority 9 run first, and of 0 last
+    #[arg(long, value_name = "0-9", default_value_t = 0)]
+    pub priority: u8,
     /// Refuse the file unless it has exactly this many jobs
     #[arg(long, value_name = "COUNT")]
     pub expect_job_count: Option<u64>,
@@ -148,6 +151,7 @@ impl JobsFileArguments {
         Ok(JobsFileOptions {
             allows_zeroed_ids: self.allow_zeroed_ids,
             step_limit: self.step_limit,
+            priority: self.priority,
             declarations: ColumnDeclarations {
                 mappings: self.columns.clone(),
                 ignored_headings: self.ignored_columns.clone(),

@@ -19,7 +19,7 @@ impl TestChain {
     }
 
     pub fn assert_lease_invariants(&self, unsettled: &BTreeSet<JobId>) {
-        let mut outstanding_ms = BTreeMap::new();
+        let (mut outstanding_ms, mut urgent_ms) = (BTreeMap::new(), BTreeMap::new());
         let mut slots = BTreeMap::<WorkerId, Vec<(AccountId, u64, u64, bool)>>::new();
         let mut loads = BTreeMap::<_, (u64, u64)>::new();
         let mut task_keys = BTreeSet::new();
@@ -27,6 +27,9 @@ impl TestChain {
             let schedule = &state.schedule;
             if unsettled.contains(&id) {
                 *outstanding_ms.entry(schedule.owner).or_default() += state.admission.check_ms;
+                if schedule.priority > 0 {
+                    *urgent_ms.entry(schedule.owner).or_default() += state.admission.check_ms;
+                }
             }
             for (run_index, held) in schedule.list_leases() {
                 let Lease { worker, account, .. } = held.lease;
@@ -51,6 +54,7 @@ impl TestChain {
             }
         }
         assert_eq!(self.list_rows::<OutstandingWork>(&()), Vec::from_iter(outstanding_ms));
+        assert_eq!(self.list_rows::<UrgentWork>(&()), Vec::from_iter(urgent_ms));
         let rows = self.list_rows::<ShareLoads>(&()).into_iter();
         assert!(rows.map(|(id, load)| (id, (load.lease_count, load.total_ms))).eq(loads));
         let keys = self.list_rows::<Tasks>(&()).into_iter().map(|(key, _)| key);

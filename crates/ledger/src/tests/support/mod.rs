@@ -107,6 +107,7 @@ pub fn create_job_spec(index: usize, program: Hash, step_limit: u64) -> JobSpec 
         limit: Amount::from_units(1000),
         payer: None,
         policy: None,
+        priority: 0,
         program,
         expected_steps: step_limit,
         step_limit,
