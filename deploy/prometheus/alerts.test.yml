@@ -26,6 +26,7 @@ tests:
       - {series: gerdt_batch_fraud_jobs, values: 1x120}
       - {series: gerdt_batch_missing_results, values: 1x120}
       - {series: gerdt_validator_voting, values: 0x120}
+      - {series: gerdt_validator_archive_complete, values: 0x120}
       - {series: gerdt_validator_clock_error_seconds, values: 120x120}
       - {series: gerdt_validator_equivocators, values: 1x120}
       - {series: gerdt_worker_active, values: 0x120}
@@ -38,7 +39,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 2h
-        exp_samples: [{value: 18}]
+        exp_samples: [{value: 19}]
   - name: a loss during a long outage raises its alert for an hour
     interval: 1m
     input_series:

@@ -64,6 +64,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: The validator does not vote or does not answer queries}
 
+      - alert: GerdtArchiveIncomplete
+        expr: gerdt_validator_archive_complete == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: The validator lacks pages of the archive}
+
       - alert: GerdtClockWrong
         expr: gerdt_validator_clock_error_seconds > 10
         for: 5m

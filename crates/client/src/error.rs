@@ -46,6 +46,10 @@ pub enum ReplyError {
     Behind { height: Height, min_height: Height },
     #[error("validator set {set_index} certified the reply, but set {min_index} has replaced it")]
     RetiredValidatorSet { set_index: u32, min_index: u32 },
+    #[error(
+        "page {0} of the archive was not served; `gerdt status --validator URL` shows its repair"
+    )]
+    MissingArchivePage(gerdt_types::Hash),
 }
 
 impl From<DecodeError> for ClientError {

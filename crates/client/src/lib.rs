@@ -5,6 +5,7 @@
 //! sent. Requests go to one nearby *primary* validator, which is replaced when it fails, lies, is
 //! silent or lags. See `docs/reference/client.md`.
 
+mod archive;
 mod authorization;
 mod batch;
 mod change_log;
@@ -106,6 +107,8 @@ struct SharedState {
     floor: height::HeightFloor,
     /// When a storage request to each URL last timed out.
     storage_timeouts: Mutex<BTreeMap<String, tokio::time::Instant>>,
+    /// Orders the validators that are asked for pages of the archive.
+    archive_seed: gerdt_types::Hash,
     redundant_write_permits: tokio::sync::Semaphore,
     bulk_window: upload_window::UploadWindow,
     last_cross_check: Mutex<Option<tokio::time::Instant>>,
@@ -154,6 +157,7 @@ impl Client {
                 query::HEDGE_DELAY,
             ),
             storage_timeouts: Mutex::default(),
+            archive_seed: gerdt_types::Hash(rand::random()),
             genesis,
             chain_id,
             timeout,

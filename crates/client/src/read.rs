@@ -47,6 +47,20 @@ fn decode_first_range<T: Table>(
     Ok(Verified { height, value: decode_rows::<T>(&value[0])? })
 }
 
+/// Awaits `reads`, `request_count` at a time, and concatenates their items. The height is the lowest.
+pub(crate) async fn read_concurrently<T>(
+    reads: Vec<impl Future<Output = Result<Verified<Vec<T>>, ClientError>>>,
+    request_count: usize,
+) -> Result<Verified<Vec<T>>, ClientError> {
+    let mut replies = stream::iter(reads).buffered(request_count);
+    let mut items = Verified { height: Height::MAX, value: Vec::new() };
+    while let Some(reply) = replies.try_next().await? {
+        items.height = items.height.min(reply.height);
+        items.value.extend(reply.value);
+    }
+    Ok(items)
+}
+
 impl Client {
     /// Returns the height of the latest certified state.
     pub async fn fetch_height(&self) -> Result<Height, ClientError> {
@@ -90,11 +104,28 @@ impl Client {
         &self,
         prefix: &impl KeyPart,
     ) -> Result<Verified<Vec<TableRow<T>>>, ClientError> {
-        decode_first_range::<T>(self.read_ranges(vec![T::get_prefix_range(prefix)]).await?)
+        self.scan_range::<T>(T::get_prefix_range(prefix)).await
     }
 
-    /// Returns all rows of each range, in as many requests as the size limits require.
+    pub(crate) async fn scan_range<T: Table>(
+        &self,
+        range: KeyRange,
+    ) -> Result<Verified<Vec<TableRow<T>>>, ClientError> {
+        decode_first_range::<T>(self.read_ranges(vec![range]).await?)
+    }
+
+    /// Returns all rows of each range, live or archived, in as many requests as the size limits require.
     pub async fn read_ranges(
+        &self,
+        ranges: Vec<KeyRange>,
+    ) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
+        let mut rows = self.read_live_ranges(ranges.clone()).await?;
+        self.add_archived_rows(&ranges, &mut rows.value).await?;
+        Ok(rows)
+    }
+
+    /// Like [`Client::read_ranges`], without the archived rows. An unsettled job has none.
+    pub async fn read_live_ranges(
         &self,
         ranges: Vec<KeyRange>,
     ) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
@@ -102,7 +133,8 @@ impl Client {
             return self.poll_ranges(ranges, WaitCondition::None).await;
         }
         let chunks = Vec::from_iter(ranges.chunks(MAX_QUERY_RANGE_COUNT).map(<[_]>::to_vec));
-        self.read_concurrently(chunks, CONCURRENT_REQUEST_COUNT, Ok).await
+        let reads = chunks.into_iter().map(|ranges| self.poll_ranges(ranges, WaitCondition::None));
+        read_concurrently(reads.collect(), CONCURRENT_REQUEST_COUNT).await
     }
 
     /// Like [`Client::read_ranges`], but the first `range_count` ranges are all from the state at the
@@ -112,28 +144,12 @@ impl Client {
         ranges: Vec<KeyRange>,
         range_count: usize,
     ) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
-        self.read_pages(ranges, WaitCondition::None, range_count).await
+        let mut rows = self.read_pages(ranges.clone(), WaitCondition::None, range_count).await?;
+        self.add_archived_rows(&ranges, &mut rows.value).await?;
+        Ok(rows)
     }
 
-    /// Reads each group of ranges, `request_count` at a time, and concatenates what `convert` makes
-    /// of their rows. The height is the lowest.
-    pub(crate) async fn read_concurrently<T>(
-        &self,
-        groups: Vec<Vec<KeyRange>>,
-        request_count: usize,
-        convert: impl Fn(Vec<Vec<Row>>) -> Result<Vec<T>, ClientError>,
-    ) -> Result<Verified<Vec<T>>, ClientError> {
-        let replies =
-            stream::iter(groups).map(|ranges| self.poll_ranges(ranges, WaitCondition::None));
-        let mut replies = replies.buffered(request_count);
-        let mut items = Verified { height: Height::MAX, value: Vec::new() };
-        while let Some(reply) = replies.try_next().await? {
-            items.height = items.height.min(reply.height);
-            items.value.extend(convert(reply.value)?);
-        }
-        Ok(items)
-    }
-
+    /// Reads only live rows.
     pub(crate) async fn poll_ranges(
         &self,
         ranges: Vec<KeyRange>,
@@ -180,12 +196,12 @@ impl Client {
         }
     }
 
-    /// Starts to follow the rows whose key starts with `prefix`.
+    /// Starts to follow the live rows whose key starts with `prefix`.
     pub fn watch_rows<T: Table>(&self, prefix: &impl KeyPart) -> Watch<T> {
         Watch(self.watch_ranges(vec![T::get_prefix_range(prefix)]), PhantomData)
     }
 
-    /// Starts to follow `ranges`.
+    /// Starts to follow the live rows of `ranges`.
     pub fn watch_ranges(&self, ranges: Vec<KeyRange>) -> RangeWatch {
         RangeWatch { client: self.clone(), ranges, last_height: None }
     }

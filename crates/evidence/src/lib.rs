@@ -20,6 +20,7 @@ use gerdt_client::{BatchError, Client, ClientError, TransferError};
 use gerdt_types::{
     AccountId, ChainId, DecodeError, Genesis,
     api::QueryReply,
+    archive::hash_page,
     certificate::{FinalityError, FinalityProof, FinalityVerifier},
     decode, encode,
     limits::MAX_BUNDLE_BYTES,
@@ -65,7 +66,8 @@ pub enum EvidenceError {
     Inconsistent(String),
 }
 
-/// What follows [`MAGIC`] and [`FORMAT_VERSION`].
+/// What follows [`MAGIC`] and [`FORMAT_VERSION`]. From version 4 on, the pages of the archive that
+/// the reads need come next, in the order of their hashes.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Bundle {
     chain_id: ChainId,
@@ -83,7 +85,7 @@ pub async fn export_evidence(
     owner: AccountId,
     batch_id: &str,
 ) -> Result<Vec<u8>, EvidenceError> {
-    let mut recorder = Recorder { client, replies: Vec::new() };
+    let mut recorder = Recorder { client, replies: Vec::new(), archive_pages: Default::default() };
     let evidence = read_records(&mut recorder, client.get_genesis(), owner, batch_id).await?;
     let mut data_files = Vec::new();
     for commitment in evidence.list_data_commitments() {
@@ -97,7 +99,8 @@ pub async fn export_evidence(
         replies: recorder.replies,
         data_files,
     };
-    Ok(encode(&(MAGIC, FORMAT_VERSION, bundle)))
+    let archive_pages = Vec::from_iter(recorder.archive_pages.into_values());
+    Ok(encode(&(MAGIC, FORMAT_VERSION, bundle, archive_pages)))
 }
 
 /// Reads the bundle at `path`. Of an oversized file or one of another format, it reads only the start.
@@ -116,14 +119,17 @@ pub fn read_bundle(path: &Path) -> io::Result<Vec<u8>> {
 
 /// Verifies the bundle in `bytes` against `genesis` alone, and returns its records.
 pub fn verify_evidence(bytes: &[u8], genesis: &Genesis) -> Result<BatchEvidence, EvidenceError> {
-    let (version, bundle) = decode_bundle(bytes)?;
+    let (version, bundle, pages) = decode_bundle(bytes)?;
     let (expected, actual) = (genesis.compute_chain_id(), bundle.chain_id);
     if actual != expected {
         return Err(EvidenceError::WrongChain { expected, actual });
     }
     let mut verifier = FinalityVerifier::new(genesis).map_err(FinalityError::from)?;
     bundle.validator_changes.into_iter().try_for_each(|change| verifier.add_change(change))?;
-    let mut replayer = Replayer { verifier, replies: bundle.replies.into_iter(), min_height: 0 };
+    let (page_count, replies) = (pages.len(), bundle.replies.into_iter());
+    let pages = pages.into_iter().map(|bytes| (hash_page(&bytes), (bytes, false)));
+    let archive_pages = (version == FORMAT_VERSION).then(|| pages.collect());
+    let mut replayer = Replayer { verifier, replies, min_height: 0, archive_pages };
     let (source, owner, batch_id) = (&mut replayer, bundle.owner, &bundle.batch_id);
     let evidence = match version {
         FORMAT_VERSION => read_records(source, genesis, owner, batch_id).now_or_never(),
@@ -131,6 +137,8 @@ pub fn verify_evidence(bytes: &[u8], genesis: &Genesis) -> Result<BatchEvidence,
     };
     let mut evidence = evidence.expect("a Replayer performs no I/O")?;
     validate_equal("the number of unused replies", replayer.replies.len(), 0)?;
+    let read_pages = replayer.archive_pages.iter().flatten().filter(|(_, (_, is_read))| *is_read);
+    validate_equal("the number of archive pages", page_count, read_pages.count())?;
 
     let commitments = evidence.list_data_commitments();
     validate_equal("the number of data files", bundle.data_files.len(), commitments.len())?;
@@ -144,11 +152,12 @@ pub fn verify_evidence(bytes: &[u8], genesis: &Genesis) -> Result<BatchEvidence,
     Ok(evidence)
 }
 
-fn decode_bundle(bytes: &[u8]) -> Result<(u32, Bundle), EvidenceError> {
+fn decode_bundle(bytes: &[u8]) -> Result<(u32, Bundle, Vec<Vec<u8>>), EvidenceError> {
     let content = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
     let (version, body) = content.ok_or(EvidenceError::UnknownFormat)?;
     match u32::from_le_bytes(*version) {
-        version @ 1..=FORMAT_VERSION => Ok((version, decode(body)?)),
+        version @ 1..FORMAT_VERSION => Ok((version, decode(body)?, Vec::new())),
+        FORMAT_VERSION => Ok(decode(&bytes[MAGIC.len()..])?),
         version => Err(EvidenceError::UnsupportedVersion(version)),
     }
 }

@@ -3,13 +3,16 @@
 use crate::{EvidenceError, validate_equal};
 use gerdt_client::{Client, RowSource, Verified};
 use gerdt_types::{
-    Height, KeyRange, api::QueryReply, certificate::FinalityVerifier, proof::VerifiedRange,
+    Hash, Height, KeyRange, api::QueryReply, archive::PageReference, certificate::FinalityVerifier,
+    proof::VerifiedRange,
 };
+use std::collections::BTreeMap;
 
 /// Reads from validators and keeps their replies.
 pub(crate) struct Recorder<'a> {
     pub client: &'a Client,
     pub replies: Vec<QueryReply>,
+    pub archive_pages: BTreeMap<Hash, Vec<u8>>,
 }
 
 /// Verifies the replies that a [`Recorder`] kept, in order.
@@ -17,6 +20,8 @@ pub(crate) struct Replayer {
     pub verifier: FinalityVerifier,
     pub replies: std::vec::IntoIter<QueryReply>,
     pub min_height: Height,
+    /// By hash, each with whether it has been read. The formats of earlier releases have none.
+    pub archive_pages: Option<BTreeMap<Hash, (Vec<u8>, bool)>>,
 }
 
 impl RowSource for Recorder<'_> {
@@ -29,6 +34,17 @@ impl RowSource for Recorder<'_> {
         let (reply, page) = self.client.fetch_certified_page(ranges).await?;
         self.replies.push(reply);
         Ok(page)
+    }
+
+    async fn read_archive_pages(
+        &mut self,
+        references: &[PageReference],
+    ) -> Result<Vec<Vec<u8>>, EvidenceError> {
+        let mut unread = references.to_vec();
+        unread.retain(|reference| !self.archive_pages.contains_key(&reference.hash));
+        let pages = self.client.download_archive_pages(&unread).await?;
+        self.archive_pages.extend(unread.iter().map(|reference| reference.hash).zip(pages));
+        Ok(references.iter().map(|reference| self.archive_pages[&reference.hash].clone()).collect())
     }
 }
 
@@ -56,5 +72,24 @@ impl RowSource for Replayer {
         let pages =
             proofs.iter().zip(ranges).map(|(proof, range)| proof.verify(&state.root, range));
         Ok(Verified { height, value: pages.collect::<Result<_, _>>()? })
+    }
+
+    async fn read_archive_pages(
+        &mut self,
+        references: &[PageReference],
+    ) -> Result<Vec<Vec<u8>>, EvidenceError> {
+        let read_page = |PageReference { hash, .. }: &PageReference| {
+            let page = self.archive_pages.as_mut().and_then(|pages| pages.get_mut(hash));
+            let (bytes, is_read) = page.ok_or_else(|| {
+                EvidenceError::Inconsistent(format!("page {hash} of the archive is missing"))
+            })?;
+            *is_read = true;
+            Ok(bytes.clone())
+        };
+        references.iter().map(read_page).collect()
+    }
+
+    fn has_archive(&self) -> bool {
+        self.archive_pages.is_some()
     }
 }

@@ -146,6 +146,7 @@ impl<'a> BlockExecutor<'a> {
         ledger.prune_receipts()?;
 
         ledger.record_block_time(header);
+        ledger.seal_rows()?;
 
         // A validator never commits a block that activates rules which it lacks.
         block.find_activated_version().map_or(Ok(()), validate_protocol_version)?;

@@ -9,7 +9,7 @@ use crate::schema::DeferredTallies;
 use gerdt_types::limits::RECEIPT_MARGIN_BLOCKS;
 use gerdt_types::storage::{Handover, can_survive_faults};
 use gerdt_types::tables::{
-    DataFiles, Encodings, HandoverValidators, HandoverWaivers, Handovers, Table,
+    ArchiveRoots, DataFiles, Encodings, HandoverValidators, HandoverWaivers, Handovers, Table,
     ValidatorApprovals, ValidatorChanges,
 };
 use gerdt_types::{
@@ -185,9 +185,9 @@ impl Ledger<'_> {
     fn has_enough_confirmations(&self, handover: &Handover) -> Result<bool> {
         let (indexes, faulty_count) = (&handover.confirmed_indexes, handover.faulty_count.into());
         let Some((_, oldest)) = self.get_first_row::<Encodings>(&())? else {
-            return Ok(
-                indexes.len() > faulty_count || self.get_first_row::<DataFiles>(&())?.is_none()
-            );
+            return Ok(indexes.len() > faulty_count
+                || (self.get_first_row::<DataFiles>(&())?.is_none()
+                    && self.get_first_row::<ArchiveRoots>(&())?.is_none()));
         };
         let holder_count = self.validators.0.len();
         let can_survive = |shard_count| {

@@ -272,7 +272,9 @@ impl Ledger<'_> {
     }
 
     pub fn get_unsettled_record(&self, id: JobId) -> Result<Job, PlanError> {
-        let record = self.get_row::<Jobs>(&id)?.ok_or(Refusal::UnknownJob(id))?;
+        let Some(record) = self.get_row::<Jobs>(&id)? else {
+            return Err(self.explain_absent_job(id)?.into());
+        };
         require_condition(record.settlement.is_none(), Refusal::JobSettled(id))?;
         require_condition(record.status != JobStatus::Aborted, Refusal::JobAborted(id))?;
         Ok(record)

@@ -17,6 +17,7 @@ mod abort;
 mod account_keys;
 mod accounts;
 mod approvals;
+mod archive;
 mod audit;
 mod batches;
 mod block_times;

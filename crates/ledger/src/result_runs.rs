@@ -134,7 +134,10 @@ impl Ledger<'_> {
             for index in bitmap.list_indexes(page_index).take(remaining_count) {
                 remaining_count -= 1;
                 self.set_membership::<ResultDeadlines, _>((height, batch), index, false)?;
-                self.apply_result_deadline(JobId { batch, index })?;
+                // A backlog can delay a deadline until its job is archived.
+                if self.has_row::<Jobs>(&JobId { batch, index })? {
+                    self.apply_result_deadline(JobId { batch, index })?;
+                }
             }
         }
         Ok(())

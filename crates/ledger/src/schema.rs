@@ -86,7 +86,10 @@ define_tables! {
     RivalExecutions = 179: (JobId, Hash) => ClaimIndex;
 }
 
-define_tables! {}
+define_tables! {
+    /// The key at which the current pass over the archived tables continues (A2).
+    SealingCursor = 187: () => Vec<u8>;
+}
 
 define_tables! {
     /// By operator key, what each rule or issuance approval approves (V6).

@@ -16,6 +16,8 @@ wire_types! {
         pub shards_height: Option<Height>,
         /// The same for `has_all_data_files`.
         pub data_files_height: Option<Height>,
+        /// It holds every page that the blocks up to this height have sealed. Absent during a repair.
+        pub archive_height: Option<Height>,
         /// The consensus key that it has loaded for a rotation, in hexadecimal.
         pub next_consensus_key: Option<String>,
         pub replay_counters: BTreeMap<String, u64>,
@@ -46,6 +48,7 @@ impl NodeStatus {
             |height: Option<Height>| height.unwrap_or(self.executed_height) >= min_height;
         (states.has_all_shards && is_recent(states.shards_height))
             && (states.has_all_data_files && is_recent(states.data_files_height))
+            && (self.states.is_none() || states.archive_height >= Some(min_height))
     }
 }
 

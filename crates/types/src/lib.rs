@@ -9,6 +9,7 @@ mod encoding;
 mod account_keys;
 mod amount;
 pub mod api;
+pub mod archive;
 mod block;
 pub mod certificate;
 mod changes;

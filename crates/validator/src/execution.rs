@@ -3,6 +3,7 @@
 //! A header commits to the state after an earlier block, normally its parent. So the effects of a
 //! transaction become provable when the next block is final.
 
+use crate::archive::PageStore;
 use crate::block_metrics::{BlockCost, BlockMetrics};
 use crate::certified::{CertifiedState, Publisher};
 use crate::changed_keys::ChangedKeys;
@@ -11,10 +12,11 @@ use crate::mempool::Mempool;
 use crate::node::{Node, wait_for_condition};
 use crate::speculation::{AppliedBlock, BlockApplier};
 use crate::sync::RetainedStates;
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use gerdt_consensus::{Runtime, runtime::run_blocking};
 use gerdt_ledger::create_genesis_changes;
-use gerdt_store::{Snapshot, Store};
+use gerdt_store::{Disk, Snapshot, Store};
+use gerdt_types::archive::list_new_pages;
 use gerdt_types::certificate::FinalityProof;
 use gerdt_types::{Block, Changes, Genesis, Hash, Height, StateCommitment};
 use parking_lot::Mutex;
@@ -31,6 +33,7 @@ const MAX_CERTIFICATE_AGE_BLOCKS: u64 = 16;
 /// The only writer of the state.
 pub(crate) struct StateWriter {
     pub store: Arc<Store>,
+    pub archive: PageStore,
     pub applier: BlockApplier,
     pub mempool: Mempool,
     pub publisher: Publisher,
@@ -98,6 +101,7 @@ impl StateWriter {
     pub fn new(
         genesis: Arc<Genesis>,
         store: Arc<Store>,
+        archive_disk: Arc<dyn Disk>,
         hooks: Arc<dyn ValidatorHooks>,
     ) -> anyhow::Result<Self> {
         let state = load_state(&store, &genesis)?;
@@ -107,6 +111,7 @@ impl StateWriter {
             mempool: Mempool::new(genesis, store.clone(), hooks)?,
             applier,
             store,
+            archive: PageStore::open(archive_disk).context("cannot open the archive")?,
             publisher: Publisher::default(),
             metrics: BlockMetrics::new(),
             retained_states: Mutex::default(),
@@ -139,6 +144,9 @@ impl StateWriter {
         let AppliedBlock { commit, execution_time, tree_time } =
             self.applier.apply_block(&parent_state, block)?;
         let (changes, commit_start) = (commit.get_changes(), Instant::now());
+        self.archive
+            .write_pages(&list_new_pages(changes)?)
+            .context("cannot write to the archive")?;
         let state = self.store.commit_prepared(&commit)?;
         let changed_keys = Arc::new(ChangedKeys::new(changes));
         // Freeing the old states takes milliseconds, so it waits until the new one is visible.

@@ -47,7 +47,7 @@ pub trait ValidatorHooks: Send + Sync {
         false
     }
 
-    /// Alters a shard or a chunk of a data file before it is served.
+    /// Alters a shard, a chunk of a data file or a page of the archive before it is served.
     fn alter_stored_bytes(&self, _bytes: &mut Vec<u8>) {}
 
     /// Alters the reply to a query.

@@ -13,6 +13,7 @@
 //! transactions. [`run_validator`] adds files, Tokio and HTTP.
 
 mod application;
+mod archive;
 mod block_metrics;
 mod bootstrap;
 mod certified;

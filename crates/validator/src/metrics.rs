@@ -63,7 +63,8 @@ async fn handle_scrape(State(node): State<Arc<Mutex<Node>>>) -> Result<Response,
 }
 
 fn convert_status(status: NodeStatus) -> Metrics {
-    let mut metrics = Metrics::default();
+    let (mut metrics, has_whole_archive) =
+        (Metrics::default(), status.get_states().archive_height.is_some());
     for (name, help, value) in [
         ("executed_height", "The last block on this disk", status.executed_height),
         ("finalized_height", "The highest known final block", status.finalized_height),
@@ -71,6 +72,7 @@ fn convert_status(status: NodeStatus) -> Metrics {
         ("view", "The current view of the epoch", status.view),
         ("voting", "1 while the validator votes", status.is_voting.into()),
         ("serving", "1 while it answers queries", status.certified_height.is_some().into()),
+        ("archive_complete", "1 while it holds the whole archive", has_whole_archive.into()),
         ("timeout_doublings", "Above 0 on a slow network", status.timeout_doubling_count.into()),
         ("equivocators", "Signers of conflicting votes", status.equivocators.len() as u64),
         ("subscribers", "Queries that wait for a change", status.subscriber_count),

@@ -1,5 +1,6 @@
 //! The handle through which the HTTP API, services and tests use a validator.
 
+use crate::archive::PageStore;
 use crate::execution::StateWriter;
 use crate::hooks::HonestHooks;
 use crate::mempool::{Mempool, Origin};
@@ -63,7 +64,12 @@ impl Node {
         let hooks = config.hooks.unwrap_or_else(|| Arc::new(HonestHooks));
         Ok(Self(Arc::new(NodeState {
             chain_id: genesis.compute_chain_id(),
-            writer: StateWriter::new(genesis.clone(), config.store, hooks.clone())?,
+            writer: StateWriter::new(
+                genesis.clone(),
+                config.store,
+                config.archive_disk,
+                hooks.clone(),
+            )?,
             genesis,
             operator_key: config.consensus.operator_key,
             hooks,
@@ -207,6 +213,10 @@ impl Node {
 
     pub(crate) fn get_writer(&self) -> &StateWriter {
         &self.0.writer
+    }
+
+    pub(crate) fn get_archive(&self) -> &PageStore {
+        &self.0.writer.archive
     }
 
     pub(crate) fn get_mempool(&self) -> &Mempool {

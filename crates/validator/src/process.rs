@@ -11,7 +11,7 @@ use anyhow::Context;
 use gerdt_client::files::{load_genesis, read_consensus_key, read_key};
 use gerdt_consensus::ConsensusConfig;
 use gerdt_consensus::runtime::{Spawner, Supervisor, run_on_tokio};
-use gerdt_store::Store;
+use gerdt_store::{Store, SystemDisk};
 use std::sync::Arc;
 
 /// Runs a validator until a fatal error. Call it outside any asynchronous runtime.
@@ -50,6 +50,7 @@ pub fn run_validator_until(
     let node_config = NodeConfig {
         consensus,
         store: Arc::new(store),
+        archive_disk: Arc::new(SystemDisk::open(&data_dir.join("archive"))?),
         thread_count,
         retained_block_count: config.retained_block_count,
         hooks,

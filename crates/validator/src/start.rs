@@ -6,7 +6,7 @@ use crate::mempool::start_dissemination;
 use crate::sync::{MIN_RETAINED_BLOCK_COUNT, start_sync};
 use crate::{Node, ValidatorHooks};
 use gerdt_consensus::{Consensus, ConsensusConfig, Runtime};
-use gerdt_store::Store;
+use gerdt_store::{Disk, Store};
 use std::{num::NonZeroUsize, sync::Arc};
 use tokio::sync::mpsc;
 
@@ -21,6 +21,8 @@ enum PeerChannel {
 pub struct NodeConfig {
     pub consensus: ConsensusConfig,
     pub store: Arc<Store>,
+    /// Holds the pages of the archive.
+    pub archive_disk: Arc<dyn Disk>,
     /// Threads that verify a block's signatures.
     pub thread_count: NonZeroUsize,
     /// Executed blocks that are kept for peers.

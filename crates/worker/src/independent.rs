@@ -25,7 +25,7 @@ use std::{ops::Bound, sync::Arc, time::Duration};
 use gerdt_client::{Client, ClientError, decode_rows};
 use gerdt_types::limits::MAX_EXTENSION_COUNT;
 use gerdt_types::tables::{Jobs, Table};
-use gerdt_types::{AccountId, BatchNumber, Job, JobId, KeyRange, Role};
+use gerdt_types::{AccountId, BatchNumber, Job, JobId, KeyRange, Role, TableRow};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Interval, MissedTickBehavior, interval};
 use tokio_util::task::AbortOnDropHandle;
@@ -72,6 +72,8 @@ struct Watcher {
     jobs: BTreeMap<JobId, WatchedJob>,
     /// The first job of the next page, unless that is the first page.
     page_start: Option<JobId>,
+    /// The read of jobs that are no longer live. It is a task, so that no poll waits for the archive.
+    archive_read: Option<AbortOnDropHandle<Result<Vec<TableRow<Jobs>>, ClientError>>>,
     closing_jobs: watch::Receiver<BTreeSet<JobId>>,
     executions: ExecutionQueue,
     spender: Spender,
@@ -105,6 +107,7 @@ pub async fn run_independent_watcher(
         client: client.clone(),
         jobs: BTreeMap::new(),
         page_start: None,
+        archive_read: None,
         closing_jobs,
         executions: ExecutionQueue::start(runtime.clone(), traces.clone(), core_count),
         spender: Spender::start(client.clone(), signer.clone(), core_count, reserve_path),
@@ -214,7 +217,10 @@ impl Watcher {
 
     async fn poll_jobs(&mut self) -> Result<(), ClientError> {
         let (ids, next_page_start) = self.list_polled_jobs();
-        let rows = self.client.read_ranges(create_job_ranges(&ids)).await?;
+        let rows = self.client.read_live_ranges(create_job_ranges(&ids)).await?;
+        let mut records = BTreeMap::from_iter(decode_rows::<Jobs>(&rows.value.concat())?);
+        let archived_ids = Vec::from_iter(ids.into_iter().filter(|id| !records.contains_key(id)));
+        records.extend(self.poll_archive(archived_ids).await?);
         self.page_start = next_page_start;
         while let Some((id, output)) = self.executions.pop_result() {
             match self.jobs.get_mut(&id) {
@@ -226,7 +232,7 @@ impl Watcher {
             }
         }
         let mut new_jobs = BTreeSet::new();
-        for (id, record) in decode_rows::<Jobs>(&rows.value.concat())? {
+        for (id, record) in records {
             let Some(job) = self.jobs.get_mut(&id) else { continue };
             job.update_record(record.clone());
             if record.has_ended() {
@@ -245,6 +251,23 @@ impl Watcher {
         let update = self.spender.cover_jobs(&mut self.jobs, has_unread_jobs, &self.traces);
         (self.status.uncovered_jobs, self.status.needed_funds) = update.await?;
         Ok(())
+    }
+
+    /// Returns the jobs of an earlier read of the archive if it has ended, or else starts one of `ids`.
+    async fn poll_archive(&mut self, ids: Vec<JobId>) -> Result<Vec<TableRow<Jobs>>, ClientError> {
+        if let Some(task) = self.archive_read.take_if(|task| task.is_finished()) {
+            return Ok(
+                skip_outage(task.await.expect("the read does not panic"))?.unwrap_or_default()
+            );
+        } else if self.archive_read.is_none() && !ids.is_empty() {
+            let client = self.client.clone();
+            self.archive_read = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+                decode_rows::<Jobs>(
+                    &client.read_ranges(create_job_ranges(&ids)).await?.value.concat(),
+                )
+            })));
+        }
+        Ok(Vec::new())
     }
 
     /// Counts and removes a job that is settled or aborted.

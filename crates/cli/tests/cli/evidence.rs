@@ -111,7 +111,8 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
         (16, "format version 260"),
         (20, "is from chain"),
         (name_offset, "proof hashes to root"),
-        (bundle.len() - 1, "does not match its commitment"),
+        // The data file precedes an empty list of pages.
+        (bundle.len() - 5, "does not match its commitment"),
     ] {
         let mut altered = bundle.clone();
         altered[offset] ^= 1;

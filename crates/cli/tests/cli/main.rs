@@ -3,6 +3,7 @@
 mod abort;
 mod accounts;
 mod acknowledgements;
+mod archive;
 mod batches;
 mod browser;
 mod byzantine;

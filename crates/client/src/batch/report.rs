@@ -1,7 +1,7 @@
 //! The report of a batch: one row per job.
 
 use super::{BatchError, validate_complete};
-use crate::{Client, ClientError, Verified, decode_rows};
+use crate::{Client, ClientError, Verified, read::read_concurrently};
 use gerdt_types::{
     Amount, Batch, BatchNumber, Hash, Height, Job, JobId, JobSpec, JobStatus, KeyRange, Settlement,
     TableRow,
@@ -129,9 +129,8 @@ impl Client {
             start: T::encode_key(&JobId { batch, index }),
             end: Some(T::encode_key(&JobId { batch, index: index + PAGE_JOB_COUNT })),
         });
-        let groups = ranges.map(|range| vec![range]).collect();
-        self.read_concurrently(groups, CONCURRENT_PAGE_COUNT, |rows| decode_rows::<T>(&rows[0]))
-            .await
+        let reads = ranges.map(|range| self.scan_range::<T>(range));
+        read_concurrently(reads.collect(), CONCURRENT_PAGE_COUNT).await
     }
 
     /// Returns the report of a batch in submission order. Range proofs show that it is complete.

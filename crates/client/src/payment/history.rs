@@ -3,17 +3,12 @@
 //! Entries never change. So those up to one sequence number are a snapshot, however many pages it takes.
 
 use super::source::{RowSource, SavedJob};
-use crate::decode_rows;
 use gerdt_payments::{BatchHistory, EventBatches, EventHistory, JobFacts, has_event_name};
 use gerdt_types::{
-    AccountId, BatchEvent, BatchNumber, ChainId, KeyRange, PaidKey, PaymentEntry, PaymentSequence,
-    limits::MAX_QUERY_RANGE_COUNT,
-    tables::{Batches, DeclaredBatches, PaidKeys, PaymentEntries, PaymentLogs, RunPayments, Table},
+    AccountId, BatchEvent, BatchNumber, ChainId, PaidKey, PaymentEntry, PaymentSequence,
+    tables::{Batches, DeclaredBatches, PaidKeys, PaymentEntries, PaymentLogs, RunPayments},
 };
 use std::collections::{BTreeSet, HashMap};
-
-/// The keys that are proven singly after a page of the index has covered too few.
-const SINGLE_LOOKUP_COUNT: usize = 32 * MAX_QUERY_RANGE_COUNT;
 
 /// Reads an owner's payment log as of one sequence number.
 pub struct LogReader<'a, S> {
@@ -166,49 +161,13 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         &mut self,
         keys: BTreeSet<PaidKey>,
     ) -> Result<HashMap<PaidKey, BatchNumber>, S::Error> {
-        let mut rows = self.read_paid_keys(keys).await?;
+        let keys = Vec::from_iter(keys.into_iter().map(|key| (self.owner, key)));
+        let mut rows = self.source.scan_prefixes::<PaidKeys>(&keys).await?;
         rows.retain(|(_, (_, sequence))| *sequence <= self.sequence);
         let mut runs = Vec::from_iter(BTreeSet::from_iter(rows.iter().map(|row| row.1)));
         let mut entries = self.source.get_rows::<PaymentEntries>(&runs).await?.into_iter();
         runs.retain(|_| matches!(entries.next(), Some(Some((_, PaymentEntry::Run(_))))));
         rows.retain(|(_, run)| runs.binary_search(run).is_ok());
-        Ok(rows.into_iter().map(|(key, (batch, _))| (key, batch)).collect())
-    }
-
-    /// Reads the index in pages while each covers more of `keys` than a request for single rows. So
-    /// the cost is bounded by the number of keys, whatever the size of the index.
-    async fn read_paid_keys(
-        &mut self,
-        keys: BTreeSet<PaidKey>,
-    ) -> Result<Vec<(PaidKey, (BatchNumber, PaymentSequence))>, S::Error> {
-        let sorted_keys = Vec::from_iter(keys.iter().map(|key| (self.owner, *key)));
-        let (mut pending, mut rows) = (&sorted_keys[..], Vec::new());
-        while let Some(last_key) = pending.last() {
-            if pending.len() > MAX_QUERY_RANGE_COUNT {
-                let start = PaidKeys::encode_key(&pending[0]);
-                let range =
-                    KeyRange { start, ..KeyRange::from_key(PaidKeys::encode_key(last_key)) };
-                let page = self.source.read_page(&[range]).await?.value.remove(0);
-                let page_rows = decode_rows::<PaidKeys>(&page.rows)?.into_iter();
-                rows.extend(
-                    page_rows.map(|((_, key), run)| (key, run)).filter(|row| keys.contains(&row.0)),
-                );
-                let is_covered = |key: &_| {
-                    page.resume_key.as_ref().is_none_or(|end| PaidKeys::encode_key(key) < *end)
-                };
-                let covered_count = pending.partition_point(is_covered);
-                pending = &pending[covered_count..];
-                if covered_count > MAX_QUERY_RANGE_COUNT {
-                    continue;
-                }
-            }
-            let single_keys =
-                pending.split_off(..pending.len().min(SINGLE_LOOKUP_COUNT)).unwrap_or_default();
-            let runs = self.source.get_rows::<PaidKeys>(single_keys).await?;
-            rows.extend(
-                single_keys.iter().zip(runs).filter_map(|((_, key), run)| Some((*key, run?))),
-            );
-        }
-        Ok(rows)
+        Ok(rows.into_iter().map(|((_, key), (batch, _))| (key, batch)).collect())
     }
 }

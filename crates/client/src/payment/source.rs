@@ -5,8 +5,9 @@ use crate::{
     read::MIN_TRUNCATED_PAGE_BYTES,
 };
 use gerdt_types::{
-    Batch, BatchNumber, Job, JobId, JobSpec, KeyRange, TableRow,
+    Batch, BatchNumber, Height, Job, JobId, JobSpec, KeyRange, Row, TableRow,
     api::QueryReply,
+    archive::{ArchiveReader, PageReference},
     get_encoded_length,
     limits::MAX_QUERY_RANGE_COUNT,
     proof::VerifiedRange,
@@ -16,6 +17,8 @@ use std::slice;
 
 /// Each attempt asks a random validator, which is Byzantine with a probability below 1/3.
 const MAX_ATTEMPT_COUNT: usize = 21;
+/// The ranges that are proven singly after a page of their table has covered too few.
+const SINGLE_LOOKUP_COUNT: usize = 32 * MAX_QUERY_RANGE_COUNT;
 
 /// A job with its specification and progress.
 pub type SavedJob = (JobId, (JobSpec, Job));
@@ -26,28 +29,83 @@ pub type SavedJob = (JobId, (JobSpec, Job));
 pub trait RowSource {
     type Error: From<ClientError>;
 
-    /// Returns the rows of at least the first of `ranges`.
+    /// Returns live rows of at least the first of `ranges`.
     async fn read_page(
         &mut self,
         ranges: &[KeyRange],
     ) -> Result<Verified<Vec<VerifiedRange>>, Self::Error>;
+
+    /// Returns the pages of the archive of `references`, in order.
+    async fn read_archive_pages(
+        &mut self,
+        references: &[PageReference],
+    ) -> Result<Vec<Vec<u8>>, Self::Error>;
+
+    /// Is false for the bundles of the releases that had no archive.
+    fn has_archive(&self) -> bool {
+        true
+    }
+
+    /// Returns the live rows of each of `ranges`.
+    async fn read_live_ranges(
+        &mut self,
+        ranges: &[KeyRange],
+    ) -> Result<Verified<Vec<Vec<Row>>>, Self::Error> {
+        let (mut ranges, mut rows) = (ranges.to_vec(), vec![Vec::new(); ranges.len()]);
+        let (mut complete_count, mut height) = (0, Height::MAX);
+        while complete_count < ranges.len() {
+            let end = ranges.len().min(complete_count + MAX_QUERY_RANGE_COUNT);
+            let reply = self.read_page(&ranges[complete_count..end]).await?;
+            height = height.min(reply.height);
+            for page in reply.value {
+                rows[complete_count].extend(page.rows);
+                match page.resume_key {
+                    None => complete_count += 1,
+                    Some(resume_key) => {
+                        ranges[complete_count].start = resume_key;
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(Verified { height, value: rows })
+    }
+
+    /// Adds their archived rows to the live `rows` of `ranges`, which the caller has just read.
+    async fn add_archived_rows(
+        &mut self,
+        ranges: &[KeyRange],
+        rows: &mut [Vec<Row>],
+    ) -> Result<(), Self::Error> {
+        let mut reader = ArchiveReader::new(ranges, rows);
+        let root_ranges = reader.list_root_ranges();
+        if root_ranges.is_empty() || !self.has_archive() {
+            return Ok(());
+        }
+        let roots = self.read_live_ranges(&root_ranges).await?.value.concat();
+        reader.add_roots(&roots).map_err(ClientError::from)?;
+        while let references = reader.take_pending_pages()
+            && !references.is_empty()
+        {
+            for (reference, bytes) in
+                references.iter().zip(self.read_archive_pages(&references).await?)
+            {
+                reader.add_page(reference, &bytes).map_err(ClientError::from)?;
+            }
+        }
+        reader.merge_rows(ranges, rows);
+        Ok(())
+    }
 
     /// Returns the value at each of `keys`, in order.
     async fn get_rows<T: Table>(
         &mut self,
         keys: &[T::Key],
     ) -> Result<Vec<Option<T::Value>>, Self::Error> {
-        let mut values = Vec::with_capacity(keys.len());
-        while values.len() < keys.len() {
-            let keys = keys[values.len()..].iter().take(MAX_QUERY_RANGE_COUNT);
-            let ranges = Vec::from_iter(keys.map(|key| KeyRange::from_key(T::encode_key(key))));
-            let pages = self.read_page(&ranges).await?.value.into_iter();
-            for page in pages.take_while(|page| page.resume_key.is_none() || !page.rows.is_empty())
-            {
-                values.push(decode_rows::<T>(&page.rows)?.pop().map(|row| row.1));
-            }
-        }
-        Ok(values)
+        let ranges = Vec::from_iter(keys.iter().map(|key| KeyRange::from_key(T::encode_key(key))));
+        let mut rows = self.read_live_ranges(&ranges).await?.value;
+        self.add_archived_rows(&ranges, &mut rows).await?;
+        rows.iter().map(|rows| Ok(decode_rows::<T>(rows)?.pop().map(|row| row.1))).collect()
     }
 
     /// Returns every row whose key starts with `prefix`.
@@ -55,16 +113,39 @@ pub trait RowSource {
         &mut self,
         prefix: &impl KeyPart,
     ) -> Result<Verified<Vec<TableRow<T>>>, Self::Error> {
-        let mut range = T::get_prefix_range(prefix);
-        let Verified { height, mut value } = self.read_page(slice::from_ref(&range)).await?;
-        let mut page = value.remove(0);
-        let mut rows = decode_rows::<T>(&page.rows)?;
-        while let Some(resume_key) = page.resume_key {
-            range.start = resume_key;
-            page = self.read_page(slice::from_ref(&range)).await?.value.remove(0);
-            rows.extend(decode_rows::<T>(&page.rows)?);
+        let ranges = [T::get_prefix_range(prefix)];
+        let Verified { height, mut value } = self.read_live_ranges(&ranges).await?;
+        self.add_archived_rows(&ranges, &mut value).await?;
+        Ok(Verified { height, value: decode_rows::<T>(&value[0])? })
+    }
+
+    /// Returns the rows whose keys start with one of the distinct and ascending `prefixes`.
+    ///
+    /// It reads the table in pages while each covers more of them than a request for single ranges.
+    /// So the live part's cost is bounded by their number, whatever the size of the table.
+    async fn scan_prefixes<T: Table>(
+        &mut self,
+        prefixes: &[impl KeyPart],
+    ) -> Result<Vec<TableRow<T>>, Self::Error> {
+        let ranges = Vec::from_iter(prefixes.iter().map(T::get_prefix_range));
+        let mut rows = Vec::with_capacity(ranges.len());
+        while let pending @ [first, ..] = &ranges[rows.len()..] {
+            if pending.len() > MAX_QUERY_RANGE_COUNT {
+                let span =
+                    KeyRange { start: first.start.clone(), ..ranges[ranges.len() - 1].clone() };
+                let page = self.read_page(&[span]).await?.value.remove(0);
+                let covered_rows = split_page(page, pending);
+                let is_dense = covered_rows.len() > MAX_QUERY_RANGE_COUNT;
+                rows.extend(covered_rows);
+                if is_dense || rows.len() == ranges.len() {
+                    continue;
+                }
+            }
+            let end = ranges.len().min(rows.len() + SINGLE_LOOKUP_COUNT);
+            rows.extend(self.read_live_ranges(&ranges[rows.len()..end]).await?.value);
         }
-        Ok(Verified { height, value: rows })
+        self.add_archived_rows(&ranges, &mut rows).await?;
+        Ok(decode_rows::<T>(&rows.concat())?)
     }
 
     /// Returns the jobs that batch `number` has, in order. Payments and evidence read jobs only here.
@@ -87,6 +168,20 @@ pub trait RowSource {
             ClientError::IncompatibleState(format!("the referenced row {key} is absent")).into()
         })
     }
+}
+
+/// Returns the rows of each of the leading `ranges` that `page` covers completely.
+fn split_page(page: VerifiedRange, ranges: &[KeyRange]) -> Vec<Vec<Row>> {
+    let is_covered = |range: &&KeyRange| {
+        (page.resume_key.as_ref())
+            .is_none_or(|key| range.end.as_ref().is_some_and(|end| end <= key))
+    };
+    let mut rows = page.rows.into_iter().peekable();
+    let take_rows = |range: &KeyRange| {
+        while rows.next_if(|row| row.0 < range.start).is_some() {}
+        std::iter::from_fn(|| rows.next_if(|row| range.contains(&row.0))).collect()
+    };
+    ranges.iter().take_while(is_covered).map(take_rows).collect()
 }
 
 impl Client {
@@ -134,21 +229,21 @@ impl RowSource for LiveSource<'_> {
         Ok(self.0.fetch_certified_page(ranges).await?.1)
     }
 
-    async fn get_rows<T: Table>(
+    async fn read_archive_pages(
         &mut self,
-        keys: &[T::Key],
-    ) -> Result<Vec<Option<T::Value>>, ClientError> {
-        match keys {
-            [] => Ok(Vec::new()),
-            keys => Ok(self.0.get_rows::<T>(keys).await?.value),
-        }
+        references: &[PageReference],
+    ) -> Result<Vec<Vec<u8>>, ClientError> {
+        self.0.download_archive_pages(references).await
     }
 
-    async fn scan_rows<T: Table>(
+    async fn read_live_ranges(
         &mut self,
-        prefix: &impl KeyPart,
-    ) -> Result<Verified<Vec<TableRow<T>>>, ClientError> {
-        self.0.scan_rows::<T>(prefix).await
+        ranges: &[KeyRange],
+    ) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
+        match ranges {
+            [] => Ok(Verified { height: self.0.get_height(), value: Vec::new() }),
+            ranges => self.0.read_live_ranges(ranges.to_vec()).await,
+        }
     }
 
     async fn read_jobs(

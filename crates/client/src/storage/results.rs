@@ -57,7 +57,7 @@ impl Client {
     }
 
     /// Returns a client for the URLs of `storage` and every `rpc_url`, unless `storage` has them all.
-    pub(super) fn create_holder_client(&self, storage: &StorageClient) -> Option<StorageClient> {
+    pub(crate) fn create_holder_client(&self, storage: &StorageClient) -> Option<StorageClient> {
         let holder_urls = self.get_validators().0.into_iter().map(|holder| holder.rpc_url);
         let new_urls = Vec::from_iter(holder_urls.filter(|url| !storage.urls.contains(url)));
         (!new_urls.is_empty()).then(|| {

@@ -5,6 +5,7 @@ use crate::progress::{ByteCounter, run_with_idle_timeout};
 use crate::{Client, ReplyError};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
+use gerdt_types::archive::{PAGE_DOWNLOAD_PATH, PageReference, hash_page};
 use gerdt_types::storage::{
     CHUNK_DOWNLOAD_PATH, ChunkId, DATA_CHUNK_BYTES, EncodingNumber, ResultEncoding,
     SHARD_DOWNLOAD_PATH, Shard, hash_stored_bytes,
@@ -206,6 +207,34 @@ impl StorageClient {
         })
         .await;
         chunk
+    }
+
+    /// Fills the absent `pages` of the archive, whose references are the download `group`, as far as
+    /// validators serve them. `seed` orders the validators.
+    pub async fn download_archive_pages(
+        &self,
+        group: &[PageReference],
+        pages: &mut [Option<Vec<u8>>],
+        seed: Hash,
+    ) {
+        let mut missing =
+            Vec::from_iter(group.iter().zip(pages).filter(|(_, page)| page.is_none()));
+        let request = Download {
+            path: PAGE_DOWNLOAD_PATH,
+            body: encode(&Vec::from_iter(missing.iter().map(|(reference, _)| reference.hash)))
+                .into(),
+            max_bytes: missing.iter().map(|(reference, _)| reference.length_bytes as usize).sum(),
+            seed,
+            reply_count: missing.len().min(1),
+        };
+        self.collect_replies(request, |reply| {
+            let replies = decode::<Vec<Option<Vec<u8>>>>(reply).unwrap_or_default();
+            for ((reference, page), bytes) in missing.iter_mut().zip(replies) {
+                **page = page.take().or(bytes.filter(|bytes| hash_page(bytes) == reference.hash));
+            }
+            missing.iter().any(|(_, page)| page.is_none()).into()
+        })
+        .await;
     }
 
     /// Asks validators until `consume_reply`, which returns the number of replies that it still

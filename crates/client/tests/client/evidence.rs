@@ -8,22 +8,23 @@ use gerdt_types::{api::QueryReply, certificate::FinalityProof, *};
 use gerdt_vm::assembler::{A1, ZERO, addi, build_elf, exit_program, store_payout};
 use std::sync::Arc;
 
-/// The layout that `docs/guides/audit.md` specifies: prefix, set changes, replies and data files.
-type Bundle = (
+/// The layout that `docs/guides/audit.md` specifies: prefix, set changes, replies, data files and pages.
+pub type Bundle = (
     ([u8; 15], u32, ChainId, AccountId, String),
     Vec<FinalityProof>,
     Vec<QueryReply>,
+    Vec<Vec<u8>>,
     Vec<Vec<u8>>,
 );
 
 /// The reply with the owner's sequence number.
 const LOG_REPLY_INDEX: usize = 7;
 
-async fn export_bundle(client: &Client) -> Result<Vec<u8>, EvidenceError> {
+pub async fn export_bundle(client: &Client) -> Result<Vec<u8>, EvidenceError> {
     export_evidence(client, create_signer(0).get_account(), "night").await
 }
 
-async fn settle_batch(client: &Client) {
+pub async fn settle_batch(client: &Client) -> gerdt_client::BatchRequest {
     let (executor, mut request) = (create_signer(1), create_request(2));
     let code = [vec![addi(A1, ZERO, 42)], store_payout(A1), exit_program(0)].concat();
     request.programs = vec![build_elf(&code, &[])];
@@ -41,6 +42,7 @@ async fn settle_batch(client: &Client) {
     });
     client.submit_transactions(&claims).await;
     run_with_timeout(client.wait_for_batch(0, |_| {})).await.unwrap();
+    request
 }
 
 #[tokio::test]
@@ -111,7 +113,8 @@ async fn a_bundle_cannot_hide_a_run_by_naming_an_earlier_format() {
     let mut bundle: Bundle = decode(&export_bundle(&client).await.unwrap()).unwrap();
     for format_version in 1..=3 {
         bundle.0.1 = format_version;
-        let error = verify_evidence(&encode(&bundle), client.get_genesis()).err().unwrap();
+        let bytes = encode(&(&bundle.0, &bundle.1, &bundle.2, &bundle.3));
+        let error = verify_evidence(&bytes, client.get_genesis()).err().unwrap();
         assert!(error.to_string().contains("cannot hold"), "{error}");
     }
 }

@@ -1,5 +1,6 @@
 //! The client against validators that lie. They serve a real ledger and store over loopback HTTP.
 
+mod archive;
 mod batches;
 mod declarations;
 mod downloads;

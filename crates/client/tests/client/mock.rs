@@ -48,6 +48,8 @@ pub struct Chain {
     pub excluded_transactions: Vec<Transaction>,
     /// The certified validator set changes.
     pub changes: Vec<FinalityProof>,
+    /// What every validator serves for the hash of each page of the archive.
+    pub archive_pages: std::collections::BTreeMap<Hash, Vec<u8>>,
     store: Store,
 }
 
@@ -100,6 +102,7 @@ impl Chain {
             mempool: Vec::new(),
             excluded_transactions: Vec::new(),
             changes: Vec::new(),
+            archive_pages: Default::default(),
             store: Store::open_on_disk(MemoryDisk::default(), Default::default()).unwrap(),
         };
         chain.commit_state(&create_genesis_changes(&chain.genesis));
@@ -130,6 +133,8 @@ impl Chain {
 
     pub fn commit_state(&mut self, changes: &Changes) {
         let height = self.states.len() as Height;
+        let pages = archive::list_new_pages(changes).unwrap().into_iter();
+        self.archive_pages.extend(pages.map(|bytes| (archive::hash_page(&bytes), bytes)));
         let snapshot = self.store.commit(height, changes, &Changes::new()).unwrap();
         let state = StateCommitment { height, root: snapshot.get_root() };
         self.states.push((Header { state, ..self.create_header(height + 1) }, snapshot));
@@ -248,6 +253,13 @@ async fn handle_receipt(State(server): State<Server>, body: Bytes) -> Result<Vec
     Ok(encode(&Some(PendingReceipt::sign(&chain_id, &key, &id, chain.get_height() + 1))))
 }
 
+async fn handle_pages(State(server): State<Server>, body: Bytes) -> Result<Vec<u8>, StatusCode> {
+    apply_fault(&server).await?;
+    let chain = server.0.lock();
+    let hashes = decode::<Vec<Hash>>(&body).unwrap();
+    Ok(encode(&Vec::from_iter(hashes.iter().map(|hash| chain.archive_pages.get(hash)))))
+}
+
 /// Serves one change per request.
 async fn handle_changes(State((chain, _)): State<Server>, body: Bytes) -> Vec<u8> {
     encode(&Vec::from_iter(chain.lock().changes.get(decode::<u32>(&body).unwrap() as usize)))
@@ -269,6 +281,7 @@ impl Network {
                 .route(TRANSACTIONS_PATH, post(handle_submission))
                 .route(RECEIPT_PATH, post(handle_receipt))
                 .route(VALIDATOR_CHANGES_PATH, post(handle_changes))
+                .route(archive::PAGE_DOWNLOAD_PATH, post(handle_pages))
                 .with_state((chain.clone(), index));
             tokio::spawn(axum::serve(listener, router).into_future());
         }

@@ -2,6 +2,7 @@
 
 mod account_keys;
 mod accounts;
+mod archive;
 mod batches;
 mod challenger_fees;
 mod claim_groups;
@@ -115,6 +116,12 @@ pub enum Fault {
     VerificationDeadlineStays,
     /// W4 returns the bond of a key that has open claims.
     BondReturnsEarly,
+    /// A1 seals a job whose result still has an encoding.
+    SealingIgnoresEncodings,
+    /// A1 seals the jobs of a batch that can still get others.
+    SealingIgnoresSubmission,
+    /// A2 starts no pass. That yields the state with which an archived one is compared.
+    SealingNeverStarts,
 }
 
 thread_local! {

@@ -13,6 +13,8 @@ pub struct TestChain {
     pub genesis: Genesis,
     pub state: State,
     pub height: Height,
+    /// The last value of each row that the ledger has archived.
+    archived_rows: State,
 }
 
 pub fn recode_value<T: BorshDeserialize>(value: &impl BorshSerialize) -> T {
@@ -27,7 +29,8 @@ pub fn create_transaction(signer: PublicKey, action: Action) -> Transaction {
 impl TestChain {
     pub fn new(genesis: Genesis) -> Self {
         let changes = gerdt_migration::create_genesis_changes(&genesis).unwrap();
-        let mut chain = Self { genesis, state: State::new(), height: 0 };
+        let mut chain =
+            Self { genesis, state: State::new(), height: 0, archived_rows: State::new() };
         chain.commit_changes(&changes);
         if chain.genesis.protocol_version < 3 {
             // Release 0.3.0 has activated version 3 at height 0.
@@ -38,6 +41,12 @@ impl TestChain {
     }
 
     fn commit_changes(&mut self, changes: &Changes) {
+        // No recording is large enough for an index page.
+        for page in archive::list_new_pages(changes).unwrap() {
+            let add_row =
+                |key: &[u8], value: &[u8]| _ = self.archived_rows.insert(key.into(), value.into());
+            archive::visit_page_rows(&page, add_row).unwrap();
+        }
         for (key, value) in changes.iter() {
             match value {
                 Some(value) => self.state.insert(key.to_vec(), value.to_vec()),
@@ -127,11 +136,14 @@ impl TestChain {
     }
 
     pub fn find_row<T: Table>(&self, key: &T::Key) -> Option<T::Value> {
-        self.state.get_row::<T>(key).unwrap()
+        self.state.get_row::<T>(key).unwrap().or(self.archived_rows.get_row::<T>(key).unwrap())
     }
 
     pub fn list_rows<T: Table>(&self, prefix: &impl tables::KeyPart) -> Vec<TableRow<T>> {
-        self.state.scan_rows::<T>(prefix, usize::MAX).unwrap()
+        let range = T::get_prefix_range(prefix);
+        let rows = [&self.archived_rows, &self.state]
+            .map(|rows| rows.scan_bytes(&range, usize::MAX).unwrap());
+        State::from_iter(rows.concat()).scan_rows::<T>(prefix, usize::MAX).unwrap()
     }
 
     /// Reads a whole table with the frozen types.

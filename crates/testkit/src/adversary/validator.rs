@@ -40,7 +40,7 @@ pub struct ValidatorBehavior {
     pub equivocates: bool,
     /// Attests a wrong result of every replay. All such validators attest the same one.
     pub falsifies_replays: bool,
-    /// Flips a bit of every shard and data file chunk that it serves.
+    /// Flips a bit of every shard, data file chunk and archive page that it serves.
     pub corrupts_stored_bytes: bool,
     /// Confirms and discards every result and shard, and so reports them all as missing (R3).
     pub discards_uploads: bool,

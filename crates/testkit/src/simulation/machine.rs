@@ -99,6 +99,8 @@ impl Machine {
                     retained_block_count: gerdt_validator::MIN_RETAINED_BLOCK_COUNT,
                     consensus,
                     store: Store::open_on_disk(disk, store_config)?.into(),
+                    // No simulation lasts for `result_retention_blocks`.
+                    archive_disk: Arc::new(MemoryDisk::default()),
                     thread_count: NonZeroUsize::MIN,
                     hooks: Some(hooks),
                 };

@@ -3,6 +3,7 @@
 mod key;
 
 pub use crate::account_keys::tables::*;
+pub use crate::archive::tables::*;
 pub use crate::payment::tables::*;
 pub use key::KeyPart;
 

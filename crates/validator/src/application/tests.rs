@@ -20,6 +20,7 @@ fn create_application<E: Runtime>(context: &E) -> LedgerApplication<E> {
     let config = NodeConfig {
         consensus,
         store: Store::open_on_disk(MemoryDisk::default(), StoreConfig::default()).unwrap().into(),
+        archive_disk: Arc::new(MemoryDisk::default()),
         thread_count: NonZeroUsize::MIN,
         retained_block_count: DEFAULT_RETAINED_BLOCK_COUNT,
         hooks: None,

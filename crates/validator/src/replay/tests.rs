@@ -39,6 +39,7 @@ fn create_service<E: Runtime>(
     let config = NodeConfig {
         consensus,
         store: Store::open(directory.join("state")).unwrap().into(),
+        archive_disk: Arc::new(gerdt_store::MemoryDisk::default()),
         thread_count: NonZeroUsize::MIN,
         retained_block_count: crate::MIN_RETAINED_BLOCK_COUNT,
         hooks: Some(hooks),

@@ -21,6 +21,9 @@ impl Service {
         {
             return Ok(());
         }
+        if !self.node.get_archive().is_complete(state)? {
+            return Ok(());
+        }
         let files = state.scan_rows::<DataFiles>(&(), usize::MAX)?;
         if files.iter().any(|row| !self.data_files.list_missing_chunks(&row.1).is_empty()) {
             return Ok(());

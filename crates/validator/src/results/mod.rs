@@ -9,6 +9,7 @@
 //! never queues in front of a vote or a claim.
 
 mod admission;
+mod archive_repair;
 mod checks;
 mod data_files;
 mod data_replication;
@@ -28,6 +29,7 @@ mod withdrawal;
 pub use checks::CheckPlanner;
 pub(crate) use data_files::DataFileStore;
 pub use repair_planner::{RepairPlan, RepairPlanner};
+pub(crate) use shard_log::{read_file, remove_file};
 pub use shard_store::{HolderPosition, ShardStore};
 
 use crate::{Node, rpc::CONCURRENT_READ_COUNT, rpc::FairQueue};
@@ -141,6 +143,8 @@ pub(crate) fn start_storage(
             error = run_until_fault(|| checks::run_checks(&service)) => error,
             error = run_until_fault(|| repair::run_repair(&service)) => error,
             error = run_until_fault(|| data_replication::run_replication(&service)) => error,
+            error = run_until_fault(|| archive_repair::run_archive_repair(&service)) => error,
+            error = run_until_fault(|| archive_repair::run_archive_scrub(&service)) => error,
             error = run_until_fault(|| scrub::run_scrub(&service)) => error,
         };
         service.node.report_fault(error.context("result storage failed"));

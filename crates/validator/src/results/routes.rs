@@ -23,7 +23,11 @@ use gerdt_types::storage::{
 };
 use gerdt_types::tables::{EncodingCounts, Encodings};
 use gerdt_types::{
-    Height, TableRead, api::UNMETERED_BYTES, get_encoded_length, limits::MAX_RESULT_BYTES,
+    Hash, Height, TableRead,
+    api::UNMETERED_BYTES,
+    archive::{MAX_DOWNLOAD_PAGE_BYTES, MAX_DOWNLOAD_PAGE_COUNT, PAGE_DOWNLOAD_PATH},
+    get_encoded_length,
+    limits::MAX_RESULT_BYTES,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
@@ -81,6 +85,10 @@ impl StorageRequest for ChunkId {
     const IS_DOWNLOAD: bool = true;
 }
 
+impl StorageRequest for Vec<Hash> {
+    const IS_DOWNLOAD: bool = true;
+}
+
 impl StorageRequest for ResultUpload {
     fn get_upload_height(&self) -> Option<Height> {
         Some(self.min_height)
@@ -126,6 +134,10 @@ pub(super) fn create_routes(service: Arc<Service>, runtime: Handle) -> Router {
         .route(
             CHUNK_UPLOAD_PATH,
             create_route(context.clone(), MAX_CHUNK_BODY_BYTES, handle_chunk_upload),
+        )
+        .route(
+            PAGE_DOWNLOAD_PATH,
+            create_route(context.clone(), UNMETERED_BYTES, handle_page_download),
         )
         .route(CHUNK_DOWNLOAD_PATH, create_route(context, UNMETERED_BYTES, handle_chunk_download))
 }
@@ -258,4 +270,28 @@ async fn handle_chunk_download(
     })?;
     service.node.get_hooks().alter_stored_bytes(&mut bytes);
     Ok(bytes)
+}
+
+async fn handle_page_download(
+    service: Arc<Service>,
+    hashes: Vec<Hash>,
+) -> Result<Vec<Option<Vec<u8>>>, HandlerError> {
+    let _permit = service.read_permits.acquire().await?;
+    let read_pages = move |service: &Service| {
+        let (mut pages, mut total_bytes) = (Vec::new(), 0);
+        for hash in hashes {
+            let mut page = service.node.get_archive().read_page(hash)?;
+            total_bytes += page.as_ref().map_or(0, Vec::len);
+            if pages.len() == MAX_DOWNLOAD_PAGE_COUNT || total_bytes > MAX_DOWNLOAD_PAGE_BYTES {
+                let reason = format!(
+                    "the request names over {MAX_DOWNLOAD_PAGE_COUNT} pages or {MAX_DOWNLOAD_PAGE_BYTES} bytes"
+                );
+                return Err(create_refusal(StatusCode::BAD_REQUEST, reason));
+            }
+            page.iter_mut().for_each(|bytes| service.node.get_hooks().alter_stored_bytes(bytes));
+            pages.push(page);
+        }
+        Ok(pages)
+    };
+    service.run_blocking(read_pages).await
 }

@@ -178,6 +178,14 @@ const ENDPOINTS: &[Endpoint] = &[
         reply_description: "The chunk's length as a little-endian u32, then its bytes",
     },
     Endpoint {
+        path: gerdt_types::archive::PAGE_DOWNLOAD_PATH,
+        operation_id: "download_archive_pages",
+        summary: "Download the pages of the archive that have the given hashes",
+        request: Some(describe_either_encoding::<Vec<gerdt_types::Hash>>),
+        reply: describe_binary,
+        reply_description: "The Borsh encoding of `Vec<Option<Vec<u8>>>`, with one item per hash",
+    },
+    Endpoint {
         path: METRICS_PATH,
         operation_id: "get_metrics",
         summary: "Get this validator's Prometheus metrics",

@@ -6,6 +6,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Router, body::Body};
 use bytes::Bytes;
 use gerdt_types::api::{CANCEL_HEADER, CREDENTIAL_HEADER, QUERY_PATH, UNMETERED_BYTES};
+use gerdt_types::archive::PAGE_DOWNLOAD_PATH;
 use gerdt_types::game::MAILBOX_PATH;
 use gerdt_types::storage::{CHUNK_DOWNLOAD_PATH, SHARD_DOWNLOAD_PATH};
 use http_body_util::BodyExt;
@@ -32,7 +33,8 @@ const EVICTION_DELAY: Duration = Duration::from_secs(1);
 /// connections, one closes after such a body.
 const MAX_BULK_CONNECTION_COUNT: usize = 512;
 /// The endpoints that `api.public_reads` controls.
-const READ_PATHS: [&str; 4] = [QUERY_PATH, MAILBOX_PATH, CHUNK_DOWNLOAD_PATH, SHARD_DOWNLOAD_PATH];
+const READ_PATHS: [&str; 5] =
+    [QUERY_PATH, MAILBOX_PATH, PAGE_DOWNLOAD_PATH, CHUNK_DOWNLOAD_PATH, SHARD_DOWNLOAD_PATH];
 
 /// The sender of a request, and an extension of it.
 #[derive(Clone)]

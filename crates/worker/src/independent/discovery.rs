@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{convert::Infallible, ops::Range};
 
-use gerdt_client::{Client, ClientError, decode_rows};
+use gerdt_client::{Client, ClientError, Verified, decode_rows};
 use gerdt_types::tables::{
     BatchNames, Batches, DeclaredRates, JobHeaders, JobSpecs, Jobs, ProgramCaps, Table,
 };
@@ -228,7 +228,9 @@ impl JobFinder {
             }
         }
         let job_ranges = self.read_admitted_ranges(&batches, job_ranges).await?;
-        let jobs = self.read_jobs(&batches, job_ranges).await?;
+        let specs =
+            read_specs(&batches, job_ranges, |ranges| self.client.read_ranges(ranges)).await?;
+        let jobs = self.create_jobs(specs).await?;
         let mut progress = self.progress.lock();
         for (number, batch) in batches {
             if progress.open_batches[&number].len() == batch.spec.job_count as usize {
@@ -261,7 +263,10 @@ impl JobFinder {
             self.select_batches(&self.client.read_ranges(ranges).await?.value.concat())?;
         ids.retain(|id| batches.contains_key(&id.batch));
         let job_ranges = ids.iter().map(|id| (id.batch, id.index..id.index + 1)).collect();
-        self.read_jobs(&batches, job_ranges).await
+        // These jobs are unsettled, and must not wait for the archive.
+        let specs =
+            read_specs(&batches, job_ranges, |ranges| self.client.read_live_ranges(ranges)).await?;
+        self.create_jobs(specs).await
     }
 
     /// Returns the parts of `job_ranges`, which lie in `batches`, whose jobs are admitted.
@@ -289,44 +294,15 @@ impl JobFinder {
         Ok(admitted_ranges)
     }
 
-    /// Returns the jobs in `job_ranges`, without downloading a large input. They must be admitted,
-    /// because only then does a missing header imply a small input.
-    async fn read_specs(
+    /// Returns the selected jobs among `specs` that are still unread.
+    async fn create_jobs(
         &self,
-        batches: &BTreeMap<BatchNumber, Batch>,
-        job_ranges: Vec<JobRange>,
-    ) -> Result<BTreeMap<JobId, PartialSpec>, ClientError> {
-        let create_entry = |(id, spec): (JobId, JobSpec), has_input| {
-            let machine_version =
-                MachineVersion::for_batch(batches[&id.batch].spec.machine_version);
-            (id, PartialSpec { fields: spec.into(), has_input, machine_version })
-        };
-        let key_ranges = job_ranges.iter().map(encode_job_range::<JobHeaders>).collect();
-        let header_rows = self.client.read_ranges(key_ranges).await?.value;
-        let (mut specs, mut key_ranges) = (BTreeMap::new(), Vec::new());
-        for ((batch, indexes), rows) in job_ranges.into_iter().zip(header_rows) {
-            let headers = decode_rows::<JobHeaders>(&rows)?;
-            let gaps = list_gaps(indexes, headers.iter().map(|(id, _)| id.index));
-            key_ranges.extend(gaps.map(|gap| encode_job_range::<JobSpecs>(&(batch, gap))));
-            specs.extend(headers.into_iter().map(|row| create_entry(row, false)));
-        }
-        let rows =
-            decode_rows::<JobSpecs>(&self.client.read_ranges(key_ranges).await?.value.concat())?;
-        specs.extend(rows.into_iter().map(|row| create_entry(row, true)));
-        Ok(specs)
-    }
-
-    /// Returns the selected jobs in `job_ranges`, which lie in `batches`, that are still unread.
-    async fn read_jobs(
-        &self,
-        batches: &BTreeMap<BatchNumber, Batch>,
-        job_ranges: Vec<JobRange>,
+        specs: BTreeMap<JobId, PartialSpec>,
     ) -> Result<Vec<(JobId, WatchedJob)>, ClientError> {
-        if job_ranges.is_empty() {
+        if specs.is_empty() {
             return Ok(Vec::new());
         }
-        let (specs, beneficiaries) =
-            (self.read_specs(batches, job_ranges).await?, &self.selection.beneficiaries);
+        let beneficiaries = &self.selection.beneficiaries;
         let is_selected =
             |spec: &JobSpec| beneficiaries.is_empty() || beneficiaries.contains(&spec.beneficiary);
         // A batch can declare rates for many more programs than its selected jobs use.
@@ -390,6 +366,34 @@ impl JobFinder {
         });
         task.await.expect("the task that loads saved traces panicked")
     }
+}
+
+/// Returns the jobs in `job_ranges`, without downloading a large input. They must be admitted,
+/// because only then does a missing header imply a small input.
+async fn read_specs<F: Future<Output = Result<Verified<Vec<Vec<Row>>>, ClientError>>>(
+    batches: &BTreeMap<BatchNumber, Batch>,
+    job_ranges: Vec<JobRange>,
+    read_ranges: impl Fn(Vec<KeyRange>) -> F,
+) -> Result<BTreeMap<JobId, PartialSpec>, ClientError> {
+    if job_ranges.is_empty() {
+        return Ok(BTreeMap::new());
+    }
+    let create_entry = |(id, spec): (JobId, JobSpec), has_input| {
+        let machine_version = MachineVersion::for_batch(batches[&id.batch].spec.machine_version);
+        (id, PartialSpec { fields: spec.into(), has_input, machine_version })
+    };
+    let key_ranges = job_ranges.iter().map(encode_job_range::<JobHeaders>).collect();
+    let header_rows = read_ranges(key_ranges).await?.value;
+    let (mut specs, mut key_ranges) = (BTreeMap::new(), Vec::new());
+    for ((batch, indexes), rows) in job_ranges.into_iter().zip(header_rows) {
+        let headers = decode_rows::<JobHeaders>(&rows)?;
+        let gaps = list_gaps(indexes, headers.iter().map(|(id, _)| id.index));
+        key_ranges.extend(gaps.map(|gap| encode_job_range::<JobSpecs>(&(batch, gap))));
+        specs.extend(headers.into_iter().map(|row| create_entry(row, false)));
+    }
+    let rows = decode_rows::<JobSpecs>(&read_ranges(key_ranges).await?.value.concat())?;
+    specs.extend(rows.into_iter().map(|row| create_entry(row, true)));
+    Ok(specs)
 }
 
 /// Returns the parts of `range` between `excluded_indexes`, which ascend and lie in it.

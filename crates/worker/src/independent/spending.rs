@@ -168,7 +168,7 @@ async fn fetch_claims_and_account(
 ) -> Result<(Vec<Vec<Claim>>, Account), ClientError> {
     let ranges = ids.iter().map(Claims::get_prefix_range);
     let ranges = ranges.chain([Accounts::get_prefix_range(&account)]).collect();
-    let rows = client.read_ranges(ranges).await?.value;
+    let rows = client.read_live_ranges(ranges).await?.value;
     let record = match ids.len() < MAX_QUERY_RANGE_COUNT {
         true => decode_rows::<Accounts>(&rows[ids.len()])?.pop().map(|row| row.1),
         // The read was split into concurrent queries, so its account can be older than its claims.

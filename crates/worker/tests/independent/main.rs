@@ -4,6 +4,7 @@
 #[path = "../../../client/tests/client/mock.rs"]
 mod mock;
 
+mod archive;
 mod decoys;
 mod downloads;
 mod inputs;

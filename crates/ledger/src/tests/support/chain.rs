@@ -35,6 +35,8 @@ pub struct TestChain {
     pub genesis: Arc<Genesis>,
     pub chain_id: ChainId,
     pub state: State,
+    /// The rows of every page that a block has sealed.
+    pub archived_rows: State,
     /// The height of the open block.
     pub height: Height,
     /// Whether the invariants, which read the whole state, are checked after every block.
@@ -47,7 +49,8 @@ impl TestChain {
         let mut state = State::new();
         commit_changes(&mut state, create_genesis_changes(&genesis));
         let chain_id = genesis.compute_chain_id();
-        Self { genesis: genesis.into(), chain_id, state, height: 1, is_audited: true, next_salt: 0 }
+        let (genesis, archived_rows) = (genesis.into(), State::new());
+        Self { genesis, chain_id, state, archived_rows, height: 1, is_audited: true, next_salt: 0 }
     }
 
     /// Starts a chain on which [`EXECUTOR`] leases [`JOB`], of 300 steps in 5 segments, at height 1.
@@ -252,6 +255,7 @@ impl TestChain {
 
     /// Ends the open block with the result of [`apply_block`].
     pub fn commit_block(&mut self, changes: Changes) {
+        self.record_sealed_rows(&changes);
         commit_changes(&mut self.state, changes);
         self.height += 1;
         if self.is_audited {
@@ -302,8 +306,10 @@ impl TestChain {
         panic!("the job is not settled at height {}: {:?}", self.height, self.get_job());
     }
 
+    /// Like a client, this and [`Self::list_rows`] also read the archive.
     pub fn find_row<T: Table>(&self, key: &T::Key) -> Option<T::Value> {
-        self.state.get_row::<T>(key).unwrap()
+        let find_archived_row = || self.archived_rows.get_row::<T>(key).unwrap();
+        self.state.get_row::<T>(key).unwrap().or_else(find_archived_row)
     }
 
     #[track_caller]
@@ -312,7 +318,13 @@ impl TestChain {
     }
 
     pub fn list_rows<T: Table>(&self, prefix: &impl KeyPart) -> Vec<TableRow<T>> {
-        self.state.scan_rows::<T>(prefix, usize::MAX).unwrap()
+        let range = T::get_prefix_range(prefix);
+        let [archived_rows, mut rows] = [&self.archived_rows, &self.state]
+            .map(|rows| rows.scan_bytes(&range, usize::MAX).unwrap());
+        if !archived_rows.is_empty() {
+            rows = Vec::from_iter(State::from_iter(archived_rows.into_iter().chain(rows)));
+        }
+        rows.iter().map(|row| T::decode_row(row).unwrap()).collect()
     }
 
     pub fn list_timers(&self) -> Vec<Timer> {

@@ -82,6 +82,32 @@ fn a_change_waits_until_the_remaining_validators_hold_an_earlier_result() {
 }
 
 #[test]
+fn a_change_waits_for_the_holders_of_the_archive_and_pauses_its_sealing() {
+    let mut genesis = Genesis { validators: create_set(SEVEN), ..create_genesis(0) };
+    genesis.parameters.epoch_length_blocks = EPOCH_BLOCKS;
+    genesis.parameters.result_retention_blocks = 7;
+    genesis.balances.extend((0..10).map(|seed| (get_operator(seed), INITIAL_BALANCE)));
+    let (mut chain, _) = TestChain::with_job(genesis, &create_program(300), &[]);
+    chain.submit_batch(&[chain.get_row::<JobSpecs>(&JOB)], &[]);
+    let create_abort = |batch| Action::AbortJobs { batch, first_index: 0, job_count: 1 };
+    chain.apply_action(SUBMITTER, create_abort(0));
+    chain.advance_to_next_epoch();
+    let archived_rows = chain.archived_rows.clone();
+    assert!(!archived_rows.is_empty());
+
+    chain.apply_as_operators(WITHOUT_2_AND_3, create_approval(0, FOUR));
+    chain.apply_action(SUBMITTER, create_abort(1));
+    chain.confirm_handover(&[0]);
+    assert!(!chain.advance_to_next_epoch() && !chain.advance_to_next_epoch());
+    chain.confirm_handover(&[1]);
+    assert!(chain.advance_to_next_epoch());
+    assert_eq!(chain.archived_rows, archived_rows);
+    chain.end_epoch(FOUR);
+    chain.advance_to_next_epoch();
+    assert_eq!(chain.archived_rows.len(), 2 * archived_rows.len());
+}
+
+#[test]
 fn a_result_that_too_few_remaining_validators_hold_voids_their_confirmations() {
     for (acknowledgers, expected) in [(WITHOUT_2_AND_3, false), (&SEVEN[..5], true)] {
         let mut chain = create_chain(SEVEN, 7);

@@ -49,7 +49,13 @@ impl TestChain {
     fn open(genesis: Arc<Genesis>, disk: MemoryDisk) -> Self {
         let store = Arc::new(Store::open_on_disk(disk.clone(), StoreConfig::default()).unwrap());
         Self {
-            writer: StateWriter::new(genesis.clone(), store, Arc::new(HonestHooks)).unwrap(),
+            writer: StateWriter::new(
+                genesis.clone(),
+                store,
+                Arc::new(MemoryDisk::default()),
+                Arc::new(HonestHooks),
+            )
+            .unwrap(),
             genesis,
             disk,
         }

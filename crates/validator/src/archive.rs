@@ -1,0 +1,131 @@
+//! The pages of the archive on disk, one file each. A page gets its name after its sync.
+//!
+//! Block execution writes the pages that it seals. `results::archive_repair` copies the others.
+
+#[cfg(test)]
+mod tests;
+
+use crate::results::{read_file, remove_file};
+use gerdt_store::{Disk, is_resource_shortage};
+use gerdt_types::archive::{PageReference, hash_page};
+use gerdt_types::{Hash, StateRead, StorageError, TableRead, tables::ArchiveRoots};
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, sync::Arc};
+
+const TEMPORARY_SUFFIX: &str = ".incomplete";
+
+/// The archive of one validator.
+pub(crate) struct PageStore {
+    disk: Arc<dyn Disk>,
+    index: Mutex<PageIndex>,
+    /// Held while a file is written or deleted.
+    write_lock: Mutex<()>,
+}
+
+#[derive(Default)]
+struct PageIndex {
+    /// Every page on disk, and whether this process has written it or read it back intact.
+    pages: BTreeMap<Hash, bool>,
+    /// The pages that are verified, together with everything that they reference.
+    complete_hashes: BTreeSet<Hash>,
+    damage_count: u64,
+}
+
+impl PageStore {
+    pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let mut index = PageIndex::default();
+        for name in disk.list_files()? {
+            match name.parse() {
+                Ok(hash) => drop(index.pages.insert(hash, false)),
+                Err(_) if name.ends_with(TEMPORARY_SUFFIX) => remove_file(&*disk, &name)?,
+                Err(_) => {}
+            }
+        }
+        // An earlier process may have been killed between a rename and its sync.
+        disk.sync()?;
+        Ok(Self { disk, index: index.into(), write_lock: Mutex::default() })
+    }
+
+    /// Stores `pages` durably.
+    pub fn write_pages(&self, pages: &[Vec<u8>]) -> io::Result<()> {
+        for bytes in pages {
+            let (_guard, hash) = (self.write_lock.lock(), hash_page(bytes));
+            let temporary_name = format!("{hash}{TEMPORARY_SUFFIX}");
+            let file = self.disk.open_file(&temporary_name)?;
+            file.truncate(0)?;
+            file.append(bytes)?;
+            file.sync_and_evict()?;
+            self.disk.rename_file(&temporary_name, &hash.to_string())?;
+            self.disk.sync()?;
+            self.index.lock().pages.insert(hash, true);
+        }
+        Ok(())
+    }
+
+    /// Returns the page, unless it is absent. A damaged one is deleted, so that it gets repaired.
+    pub fn read_page(&self, hash: Hash) -> io::Result<Option<Vec<u8>>> {
+        if !self.index.lock().pages.contains_key(&hash) {
+            return Ok(None);
+        }
+        let error = match read_file(&*self.disk, &hash.to_string()) {
+            Ok(bytes) if hash_page(&bytes) == hash => {
+                self.index.lock().pages.entry(hash).and_modify(|is_verified| *is_verified = true);
+                return Ok(Some(bytes));
+            }
+            Err(error) if is_resource_shortage(&error) => return Err(error),
+            outcome => outcome.err(),
+        };
+        tracing::warn!(%hash, ?error, "a page of the archive is damaged and will be repaired");
+        let _guard = self.write_lock.lock();
+        {
+            let mut index = self.index.lock();
+            index.pages.remove(&hash);
+            index.complete_hashes.clear();
+            index.damage_count += 1;
+        }
+        remove_file(&*self.disk, &hash.to_string()).map(|()| None)
+    }
+
+    pub fn list_hashes(&self) -> Vec<Hash> {
+        self.index.lock().pages.keys().copied().collect()
+    }
+
+    pub fn is_verified(&self, hash: Hash) -> bool {
+        self.index.lock().pages.get(&hash) == Some(&true)
+    }
+
+    /// Returns those of `references` below which a page may be missing.
+    pub fn select_incomplete(&self, mut references: Vec<PageReference>) -> Vec<PageReference> {
+        let index = self.index.lock();
+        references.retain(|reference| !index.complete_hashes.contains(&reference.hash));
+        references
+    }
+
+    /// Returns the number of pages that have been found damaged.
+    pub fn get_damage_count(&self) -> u64 {
+        self.index.lock().damage_count
+    }
+
+    /// Records that every page below `roots` was verified after [`Self::get_damage_count`] had returned
+    /// `damage_count`. Returns false if one may have been deleted since.
+    pub fn mark_complete(&self, roots: &[PageReference], damage_count: u64) -> bool {
+        let mut index = self.index.lock();
+        let is_undamaged = index.damage_count == damage_count;
+        if is_undamaged {
+            index.complete_hashes = roots.iter().map(|root| root.hash).collect();
+        }
+        is_undamaged
+    }
+
+    /// Returns whether every page of the archive of `state` is known to be on disk.
+    pub fn is_complete(&self, state: &dyn StateRead) -> Result<bool, StorageError> {
+        Ok(self.select_incomplete(list_roots(state)?).is_empty())
+    }
+}
+
+/// Returns the references from which every page of the archive of `state` is reachable.
+pub(crate) fn list_roots(state: &dyn StateRead) -> Result<Vec<PageReference>, StorageError> {
+    let rows = state.scan_rows::<ArchiveRoots>(&(), usize::MAX)?;
+    Ok(rows.into_iter().flat_map(|(_, references)| references).collect())
+}
