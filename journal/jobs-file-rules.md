@@ -52,5 +52,6 @@ Of 127 generated variants of two jobs files, 84 give the clean file's result, ag
 - That half the code would do. Every simpler rule for titles, splits or dates in inputs either refused a file that the old tests accept or
   passed one that they refuse. With the new rules, the reader grew from 1,410 lines to 2,260, of which 260 read the two formats.
 - One old refusal is gone: `Flood,Rhine,2027` above the header is now a title even if a job is called `Storm`.
-- The Parquet library panics on some damaged pages (seed 1991 of the fuzz test). Python and tests catch that. The release build aborts
-  with the library's message, before it has spent anything. It also trusts a page's own size, up to 2 GiB.
+- The Parquet library panics on some damaged pages (seed 1991 of the fuzz test). Python and tests catch that. A release build cannot, so
+  its panic hook reports the file as damaged. All 647 panics in 500,000 fuzzed files were one missing bounds check, but checking each page
+  first would need a second decoder. It also trusts a page's own size, up to 2 GiB.

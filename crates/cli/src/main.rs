@@ -38,6 +38,7 @@ fn main() -> ExitCode {
         });
     }
     process::raise_descriptor_limit();
+    process::exit_on_damaged_input();
     output::initialize_logging(context.json);
     match command.run(&context) {
         Ok(()) => {

@@ -29,6 +29,17 @@ pub fn exit_on_panic() {
         print_fatal_error(gerdt_validator::describe_panic(panic));
         std::process::exit(1)
     }));
+    exit_on_damaged_input();
+}
+
+/// Reports a library's panic on a damaged file as that file's error. A release build cannot catch it.
+pub fn exit_on_damaged_input() {
+    let other_hook = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        let Some(error) = gerdt_jobs_file::find_panic_cause() else { return other_hook(panic) };
+        print_fatal_error(error);
+        std::process::exit(1)
+    }));
 }
 
 /// Makes SIGTERM and SIGINT end the process with `exit_code`. Without a handler, the kernel

@@ -22,6 +22,7 @@ pub use jobs::{
     JobList, JobsFileOptions, ProgramOptions, parse_name, read_jobs, read_jobs_with_options,
 };
 pub use number::parse_amount;
+pub use parquet_file::find_panic_cause;
 pub use reader::read_table;
 pub use record::TableError;
 pub use row::TableRow;

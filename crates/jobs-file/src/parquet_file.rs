@@ -13,10 +13,23 @@ fn convert_error(error: impl std::fmt::Display) -> TableError {
     TableError::from_format("Parquet file", error)
 }
 
-/// The library panics on some damaged pages. A build with `panic = "abort"` still ends there.
+thread_local! {
+    static IS_DECODING: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
+/// Returns the error for a panic of this thread, if a damaged file has caused it. A program with
+/// `panic = "abort"` calls this from its panic hook.
+pub fn find_panic_cause() -> Option<TableError> {
+    IS_DECODING.get().then(|| convert_error("a page is damaged"))
+}
+
+/// The library panics on some damaged pages.
 fn catch_panic<T>(operation: impl FnOnce() -> T) -> Result<T, TableError> {
+    IS_DECODING.set(true);
     let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(operation));
-    result.map_err(|_| convert_error("a page is damaged"))
+    let result = result.map_err(|_| find_panic_cause().expect("IS_DECODING is set"));
+    IS_DECODING.set(false);
+    result
 }
 
 pub(crate) fn list_records(

@@ -139,3 +139,17 @@ fn the_validators_unit_survives_a_replay_process_that_runs_out_of_memory() {
     let policy = section.lines().filter_map(|line| line.strip_prefix("OOMPolicy=")).next_back();
     assert_eq!(policy, Some("continue"));
 }
+
+/// The file is a fuzzed one on which the Parquet library panics.
+#[tokio::test]
+async fn a_damaged_parquet_page_is_an_error_and_no_panic() {
+    let directory = tempfile::tempdir().unwrap();
+    let bytes = include_bytes!("../fixtures/damaged-page.parquet");
+    fs::write(directory.path().join("jobs.parquet"), bytes).unwrap();
+    let _ports = crate::support::create_devnet(directory.path(), "").await;
+    let elf = gerdt_engine::workloads::Workload::default().get_elf();
+    fs::write(directory.path().join("model"), elf).unwrap();
+    let arguments = "batch run-local jobs.parquet --program model";
+    let error = crate::support::run_failing_command(directory.path(), arguments).await;
+    assert_eq!(error, "error: invalid Parquet file: a page is damaged\n");
+}

@@ -253,16 +253,19 @@ fn fuzzed_parquet_files_are_refused_or_hold_valid_jobs() {
     gerdt_fuzz::fuzz_decoder(5000, &samples, |bytes| validate_jobs(bytes));
 }
 
-/// The reader catches the library's panic, but a release build aborts at it.
+/// A release build aborts unless its panic hook learns the cause.
 #[test]
-#[should_panic(expected = "known issue damaged-parquet-aborts")]
-fn no_damaged_parquet_page_panics() {
-    let (samples, mut panic_count) = ([create_parquet(COLUMNS, Compression::UNCOMPRESSED)], 0);
-    gerdt_fuzz::fuzz_decoder(5000, &samples, |bytes| {
-        let result = read_bytes(bytes);
-        panic_count +=
-            u32::from(result.as_ref().is_err_and(|error| error.contains("a page is damaged")));
-        result.is_ok()
-    });
-    assert_eq!(panic_count, 0, "known issue damaged-parquet-aborts");
+fn every_panic_on_a_damaged_parquet_page_has_a_cause() {
+    thread_local!(static CAUSES: std::cell::RefCell<Vec<bool>> = Default::default());
+    let other_hook = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        let has_cause = gerdt_jobs_file::find_panic_cause().is_some();
+        CAUSES.with_borrow_mut(|causes| causes.push(has_cause));
+        other_hook(panic);
+    }));
+    let samples = [create_parquet(COLUMNS, Compression::UNCOMPRESSED)];
+    gerdt_fuzz::fuzz_decoder(5000, &samples, |bytes| read_bytes(bytes).is_ok());
+    let causes = CAUSES.take();
+    assert!(!causes.is_empty() && !causes.contains(&false), "{causes:?}");
+    assert!(gerdt_jobs_file::find_panic_cause().is_none());
 }
