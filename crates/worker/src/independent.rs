@@ -208,7 +208,7 @@ impl Watcher {
         let mut page = self.jobs.range((start, Bound::Unbounded)).map(|(&id, _)| id);
         let mut ids = BTreeSet::from_iter(page.by_ref().take(PAGE_JOB_COUNT));
         ids.extend(self.closing_jobs.borrow().iter().filter(|id| self.jobs.contains_key(id)));
-        // New jobs are read together, so that they are queued in order of admission.
+        // New jobs are read together, so that they are queued in order.
         let is_urgent =
             |job: &WatchedJob| job.progress.record.is_none() || job.progress.is_spending;
         ids.extend(self.jobs.iter().filter(|(_, job)| is_urgent(job)).map(|(id, _)| id));
@@ -234,18 +234,19 @@ impl Watcher {
         let mut new_jobs = BTreeSet::new();
         for (id, record) in records {
             let Some(job) = self.jobs.get_mut(&id) else { continue };
-            job.update_record(record.clone());
+            job.update_record(record.clone(), rows.height);
             if record.has_ended() {
                 self.finish_job(id, &record);
             } else if job.trace.is_none() && job.progress.execution.is_none() {
                 new_jobs.insert((job.progress.rank, id));
             }
         }
-        for (_, id) in new_jobs {
+        for (rank, id) in new_jobs {
             let job = self.jobs.get_mut(&id).expect("the loop above found the job");
             let block_ms = self.client.get_genesis().parameters.block_interval_ms;
             let time = Duration::from_millis(job.check_ms.max(block_ms));
-            job.progress.execution = Some(self.executions.push_job(id, job.spec.clone(), time));
+            job.progress.execution =
+                Some(self.executions.push_job(id, rank, job.spec.clone(), time));
         }
         let has_unread_jobs = self.unread_batches.is_none();
         let update = self.spender.cover_jobs(&mut self.jobs, has_unread_jobs, &self.traces);

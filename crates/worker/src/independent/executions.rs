@@ -1,6 +1,6 @@
 //! Executes the queued jobs in order, ahead of every game, and without waiting for a poll.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gerdt_engine::{Cancellation, ComputePool, EngineError, Execution, Priority};
 use gerdt_types::{JobId, JobSpec, Trace};
@@ -11,6 +11,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::inputs::{InputQueue, QueuedInput};
+use super::job::Rank;
 use super::prefetch::PrefetchQueue;
 use super::trace_writer::{TraceWriter, WriteStatus};
 use crate::{WorkerError, WorkerRuntime, downloads::DownloadCache};
@@ -30,6 +31,7 @@ pub(super) struct PartialSpec {
 /// One attempt to execute a job.
 struct Attempt {
     id: JobId,
+    rank: Rank,
     spec: PartialSpec,
     /// Present unless `spec` has the input.
     input: Option<QueuedInput>,
@@ -54,7 +56,7 @@ pub(super) struct ExecutionQueue {
 
 impl ExecutionQueue {
     pub fn start(runtime: Arc<WorkerRuntime>, traces: TraceWriter, core_count: usize) -> Self {
-        let (jobs, mut job_receiver) = mpsc::unbounded_channel();
+        let (jobs, mut job_receiver) = mpsc::unbounded_channel::<Attempt>();
         let (result_sender, results) = mpsc::unbounded_channel();
         let downloads = Arc::<DownloadCache>::default();
         let inputs = InputQueue::start(runtime.client.clone());
@@ -70,9 +72,14 @@ impl ExecutionQueue {
         });
         let task = tokio::spawn(async move {
             let (cores, mut attempts) = (Arc::new(Semaphore::new(core_count)), JoinSet::new());
-            while let Some(job) = job_receiver.recv().await
-                && let Ok(core) = cores.clone().acquire_owned().await
-            {
+            let mut queue = BTreeMap::new();
+            while let Ok(core) = cores.clone().acquire_owned().await {
+                while (queue.is_empty() || !job_receiver.is_empty())
+                    && let Some(job) = job_receiver.recv().await
+                {
+                    queue.insert((job.rank, job.id), job);
+                }
+                let Some((_, job)) = queue.pop_first() else { return };
                 attempts.spawn(runner.clone().run_on_core(job, core));
                 while let Some(result) = attempts.try_join_next() {
                     result.expect("an execution panicked");
@@ -86,6 +93,7 @@ impl ExecutionQueue {
     pub fn push_job(
         &self,
         id: JobId,
+        rank: Rank,
         spec: PartialSpec,
         checking_time: Duration,
     ) -> ExecutionGuard {
@@ -93,7 +101,7 @@ impl ExecutionQueue {
         let (start_token, guard) = (end_token.child_token(), end_token.clone().drop_guard());
         let input = (!spec.has_input).then(|| self.inputs.push_job(id));
         self.files.push_job(&spec.fields, &start_token, &end_token);
-        let job = Attempt { id, spec, input, checking_time, end_token, start_token };
+        let job = Attempt { id, rank, spec, input, checking_time, end_token, start_token };
         assert!(self.jobs.send(job).is_ok(), "the execution task panicked");
         guard
     }

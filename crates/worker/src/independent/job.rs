@@ -21,6 +21,10 @@ pub(super) struct WatchedJob {
     pub progress: JobProgress,
 }
 
+/// The order of executions and reserves: the height at which a job's window assumes it to start (C6),
+/// or at which it was first read if that is later; then the order of admission.
+pub(super) type Rank = (Height, Height, Height);
+
 /// What this process has read and done.
 #[derive(Default)]
 pub(super) struct JobProgress {
@@ -28,8 +32,7 @@ pub(super) struct JobProgress {
     pub record: Option<Box<Job>>,
     /// Follows `record`.
     pub deadline_height: watch::Sender<Option<Height>>,
-    /// The order of admission. Within one block, only the first deadlines show it.
-    pub rank: (Height, Height),
+    pub rank: Rank,
     /// Present while the job is queued for a core or has one.
     pub execution: Option<ExecutionGuard>,
     /// Present if this process has computed the trace.
@@ -61,10 +64,11 @@ fn count_claim_events(record: &Job) -> u32 {
 }
 
 impl WatchedJob {
-    pub fn update_record(&mut self, record: Job) {
+    pub fn update_record(&mut self, record: Job, height: Height) {
         self.progress.deadline_height.send_replace(record.window_deadline_height);
         if self.progress.record.is_none() {
-            self.progress.rank = (record.added_height, self.compute_start_height());
+            let start_height = self.compute_start_height();
+            self.progress.rank = (start_height.max(height), record.added_height, start_height);
         }
         self.progress.record = Some(record.into());
     }

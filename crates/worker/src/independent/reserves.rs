@@ -141,7 +141,7 @@ fn get_total_index(purpose: Purpose) -> usize {
     purpose.is_bond().into()
 }
 
-/// Returns the reserves of `jobs`, which are in order of admission. The *funds* are the account's
+/// Returns the reserves of `jobs`, which are in order of execution. The *funds* are the account's
 /// balance plus its bonds.
 ///
 /// 1. Each job keeps its reserve, unless the balance has fallen for another reason.

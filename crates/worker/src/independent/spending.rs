@@ -129,7 +129,7 @@ impl Spender {
         }
     }
 
-    /// Returns the exposures of `jobs` in order of admission.
+    /// Returns the exposures of `jobs` by rank.
     ///
     /// Windows assume `watch_cores` threads (C6). With fewer, a job has a core only if the checking
     /// times of the unexecuted jobs before it let it start in time. Otherwise the watcher would pay for

@@ -148,3 +148,31 @@ async fn successive_short_jobs_do_not_starve_a_claimed_slow_job() {
         late_jobs.iter().filter(|&&job| fixture.get_trace_path(job).exists()).count();
     assert!(executed_count < late_jobs.len() / 2, "JOB has waited for {executed_count} late jobs");
 }
+
+#[tokio::test]
+async fn a_later_job_starts_first_if_its_window_assumes_that() {
+    let fixture = submit_jobs([Some(ENDLESS_STEP_COUNT); 2]).await;
+    let abort_first_job = |batch| {
+        fixture.apply_actions(OWNER, [Action::AbortJobs { batch, first_index: 0, job_count: 1 }])
+    };
+    // The window of the third endless job allows 64 blocks for a job that is then aborted.
+    let program = hash_program(&build_elf(&[jal(ZERO, 0)], &[]));
+    let step_limit = limits::MAX_STEP_LIMIT;
+    let specs = [
+        JobSpec { expected_steps: step_limit, step_limit, ..fixture.create_spec(0, "other") },
+        JobSpec {
+            program,
+            step_limit: ENDLESS_STEP_COUNT,
+            ..fixture.create_spec(1, SELECTED_BENEFICIARY)
+        },
+    ];
+    fixture.apply_actions(OWNER, create_batch_actions(1, &specs));
+    abort_first_job(1);
+    let has_started = create_start_flag(&fixture, NEXT_JOB);
+    let mut watcher = fixture.start_watcher(&[]).await;
+    wait_until(|| has_started.load(Ordering::Relaxed)).await;
+    fixture.submit_batches(2..3, 1, SELECTED_BENEFICIARY);
+    watcher.wait_for_coverage(|coverage| coverage.backlog_count == 4).await;
+    abort_first_job(0);
+    watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
+}
