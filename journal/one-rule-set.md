@@ -43,6 +43,4 @@ releases, which matter only if the frozen code changes.
 - A genesis is a stored format with its own version, so its validation keeps its comparisons. Removing them refused old evidence.
 - A deterministic consensus test failed once the chain id changed, on a lower bound that had held by chance.
 
-## Until the migration
-
-Every released data directory has a genesis of version 5 or less. A validator refuses that genesis before it opens the directory.
+[The migration](migration.md) takes a chain from the frozen rules to the live ones.

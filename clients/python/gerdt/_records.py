@@ -57,6 +57,7 @@ class NetworkStatus:
     protocol_version: int
     inclusion_lag_blocks: dict[str, int]
     stalled_lanes: list[str]
+    is_migrating: bool
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,7 +1,9 @@
 //! Errors of reads.
 
 use crate::files::FileError;
-use gerdt_types::{DecodeError, Height, certificate::FinalityError, proof::ProofError};
+use gerdt_types::{
+    DecodeError, Height, PROTOCOL_VERSION, certificate::FinalityError, proof::ProofError,
+};
 
 /// A read failed. No unverified data is ever returned in its place.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -19,6 +21,15 @@ pub enum ClientError {
     NoQuorum { height: Height, elapsed_s: u64, quorum_count: usize },
     #[error("the certified state is incompatible with this binary: {0}; upgrade gerdt")]
     IncompatibleState(String),
+    #[error(
+        "the chain is still at protocol version {0}, and this binary needs version {PROTOCOL_VERSION}; \
+         keep running the earlier release until a quorum of validators has upgraded"
+    )]
+    OldProtocol(u32),
+    #[error(
+        "the chain is migrating to protocol version {PROTOCOL_VERSION}; `gerdt status` shows when it has finished"
+    )]
+    Migrating,
 }
 
 /// Why one validator's reply was discarded.

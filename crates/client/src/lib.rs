@@ -32,6 +32,7 @@ mod storage;
 mod tasks;
 mod transfer;
 mod transport;
+mod upgrade;
 mod upload_window;
 mod write;
 
@@ -113,6 +114,8 @@ struct SharedState {
     bulk_window: upload_window::UploadWindow,
     last_cross_check: Mutex<Option<tokio::time::Instant>>,
     primary_choice: std::sync::Once,
+    /// Whether the state at the floor is known to have the live rows.
+    is_live: std::sync::atomic::AtomicBool,
 }
 
 impl Client {
@@ -128,8 +131,6 @@ impl Client {
             credential_signer,
             holds_connections,
         } = options;
-        gerdt_types::validate_live_version(genesis.protocol_version)
-            .map_err(|error| ClientError::InvalidConfig(error.to_string()))?;
         let current_format = AmountFormat::get_current();
         if genesis.get_amount_format() != Ok(current_format) {
             return Err(ClientError::InvalidConfig(format!(
@@ -151,6 +152,7 @@ impl Client {
             floor: height::HeightFloor::new(height_file.transpose()?),
             last_cross_check: Mutex::default(),
             primary_choice: std::sync::Once::new(),
+            is_live: (genesis.protocol_version >= gerdt_types::PROTOCOL_VERSION).into(),
             redundant_write_permits: tokio::sync::Semaphore::new(write::MAX_REDUNDANT_WRITE_COUNT),
             bulk_window: upload_window::UploadWindow::new(
                 program::MAX_PENDING_CHUNK_COUNT,

@@ -115,6 +115,17 @@ impl Client {
         condition: WaitCondition,
         complete_count: usize,
     ) -> Result<Page, ClientError> {
+        Box::pin(self.validate_live_rows(ranges)).await?;
+        self.query_any_version(ranges, condition, complete_count).await
+    }
+
+    /// Like [`Client::query_complete_page`], but the rows may be of an earlier protocol version.
+    pub(crate) async fn query_any_version(
+        &self,
+        ranges: &[KeyRange],
+        condition: WaitCondition,
+        complete_count: usize,
+    ) -> Result<Page, ClientError> {
         self.refresh_floor().await?;
         self.shared.primary_choice.call_once(|| drop(tokio::spawn(self.clone().choose_primary())));
         let page = self.query_with_failover(ranges, condition, complete_count).await?;

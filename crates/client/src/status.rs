@@ -25,6 +25,8 @@ pub struct NetworkStatus {
     pub chain_id: ChainId,
     /// The active protocol version, which may be later than this binary's.
     pub protocol_version: u32,
+    /// Whether blocks are still converting the state of an earlier version.
+    pub is_migrating: bool,
     /// The height of the latest certified state.
     pub height: Height,
     /// The age of the latest final block by the local clock, and at least the time for which this
@@ -171,6 +173,10 @@ impl Client {
             chain_name: self.get_genesis().chain_name.clone(),
             chain_id: self.get_chain_id(),
             protocol_version,
+            is_migrating: matches!(
+                self.fetch_phase().await?,
+                gerdt_types::ChainPhase::Migrating(_)
+            ),
             height: page.height,
             block_age_s: block_age.as_secs_f64(),
             has_quorum,

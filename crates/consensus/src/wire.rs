@@ -5,7 +5,7 @@ use commonware_codec::{Buf, EncodeSize, Error, Read, Write};
 use commonware_consensus::{Heightable, types::Height};
 use commonware_cryptography::{Digested, Digestible};
 use gerdt_types::{Block, Header, compute_transactions_hash, limits::MAX_BLOCK_BYTES};
-use gerdt_types::{decode, encode, get_encoded_length};
+use gerdt_types::{encode, get_encoded_length};
 use std::sync::Arc;
 
 pub(crate) use commonware_cryptography::blake3::Digest;
@@ -18,7 +18,7 @@ const MAX_ENCODED_BLOCK_BYTES: usize = MAX_HEADER_BYTES + LENGTH_PREFIX_BYTES + 
 pub(crate) const MAX_WIRE_BLOCK_BYTES: usize = LENGTH_PREFIX_BYTES + MAX_ENCODED_BLOCK_BYTES;
 
 /// A block within the size limit whose transactions match its header, so that the header's hash
-/// identifies all of it.
+/// identifies all of it. The application judges transactions that the live types cannot decode.
 #[derive(Clone, Debug)]
 pub(crate) struct WireBlock {
     block: Arc<Block>,
@@ -28,6 +28,9 @@ pub(crate) struct WireBlock {
 impl WireBlock {
     /// Wraps a block that this node built.
     pub fn seal(block: Block) -> Result<Digested<Self>, Error> {
+        if block.header.transactions_hash != compute_transactions_hash(&block.transactions) {
+            return Err(Error::Invalid("Block", "transactions do not match transactions_hash"));
+        }
         let encoding = encode(&block).into();
         let block = Self::new(block, encoding)?;
         let digest = block.digest();
@@ -36,11 +39,8 @@ impl WireBlock {
 
     fn new(block: Block, encoding: Bytes) -> Result<Self, Error> {
         let header_bytes = get_encoded_length(&block.header);
-        if encoding.len() - header_bytes - LENGTH_PREFIX_BYTES > MAX_BLOCK_BYTES {
+        if encoding.len() - header_bytes > LENGTH_PREFIX_BYTES + MAX_BLOCK_BYTES {
             return Err(Error::Invalid("Block", "transactions exceed MAX_BLOCK_BYTES"));
-        }
-        if block.header.transactions_hash != compute_transactions_hash(&block.transactions) {
-            return Err(Error::Invalid("Block", "transactions do not match transactions_hash"));
         }
         Ok(Self { block: Arc::new(block), encoding })
     }
@@ -71,7 +71,8 @@ impl Read for WireBlock {
 
     fn read_cfg(buffer: &mut impl Buf, (): &()) -> Result<Self, Error> {
         let encoding = Bytes::read_cfg(buffer, &(..=MAX_ENCODED_BLOCK_BYTES).into())?;
-        let block = decode(&encoding).map_err(|error| Error::Wrapped("Block", error.into()))?;
+        let block = Block::decode_verified(&encoding)
+            .map_err(|error| Error::Wrapped("Block", error.into()))?;
         Self::new(block, encoding)
     }
 }

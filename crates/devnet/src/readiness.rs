@@ -4,7 +4,7 @@ use crate::{Devnet, LOCAL_HOST, Node, NodeRole};
 use anyhow::{Error, Result, anyhow, bail};
 use gerdt_client::{Client, ClientConfig, Signer, UnknownCause, WriteError, files};
 use gerdt_types::{
-    AccountId, Action, WorkerId,
+    AccountId, Action, ChainPhase, WorkerId,
     tables::{Authorizations, Workers},
 };
 use gerdt_worker::WorkerConfig;
@@ -27,6 +27,7 @@ impl Devnet {
         }
         self.start_nodes(|node| node.host == LOCAL_HOST && node.role == NodeRole::Validator)?;
         self.run_stage("blocks", wait_for_new_block(&client)).await?;
+        self.run_stage("the live rules", wait_for_live_rules(&client)).await?;
         self.run_stage("the authorization of watchers", self.authorize_watchers(&client)).await??;
         self.start_nodes(|node| node.host == LOCAL_HOST)?;
         self.run_stage("the registration of workers", self.wait_for_workers(&client)).await??;
@@ -68,11 +69,9 @@ impl Devnet {
     async fn wait_for_workers(&self, client: &Client) -> Result<()> {
         let workers = self.manifest.nodes.iter().filter(|node| node.role != NodeRole::Validator);
         let ids = workers.map(read_worker_id).collect::<Result<Vec<_>>>()?;
-        while !client
-            .get_rows::<Workers>(&ids)
-            .await
-            .is_ok_and(|rows| rows.value.iter().all(Option::is_some))
-        {
+        while !client.get_rows::<Workers>(&ids).await.is_ok_and(|rows| {
+            rows.value.iter().all(|row| row.as_ref().is_some_and(|row| !row.is_suspended))
+        }) {
             sleep(POLL_INTERVAL).await;
         }
         Ok(())
@@ -125,6 +124,13 @@ async fn wait_for_new_block(client: &Client) {
         .await
         .is_ok_and(|height| height > *first_height.get_or_insert(height))
     {
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// The validators of an earlier release's devnet first migrate its state.
+async fn wait_for_live_rules(client: &Client) {
+    while client.fetch_phase().await != Ok(ChainPhase::Live) {
         sleep(POLL_INTERVAL).await;
     }
 }

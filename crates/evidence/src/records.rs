@@ -136,7 +136,7 @@ pub(crate) async fn read_records(
 ) -> Result<BatchEvidence, EvidenceError> {
     let (number, batch) = read_settled_batch(source, owner, batch_id).await?;
     let rows = source.read_jobs(number, &batch).await?;
-    validate_jobs(&batch, &rows)?;
+    validate_jobs(genesis, &batch, &rows)?;
     let counts = source.scan_rows::<ExecutionCounts>(&number).await?.value;
     let report = gerdt_client::create_report(&batch, &rows, counts);
     let submission_state =
@@ -152,6 +152,7 @@ pub(crate) async fn read_records(
     for batch in history.batches.values() {
         batch.validate_runs().map_err(|error| EvidenceError::Inconsistent(error.to_string()))?;
     }
+    let migrated_runs = crate::legacy::read_migrated_runs(source, genesis, number).await?;
     let (currency, format) = (genesis.currency.clone(), AmountFormat::get_current());
     let conversion = UnitConversion { unit: None, currency, format };
     let runs = Vec::from_iter(history.get_batch().runs.iter().map(|run| {
@@ -161,9 +162,12 @@ pub(crate) async fn read_records(
             &run.payments,
             &conversion,
         );
+        let origin = migrated_runs.get(&run.sequence).copied();
+        // Release 0.3.0 wrote its files without the unit that a later export has recorded.
+        let is_unconverted = origin == Some(RunOrigin::Version3) && run.header.unit.is_some();
         RunEvidence {
-            run: ProvenRun { export, origin: RunOrigin::Log(run.accounts[0]) },
-            units: vec![run.header.unit],
+            run: ProvenRun { export, origin: origin.unwrap_or(RunOrigin::Log(run.accounts[0])) },
+            units: [run.header.unit].into_iter().chain(is_unconverted.then_some(None)).collect(),
         }
     }));
     let payments = history.list_payments();
@@ -227,25 +231,30 @@ async fn read_settled_batch(
 }
 
 /// Checks that each job of `batch` occurs once, with a valid settlement, and that the payouts add up.
-fn validate_jobs(batch: &Batch, rows: &[SavedJob]) -> Result<(), EvidenceError> {
+fn validate_jobs(genesis: &Genesis, batch: &Batch, rows: &[SavedJob]) -> Result<(), EvidenceError> {
     let job_count = batch.spec.job_count as usize;
     let names = HashSet::<_>::from_iter(rows.iter().map(|(_, (spec, _))| &spec.name));
     validate_equal("the number of distinct job ids", names.len(), job_count)?;
     validate_equal("the number of outcomes", rows.len(), job_count)?;
     let mut total_payout = 0;
     for (_, (spec, job)) in rows {
-        total_payout += u128::from(validate_settlement(spec, job)?.0);
+        total_payout += u128::from(validate_settlement(genesis, spec, job)?.0);
     }
     validate_equal("the sum of payouts in minor units", total_payout, batch.total_payout.0.into())
 }
 
 /// Returns the job's payout if it follows from the outcome and the limit (C2).
-fn validate_settlement(spec: &JobSpec, job: &Job) -> Result<Amount, EvidenceError> {
+fn validate_settlement(
+    genesis: &Genesis,
+    spec: &JobSpec,
+    job: &Job,
+) -> Result<Amount, EvidenceError> {
     let payout = match &job.settlement {
         None => (job.status == JobStatus::Aborted).then_some(Amount::ZERO),
-        Some(Settlement { outcome, payout, .. }) => {
-            (gerdt_types::settle_outcome(outcome, spec.limit) == (job.status, *payout))
-                .then_some(*payout)
+        Some(settlement @ Settlement { outcome, payout, .. }) => {
+            (gerdt_types::settle_outcome(outcome, spec.limit) == (job.status, *payout)
+                || crate::legacy::is_old_settlement(genesis, spec.limit, job.status, settlement))
+            .then_some(*payout)
         }
     };
     payout.ok_or_else(|| {

@@ -29,7 +29,6 @@ pub struct Classification {
 /// Only storage can fail. A refused transaction has no effect but its receipt and, if only an
 /// earlier one of its block has made it invalid, its fee (B3).
 pub fn apply_block(genesis: &Genesis, state: &dyn StateRead, block: &Block) -> Result<Changes> {
-    genesis.validate_executable_state(state)?;
     let chain_id = std::cell::LazyCell::new(|| genesis.compute_chain_id());
     let mut executor = BlockExecutor::new(genesis, state, block.header.height)?;
     let (parent, mut ids) = (Ledger::new(genesis, state, block.header.height)?, BTreeSet::new());

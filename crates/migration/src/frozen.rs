@@ -43,6 +43,19 @@ pub(crate) fn convert_error(error: old::StorageError) -> StorageError {
     StorageError(error.0)
 }
 
+/// Refuses a `state` whose next block has neither frozen nor live rules.
+pub fn validate_executable_state(genesis: &Genesis, state: &dyn StateRead) -> Result<()> {
+    match genesis.load_protocol_version(state)? {
+        old::MIN_EXECUTABLE_PROTOCOL_VERSION.. => Ok(()),
+        version => Err(StorageError(format!(
+            "the state has protocol version {version}, but this binary executes only versions {} to \
+             {PROTOCOL_VERSION}; keep data_dir, run release 0.3.0 on it until version 3 is active, \
+             and then upgrade",
+            old::MIN_EXECUTABLE_PROTOCOL_VERSION
+        ))),
+    }
+}
+
 /// A block as the releases decode it.
 pub struct FrozenBlock(old::Block);
 

@@ -16,7 +16,8 @@ mod results;
 mod steps;
 mod workers;
 
-pub use frozen::{FrozenBlock, is_activation_block};
+pub use frozen::{FrozenBlock, is_activation_block, validate_executable_state};
+pub use gerdt_legacy::types::MIN_EXECUTABLE_PROTOCOL_VERSION;
 pub use jobs::compute_grace_blocks;
 pub use steps::describe_progress;
 

@@ -9,7 +9,8 @@ use gerdt_legacy::types::{
 };
 use gerdt_payments::JobFacts;
 use gerdt_types::tables::{
-    Batches, DeclaredBatches, PaidKeys, PaymentEntries, PaymentLogs, RunPayments, Table,
+    Batches, DeclaredBatches, MigratedRuns, PaidKeys, PaymentEntries, PaymentLogs, RunPayments,
+    Table,
 };
 use gerdt_types::{
     AccountDigests, AccountId, Amount, Batch, BatchEvent, BatchNumber, JobId, JobSpec,
@@ -119,6 +120,7 @@ pub fn append_runs(migrator: &mut Migrator, rows: &[Row]) -> Result<()> {
         let sequence =
             migrator.append_entry(owner, batch, migrator.create_run_entry(batch, &run, &[])?)?;
         migrator.ledger.put_row::<RunPayments>(&(batch, sequence, 0), &Vec::new());
+        migrator.ledger.put_row::<MigratedRuns>(&(batch, sequence), &run.1);
         migrator.ledger.put_row::<IncompleteRuns>(&(batch, sequence), &run);
     }
     Ok(())

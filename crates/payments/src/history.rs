@@ -153,7 +153,7 @@ impl BatchHistory {
             let is_covered = |payment: &RunPayment| {
                 let total = totals.entry(payment.job_index).or_default();
                 *total += u128::from(payment.amount.0);
-                let payout = self.find_job(payment.job_index).map(JobFacts::get_payout);
+                let payout = self.find_job(payment.job_index).map(|job| job.settled_payout);
                 payment.amount > Amount::ZERO
                     && payout.is_some_and(|payout| *total <= payout.0.into())
             };

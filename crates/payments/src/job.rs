@@ -21,6 +21,8 @@ pub struct JobFacts {
     /// Equal for the same id, beneficiary, reading and program.
     pub content_key: PaidKey,
     pub outcome: JobOutcome,
+    /// The most that runs can have paid. Protocol version 3 settled a negative payout at the limit.
+    pub settled_payout: Amount,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,6 +81,7 @@ impl JobFacts {
             ),
             normalized_id,
             outcome: job.map_or(JobOutcome::Unsettled, JobOutcome::new),
+            settled_payout: job.map_or(Amount::ZERO, Job::get_payout),
         }
     }
 

@@ -27,8 +27,8 @@ impl HasErrorKind for ClientError {
     fn get_kind(&self) -> ErrorKind {
         use ClientError::*;
         match self {
-            File(_) | InvalidConfig(_) | IncompatibleState(_) => ErrorKind::Config,
-            Unavailable { .. } | NoQuorum { .. } => ErrorKind::Unavailable,
+            File(_) | InvalidConfig(_) | IncompatibleState(_) | OldProtocol(_) => ErrorKind::Config,
+            Unavailable { .. } | NoQuorum { .. } | Migrating => ErrorKind::Unavailable,
         }
     }
 }

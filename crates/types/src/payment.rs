@@ -47,6 +47,8 @@ pub(crate) mod tables {
         /// By the key of a policy and period, the amount of each payment with its run and job index.
         /// It counts only if that entry is a run.
         PolicyPayments = 105: (AccountId, PaidKey, (BatchNumber, PaymentSequence, u32)) => Amount;
+        /// The runs that an earlier release has recorded, each with whether that was 0.3.0 or older.
+        MigratedRuns = 236: (BatchNumber, PaymentSequence) => bool;
     }
 }
 

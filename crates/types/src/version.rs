@@ -23,19 +23,6 @@ pub fn validate_protocol_version(version: u32) -> Result<(), UnsupportedVersion>
     }
 }
 
-/// A chain of an earlier release, for which this binary has no migration.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "the chain has protocol version {0}, and this binary cannot migrate it to version \
-     {PROTOCOL_VERSION}; nothing was changed, so keep running release 0.5.0 for this chain"
-)]
-pub struct UnmigratedVersion(pub u32);
-
-/// Refuses a `version` that precedes the live rules.
-pub fn validate_live_version(version: u32) -> Result<(), UnmigratedVersion> {
-    if version < PROTOCOL_VERSION { Err(UnmigratedVersion(version)) } else { Ok(()) }
-}
-
 impl From<UnsupportedVersion> for StorageError {
     fn from(error: UnsupportedVersion) -> Self {
         Self(format!("the chain's {error}, and keep data_dir"))
@@ -80,12 +67,6 @@ impl Genesis {
         let version = state.get_row::<ActiveProtocolVersion>(&())?.unwrap_or(self.protocol_version);
         validate_protocol_version(version)?;
         Ok(version)
-    }
-
-    /// Refuses a `state` whose next block does not follow the live rules.
-    pub fn validate_executable_state(&self, state: &dyn StateRead) -> Result<(), StorageError> {
-        let version = self.load_protocol_version(state)?;
-        validate_live_version(version).map_err(|error| StorageError(error.to_string()))
     }
 }
 

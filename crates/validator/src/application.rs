@@ -5,10 +5,14 @@
 
 use crate::Node;
 use crate::mempool::Selection;
-use crate::upgrade::is_activation_supported;
+use crate::signatures::SignedDigest;
+use crate::upgrade::{
+    ActivationSchedule, find_frozen_version, validate_frozen_block, validate_live_block,
+};
 use futures::future::join_all;
 use gerdt_consensus::runtime::run_blocking;
 use gerdt_consensus::{Application, Payload, Runtime};
+use gerdt_migration::MIN_EXECUTABLE_PROTOCOL_VERSION;
 use gerdt_store::Snapshot;
 use gerdt_types::certificate::FinalityProof;
 use gerdt_types::{Block, Height, StateCommitment, StorageError, ValidatorSet, verify_signatures};
@@ -32,6 +36,7 @@ pub(crate) struct LedgerApplication<E> {
     thread_count: NonZeroUsize,
     /// Bounds the tasks that apply proposals.
     speculation_permits: Arc<Semaphore>,
+    activation: ActivationSchedule,
 }
 
 impl<E: Runtime> Application for LedgerApplication<E> {
@@ -64,10 +69,7 @@ impl<E: Runtime> Application for LedgerApplication<E> {
     async fn verify(&self, block: Arc<Block>, ancestors: Vec<Arc<Block>>) -> bool {
         let state = block.header.state;
         let is_parent_state = ancestors.last().is_some_and(|parent| parent.header.state == state);
-        if !is_activation_supported(&block)
-            || !has_bounded_cost(&self.node, &block)
-            || !self.verify_block_signatures(block.clone()).await
-        {
+        if !self.verify_transactions(block.clone(), ancestors.clone()).await {
             return false;
         }
         self.start_speculation(ancestors.iter().cloned().chain([block]).collect());
@@ -92,6 +94,10 @@ impl<E: Runtime> Application for LedgerApplication<E> {
         block: Arc<Block>,
         proof: Option<FinalityProof>,
     ) -> anyhow::Result<()> {
+        if self.node.get_genesis().protocol_version < MIN_EXECUTABLE_PROTOCOL_VERSION {
+            // The first blocks need rules that this binary lacks, so only a state sync passes them.
+            self.node.wait_for_execution(1).await;
+        }
         let node = self.node.clone();
         run_blocking(&self.context, move || {
             node.get_hooks().delay_execution();
@@ -108,6 +114,7 @@ impl<E: Runtime> LedgerApplication<E> {
             context,
             thread_count,
             speculation_permits: Semaphore::new(MAX_SPECULATIVE_BLOCK_COUNT as usize).into(),
+            activation: ActivationSchedule::default(),
         }
     }
 
@@ -173,6 +180,10 @@ impl<E: Runtime> LedgerApplication<E> {
         mut ancestors: Vec<Arc<Block>>,
         applied_height: Option<Height>,
     ) -> Result<Selection, StorageError> {
+        if !self.node.is_live() {
+            let transactions = self.activation.select_transactions(&self.node, &ancestors)?;
+            return Ok(Selection { transactions, drained: [false; 4] });
+        }
         let node = self.node.clone();
         run_blocking(&self.context, move || {
             let (mempool, state) = (node.get_mempool(), remove_executed(&node, &mut ancestors));
@@ -188,10 +199,16 @@ impl<E: Runtime> LedgerApplication<E> {
         .await
     }
 
-    async fn verify_block_signatures(&self, block: Arc<Block>) -> bool {
-        let node = self.node.clone();
-        let find_unverified = move || node.get_mempool().record_proposal(&block.transactions);
-        let signatures = run_blocking(&self.context, find_unverified).await;
+    async fn verify_transactions(&self, block: Arc<Block>, ancestors: Vec<Arc<Block>>) -> bool {
+        let (node, proposer) = (self.node.clone(), block.header.proposer);
+        let validate_block = move || validate_transactions(&node, &block, &ancestors);
+        let signatures = match run_blocking(&self.context, validate_block).await {
+            Ok(signatures) => signatures,
+            Err(reason) => {
+                tracing::warn!(proposer, "{reason}");
+                return false;
+            }
+        };
         let chunk_size =
             signatures.len().div_ceil(self.thread_count.get()).max(MIN_SIGNATURES_PER_THREAD);
         let chunks = signatures.chunks(chunk_size).map(<[_]>::to_vec);
@@ -200,16 +217,23 @@ impl<E: Runtime> LedgerApplication<E> {
     }
 }
 
-/// A refused transaction pays nothing, so a faulty leader could delay execution for free.
-fn has_bounded_cost(node: &Node, block: &Block) -> bool {
-    let is_valid = !node.get_mempool().exceeds_cost_limit(&block.transactions);
-    if !is_valid {
-        tracing::warn!(
-            block.header.proposer,
-            "refusing a block whose estimated execution time exceeds the limit"
-        );
+/// Returns the signatures of `block` that are not verified yet, or why it is refused. Blocking.
+fn validate_transactions(
+    node: &Node,
+    block: &Block,
+    ancestors: &[Arc<Block>],
+) -> Result<Vec<SignedDigest>, String> {
+    let version =
+        find_frozen_version(node, ancestors).inspect_err(|error| node.report_fault(error.clone()));
+    if let Some(version) = version.map_err(|error| error.to_string())? {
+        return validate_frozen_block(node, block, version);
     }
-    is_valid
+    validate_live_block(block)?;
+    // A refused transaction pays nothing, so a faulty leader could delay execution for free.
+    if node.get_mempool().exceeds_cost_limit(&block.transactions) {
+        return Err("refusing a block whose estimated execution time exceeds the limit".into());
+    }
+    Ok(node.get_mempool().record_proposal(&block.transactions))
 }
 
 /// Removes the executed blocks from `blocks`, and returns the state that the others follow.

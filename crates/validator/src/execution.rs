@@ -14,12 +14,14 @@ use crate::speculation::{AppliedBlock, BlockApplier};
 use crate::sync::RetainedStates;
 use anyhow::{Context, ensure};
 use gerdt_consensus::{Runtime, runtime::run_blocking};
-use gerdt_ledger::create_genesis_changes;
+use gerdt_migration::{create_genesis_changes, validate_executable_state};
 use gerdt_store::{Disk, Snapshot, Store};
 use gerdt_types::archive::list_new_pages;
 use gerdt_types::certificate::FinalityProof;
 use gerdt_types::{Block, Changes, Genesis, Hash, Height, StateCommitment};
+use gerdt_types::{ChainPhase, PROTOCOL_VERSION};
 use parking_lot::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 use tokio::sync::{Notify, watch};
 
@@ -43,6 +45,9 @@ pub(crate) struct StateWriter {
     pub executed_state: watch::Sender<Snapshot>,
     /// Signals each change of `executed_state`.
     pub execution_signal: Notify,
+    /// Whether the executed state, and every state that is or will be certified, has the live rows.
+    pub is_live: AtomicBool,
+    genesis: Arc<Genesis>,
     /// Held while the state changes.
     write_lock: Mutex<()>,
     history: Mutex<History>,
@@ -73,7 +78,7 @@ pub(crate) fn load_state(store: &Store, genesis: &Genesis) -> anyhow::Result<Sna
     let chain_id = genesis.compute_chain_id();
     let Some(stored_chain_id) = store.get_local(CHAIN_ID_KEY)? else {
         let local = Changes::from([(CHAIN_ID_KEY.to_vec(), Some(chain_id.0.to_vec()))]);
-        return Ok(store.commit(0, &create_genesis_changes(genesis), &local)?);
+        return Ok(store.commit(0, &create_genesis_changes(genesis)?, &local)?);
     };
     ensure!(
         stored_chain_id == chain_id.0,
@@ -105,10 +110,15 @@ impl StateWriter {
         hooks: Arc<dyn ValidatorHooks>,
     ) -> anyhow::Result<Self> {
         let state = load_state(&store, &genesis)?;
-        genesis.validate_executable_state(&state)?;
+        // Under an old genesis, the state at height 0 only awaits a state sync.
+        if state.get_height() > 0 {
+            validate_executable_state(&genesis, &state)?;
+        }
         let applier = BlockApplier::new(genesis.clone());
         Ok(Self {
-            mempool: Mempool::new(genesis, store.clone(), hooks)?,
+            is_live: (genesis.load_phase(&state)? == ChainPhase::Live).into(),
+            mempool: Mempool::new(genesis.clone(), store.clone(), hooks)?,
+            genesis,
             applier,
             store,
             archive: PageStore::open(archive_disk).context("cannot open the archive")?,
@@ -159,7 +169,7 @@ impl StateWriter {
         };
         let mempool_start = Instant::now();
         self.mempool.record_execution(block, changes, state.clone())?;
-        self.set_executed_state(state);
+        self.set_executed_state(state)?;
         let cost = BlockCost {
             changed_row_count: changes.len(),
             publication_time,
@@ -182,18 +192,37 @@ impl StateWriter {
         let state = self.store.get_snapshot();
         *self.history.lock() = History::new(state.clone());
         self.mempool.replace_state(state.clone())?;
-        self.set_executed_state(state);
-        Ok(())
+        self.set_executed_state(state)
     }
 
     /// A state sync, or a catch-up over blocks without their own certificates, publishes nothing.
     /// The node must not then count as caught up while it still serves the state from before.
-    fn set_executed_state(&self, state: Snapshot) {
+    fn set_executed_state(&self, state: Snapshot) -> anyhow::Result<()> {
         self.publisher
             .withdraw_state(state.get_height().saturating_sub(MAX_CERTIFICATE_AGE_BLOCKS));
         self.retained_states.lock().record_execution(&state);
         self.executed_state.send_replace(state);
+        self.update_liveness()?;
         self.execution_signal.notify_waiters();
+        Ok(())
+    }
+
+    fn update_liveness(&self) -> anyhow::Result<()> {
+        if self.is_live.load(Ordering::Acquire) {
+            return Ok(());
+        }
+        let published = self.publisher.latest.borrow().as_ref().map(|state| state.snapshot.clone());
+        let oldest = self.history.lock().snapshots.values().next().cloned();
+        for state in published.iter().chain(&oldest) {
+            if self.genesis.load_phase(state)? != ChainPhase::Live {
+                return Ok(());
+            }
+        }
+        tracing::info!(
+            "the chain has finished its migration to protocol version {PROTOCOL_VERSION}"
+        );
+        self.is_live.store(true, Ordering::Release);
+        Ok(())
     }
 
     fn certify_state(

@@ -29,6 +29,10 @@ pub enum Unavailable {
     CatchingUp { executed_height: Height },
     #[error("the validator is stopping after a storage fault")]
     Stopping,
+    #[error(
+        "the validator only proves rows until the chain has migrated to protocol version {PROTOCOL_VERSION}"
+    )]
+    Upgrading,
 }
 
 /// One validator. Clones are cheap and work on any thread and runtime. Call the methods that are
@@ -115,6 +119,16 @@ impl Node {
         wait_for_condition(&self.0.writer.execution_signal, is_executed).await;
     }
 
+    /// Returns whether the chain has the live rules and rows. It stays so.
+    pub fn is_live(&self) -> bool {
+        self.0.writer.is_live.load(std::sync::atomic::Ordering::Acquire)
+    }
+
+    /// Waits until [`Self::is_live`]. A task must call it before it decodes any row.
+    pub async fn wait_until_live(&self) {
+        wait_for_condition(&self.0.writer.execution_signal, || self.is_live()).await;
+    }
+
     /// Follows the latest certified state. A slow subscriber skips states, and learns what it
     /// missed from [`CertifiedState::list_changed_keys`].
     pub fn subscribe_certified_state(&self) -> watch::Receiver<Option<Arc<CertifiedState>>> {
@@ -140,14 +154,14 @@ impl Node {
         &self,
         transactions: Vec<Transaction>,
     ) -> Result<Vec<Admission>, Unavailable> {
-        self.get_served_state()?;
+        self.validate_admission()?;
         let admissions = self.get_mempool().admit_transactions(transactions, Origin::Client);
         admissions.map_err(|error| self.stop_serving(error))
     }
 
     /// Returns the receipt for the pending challenge `id` (T3). Blocking.
     pub fn sign_receipt(&self, id: &Hash) -> Result<Option<PendingReceipt>, Unavailable> {
-        self.get_served_state()?;
+        self.validate_admission()?;
         let receipt = self.get_mempool().sign_receipt(&self.0.operator_key, id);
         receipt.map_err(|error| self.stop_serving(error))
     }
@@ -190,6 +204,8 @@ impl Node {
         let mut components = self.0.component_statuses.lock().clone();
         components.insert("consensus".to_owned(), consensus.voting.to_string());
         components.insert("clock".to_owned(), describe_clock_offset(consensus.clock_offset_ms));
+        components
+            .extend(crate::upgrade::describe_phase(self).map(|text| ("upgrade".into(), text)));
         let mut states = self.0.component_states.lock().clone();
         states.is_outside_set = consensus.voting == VotingState::NotMember;
         NodeStatus {
@@ -230,6 +246,11 @@ impl Node {
 
     pub(crate) fn get_hooks(&self) -> &dyn ValidatorHooks {
         &*self.0.hooks
+    }
+
+    fn validate_admission(&self) -> Result<(), Unavailable> {
+        self.get_served_state()?;
+        if self.is_live() { Ok(()) } else { Err(Unavailable::Upgrading) }
     }
 
     fn get_served_state(&self) -> Result<Arc<CertifiedState>, Unavailable> {

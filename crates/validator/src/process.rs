@@ -35,8 +35,6 @@ pub fn run_validator_until(
 ) -> anyhow::Result<()> {
     let ValidatorConfig { data_dir, peer_address, rpc_address, thread_count, .. } = config;
     let genesis = Arc::new(load_genesis(&config.genesis)?);
-    // This precedes the first access to `data_dir`, so that an earlier release's stays untouched.
-    gerdt_types::validate_live_version(genesis.protocol_version)?;
     let consensus = ConsensusConfig {
         validator_changes: fetch_validator_changes(&genesis, &config.bootstrap_urls)?,
         genesis,

@@ -1,6 +1,6 @@
 //! Applies each block at most once, whether a proposal or final execution asks first.
 
-use gerdt_ledger::apply_block;
+use gerdt_migration::apply_block;
 use gerdt_store::{PreparedCommit, Snapshot};
 use gerdt_types::{Block, Genesis, Hash, Height, StorageError};
 use parking_lot::Mutex;

@@ -1,12 +1,151 @@
-//! Refuses to vote for the activation of a protocol version that this binary lacks.
+//! Takes this validator through an upgrade of its chain (U2, U3).
+//!
+//! Until the state has the live rows, a validator only votes, executes and proves rows. It admits no
+//! transaction, signs no watermark and sets no `drained` bit, so it lets no deadline expire. Its saved
+//! challenges stay on disk, and return to the mempool afterwards.
+//!
+//! The votes for the activation block are the only tally. A validator with an earlier binary refuses
+//! that block, so the view times out until a quorum has upgraded.
 
-use gerdt_types::{Block, validate_protocol_version};
+use crate::rpc::ApiError;
+use crate::signatures::SignedDigest;
+use crate::{METRICS_PATH, Node, Unavailable};
+use axum::extract::{Request, State};
+use axum::{middleware::Next, response::Response};
+use gerdt_migration::{FrozenBlock, describe_progress, is_activation_block};
+use gerdt_types::api::{
+    CONNECTION_PATH, QUERY_PATH, STATUS_PATH, VALIDATOR_CHANGES_PATH, VALIDATOR_CHANGES_UPLOAD_PATH,
+};
+use gerdt_types::{
+    Action, Block, ChainPhase, PROTOCOL_VERSION, StorageError, Transaction,
+    validate_protocol_version,
+};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-/// Returns whether this binary could execute the blocks after `block`.
-pub(crate) fn is_activation_supported(block: &Block) -> bool {
-    let validity = block.find_activated_version().map_or(Ok(()), validate_protocol_version);
-    let log_refusal = |error: &_| {
-        tracing::warn!(block.header.proposer, "refusing an activation block: {error}");
-    };
-    validity.inspect_err(log_refusal).is_ok()
+/// A failed attempt costs every validator a view timeout, so only one proposal in this many is one.
+const RETRY_INTERVAL_PROPOSALS: u64 = 64;
+/// Earlier retries, because a first attempt also fails if the peers are still starting.
+const EARLY_RETRY_INDEXES: [u64; 2] = [4, 16];
+/// Leaders of earlier versions filled their blocks by lower estimates.
+const MIN_COST_LIMIT_VERSION: u32 = 5;
+/// The endpoints that decode no row whose layout has changed.
+const VERSION_INDEPENDENT_PATHS: [&str; 6] = [
+    QUERY_PATH,
+    STATUS_PATH,
+    CONNECTION_PATH,
+    METRICS_PATH,
+    VALIDATOR_CHANGES_PATH,
+    VALIDATOR_CHANGES_UPLOAD_PATH,
+];
+
+/// Decides which of this validator's proposals are activation blocks.
+#[derive(Default)]
+pub(crate) struct ActivationSchedule {
+    proposal_count: AtomicU64,
+}
+
+impl ActivationSchedule {
+    /// Returns the transactions of the block after `ancestors`, on a chain that is not live yet.
+    pub fn select_transactions(
+        &self,
+        node: &Node,
+        ancestors: &[Arc<Block>],
+    ) -> Result<Vec<Transaction>, StorageError> {
+        let index = self.proposal_count.fetch_add(1, Ordering::Relaxed);
+        let is_due =
+            index.is_multiple_of(RETRY_INTERVAL_PROPOSALS) || EARLY_RETRY_INDEXES.contains(&index);
+        let Some(active_version) = find_frozen_version(node, ancestors)?.filter(|_| is_due) else {
+            return Ok(Vec::new());
+        };
+        tracing::info!(
+            active_version,
+            "proposing protocol version {PROTOCOL_VERSION}; it activates if a quorum supports it"
+        );
+        let action = Action::ActivateProtocol { version: PROTOCOL_VERSION };
+        Ok(vec![Transaction::sign(
+            node.get_chain_id(),
+            node.get_operator_key(),
+            None,
+            None,
+            action,
+        )])
+    }
+}
+
+/// Returns the version of the block after `ancestors`, unless they follow the activation.
+pub(crate) fn find_frozen_version(
+    node: &Node,
+    ancestors: &[Arc<Block>],
+) -> Result<Option<u32>, StorageError> {
+    if node.is_live() {
+        return Ok(None);
+    }
+    let version = node.get_genesis().load_protocol_version(&node.get_executed_state())?;
+    let blocks = ancestors.iter().filter_map(|block| FrozenBlock::decode(block).ok());
+    let version = blocks.filter_map(|block| block.find_activated_version()).fold(version, u32::max);
+    Ok((version < PROTOCOL_VERSION).then_some(version))
+}
+
+/// Checks a `block` under the live rules, or of the migration, apart from its cost and signatures.
+pub(crate) fn validate_live_block(block: &Block) -> Result<(), String> {
+    if block.undecoded_transactions.is_some() {
+        return Err("refusing a block whose transactions are malformed".into());
+    }
+    validate_activation(block.find_activated_version())
+}
+
+fn validate_activation(version: Option<u32>) -> Result<(), String> {
+    let validity = version.map_or(Ok(()), validate_protocol_version);
+    validity.map_err(|error| format!("refusing an activation block: {error}"))
+}
+
+/// Checks a `block` as the release of `active_version` does, and returns the signatures to verify.
+pub(crate) fn validate_frozen_block(
+    node: &Node,
+    block: &Block,
+    active_version: u32,
+) -> Result<Vec<SignedDigest>, String> {
+    let frozen = FrozenBlock::decode(block)
+        .map_err(|_| "refusing a block whose transactions are malformed")?;
+    let activated_version = frozen.find_activated_version();
+    validate_activation(activated_version)?;
+    if activated_version == Some(PROTOCOL_VERSION) && !is_activation_block(block) {
+        return Err("refusing an activation block that has other transactions".into());
+    }
+    // The release of `active_version` could not decode such a block.
+    if frozen.get_min_protocol_version() > active_version {
+        return Err(format!("refusing a block with an action after version {active_version}"));
+    }
+    if active_version >= MIN_COST_LIMIT_VERSION
+        && node.get_mempool().exceeds_total_cost(frozen.list_costs_us())
+    {
+        return Err("refusing a block whose estimated execution time exceeds the limit".into());
+    }
+    Ok(frozen.list_signatures(node.get_chain_id()))
+}
+
+/// Says in the status how far the upgrade has come, unless the chain is live.
+pub(crate) fn describe_phase(node: &Node) -> Option<String> {
+    match node.get_genesis().load_phase(&node.get_executed_state()).ok()? {
+        ChainPhase::Frozen(version) => Some(format!(
+            "at protocol version {version}, until a quorum supports version {PROTOCOL_VERSION}"
+        )),
+        ChainPhase::Migrating(progress) => {
+            Some(format!("migrating: {}", describe_progress(&progress)))
+        }
+        ChainPhase::Live => None,
+    }
+}
+
+/// Answers 503 for every endpoint that needs the live rows, so that old clients ask another validator.
+pub(crate) async fn require_live_chain(
+    State(node): State<Node>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    if node.is_live() || VERSION_INDEPENDENT_PATHS.contains(&request.uri().path()) {
+        return Ok(next.run(request).await);
+    }
+    Err(ApiError::from_unavailable(Unavailable::Upgrading))
 }

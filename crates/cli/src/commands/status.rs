@@ -54,6 +54,7 @@ impl StatusView<'_> {
 fn write_network(output: &mut dyn Write, status: &NetworkStatus) -> io::Result<()> {
     let state = match status.stalled_lanes[..] {
         _ if !status.has_quorum => "no quorum",
+        _ if status.is_migrating => "migrating the state; windows and transactions wait",
         [] => "finalizing blocks",
         [Lane::Claim] => "finalizing blocks, but leases are not expiring",
         _ if status.stalled_lanes.contains(&Lane::Challenge) => {

@@ -2,34 +2,272 @@
 //! `tests/fixtures` describe them.
 
 use crate::support::*;
+use gerdt_client::Client;
+use gerdt_devnet::NodeRole;
+use gerdt_store::Store;
+use gerdt_types::tables::{Accounts, Claims};
+use gerdt_types::{AccountId, Amount, ChainPhase, Changes, Claim, JobId, KeyRange, StateRead};
 use std::path::{Path, PathBuf};
-use std::{collections::BTreeMap, fs};
+use std::{collections::BTreeMap, fs, net::UdpSocket};
 
+const RELEASE_0_1_0_AFTER_0_3_0: &[u8] = include_bytes!("../fixtures/devnet-0.1.0-0.3.0.tar.zst");
+const RELEASE_0_2_0: &[u8] = include_bytes!("../fixtures/devnet-0.2.0.tar.zst");
+const RELEASE_0_2_0_AFTER_0_3_0: &[u8] = include_bytes!("../fixtures/devnet-0.2.0-0.3.0.tar.zst");
+const RELEASE_0_3_0: &[u8] = include_bytes!("../fixtures/devnet-0.3.0.tar.zst");
+const RELEASE_0_4_0: &[u8] = include_bytes!("../fixtures/devnet-0.4.0.tar.zst");
+const RELEASE_0_5_0: &[u8] = include_bytes!("../fixtures/devnet-0.5.0.tar.zst");
 const ARCHIVES: [&[u8]; 6] = [
-    include_bytes!("../fixtures/devnet-0.1.0-0.3.0.tar.zst"),
-    include_bytes!("../fixtures/devnet-0.2.0.tar.zst"),
-    include_bytes!("../fixtures/devnet-0.2.0-0.3.0.tar.zst"),
-    include_bytes!("../fixtures/devnet-0.3.0.tar.zst"),
-    include_bytes!("../fixtures/devnet-0.4.0.tar.zst"),
-    include_bytes!("../fixtures/devnet-0.5.0.tar.zst"),
+    RELEASE_0_1_0_AFTER_0_3_0,
+    RELEASE_0_2_0,
+    RELEASE_0_2_0_AFTER_0_3_0,
+    RELEASE_0_3_0,
+    RELEASE_0_4_0,
+    RELEASE_0_5_0,
 ];
 
-#[tokio::test]
-async fn every_role_refuses_the_chain_of_a_release_and_changes_no_file() {
-    for archive in ARCHIVES {
+/// What `batch run-local pending.csv` of the releases prints. The built-in kernels have changed since.
+const PENDING_PAYOUTS: [Amount; 4] =
+    [Amount(0), Amount(834_942), Amount(7_067_561), Amount(1_798_841)];
+
+/// A release's devnet. Its genesis fixes the addresses, so concurrent tests use a socket as a lock.
+struct StoredNetwork {
+    network: TestNetwork,
+    client: Client,
+    stored_height: u64,
+    _lock: UdpSocket,
+}
+
+impl StoredNetwork {
+    async fn unpack(archive: &[u8], host: &str) -> Self {
+        let mut lock = None;
+        wait_until("the fixture's addresses are free", async || {
+            lock = UdpSocket::bind((host, 9000)).ok();
+            lock.is_some()
+        })
+        .await;
         let network = TestNetwork::unpack(archive).await;
-        let nodes_directory = network.get_file_path("nodes");
-        let expected = read_files(&nodes_directory);
-        for arguments in [
-            "validator run --config nodes/validator-0/config.toml",
-            "executor run --config nodes/executor-1/config.toml",
-            "watcher run --config nodes/watcher-0/config.toml",
-            "batch report settled",
-        ] {
-            let message = network.run_failing_command(arguments).await;
-            assert!(message.contains("cannot migrate it to version 6"), "{arguments}: {message}");
+        let client = network.devnet.create_client().unwrap();
+        let stored_height = client.get_height();
+        assert!(stored_height > 0, "the height file was not read");
+        Self { network, client, stored_height, _lock: lock.unwrap() }
+    }
+
+    /// Saves a challenge as three validators of the release would have, from an account that runs no
+    /// worker. It differs from the job's traces, so it loses, but it must reach the ledger.
+    fn save_challenge(&self) -> (JobId, AccountId) {
+        use gerdt_legacy::types::{self as old, tables::Table};
+        let get_path =
+            |name: String| self.network.get_file_path(&format!("nodes/validator-{name}"));
+        let stores =
+            [0, 1, 2].map(|index| Store::open(get_path(format!("{index}/data/state"))).unwrap());
+        let state =
+            stores.iter().map(Store::get_snapshot).max_by_key(|state| state.get_height()).unwrap();
+        let scan_table =
+            |id: u8| state.scan_bytes(&KeyRange::from_prefix(vec![id]), usize::MAX).unwrap();
+        let jobs = scan_table(old::tables::Jobs::ID);
+        let mut jobs = jobs.iter().map(|row| old::tables::Jobs::decode_row(row).unwrap());
+        let (job, _) = jobs.find(|(_, job)| job.status == old::JobStatus::Disputed).unwrap();
+        let traces = scan_table(old::tables::Traces::ID);
+        let mut traces = traces.iter().map(|row| old::tables::Traces::decode_row(row).unwrap());
+        let (_, mut trace) = traces.find(|((id, _), _)| *id == job).unwrap();
+        trace.terminal_state.payout += 12_345;
+        let key = gerdt_client::files::read_key(&get_path("3/node.key".into())).unwrap();
+        let action = old::Action::Claim {
+            job,
+            trace: old::TraceReference::Full(trace.into()),
+            shards: None,
+        };
+        let (chain_id, old_key) =
+            (old::Hash(self.client.get_chain_id().0), old::SecretKey::from_seed(key.to_seed()));
+        let transaction = old::Transaction::sign(&chain_id, &old_key, None, None, action);
+        let row_key = [b"challenge/1/", &transaction.body.compute_id(&chain_id).0[..]].concat();
+        let changes =
+            Changes::from([(row_key, Some(old::encode(&(old::Lane::Dispute, transaction))))]);
+        stores.iter().for_each(|store| store.commit_local(&changes).unwrap());
+        (JobId { batch: job.batch, index: job.index }, key.get_public_key())
+    }
+
+    async fn assert_has_claimed(&self, (job, account): (JobId, AccountId)) {
+        let claims = self.client.scan_rows::<Claims>(&job).await.unwrap().value;
+        let is_saved =
+            |claim: &Claim| claim.account == account && claim.height > self.stored_height;
+        assert!(claims.iter().any(|(_, claim)| is_saved(claim)), "{claims:?}");
+    }
+
+    fn start_validators(&mut self) {
+        self.network.devnet.start_nodes(|node| node.role == NodeRole::Validator).unwrap();
+    }
+
+    async fn wait_for_step(&self, min_number: u8) {
+        wait_until("the migration has reached its step", async || {
+            match self.client.fetch_phase().await {
+                Ok(ChainPhase::Migrating(progress)) => progress.step_number >= min_number,
+                phase => phase == Ok(ChainPhase::Live),
+            }
+        })
+        .await;
+    }
+
+    fn wipe_validator(&mut self) {
+        self.network.devnet.kill_nodes(|node| node.name == "validator-1").unwrap();
+        fs::remove_dir_all(self.network.get_file_path("nodes/validator-1/data")).unwrap();
+        self.start_validators();
+    }
+
+    /// The half-done batch and its dispute settle, the old data is whole, and a new batch runs.
+    async fn assert_chain_continues(&mut self) {
+        self.network.devnet.start_network().await.unwrap();
+        let network = &self.network;
+        network.run_command("batch wait pending").await;
+        let rows: Vec<gerdt_client::ReportRow> = network.run_json("batch report pending").await;
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| row.payout)), PENDING_PAYOUTS.map(Some));
+        let has_ended_dispute = |row: &gerdt_client::ReportRow| {
+            row.eliminated_claims > 0 && row.final_height > Some(self.stored_height)
+        };
+        assert!(rows.iter().any(has_ended_dispute), "{rows:?}");
+        assert_settled_batch_is_unchanged(network).await;
+        for batch_id in ["own", "pending", "settled"] {
+            network
+                .run_command(&format!("evidence export {batch_id} --output {batch_id}.bin"))
+                .await;
+            network
+                .run_command(&format!("evidence rerun {batch_id}.bin job-0 --genesis genesis.json"))
+                .await;
         }
-        assert!(read_files(&nodes_directory) == expected, "a node changed its files");
+        network
+            .run_command(
+                "evidence verify settled.bin --payments payments.csv --genesis genesis.json",
+            )
+            .await;
+        assert_exported_jobs_are_not_paid_again(network).await;
+        for name in ["executor-1", "watcher-0"] {
+            let account = network.devnet.get_node(name).unwrap().account;
+            let record = self.client.get_row::<Accounts>(&account).await.unwrap().value.unwrap();
+            assert_eq!(record.slashed + record.penalties, Amount::ZERO, "{name}");
+        }
+        for node in network.devnet.list_nodes(NodeRole::Validator) {
+            let client = network.devnet.create_validator_client(&node.name).unwrap();
+            wait_until("every validator proves a live state", async || {
+                client.fetch_phase().await == Ok(ChainPhase::Live)
+            })
+            .await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_chain_of_release_0_1_0_continues_with_a_validator_that_has_lost_its_disk() {
+    let mut stored = StoredNetwork::unpack(RELEASE_0_1_0_AFTER_0_3_0, "127.71.0.1").await;
+    stored.start_validators();
+    stored.wait_for_step(0).await;
+    // This binary cannot execute the chain's first blocks, and must not need to.
+    stored.wipe_validator();
+    stored.assert_chain_continues().await;
+}
+
+#[tokio::test]
+async fn a_chain_of_release_0_3_0_continues_and_includes_a_saved_challenge() {
+    let mut stored = StoredNetwork::unpack(RELEASE_0_3_0, "127.71.0.3").await;
+    let challenge = stored.save_challenge();
+    stored.assert_chain_continues().await;
+    stored.assert_has_claimed(challenge).await;
+}
+
+#[tokio::test]
+async fn a_chain_of_release_0_4_0_continues_although_its_validators_are_killed_in_the_migration() {
+    let mut stored = StoredNetwork::unpack(RELEASE_0_4_0, "127.71.0.4").await;
+    let challenge = stored.save_challenge();
+    for step_number in [1, 9] {
+        stored.start_validators();
+        stored.wait_for_step(step_number).await;
+        stored.network.devnet.kill_nodes(|_| true).unwrap();
+    }
+    stored.assert_chain_continues().await;
+    stored.assert_has_claimed(challenge).await;
+}
+
+#[tokio::test]
+async fn a_chain_of_release_0_5_0_continues_and_finishes_its_payment_run() {
+    let mut stored = StoredNetwork::unpack(RELEASE_0_5_0, "127.71.0.5").await;
+    stored.assert_chain_continues().await;
+    let network = &stored.network;
+    let read_text = |name: &str| fs::read_to_string(network.get_file_path(name)).unwrap();
+    assert_has_columns(
+        &network.run_command("payment list partial").await,
+        &read_text("partial-payments.csv"),
+    );
+    let arguments = "payment export partial --run-id morning --output found.csv";
+    assert!(network.run_failing_command(arguments).await.contains("need a later run: 1 payable"));
+    assert_has_columns(&read_text("found.csv"), &read_text("lost.csv"));
+    // The job that was released after the first run is the only one left to pay.
+    network.run_command("payment export partial --run-id noon --output rest.csv").await;
+    let text = read_text("rest.csv");
+    let rows = Vec::from_iter(text.lines().skip(1));
+    let expected = "job-1,policy-1,2904.58,EUR,noon,b3e0b6e98cb283da61b039fe450656fd,";
+    assert!(matches!(rows[..], [row] if row.starts_with(expected)), "{text}");
+}
+
+#[tokio::test]
+async fn a_validator_of_a_version_2_chain_names_release_0_3_0_and_changes_no_file() {
+    let stored = StoredNetwork::unpack(RELEASE_0_2_0, "127.71.0.2").await;
+    let data_directory = stored.network.get_file_path("nodes/validator-0/data");
+    let expected = read_files(&data_directory);
+    let arguments = "validator run --config nodes/validator-0/config.toml";
+    let message = stored.network.run_failing_command(arguments).await;
+    assert!(message.contains("protocol version 2") && message.contains("0.3.0"), "{message}");
+    assert!(read_files(&data_directory) == expected, "the validator changed its data_dir");
+}
+
+/// Later releases append columns.
+fn assert_has_columns(actual: &str, stored: &str) {
+    assert_eq!(actual.lines().count(), stored.lines().count(), "{actual}");
+    for (line, stored_line) in actual.lines().zip(stored.lines()) {
+        assert!(
+            format!("{line},").starts_with(&format!("{stored_line},")),
+            "{line}\n{stored_line}"
+        );
+    }
+}
+
+async fn assert_settled_batch_is_unchanged(network: &TestNetwork) {
+    let read_file = |name: &str| fs::read(network.get_file_path(name)).unwrap();
+    let read_text = |name: &str| String::from_utf8(read_file(name)).unwrap();
+    assert_has_columns(
+        &network.run_command("batch report settled").await,
+        &read_text("report.csv"),
+    );
+    network.run_command("payment export settled --run-id morning --output repeated.csv").await;
+    let (mut repeated, stored) = (read_text("repeated.csv"), read_text("payments.csv"));
+    // Releases before 0.4.0 did not mark a test network's file.
+    if !stored.contains(",notice\n") {
+        repeated =
+            repeated.replace(",notice\n", "\n").replace(",TEST NETWORK - DO NOT PAY\n", "\n");
+    }
+    assert_eq!(repeated, stored);
+    for index in 0..4 {
+        let arguments = format!("result get settled job-{index} --no-recompute --output result");
+        network.run_command(&arguments).await;
+        assert_eq!(read_file("result"), read_file(&format!("job-{index}.result")));
+    }
+}
+
+async fn assert_exported_jobs_are_not_paid_again(network: &TestNetwork) {
+    let message = network.run_failing_command("batch submit settled.csv --batch-id copy").await;
+    assert!(message.contains("--retry-of"), "{message}");
+    let arguments = "payment export settled --run-id noon --output noon.csv";
+    let summary: serde_json::Value = network.run_json(arguments).await;
+    assert_eq!(
+        (&summary["payment_count"], &summary["submission_state"]),
+        (&0.into(), &"complete".into())
+    );
+    fs::copy(network.get_file_path("settled.csv"), network.get_file_path("again.csv")).unwrap();
+    network.run_command("batch submit again.csv --batch-id again --retry-of settled").await;
+    network.assert_settles_correctly("again").await;
+    let paid_text = fs::read_to_string(network.get_file_path("payments.csv")).unwrap();
+    let rows: Vec<serde_json::Value> = network.run_json("payment list again").await;
+    let is_paid = |row: &&serde_json::Value| paid_text.contains(row["job_id"].as_str().unwrap());
+    for row in rows.iter().filter(is_paid) {
+        assert!(row["due"] == "0.00" && row["paid_in_batch"] == "settled", "{row}");
     }
 }
 
@@ -40,11 +278,7 @@ async fn the_evidence_of_every_release_verifies() {
         let expected = fs::read_to_string(network.get_file_path("report.csv")).unwrap();
         let actual =
             network.run_command("evidence report evidence.bin --genesis genesis.json").await;
-        assert_eq!(actual.lines().count(), expected.lines().count());
-        // Later releases append columns.
-        for (line, stored_line) in actual.lines().zip(expected.lines()) {
-            assert!(format!("{line},").starts_with(&format!("{stored_line},")), "{line}");
-        }
+        assert_has_columns(&actual, &expected);
         for arguments in ["verify evidence.bin --payments payments.csv", "rerun evidence.bin job-0"]
         {
             network.run_command(&format!("evidence {arguments} --genesis genesis.json")).await;

@@ -2,8 +2,11 @@
 //!
 //! It is frozen: the order of its reads is the format. Only its conversion to today's types may change.
 
+mod migrated;
 mod payments;
 mod tables;
+
+pub(crate) use migrated::{is_old_settlement, read_migrated_runs};
 
 use crate::{
     BatchEvidence, EvidenceError, EvidenceSummary, JobEvidence, ModelSummary, RunEvidence,

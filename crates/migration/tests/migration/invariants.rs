@@ -36,7 +36,7 @@ impl TestChain {
             RivalOrder Challenges SegmentRequests WorkerStates JobQueues Timers UploadTimers
             UnpaidFees DataUploadTimers ResultDeadlines RetentionCursor RetentionTimers
             DeferredTallies RivalExecutions PaymentLogs PaymentEntries RunPayments DeclaredBatches
-            PaidKeys IssuanceProposals
+            PaidKeys MigratedRuns IssuanceProposals
         )
     }
 

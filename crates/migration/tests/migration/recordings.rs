@@ -20,6 +20,13 @@ struct Recording {
     _digest: Hash,
 }
 
+/// Returns a genesis with four validators.
+pub fn load_genesis() -> gerdt_types::Genesis {
+    let mut decoder = zstd::Decoder::new(RECORDINGS[2]).unwrap();
+    let (_name, json) = <(String, String)>::deserialize_reader(&mut decoder).unwrap();
+    serde_json::from_str(&json).unwrap()
+}
+
 /// Passes `cut_count` states of each recording to `visit`. `GERDT_MIGRATION_CUTS` replaces that number.
 fn visit_states(compressed: &[u8], cut_count: usize, mut visit: impl FnMut(TestChain)) {
     let cut_count =

@@ -40,6 +40,10 @@ impl Cluster {
         let client_key = SecretKey::from_seed([1; 32]);
         let mut genesis = create_genesis(validator_count, scenario.epoch_length_blocks);
         genesis.balances.insert(client_key.get_public_key(), Amount::from_units(1_000_000));
+        genesis.protocol_version = scenario.genesis_version;
+        if scenario.genesis_version < 4 {
+            genesis.parameters.watch_cores = 0;
+        }
         let night = (scenario.job_count > 0)
             .then(|| Night::new(&mut genesis, scenario).expect("the job is valid"));
         let genesis = Arc::new(genesis);

@@ -18,6 +18,7 @@ mod planted_bugs;
 mod shards;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 
 pub use checker::Violation;
 pub use faults::Fault;
@@ -43,6 +44,8 @@ pub struct Scenario {
     pub job_count: usize,
     /// Whether the executor lies on three of four jobs.
     pub has_disputes: bool,
+    /// The protocol version of the genesis. If it is an earlier one, each step of the migration gets a fault.
+    pub genesis_version: u32,
     pub planted_bug: Option<PlantedBug>,
 }
 
@@ -65,8 +68,8 @@ pub struct Report {
 pub fn run_scenario(scenario: &Scenario) -> Report {
     run_simulation(scenario.seed, async |simulation| {
         let mut cluster = cluster::Cluster::start(simulation, scenario);
+        let mut injected_faults = upgrade::disturb_migration(&mut cluster, scenario).await;
         cluster.wait_for_receipt().await;
-        let mut injected_faults = Vec::new();
         for _ in 0..scenario.fault_count {
             let fault = scenario.faults[cluster.sample_index(0..scenario.faults.len())];
             injected_faults.push((cluster.simulation.get_elapsed_time(), fault));

@@ -16,6 +16,7 @@ fn create_scenario(faults: &'static [Fault], fault_count: usize) -> Scenario {
         fault_count,
         job_count: 0,
         has_disputes: false,
+        genesis_version: gerdt_types::PROTOCOL_VERSION,
         planted_bug: None,
     }
 }
@@ -54,6 +55,18 @@ fn assert_violation(scenario: Scenario, expected: Violation) {
 #[test]
 fn power_loss_on_all_validators_just_after_a_receipt_loses_nothing() {
     assert_no_violation(create_scenario(&[TotalPowerLoss], 12));
+}
+
+#[test]
+fn a_migration_survives_a_fault_at_each_step() {
+    for (genesis_version, faults) in
+        [(3, &[TotalPowerLoss][..]), (4, &[Crash, PowerLoss]), (5, &[EmptyDisk, LongIsolation])]
+    {
+        let scenario = Scenario { genesis_version, ..create_scenario(faults, 0) };
+        for report in assert_no_violation(scenario) {
+            assert!(report.receipt_count > 0 && report.injected_faults.len() > 4, "{report:?}");
+        }
+    }
 }
 
 #[test]

@@ -39,6 +39,7 @@ struct Forwarder {
 
 /// Forwards transactions and advances the mempool's tick, for as long as the node runs.
 pub async fn run_forwarder(context: impl Runtime, node: Node, sender: PeerSender) {
+    node.wait_until_live().await;
     let mut forwarder = Forwarder { node: node.clone(), sender, push_budget_bytes: 0 };
     loop {
         let mut next_tick = std::pin::pin!(context.sleep(node.get_mempool().tick_interval));

@@ -39,6 +39,10 @@ pub async fn run_receiver(
         messages.extend(
             std::iter::from_fn(|| receiver.try_receive()).take(MAX_BATCH_MESSAGE_COUNT - 1),
         );
+        // Peers of an earlier release send transactions that this one cannot judge.
+        if !node.is_live() {
+            continue;
+        }
         let (node, sender) = (node.clone(), sender.clone());
         let handle_batch = move || {
             let send_reply = |peer: &PublicKey, reply: Message| {

@@ -66,7 +66,11 @@ impl Mempool {
 
     /// Returns whether `transactions` cost more than any that an honest leader selects.
     pub fn exceeds_cost_limit(&self, transactions: &[Transaction]) -> bool {
-        let mut costs_us = Vec::from_iter(transactions.iter().map(estimate_base_cost_us));
+        self.exceeds_total_cost(transactions.iter().map(estimate_base_cost_us).collect())
+    }
+
+    /// Like [`Self::exceeds_cost_limit`], for the estimate of each transaction.
+    pub fn exceeds_total_cost(&self, mut costs_us: Vec<u64>) -> bool {
         costs_us.sort_unstable();
         // The last transaction of each lane may exceed its budget.
         let costs_us = costs_us.into_iter().rev().skip(Lane::ALL.len());

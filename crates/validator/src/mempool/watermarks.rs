@@ -65,6 +65,7 @@ impl Watermarks {
 
 /// Signs and sends a watermark after each block that makes one due, for as long as the node runs.
 pub async fn run_signer(context: impl Runtime, node: Node, sender: PeerSender) {
+    node.wait_until_live().await;
     loop {
         let height = node.get_executed_state().get_height();
         let (task_node, sender) = (node.clone(), sender.clone());

@@ -85,6 +85,7 @@ impl RunningNode {
                 relay_budget: Semaphore::new(RELAY_CAPACITY_BYTES),
                 counters: Mutex::default(),
             });
+            service.node.wait_until_live().await;
             service.node.report_fault(service.serve_replays().await);
         });
         Ok(())

@@ -138,6 +138,7 @@ pub(crate) fn start_storage(
     node.get_data_files().get_or_init(|| service.data_files.clone());
     let routes = routes::create_routes(service.clone(), runtime.handle().clone());
     runtime.spawn(async move {
+        service.node.wait_until_live().await;
         let error = tokio::select! {
             error = run_until_fault(|| run_acknowledgement(&service)) => error,
             error = run_until_fault(|| checks::run_checks(&service)) => error,

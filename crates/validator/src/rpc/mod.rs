@@ -101,9 +101,13 @@ impl RpcServer {
             self.thread_count,
         );
         let router = routes::create_routes(node.clone(), self.thread_count)
-            .merge(moves::create_routes(node, self.thread_count))
-            .merge(openapi::create_routes())
+            .merge(moves::create_routes(node.clone(), self.thread_count))
             .merge(service_routes)
+            .route_layer(axum::middleware::from_fn_with_state(
+                node,
+                crate::upgrade::require_live_chain,
+            ))
+            .merge(openapi::create_routes())
             .fallback(async |uri: Uri| {
                 ApiError(StatusCode::NOT_FOUND, format!("there is no endpoint {:?}", uri.path()))
             })

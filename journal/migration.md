@@ -1,0 +1,61 @@
+# Migrating a released chain to one rule set
+
+## Problem
+
+Three releases have stored chains of protocol versions 3, 4 and 5, and the live ledger has only version 6. A stopped disk can hold final blocks that it has
+not executed, a dispute in progress, a half-checked payment run, and a challenge whose sender is dead. A year of nights is 14.6 million jobs.
+
+## How rows are converted
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Convert a row when it is first read | No pause, but every live read needs both layouts for good | Rejected: those are the 116 version branches again |
+| Convert everything in the activation block | One block of 14.6 million jobs | Rejected: minutes without a block, and its writes in memory |
+| One migration per old version | Three sets of steps | Rejected: the frozen rules already take versions 3 and 4 to 5, so the activation block runs that first |
+| A page of one table per block, with the cursor in the state | 20 blocks, and one per 2,048 jobs | Chosen: a restart and a state sync need no code |
+
+Steps read old rows from the state before their block, and write through the live ledger's own functions. Live rows changed in at least five commits while
+this was built. Struct literals broke the build each time, and a test decodes every row of the tables that have no step.
+
+Reviews and checks of payment runs in progress have no live form. Empty blocks under version 5 finish them before the first step.
+
+## Bonds
+
+| Option | Result |
+|---|---|
+| Refund each cause: deposits, lease bonds on time and late, held penalties, reclaimed amounts | Five rules, and a missed one locks money for good |
+| Return all of `bonded`, then lock each standing claim again | Chosen: one rule, and `bonded` is right by construction |
+
+The first plan posted each watcher key's `verifier_bond` from its account's balance. That can take the funds of a challenge that validators have saved
+for the same account, and a partial bond would stay partial for good, because a key follows a raised bond only if it can. Now no balance ever falls, and a key
+posts its bond when it registers. A saved challenge that counted on reclaiming confirmations is funded because those bonds return.
+
+## Deadlines
+
+Watermarks resume at the current height, so every old deadline would expire in one block. Shifting deadlines by the pause assumes that a watcher keeps its
+executions over an upgrade. Admitting each job again assumes nothing, and costs at most one more night's window. That pass comes last and has a fixed
+number of rows per block, so it knows the height at which the migration ends.
+
+A restart makes a saved extension obsolete. It gives more time than any extension, but the 16th also buys a whole replay, so a job with 15 gets that replay.
+
+## Payments
+
+An old run is a range of heights, so its payments follow from the jobs. Visiting a batch once per run would cost runs x jobs. Runs instead get their
+sequence numbers first, in order of time, and one pass over the jobs fills their lists.
+
+The live rules let an event's name answer for all older batches. The old ones did not after a late declaration, or after a run had excluded the job.
+Such a job would have become payable, so it is held.
+
+## Old blocks and old binaries
+
+The live types cannot decode an old block. Consensus now checks a block's hash on its bytes, and passes undecodable transactions on for the application to judge.
+
+No single row is decoded by every old poll: a daemon polls only rows under its own key. So each worker's row stays, in a layout that no release decodes. An old
+`gerdt watch` fails at its next batch or job.
+
+## What the notes had wrong
+
+- Subtracting a cancelled debt from old penalties would rewrite statements that were right. It is `unrecorded_in`.
+- Deleting `Workers` would have left old daemons retrying for ever.
+- Lowering reclaimed bonds claim by claim would have left a saved challenge without funds.
+- A new field of `JobSpec` changed the digest of a batch's jobs, so every migrated batch counted as cancelled. The rolling upgrade showed it.
