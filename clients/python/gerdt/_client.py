@@ -5,13 +5,13 @@ import math
 import os
 import warnings
 from collections.abc import Sequence
-from datetime import date
+from datetime import date, datetime, time
 from decimal import Decimal
 from pathlib import Path
 from typing import Any, Literal, Unpack
 
 from gerdt import _native
-from gerdt._jobs import FilePath, Jobs, SubmitOptions, create_table, validate_event
+from gerdt._jobs import FilePath, Jobs, SubmitOptions, create_table, format_amount, validate_event
 from gerdt._records import (
     AbortedBatch,
     BatchPlan,
@@ -20,14 +20,20 @@ from gerdt._records import (
     DecisionSummary,
     Evidence,
     ExportSummary,
+    FileTotals,
     Model,
     NetworkStatus,
     Overpayment,
+    PayerStatement,
     Payment,
+    PaymentFile,
     PaymentRun,
+    Record,
     ReportRow,
     Rows,
+    RunReview,
     SettledBatch,
+    Settlement,
     SubmittedBatch,
     create_record,
     create_rows,
@@ -63,6 +69,40 @@ def decode_json(text: str) -> Any:
         return record
 
     return json.loads(text, object_hook=convert_amounts)
+
+
+def encode_json(request: object) -> str:
+    """Encode a request with paths, dates and times."""
+
+    def encode_value(value: Any) -> Any:
+        if isinstance(value, time):
+            return value.isoformat("seconds")
+        return value.isoformat() if isinstance(value, date) else os.fspath(value)
+
+    return json.dumps(request, default=encode_value)
+
+
+def format_total(name: str, total: Decimal | int | None) -> str | None:
+    return None if total is None else format_amount(name, total)
+
+
+def create_summary(summary: dict[str, Any]) -> ExportSummary:
+    if summary["ambiguity"]:
+        warnings.warn(summary["ambiguity"], stacklevel=3)
+    summary["files"] = [create_record(PaymentFile, row) for row in summary["files"]]
+    return create_record(ExportSummary, summary)
+
+
+def create_run(record_type: type[Record], run: dict[str, Any]) -> Record:
+    run["files"] = [create_record(FileTotals, row) for row in run["files"]]
+    return create_record(record_type, run)
+
+
+def create_models(models: list[dict[str, Any]]) -> list[Model]:
+    return [
+        Model(model["program"], model["data"] and model["data"]["root"], model["job_count"])
+        for model in models
+    ]
 
 
 class Client:
@@ -194,6 +234,9 @@ class Client:
         execution_date: date | None = None,
         payout_unit: Literal["hundredths", "minor"] | None = None,
         replace_payout_unit: bool = False,
+        max_file_payments: int | None = None,
+        max_file_total: Decimal | int | None = None,
+        min_executions: int | None = None,
         dry_run: bool = False,
     ) -> ExportSummary:
         """Record a payment run on the ledger and write its file.
@@ -213,6 +256,10 @@ class Client:
             payout_unit: What the program's payout counts, on a chain of release 0.3.0 in a
                 currency without two decimals.
             replace_payout_unit: Let a new run have another `payout_unit` than the previous one.
+            max_file_payments: Split a new run into numbered files of at most this many payments.
+            max_file_total: Split a new run into numbered files of at most this total.
+            min_executions: First execute each unpaid job that fewer parties have executed, and
+                hold it if it differs.
             dry_run: Make every check and write a preview, but record no run.
         """
         request = {
@@ -222,16 +269,103 @@ class Client:
             "format": format,
             "bank_details_path": bank_details_path,
             "debtor": debtor,
-            "execution_date": execution_date and execution_date.isoformat(),
+            "execution_date": execution_date,
             "payout_unit": payout_unit,
             "replaces_payout_unit": replace_payout_unit,
+            "max_file_payments": max_file_payments,
+            "max_file_total": format_total("max_file_total", max_file_total),
+            "min_executions": min_executions,
             "is_dry_run": dry_run,
         }
-        reply = self._native.export_payments(json.dumps(request, default=os.fspath))
-        summary = decode_json(reply)
-        if summary["ambiguity"]:
-            warnings.warn(summary["ambiguity"], stacklevel=2)
-        return create_record(ExportSummary, summary)
+        return create_summary(decode_json(self._native.export_payments(encode_json(request))))
+
+    def settle_batch(
+        self,
+        batch_id: str,
+        jobs: Jobs,
+        output_path: FilePath,
+        *,
+        run_id: str = "settle",
+        cutoff: datetime | time | None = None,
+        evidence_path: FilePath | None = None,
+        format: Literal["csv", "pain001"] = "csv",
+        bank_details_path: FilePath | None = None,
+        debtor: str | None = None,
+        execution_date: date | None = None,
+        max_file_payments: int | None = None,
+        max_file_total: Decimal | int | None = None,
+        min_executions: int | None = None,
+        **options: Unpack[SubmitOptions],
+    ) -> Settlement:
+        """Submit a batch, wait for it and write its payment files.
+
+        After an interruption or any error, the same call continues and pays nothing twice.
+        The other arguments are those of `submit_batch` and `export_payments`.
+
+        Args:
+            batch_id: The batch's name, unique for this account.
+            jobs: The path of a CSV, `.xlsx` or Parquet file, or the jobs themselves.
+            output_path: The payment file. Several files get their numbers before its extension.
+            run_id: After a partial night, a new id pays what has become payable since.
+            cutoff: Export what is final at this time. A `time` is the first such local time
+                after the batch's creation.
+            evidence_path: Also write the evidence bundle, if every job is settled.
+        """
+        export = {
+            "batch_id": batch_id,
+            "run_id": run_id,
+            "output_path": output_path,
+            "format": format,
+            "bank_details_path": bank_details_path,
+            "debtor": debtor,
+            "execution_date": execution_date,
+            "max_file_payments": max_file_payments,
+            "max_file_total": format_total("max_file_total", max_file_total),
+            "min_executions": min_executions,
+        }
+        request = {"export": export, "cutoff": cutoff, "evidence_path": evidence_path}
+        table = create_table(jobs, options)
+        reply = decode_json(self._native.settle_batch(table, encode_json(request)))
+        return Settlement(reply["outcome"], create_summary(reply["export"]), reply["evidence_path"])
+
+    def approve_run(
+        self,
+        batch_id: str,
+        run_id: str,
+        *,
+        bank_details_path: FilePath | None = None,
+        debtor: str | None = None,
+        expect_total: Decimal | int | None = None,
+        dry_run: bool = False,
+    ) -> RunReview:
+        """Check a run against the ledger and your own bank details, and vote for it.
+
+        It raises `VerificationError` if either differs. With `dry_run` it does not vote.
+        """
+        return self._vote_on_run(
+            batch_id=batch_id,
+            run_id=run_id,
+            verdict="approve",
+            bank_details_path=bank_details_path,
+            debtor=debtor,
+            expected_total=format_total("expect_total", expect_total),
+            is_dry_run=dry_run,
+        )
+
+    def cancel_run(self, batch_id: str, run_id: str, *, dry_run: bool = False) -> RunReview:
+        """Vote to cancel a run that was never sent to the bank. Its jobs become payable again."""
+        return self._vote_on_run(
+            batch_id=batch_id, run_id=run_id, verdict="cancel", is_dry_run=dry_run
+        )
+
+    def _vote_on_run(self, **request: object) -> RunReview:
+        review = decode_json(self._native.vote_on_run(encode_json(request)))
+        review["models"] = create_models(review["models"])
+        return create_run(RunReview, review)
+
+    def fetch_statements(self, batch_id: str) -> Rows[PayerStatement]:
+        """Return what each payer owes for the batch."""
+        return create_rows(PayerStatement, *decode_json(self._native.fetch_statements(batch_id)))
 
     def declare_event(
         self,
@@ -346,12 +480,10 @@ def verify_evidence(
     reply = _native.verify_evidence(
         bundle, Path(genesis_path), payment_paths, (bank_details_path, debtor), program, data
     )
-    summary, reconciliation, rows = decode_json(reply)
+    summary, reconciliation, rows, statements = decode_json(reply)
     summary |= reconciliation
-    summary["models"] = [
-        Model(model["program"], model["data"] and model["data"]["root"], model["job_count"])
-        for model in summary["models"]
-    ]
-    summary["runs"] = [create_record(PaymentRun, run) for run in summary["runs"]]
+    summary["models"] = create_models(summary["models"])
+    summary["runs"] = [create_run(PaymentRun, run) for run in summary["runs"]]
+    summary["statements"] = [create_record(PayerStatement, row) for row in statements]
     summary["rows"] = [create_record(ReportRow, row) for row in rows]
     return create_record(Evidence, summary)

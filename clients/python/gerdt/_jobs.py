@@ -28,6 +28,7 @@ class WorkloadJob:
     kernel: str | None = None
     result_bytes: int | None = None
     priority: int | None = None
+    payer: str | None = None
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -42,6 +43,7 @@ class ProgramJob:
     expected_steps: int | None = None
     memory_bytes: int | None = None
     priority: int | None = None
+    payer: str | None = None
 
 
 Jobs = FilePath | Iterable[WorkloadJob] | Iterable[ProgramJob]
@@ -191,12 +193,12 @@ def format_cell(index: int, name: str, value: object) -> str:
     match name, value:
         case _, None:
             return ""
-        case "job_id" | "beneficiary" | "kernel", str(text):
+        case "job_id" | "beneficiary" | "kernel" | "payer", str(text):
             # The parser would strip it, and the job could not be found by the caller's id.
             if text != text.strip():
                 raise InvalidInputError(f"jobs[{index}].{name}: {text!r} has outer whitespace")
             return text
-        case "job_id" | "beneficiary" | "kernel", _:
+        case "job_id" | "beneficiary" | "kernel" | "payer", _:
             expected = "str"
         case "input", bytes(content):
             return f"hex:{content.hex()}"

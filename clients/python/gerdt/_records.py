@@ -20,6 +20,7 @@ PaymentState = Literal[
     "superseded",
     "overpaid",
 ]
+RunState = Literal["recorded", "needs_approval", "approved", "cancelled"]
 Record = TypeVar("Record")
 
 
@@ -178,6 +179,21 @@ class Payment:
     instructed: Decimal
     due: Decimal
     recoverable: Decimal
+    payer: str | None
+    executions: int | None
+
+
+@dataclass(frozen=True, slots=True)
+class PayerStatement:
+    """The totals of one payer's jobs. `pending_count` jobs may add to `instructed` and `due`."""
+
+    payer: str | None
+    job_count: int
+    payout: Decimal
+    instructed: Decimal
+    due: Decimal
+    recoverable: Decimal
+    pending_count: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -208,6 +224,28 @@ class DecisionSummary:
 
 
 @dataclass(frozen=True, slots=True)
+class FileTotals:
+    """The control totals of one file of a run."""
+
+    message_id: str
+    payer: str | None
+    payment_count: int
+    total: Decimal
+
+
+@dataclass(frozen=True, slots=True)
+class PaymentFile:
+    """A file of an export. It is not written again if its path has the same content."""
+
+    path: str
+    message_id: str
+    payer: str | None
+    payment_count: int
+    total: Decimal
+    is_written: bool
+
+
+@dataclass(frozen=True, slots=True)
 class ExportSummary:
     """An exported run, and the number of the batch's jobs in no run by state.
 
@@ -216,7 +254,7 @@ class ExportSummary:
     """
 
     run_id: str
-    message_id: str
+    message_id: str | None
     height: int
     is_repeat: bool
     is_preview: bool
@@ -242,15 +280,32 @@ class ExportSummary:
     abort_held_count: int
     inherited_hold_count: int
     unresolved_count: int
+    files: list[PaymentFile]
+    executed_count: int
+    differing_job_ids: list[str]
+
+
+@dataclass(frozen=True, slots=True)
+class Settlement:
+    """The result of a night. `evidence_path` is `None` while jobs are unsettled."""
+
+    outcome: Literal["complete", "partial", "nothing_to_pay"]
+    export: ExportSummary
+    evidence_path: str | None
 
 
 @dataclass(frozen=True, slots=True)
 class PaymentRun:
-    """The control totals of one payment run."""
+    """The control totals of one payment run, and the keys that have approved or cancelled it."""
 
     run_id: str
     payment_count: int
     total: Decimal
+    state: RunState
+    digest: str | None
+    approvers: list[str]
+    cancellers: list[str]
+    files: list[FileTotals]
 
 
 @dataclass(frozen=True, slots=True)
@@ -260,6 +315,33 @@ class Model:
     program: str
     data: str | None
     job_count: int
+
+
+@dataclass(frozen=True, slots=True)
+class RunReview:
+    """What a run pays, and the keys that have voted for the call's verdict.
+
+    The last five fields count the payments that rest on more than a verified result.
+    """
+
+    run_id: str
+    digest: str
+    state: RunState
+    voters: list[str]
+    missing_vote_count: int
+    payment_count: int
+    total: Decimal
+    currency: str
+    files: list[FileTotals]
+    event: str | None
+    models: list[Model]
+    verifiers: list[str]
+    height: int
+    unverified_count: int
+    single_execution_count: int
+    additional_count: int
+    repeated_count: int
+    corrected_count: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -290,3 +372,5 @@ class Evidence:
     reconciled_run_ids: list[str]
     unchecked_account_run_ids: list[str]
     aborted_count: int
+    reconciled_message_ids: list[str]
+    statements: list[PayerStatement]

@@ -25,6 +25,14 @@ class RefusedError(GerdtError):
     """The ledger's proven state does not admit the request."""
 
 
+class NeedsDecisionError(RefusedError):
+    """Nothing more is paid until the owner answers the question in the message."""
+
+
+class NeedsApprovalError(NotReadyError):
+    """The run is recorded, and has no file yet. Repeat the call once it is approved."""
+
+
 class UnavailableError(GerdtError):
     """The validators gave no verified reply, or did not store or serve the bytes."""
 

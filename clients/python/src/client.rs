@@ -8,8 +8,9 @@ use gerdt_jobs_file::{
     ColumnDeclarations, ColumnMapping, ControlTotals, JobList, JobsFileOptions, ProgramOptions,
     TableError, read_jobs_with_options,
 };
+use gerdt_payments::PayerStatement;
 use gerdt_sample::{build_model, choose_rates, validate_sample};
-use gerdt_settlement::{Submission, export_payments};
+use gerdt_settlement::{SettleRequest, Submission, export_payments, settle_batch, vote_on_run};
 use gerdt_types::{AmountFormat, BatchNumber, Genesis};
 use gerdt_vm::{DATA_PATH, Declarations, SharedData};
 use pyo3::prelude::*;
@@ -303,6 +304,38 @@ impl NativeClient {
         let (context, request) = (self.context.clone(), decode_argument(request_json)?);
         self.runtime.run_future(py, async move {
             Ok(encode_json(&export_payments(&context.client, &context.config, &request).await?))
+        })
+    }
+
+    fn settle_batch(
+        &self,
+        py: Python<'_>,
+        table: JobTable,
+        request_json: &str,
+    ) -> PyResult<String> {
+        let (context, request) =
+            (self.context.clone(), decode_argument::<SettleRequest>(request_json)?);
+        self.runtime.run_future(py, async move {
+            let submission =
+                context.prepare_submission(request.export.batch_id.clone(), table).await?;
+            Ok(encode_json(&settle_batch(&context.client, &submission, &request, |_| {}).await?))
+        })
+    }
+
+    fn vote_on_run(&self, py: Python<'_>, request_json: &str) -> PyResult<String> {
+        let (context, request) = (self.context.clone(), decode_argument(request_json)?);
+        self.runtime.run_future(py, async move {
+            Ok(encode_json(&vote_on_run(&context.client, &context.config, &request).await?))
+        })
+    }
+
+    fn fetch_statements(&self, py: Python<'_>, batch_id: String) -> PyResult<String> {
+        let context = self.context.clone();
+        self.runtime.run_future(py, async move {
+            let number = context.find_batch(&batch_id).await?;
+            let height = context.client.get_height();
+            let payments = context.client.fetch_payments(number).await?;
+            Ok(encode_json(&(height, PayerStatement::list_statements(&payments))))
         })
     }
 

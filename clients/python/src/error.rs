@@ -6,6 +6,8 @@ use std::fmt::Display;
 
 import_exception!(gerdt.errors, ConfigError);
 import_exception!(gerdt.errors, InvalidInputError);
+import_exception!(gerdt.errors, NeedsApprovalError);
+import_exception!(gerdt.errors, NeedsDecisionError);
 import_exception!(gerdt.errors, NotFoundError);
 import_exception!(gerdt.errors, NotReadyError);
 import_exception!(gerdt.errors, RefusedError);
@@ -34,6 +36,8 @@ impl<E: HasErrorKind> From<E> for Error {
         match error.get_kind() {
             ErrorKind::Config => Self::new::<ConfigError>(error),
             ErrorKind::InvalidInput => Self::new::<InvalidInputError>(error),
+            ErrorKind::NeedsApproval => Self::new::<NeedsApprovalError>(error),
+            ErrorKind::NeedsDecision => Self::new::<NeedsDecisionError>(error),
             ErrorKind::NotFound => Self::new::<NotFoundError>(error),
             ErrorKind::NotReady => Self::new::<NotReadyError>(error),
             ErrorKind::Refused => Self::new::<RefusedError>(error),

@@ -5,12 +5,13 @@ use crate::error::{ConfigError, Error, InvalidInputError, VerificationError};
 use crate::runtime::{Runtime, load_amount_format};
 use gerdt_client::files::{load_bank_details, load_genesis};
 use gerdt_evidence::PaymentChecks;
+use gerdt_payments::PayerStatement;
 use gerdt_types::hash_program;
 use gerdt_vm::SharedData;
 use pyo3::prelude::*;
 use std::path::PathBuf;
 
-/// Returns the summary, the reconciled runs and the report rows that `bundle` proves.
+/// Returns the summary, the reconciled runs, the report rows and the payers' statements that `bundle` proves.
 #[pyfunction]
 pub fn verify_evidence(
     py: Python<'_>,
@@ -42,6 +43,7 @@ pub fn verify_evidence(
         let data = data.map(|data| data.get_commitment());
         (evidence.validate_model(program.as_deref().map(hash_program), data))
             .map_err(Error::new::<VerificationError>)?;
-        Ok(encode_json(&(evidence.summary, reconciliation, evidence.report)))
+        let statements = PayerStatement::list_statements(&evidence.payments);
+        Ok(encode_json(&(evidence.summary, reconciliation, evidence.report, statements)))
     })
 }

@@ -4,6 +4,7 @@ mod allocator;
 mod commands;
 mod context;
 mod currency;
+mod exit_status;
 mod json_file;
 mod log_writer;
 mod metrics_server;
@@ -14,6 +15,7 @@ mod stderr;
 
 use clap::Parser;
 use context::Context;
+use exit_status::{PARTIAL_STATUS, StatusError};
 use std::process::ExitCode;
 
 /// Settles heavy deterministic computations on a Byzantine fault tolerant ledger.
@@ -47,11 +49,10 @@ fn main() -> ExitCode {
         }
         Err(error) => {
             output::print_fatal_error(format_args!("{error:#}"));
-            match error.is::<commands::PartialExport>()
-                || error.is::<commands::UncoveredSettlements>()
-            {
-                true => commands::PartialExport::EXIT_STATUS.into(),
-                false => ExitCode::FAILURE,
+            match error.downcast_ref::<StatusError>() {
+                Some(error) => error.status.into(),
+                None if error.is::<commands::UncoveredSettlements>() => PARTIAL_STATUS.into(),
+                None => ExitCode::FAILURE,
             }
         }
     }

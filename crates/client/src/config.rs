@@ -1,10 +1,10 @@
 //! The client configuration file.
 
 use crate::{
-    Client, ClientError, ClientOptions, Signer,
+    Client, ClientError, ClientOptions, ExternalSigner, Signer,
     files::{self, ConfigFile, FileError},
 };
-use gerdt_types::AccountId;
+use gerdt_types::{AccountId, SecretKey};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 
@@ -13,8 +13,11 @@ use std::path::{Path, PathBuf};
 #[serde(deny_unknown_fields)]
 pub struct ClientConfig {
     pub genesis: PathBuf,
-    /// The account's key. Reading needs none.
+    /// Reading needs no key. With `signer`, this one signs only credentials.
     pub key_file: Option<PathBuf>,
+    /// The account that the key acts for. The default is the key's own.
+    pub account: Option<AccountId>,
+    pub signer: Option<ExternalSigner>,
     /// The account whose batches are read. The default is the key's account.
     pub batch_owner: Option<AccountId>,
     /// The verifiers of new batches. The default is the key's account.
@@ -30,7 +33,8 @@ pub struct ClientConfig {
 impl ConfigFile for ClientConfig {
     fn get_paths_mut(&mut self) -> Vec<&mut PathBuf> {
         let optional_paths = self.key_file.iter_mut().chain(&mut self.height_file);
-        optional_paths.chain([&mut self.genesis]).collect()
+        let directory = self.signer.as_mut().map(|signer| &mut signer.directory);
+        optional_paths.chain(directory).chain([&mut self.genesis]).collect()
     }
 }
 
@@ -49,18 +53,22 @@ impl ClientConfig {
             height_file: self.height_file.clone(),
             retries_refused_reads: true,
             // Reading needs no key, and a command that signs reports why it cannot load one.
-            credential_signer: self.load_signer().ok(),
+            credential_signer: self.load_signer().ok().filter(|_| self.key_file.is_some()),
             ..ClientOptions::default()
         };
         Client::new(files::load_genesis(&self.genesis)?, options)
     }
 
-    /// Reads `key_file`.
+    /// Reads `key_file`. It does not run the command of `signer`.
     pub fn load_signer(&self) -> Result<Signer, ClientError> {
-        let path = self.key_file.as_deref().ok_or_else(|| {
-            ClientError::InvalidConfig("key_file is required to sign transactions".into())
-        })?;
-        Ok(files::read_key(path)?.into())
+        let key = match (&self.key_file, &self.signer) {
+            (Some(path), _) => files::read_key(path)?,
+            (None, Some(_)) => SecretKey::generate(),
+            (None, None) => Err(ClientError::InvalidConfig(
+                "key_file is required to sign transactions, unless there is a [signer]".into(),
+            ))?,
+        };
+        Ok(Signer { key, principal: self.account, external: self.signer.clone() })
     }
 
     /// Returns `verifiers`, or else the account of `signer`.
@@ -68,14 +76,14 @@ impl ClientConfig {
         if self.verifiers.is_empty() { vec![signer.get_account()] } else { self.verifiers.clone() }
     }
 
-    /// Returns `batch_owner`, or else the account of `key_file`.
+    /// Returns `batch_owner`, or else the account that the key acts for.
     pub fn resolve_batch_owner(&self) -> Result<AccountId, ClientError> {
-        match (self.batch_owner, &self.key_file) {
-            (Some(owner), _) => Ok(owner),
-            (None, Some(_)) => Ok(self.load_signer()?.get_account()),
-            (None, None) => Err(ClientError::InvalidConfig(
+        match (self.batch_owner.or(self.account), &self.key_file, &self.signer) {
+            (Some(owner), ..) => Ok(owner),
+            (None, None, None) => Err(ClientError::InvalidConfig(
                 "batch_owner or key_file is required to find a batch".into(),
             )),
+            _ => Ok(self.load_signer()?.get_account()),
         }
     }
 }

@@ -73,17 +73,17 @@ impl Client {
             .map(|length| {
                 let send_time = next_send_time.max(Instant::now());
                 next_send_time = send_time;
-                let (mut indexes, mut transactions) = (Vec::new(), Vec::new());
+                let (mut indexes, mut chunk) = (Vec::new(), Vec::new());
                 for (index, action) in actions.by_ref().take(length) {
                     if let Action::AddJobs { jobs, .. } = &action {
                         next_send_time += JOB_SEND_INTERVAL * jobs.len() as u32;
                     }
                     indexes.push(index);
-                    transactions.push(self.sign_action(signer, action));
+                    chunk.push(action);
                 }
                 async move {
                     sleep_until(send_time).await;
-                    indexes.into_iter().zip(self.submit_transactions(&transactions).await)
+                    indexes.into_iter().zip(self.sign_and_submit(signer, chunk).await)
                 }
             })
             .buffer_unordered(MAX_PENDING_CHUNK_COUNT);

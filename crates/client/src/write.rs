@@ -1,9 +1,9 @@
 //! Writes whose outcome is decided only by proofs.
 
-use crate::{Client, ClientError, Delivery, decode_rows, poller::BlockPoller};
+use crate::{Client, ClientError, Delivery, ExternalSigner, decode_rows, poller::BlockPoller};
 use gerdt_types::{
-    AccountId, Action, Claim, Expiry, Height, KeyRange, Refusal, Row, SecretKey, TraceReference,
-    Transaction,
+    AccountId, Action, Claim, Expiry, Height, KeyRange, PublicKey, Refusal, Row, SecretKey,
+    TraceReference, Transaction, TransactionBody,
     api::MAX_RESEND_INTERVAL_MS,
     get_encoded_length,
     limits::{RECEIPT_RETENTION_BLOCKS, UNINDEXED_CLAIM_COUNT},
@@ -27,9 +27,11 @@ const CERTIFICATION_BLOCKS: u64 = 8;
 /// A key, and the account that it acts for.
 #[derive(Clone, Debug)]
 pub struct Signer {
+    /// With `external`, it signs only credentials.
     pub key: SecretKey,
-    /// Set for a worker key. Absent when the key acts for itself.
+    /// Absent when the key acts for itself.
     pub principal: Option<AccountId>,
+    pub external: Option<ExternalSigner>,
 }
 
 /// The height of the final block that saved a transaction, or why there is none.
@@ -44,6 +46,9 @@ pub enum WriteError {
     /// Proven: no block up to its expiry height contains it.
     #[error("refused: the transaction expired at height {0} before any block included it")]
     Expired(Height),
+    /// It was not sent.
+    #[error(transparent)]
+    Unsigned(ClientError),
     /// It may have taken effect, or still may.
     #[error("{0} (the outcome is not proven; a retry is safe)")]
     Unknown(UnknownCause),
@@ -66,7 +71,7 @@ pub enum UnknownCause {
 
 impl From<SecretKey> for Signer {
     fn from(key: SecretKey) -> Self {
-        Self { key, principal: None }
+        Self { key, principal: None, external: None }
     }
 }
 
@@ -99,16 +104,47 @@ impl WriteError {
 impl Signer {
     /// Returns the account that this signer's transactions act for.
     pub fn get_account(&self) -> AccountId {
-        self.principal.unwrap_or_else(|| self.key.get_public_key())
+        self.principal.unwrap_or_else(|| self.get_public_key())
+    }
+
+    /// Returns the key that signs transactions.
+    pub fn get_public_key(&self) -> PublicKey {
+        self.external.as_ref().map_or_else(|| self.key.get_public_key(), |row| row.public_key)
     }
 }
 
 impl Client {
-    /// Signs `action` with an expiry relative to [`Client::get_height`], so that it gets a receipt.
+    /// Signs `action` with `signer.key` and an expiry relative to [`Client::get_height`], so that it
+    /// gets a receipt.
     pub fn sign_action(&self, signer: &Signer, action: Action) -> Transaction {
-        let height = self.get_height() + TRANSACTION_LIFETIME_BLOCKS;
-        let expiry = Some(Expiry { height, salt: rand::random() });
+        let expiry = Some(self.create_expiry());
         Transaction::sign(&self.get_chain_id(), &signer.key, signer.principal, expiry, action)
+    }
+
+    fn create_expiry(&self) -> Expiry {
+        Expiry { height: self.get_height() + TRANSACTION_LIFETIME_BLOCKS, salt: rand::random() }
+    }
+
+    /// Signs all of `actions`, also with an external signer, and then submits them.
+    pub(crate) async fn sign_and_submit(
+        &self,
+        signer: &Signer,
+        actions: Vec<Action>,
+    ) -> Vec<WriteOutcome> {
+        let (action_count, mut transactions) = (actions.len(), Vec::new());
+        for action in actions {
+            let Some(external) = &signer.external else {
+                transactions.push(self.sign_action(signer, action));
+                continue;
+            };
+            let (principal, expiry) = (signer.principal, Some(self.create_expiry()));
+            let body = TransactionBody { signer: external.public_key, principal, expiry, action };
+            match external.sign_digest(&body.compute_id(&self.get_chain_id())).await {
+                Ok(signature) => transactions.push(Transaction { body, signature }),
+                Err(error) => return vec![Err(WriteError::Unsigned(error)); action_count],
+            }
+        }
+        self.submit_transactions(&transactions).await
     }
 
     /// Signs and submits one action. See [`Client::submit_actions`].
@@ -130,9 +166,7 @@ impl Client {
         if let Err(error) = self.fetch_height().await {
             return vec![Err(error.into()); actions.len()];
         }
-        let transactions: Vec<_> =
-            actions.into_iter().map(|action| self.sign_action(signer, action)).collect();
-        self.submit_transactions(&transactions).await
+        self.sign_and_submit(signer, actions).await
     }
 
     /// Sends `transactions` to more and more validators until each outcome is proven (T3).

@@ -27,13 +27,15 @@ pub struct PaymentChecks {
 /// The runs whose payment files agree with the evidence.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Reconciliation {
+    /// Each of their files was given.
     pub reconciled_run_ids: BTreeSet<String>,
+    pub reconciled_message_ids: BTreeSet<String>,
     /// Always empty, because unchecked accounts are an error. Scripts for earlier releases read it.
     pub unchecked_account_run_ids: BTreeSet<String>,
 }
 
 impl BatchEvidence {
-    /// Checks that each file of `checks` is exactly that of a different run.
+    /// Checks that each file of `checks` is exactly a different file of a run that may be paid.
     pub fn reconcile_files(&self, checks: &PaymentChecks) -> Result<Reconciliation, FileError> {
         let PaymentChecks { paths, bank_details_path, debtor, conversion } = checks;
         let details = bank_details_path.as_deref().map(|path| Ok((path, load_bank_details(path)?)));
@@ -52,7 +54,7 @@ impl BatchEvidence {
             is_test_network: self.is_test_network,
             bank_details: details.as_ref().map(|(_, details)| details),
             debtor: debtor.transpose()?,
-            reconciled_run_ids: BTreeSet::new(),
+            reconciled_message_ids: BTreeSet::new(),
         };
         let format = conversion.as_ref().map_or(AmountFormat::get_current(), |row| row.format);
         let max_bytes = (self.payments.len() as u64 + 1) * MAX_BYTES_PER_PAYMENT;
@@ -64,10 +66,12 @@ impl BatchEvidence {
             runs.try_for_each(|run| run.validate_unit(unit))
                 .map_err(|error| FileError::new(path, error))?;
         }
-        Ok(Reconciliation {
-            reconciled_run_ids: reconciler.reconciled_run_ids,
-            ..Default::default()
-        })
+        let reconciled_message_ids = reconciler.reconciled_message_ids;
+        let runs = self.summary.runs.iter().filter(|run| {
+            run.files.iter().all(|file| reconciled_message_ids.contains(&file.message_id))
+        });
+        let reconciled_run_ids = runs.map(|run| run.run_id.clone()).collect();
+        Ok(Reconciliation { reconciled_run_ids, reconciled_message_ids, ..Default::default() })
     }
 
     /// Returns `run` with the amounts of its file. That omits a payment which rounds to zero.

@@ -4,10 +4,13 @@ use crate::{EvidenceError, ModelSummary, validate_equal};
 use gerdt_client::{
     BatchError, LogReader, ReportRow, RowSource, SavedJob, SubmissionState, create_job_facts,
 };
-use gerdt_payments::{Payment, PaymentState, ProvenRun, RunOrigin, UnitConversion};
+use gerdt_payments::{
+    FileTotals, Payment, PaymentExport, PaymentState, ProvenRun, RunOrigin, RunState,
+    UnitConversion,
+};
 use gerdt_types::{
     AccountId, Amount, AmountFormat, Batch, BatchNumber, ChainId, Genesis, Hash, Height, Job,
-    JobId, JobSpec, JobStatus, PayoutUnit, Settlement, hash_name, hash_program,
+    JobId, JobSpec, JobStatus, PayoutUnit, PublicKey, Settlement, hash_name, hash_program,
     tables::{
         BatchNames, Batches, Claims, DisputeEvents, ExecutionCounts, ProgramChunks, Programs,
     },
@@ -30,7 +33,7 @@ pub struct BatchEvidence {
     pub jobs: Vec<JobEvidence>,
     pub report: Vec<ReportRow>,
     pub payments: Vec<Payment>,
-    /// Oldest first.
+    /// Each file of each run, oldest first.
     pub runs: Vec<RunEvidence>,
     pub is_test_network: bool,
     /// Returns the claims and the dispute events of a job that the ledger had not pruned at the export.
@@ -94,6 +97,12 @@ pub struct RunSummary {
     pub run_id: String,
     pub payment_count: usize,
     pub total: Amount,
+    pub state: RunState,
+    /// What approvers sign. A bundle of an earlier release has none.
+    pub digest: Option<Hash>,
+    pub approvers: Vec<PublicKey>,
+    pub cancellers: Vec<PublicKey>,
+    pub files: Vec<FileTotals>,
 }
 
 impl BatchEvidence {
@@ -105,11 +114,20 @@ impl BatchEvidence {
     }
 }
 
-impl RunEvidence {
-    pub(crate) fn create_summary(&self) -> RunSummary {
-        let export = &self.run.export;
-        let (payment_count, total) = (export.payments.len(), export.compute_total());
-        RunSummary { run_id: export.run_id.clone(), payment_count, total }
+impl RunSummary {
+    /// `files` are those of one run, without its verdicts.
+    pub(crate) fn new(files: &[RunEvidence]) -> Self {
+        let exports = files.iter().map(|file| &file.run.export);
+        Self {
+            run_id: files[0].run.export.run_id.clone(),
+            payment_count: exports.clone().map(|export| export.payments.len()).sum(),
+            total: exports.clone().map(PaymentExport::compute_total).sum(),
+            state: RunState::Recorded,
+            digest: None,
+            approvers: Vec::new(),
+            cancellers: Vec::new(),
+            files: exports.map(FileTotals::new).collect(),
+        }
     }
 }
 
@@ -155,21 +173,28 @@ pub(crate) async fn read_records(
     let migrated_runs = crate::legacy::read_migrated_runs(source, genesis, number).await?;
     let (currency, format) = (genesis.currency.clone(), AmountFormat::get_current());
     let conversion = UnitConversion { unit: None, currency, format };
-    let runs = Vec::from_iter(history.get_batch().runs.iter().map(|run| {
-        let export = history.create_export(
-            &run.header.name,
-            run.header.timestamp_s,
-            &run.payments,
-            &conversion,
-        );
-        let origin = migrated_runs.get(&run.sequence).copied();
+    let (mut runs, mut run_summaries) = (Vec::new(), Vec::new());
+    for run in &history.get_batch().runs {
+        let exports = history.create_exports(run, &conversion).into_iter().zip(&run.accounts);
+        let origin = migrated_runs.get(&run.sequence).copied().filter(|_| !run.is_cancelled());
         // Release 0.3.0 wrote its files without the unit that a later export has recorded.
         let is_unconverted = origin == Some(RunOrigin::Version3) && run.header.unit.is_some();
-        RunEvidence {
-            run: ProvenRun { export, origin: origin.unwrap_or(RunOrigin::Log(run.accounts[0])) },
+        let files = Vec::from_iter(exports.map(|(export, &accounts)| RunEvidence {
+            run: ProvenRun {
+                export,
+                origin: origin.unwrap_or(RunOrigin::Log(accounts, run.get_state())),
+            },
             units: [run.header.unit].into_iter().chain(is_unconverted.then_some(None)).collect(),
-        }
-    }));
+        }));
+        run_summaries.push(RunSummary {
+            state: run.get_state(),
+            digest: Some(run.header.compute_digest(&chain_id, number)),
+            approvers: run.approvers.clone().unwrap_or_default(),
+            cancellers: run.cancellers.clone().unwrap_or_default(),
+            ..RunSummary::new(&files)
+        });
+        runs.extend(files);
+    }
     let payments = history.list_payments();
     let count_jobs =
         |predicate: fn(&Job) -> bool| rows.iter().filter(|(_, (_, job))| predicate(job)).count();
@@ -190,7 +215,7 @@ pub(crate) async fn read_records(
         total_payout: batch.total_payout,
         unexported_payout: unexported.map(|payment| payment.payout).sum(),
         currency: conversion.currency,
-        runs: runs.iter().map(RunEvidence::create_summary).collect(),
+        runs: run_summaries,
         models: ModelSummary::list_models(rows.iter().map(|(_, (spec, _))| spec)),
     };
     let jobs = Vec::from_iter(rows.into_iter().map(|(id, (spec, job))| JobEvidence {

@@ -27,8 +27,17 @@ fn a_bundle_has_the_summary_report_and_payments_that_its_release_printed() {
             serde_json::from_slice::<Value>(&read_file(format!("{batch_id}.{kind}.json"))).unwrap()
         };
         assert_eq!(json!(evidence.report), read_json("report"));
-        let summary = read_json("summary");
-        for (field, value) in json!(evidence.summary).as_object().unwrap() {
+        let (summary, mut actual) = (read_json("summary"), json!(evidence.summary));
+        for (index, run) in actual["runs"].as_array_mut().unwrap().iter_mut().enumerate() {
+            assert_eq!(
+                (&run["state"], &run["files"][0]["total"]),
+                (&json!("recorded"), &run["total"])
+            );
+            run.as_object_mut()
+                .unwrap()
+                .retain(|field, _| summary["runs"][index].get(field).is_some());
+        }
+        for (field, value) in actual.as_object().unwrap() {
             assert_eq!(*value, summary[field], "{field} of {batch_id}");
         }
         let (payments, expected) = (json!(evidence.payments), read_json("payments"));

@@ -88,8 +88,8 @@ impl JobsFileOptions {
                 false => &["steps", "seed", "kernel", "result_bytes"],
             },
             supplementary: match has_program && self.step_limit.is_some() {
-                true => &["step_limit", "priority"],
-                false => &["priority"],
+                true => &["step_limit", "priority", "payer"],
+                false => &["priority", "payer"],
             },
             aliases: &[],
             currency: self.currency.as_deref().and_then(iso_currency::Currency::from_code),
@@ -141,6 +141,8 @@ struct JobReader {
     lines: Vec<u64>,
     /// The index of the first job with each normalized `job_id`, and `beneficiary`.
     indices_by_id: [HashMap<String, usize>; 2],
+    /// The first spelling of each payer, with its line.
+    payers: HashMap<String, (String, u64)>,
     totals: Totals,
     locale: Locale,
     /// The line, column index and text of each input that depends on the locale.
@@ -196,9 +198,25 @@ impl JobReader {
         };
         let priority = parse_in_range(row, "priority", 0..=MAX_PRIORITY.into())?;
         let priority = priority.map_or(options.priority, |priority| priority as u8);
-        self.jobs.push(JobSpec { priority, ..job });
+        let payer = self.parse_payer(row)?;
+        self.jobs.push(JobSpec { priority, payer, ..job });
         self.lines.push(row.record.line);
         Ok(())
+    }
+
+    /// Two spellings of one payer would give it two files and two statements.
+    fn parse_payer(&mut self, row: &TableRow) -> Result<Option<String>, TableError> {
+        if row.get_text("payer").is_empty() {
+            return Ok(None);
+        }
+        let payer = parse_id(row, "payer")?;
+        let spelling = self.payers.entry(normalize_id(&payer).to_lowercase());
+        let (other, line) = spelling.or_insert_with(|| (payer.clone(), row.record.line));
+        if *other != payer {
+            let reason = format!("{payer:?} is another spelling of {other:?} in line {line}");
+            return Err(row.create_cell_error("payer", reason));
+        }
+        Ok(Some(payer))
     }
 
     /// A beneficiary may have many jobs, but only one spelling.

@@ -21,7 +21,7 @@ pub use header::{ColumnDeclarations, ColumnMapping, Schema};
 pub use jobs::{
     JobList, JobsFileOptions, ProgramOptions, parse_name, read_jobs, read_jobs_with_options,
 };
-pub use number::parse_amount;
+pub use number::{parse_amount, parse_point_amount};
 pub use parquet_file::find_panic_cause;
 pub use reader::read_table;
 pub use record::TableError;

@@ -2,11 +2,12 @@
 
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, is_planted, require_condition};
 use gerdt_types::tables::{
-    Authorizations, KeyPolicies, KeyProposals, PaymentEntries, PaymentLogs, RunTallies,
+    Authorizations, KeyFees, KeyPolicies, KeyProposals, PaymentEntries, PaymentLogs, RunTallies,
 };
 use gerdt_types::{
-    AccountId, Action, Authority, Hash, KeyPolicy, KeyRefusal, KeyRole, LogChange, PaymentEntry,
-    PaymentRefusal, PublicKey, Refusal, RunTally, RunVerdict, RunVote, TableRead, TransactionBody,
+    AccountId, Action, Amount, Authority, DailyFees, Hash, KeyPolicy, KeyRefusal, KeyRole,
+    LogChange, PaymentEntry, PaymentRefusal, PublicKey, Refusal, RunTally, RunVerdict, RunVote,
+    TableRead, TransactionBody,
 };
 
 impl Ledger<'_> {
@@ -15,32 +16,65 @@ impl Ledger<'_> {
         Ok(policy.unwrap_or_else(|| KeyPolicy::create_initial(account)))
     }
 
-    pub fn validate_authority(&self, body: &TransactionBody) -> Result<(), PlanError> {
+    /// Returns the account's policy if its `daily_fee_limit` applies to the signer. An admin can lower
+    /// that, so it must not apply to the approvers who can replace an admin.
+    pub fn validate_authority(
+        &self,
+        body: &TransactionBody,
+    ) -> Result<Option<KeyPolicy>, PlanError> {
         let (account, signer) = (body.get_account(), body.signer);
-        let result = match body.action.get_authority() {
+        let roles = match body.action.get_authority() {
             Authority::Validator => {
-                require_condition(account == signer, Refusal::AccountKeyRequired)
+                require_condition(account == signer, Refusal::AccountKeyRequired)?;
+                return Ok(None);
             }
-            Authority::Worker if account != signer => require_condition(
-                self.has_row::<Authorizations>(&(account, signer))?,
-                Refusal::UnauthorizedWorker { account, signer },
-            ),
-            Authority::Worker if is_planted!(RevokedKeyWorks) => Ok(()),
-            Authority::Worker => {
-                self.get_key_policy(account)?.validate_roles(signer, &[KeyRole::Admin])
+            Authority::Worker if account != signer => {
+                let is_authorized = self.has_row::<Authorizations>(&(account, signer))?;
+                require_condition(is_authorized, Refusal::UnauthorizedWorker { account, signer })?;
+                return Ok(None);
             }
+            Authority::Worker if is_planted!(RevokedKeyWorks) => return Ok(None),
+            Authority::Worker => Some(&[KeyRole::Admin][..]),
             Authority::Roles(_) if self.overrides_declaration(&body.action)? => {
-                self.get_key_policy(account)?.validate_roles(signer, &[KeyRole::Reviewer])
+                Some(&[KeyRole::Reviewer][..])
             }
-            Authority::Roles(roles) => self.get_key_policy(account)?.validate_roles(signer, roles),
-            Authority::Voter => {
-                let policy = self.get_key_policy(account)?;
-                let role = policy.get_voter_role();
-                let refusal = KeyRefusal::MissingRole { signer, role }.into();
-                require_condition(policy.has_role(&signer, role), refusal)
-            }
+            Authority::Roles(roles) => Some(roles),
+            Authority::Voter => None,
         };
-        Ok(result?)
+        let policy = self.get_key_policy(account)?;
+        match roles {
+            Some(roles) => policy.validate_roles(signer, roles)?,
+            None => policy.validate_voter(signer)?,
+        }
+        Ok(policy.limits_fees(&signer).then_some(policy))
+    }
+
+    /// Returns what `body` adds to the fees of its signer, if that is within the limit of `policy`.
+    pub fn validate_key_fees(
+        &self,
+        body: &TransactionBody,
+        policy: &KeyPolicy,
+        (debit, fee): (Amount, Amount),
+    ) -> Result<Amount, PlanError> {
+        let amount = match body.action {
+            // The escrow of a batch's limits returns to its owner.
+            Action::CreateBatch(_) | Action::CreateRatedBatch { .. } => fee,
+            _ if is_planted!(LimitIgnoresExecutionFees) => fee,
+            _ => debit + fee,
+        };
+        self.compute_key_fees(body, amount)?.validate_limit(policy)?;
+        Ok(amount)
+    }
+
+    pub fn record_key_fees(&mut self, body: &TransactionBody, amount: Amount) -> Result<()> {
+        let fees = self.compute_key_fees(body, amount)?;
+        self.put_row::<KeyFees>(&(body.get_account(), body.signer), &fees);
+        Ok(())
+    }
+
+    fn compute_key_fees(&self, body: &TransactionBody, amount: Amount) -> Result<DailyFees> {
+        let fees = self.get_row::<KeyFees>(&(body.get_account(), body.signer))?.unwrap_or_default();
+        Ok(fees.add_amount(&self.rules, self.height, amount))
     }
 
     /// Returns whether `action` is a declaration other than that of a batch's submission.

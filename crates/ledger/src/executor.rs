@@ -56,6 +56,8 @@ struct PlannedTransaction<'t> {
     plan: Plan<'t>,
     byte_count: usize,
     fee: Amount,
+    /// What it adds to the fees of a signer that has a limit.
+    key_fees: Option<Amount>,
     classification: Classification,
 }
 
@@ -101,6 +103,9 @@ impl<'a> BlockExecutor<'a> {
             Err(refusal) => return Ok(Err(refusal)),
         };
         ledger.charge_fee(&transaction.body.get_account(), planned.fee)?;
+        if let Some(amount) = planned.key_fees {
+            ledger.record_key_fees(&transaction.body, amount)?;
+        }
         ledger.write_receipt(&transaction.body, id, None);
         (planned.plan.effect)(ledger)?;
 
@@ -122,6 +127,9 @@ impl<'a> BlockExecutor<'a> {
         let account = transaction.body.get_account();
         let balance = self.ledger.get_row::<Accounts>(&account)?.unwrap_or_default().balance;
         self.applied_bytes[planned.plan.lane as usize] += planned.byte_count;
+        if planned.key_fees.is_some() {
+            self.ledger.record_key_fees(&transaction.body, planned.fee.min(balance))?;
+        }
         self.ledger.charge_fee(&account, planned.fee.min(balance))
     }
 
@@ -173,7 +181,7 @@ impl Ledger<'_> {
         self.validate_expiry(body, id)?;
         body.validate_key_orders()?;
         body.action.validate_csv_names()?;
-        self.validate_authority(body)?;
+        let limiting_policy = self.validate_authority(body)?;
         let plan = self.plan_action(body, id)?;
         let mut fee = match plan.is_prepaid {
             true => Amount::ZERO,
@@ -185,7 +193,15 @@ impl Ledger<'_> {
             reserved_funds: self.validate_funds(&body.get_account(), plan.debit, fee)?,
             conflict_key: plan.conflict_key.unwrap_or(*id),
         };
-        Ok(PlannedTransaction { plan, byte_count, fee, classification })
+        let key_fees =
+            limiting_policy.map(|policy| self.validate_key_fees(body, &policy, (plan.debit, fee)));
+        Ok(PlannedTransaction {
+            plan,
+            byte_count,
+            fee,
+            key_fees: key_fees.transpose()?,
+            classification,
+        })
     }
 
     fn plan_action<'t>(&self, body: &'t TransactionBody, id: &Hash) -> PlanResult<'t> {

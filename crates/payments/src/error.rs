@@ -98,6 +98,11 @@ pub enum PaymentError {
     )]
     InvalidRun { batch_id: String, run_id: String },
     #[error(
+        "the ledger's rows do not give the payments of run {0:?}; do not approve it. Unless its batch or \
+         a correction has been aborted or extended since, another program has recorded it: revoke that key"
+    )]
+    UnplannedRun(String),
+    #[error(
         "other commands have changed the account's payments during each of {0} attempts; repeat this one"
     )]
     Contention(usize),

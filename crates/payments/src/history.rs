@@ -20,6 +20,10 @@ pub struct BatchHistory {
     pub runs: Vec<RecordedRun>,
     /// In order of index.
     pub jobs: Vec<JobFacts>,
+    /// By index, the parties that have executed a settled job, unless they are the usual ones.
+    pub execution_counts: HashMap<u32, u8>,
+    /// An executor and each verifier.
+    pub usual_execution_count: u8,
     decisions: HashMap<u32, JobDecision>,
 }
 

@@ -15,6 +15,7 @@ pub struct JobFacts {
     pub normalized_id: String,
     pub beneficiary: String,
     pub limit: Amount,
+    pub payer: Option<String>,
     /// The hash of the input, the arguments, and the data file or dataset.
     pub reading: Hash,
     pub id_key: PaidKey,
@@ -46,7 +47,7 @@ impl JobFacts {
             name,
             beneficiary,
             limit,
-            payer: _,
+            payer,
             policy: _,
             program,
             input,
@@ -70,6 +71,7 @@ impl JobFacts {
             job_id: name.clone(),
             beneficiary: beneficiary.clone(),
             limit: *limit,
+            payer: payer.clone(),
             reading,
             id_key: create_key(
                 hash_value("paid id prefix", &id_prefix),

@@ -6,7 +6,7 @@
 
 use crate::{
     Address, BankAccount, BankDetails, IbanError, Notice, Payment, PaymentExport, PaymentFile,
-    PaymentFormat,
+    PaymentFormat, RunState,
     accounts::{hash_creditors, hash_parties},
     bank::parse_account,
     file::{CSV_COLUMNS, NOTICE_COLUMN},
@@ -17,7 +17,7 @@ use gerdt_types::{AccountDigests, Hash, normalize_id};
 use jiff::civil::Date;
 use quick_xml::{Reader, escape::unescape, events::Event};
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap},
     io, iter,
 };
 
@@ -38,15 +38,19 @@ pub enum Mismatch {
     UnknownFormat,
     #[error("the file is a preview, not a recorded run")]
     Preview,
+    #[error("run {run_id:?} must not be paid: its state is {state}")]
+    Unpayable { run_id: String, state: RunState },
     #[error("no run has the payment {0:?}, or it occurs twice")]
     UnknownPayment(String),
-    #[error("the payment of job {job_id:?} is of another run, {run_id:?}")]
+    #[error("the payment of job {job_id:?} is of another file, of run {run_id:?}")]
     OtherRun { job_id: String, run_id: String },
     #[error("the payment of job {job_id:?} in run {run_id:?} is missing")]
     MissingPayment { job_id: String, run_id: String },
     #[error("the account of job {job_id:?} differs from {reference}")]
     OtherAccount { job_id: String, reference: &'static str },
-    #[error("the paying account is not the row of the bank details that --debtor names")]
+    #[error(
+        "the paying account is not the row of the bank details that its payer or --debtor names"
+    )]
     OtherDebtor,
     #[error("the file has other accounts than those with which run {0:?} was first written")]
     ChangedAccounts(String),
@@ -63,11 +67,11 @@ pub enum Mismatch {
     Line { line: usize, actual: String, expected: String },
     #[error("the file has no payment, but every remaining run has one")]
     Empty,
-    #[error("run {0:?} is in two files")]
+    #[error("a file of run {0:?} is given twice")]
     RepeatedRun(String),
 }
 
-/// A run that a bundle proves.
+/// One file of a run that a bundle proves.
 #[derive(Clone, Debug)]
 pub struct ProvenRun {
     pub export: PaymentExport,
@@ -77,14 +81,14 @@ pub struct ProvenRun {
 /// What the ledger knows about a run's file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RunOrigin {
-    Log(AccountDigests),
+    Log(AccountDigests, RunState),
     /// Releases 0.4.0 and 0.5.0 recorded no accounts.
     Version4,
     /// Release 0.3.0 also wrote no notice, and did not follow the payment scheme.
     Version3,
 }
 
-/// Checks that each file holds every payment of a different run once, and nothing else.
+/// Checks that each file holds every payment of a different one of `runs` once, and nothing else.
 ///
 /// A file's accounts must be those that its run has recorded, and those of `bank_details` and
 /// `debtor`. It fails if neither covers an account.
@@ -93,7 +97,7 @@ pub struct Reconciler<'a> {
     pub is_test_network: bool,
     pub bank_details: Option<&'a BankDetails>,
     pub debtor: Option<&'a BankAccount>,
-    pub reconciled_run_ids: BTreeSet<String>,
+    pub reconciled_message_ids: BTreeSet<String>,
 }
 
 impl<'a> Reconciler<'a> {
@@ -106,9 +110,13 @@ impl<'a> Reconciler<'a> {
             Some(line) if line.split(',').eq(CSV_COLUMNS) => self.reconcile_csv(text)?,
             _ => return Err(Mismatch::UnknownFormat),
         };
-        match self.reconciled_run_ids.replace(run.export.run_id.clone()) {
-            Some(run_id) => Err(Mismatch::RepeatedRun(run_id)),
-            None => Ok(run),
+        let PaymentExport { run_id, message_id, .. } = &run.export;
+        match run.origin {
+            RunOrigin::Log(_, state @ (RunState::NeedsApproval | RunState::Cancelled)) => {
+                Err(Mismatch::Unpayable { run_id: run_id.clone(), state })
+            }
+            _ if self.reconciled_message_ids.insert(message_id.clone()) => Ok(run),
+            _ => Err(Mismatch::RepeatedRun(run_id.clone())),
         }
     }
 
@@ -117,7 +125,8 @@ impl<'a> Reconciler<'a> {
         match_csv_rows(text, &mut matcher)?;
         // An empty file names no run.
         let is_unused = |run: &&ProvenRun| {
-            run.export.payments.is_empty() && !self.reconciled_run_ids.contains(&run.export.run_id)
+            run.export.payments.is_empty()
+                && !self.reconciled_message_ids.contains(&run.export.message_id)
         };
         let run = matcher.find_complete_run()?.or(self.runs.iter().find(is_unused));
         let (run, accounts) = (run.ok_or(Mismatch::Empty)?, matcher.take_accounts());
@@ -148,13 +157,19 @@ impl<'a> Reconciler<'a> {
             PaymentFile { export: &run.export, bank_details, debtor, execution_date, notice };
         Document { file: &file, profile }.write_xml(&mut expected)?;
         compare_lines(text, &String::from_utf8_lossy(&expected))?;
-        let is_logged = matches!(run.origin, RunOrigin::Log(_));
+        let is_logged = matches!(run.origin, RunOrigin::Log(..));
         if debtor.is_some() || is_logged {
             let digest =
                 hash_parties(debtor.into_iter().chain(list_creditors(run, &accounts)).cloned());
             self.validate_accounts(run, digest, |recorded| recorded.parties)?;
         }
-        match self.debtor.map(|account| profile.convert_account(account)) {
+        let expected_debtor = match self.bank_details.zip(run.export.get_payer()) {
+            Some((details, payer)) => {
+                Some(details.get_account(payer).or(Err(Mismatch::OtherDebtor))?)
+            }
+            None => self.debtor,
+        };
+        match expected_debtor.map(|account| profile.convert_account(account)) {
             Some(expected) if debtor != Some(&expected) => Err(Mismatch::OtherDebtor),
             None if debtor.is_some() && !is_logged => Err(Mismatch::UncheckedAccounts {
                 run_id: run.export.run_id.clone(),
@@ -173,7 +188,7 @@ impl<'a> Reconciler<'a> {
     ) -> Result<(), Mismatch> {
         let run_id = run.export.run_id.clone();
         match run.origin {
-            RunOrigin::Log(accounts) => match select_digest(accounts) {
+            RunOrigin::Log(accounts, _) => match select_digest(accounts) {
                 Some(recorded) if recorded == digest => Ok(()),
                 Some(_) => Err(Mismatch::ChangedAccounts(run_id)),
                 None => Err(Mismatch::UnrecordedAccounts(run_id)),
@@ -201,8 +216,10 @@ fn list_creditors<'a>(
 
 /// Matches the payments of one file to those of one run.
 struct RunMatcher<'a> {
-    /// By `payment_id`.
-    unmatched: BTreeMap<&'a str, (&'a Payment, &'a ProvenRun)>,
+    runs: &'a [ProvenRun],
+    /// The payments of `run` by `payment_id`.
+    unmatched: HashMap<&'a str, &'a Payment>,
+    /// The one that has the file's first payment.
     run: Option<&'a ProvenRun>,
     bank_details: Option<&'a BankDetails>,
     /// Decides the form of an account in the file.
@@ -213,10 +230,14 @@ struct RunMatcher<'a> {
 
 impl<'a> RunMatcher<'a> {
     fn new(&Reconciler { runs, bank_details, .. }: &Reconciler<'a>, profile: Profile) -> Self {
-        let payments =
-            runs.iter().flat_map(|run| run.export.payments.iter().map(move |row| (row, run)));
-        let unmatched = payments.map(|row| (&*row.0.payment_id, row)).collect();
-        Self { unmatched, run: None, bank_details, profile, accounts: HashMap::new() }
+        Self {
+            runs,
+            unmatched: HashMap::new(),
+            run: None,
+            bank_details,
+            profile,
+            accounts: HashMap::new(),
+        }
     }
 
     fn match_payment(
@@ -224,12 +245,27 @@ impl<'a> RunMatcher<'a> {
         payment_id: &str,
         account: Option<BankAccount>,
     ) -> Result<(&'a Payment, &'a PaymentExport), Mismatch> {
-        let (payment, run) = (self.unmatched.remove(payment_id))
-            .ok_or_else(|| Mismatch::UnknownPayment(format!("{payment_id:.60}")))?;
-        let (job_id, run_id) = (payment.job_id.clone(), &run.export.run_id);
-        if self.run.get_or_insert(run).export.run_id != *run_id {
-            return Err(Mismatch::OtherRun { job_id, run_id: run_id.clone() });
-        }
+        let create_unknown = || Mismatch::UnknownPayment(format!("{payment_id:.60}"));
+        let find_payment = |run: &'a ProvenRun| {
+            Some((run.export.payments.iter().find(|row| row.payment_id == payment_id)?, run))
+        };
+        let run = match self.run {
+            Some(run) => run,
+            None => {
+                let (_, run) =
+                    self.runs.iter().find_map(find_payment).ok_or_else(create_unknown)?;
+                self.unmatched
+                    .extend(run.export.payments.iter().map(|row| (&*row.payment_id, row)));
+                *self.run.insert(run)
+            }
+        };
+        let Some(payment) = self.unmatched.remove(payment_id) else {
+            let mut others = self.runs.iter().filter(|other| !std::ptr::eq(*other, run));
+            let (payment, other) = others.find_map(find_payment).ok_or_else(create_unknown)?;
+            let (job_id, run_id) = (payment.job_id.clone(), other.export.run_id.clone());
+            return Err(Mismatch::OtherRun { job_id, run_id });
+        };
+        let job_id = payment.job_id.clone();
         let first = self.accounts.entry(&payment.beneficiary).or_insert_with(|| account.clone());
         let (expected, reference) = match self.bank_details {
             Some(details) => {

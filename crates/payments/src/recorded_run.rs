@@ -5,7 +5,33 @@ use gerdt_types::{
     AccountDigests, BatchNumber, ChainId, Height, PaymentRun, PaymentSequence, PublicKey,
     RunVerdict,
 };
-use std::ops::Range;
+use std::{fmt, ops::Range};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RunState {
+    /// It needs no approval.
+    Recorded,
+    NeedsApproval,
+    Approved,
+    Cancelled,
+}
+
+impl RunState {
+    /// Returns whether `verdict` would change the state.
+    pub fn awaits_verdict(self, verdict: RunVerdict) -> bool {
+        match verdict {
+            RunVerdict::Approve => self == Self::NeedsApproval,
+            RunVerdict::Cancel => self != Self::Cancelled,
+        }
+    }
+}
+
+impl fmt::Display for RunState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        serde::Serialize::serialize(self, formatter)
+    }
+}
 
 impl RecordedRun {
     /// The caller adds `payments`.
@@ -31,6 +57,20 @@ impl RecordedRun {
 
     pub fn is_cancelled(&self) -> bool {
         self.cancellers.is_some()
+    }
+
+    pub fn get_state(&self) -> RunState {
+        match self.approvers {
+            _ if self.is_cancelled() => RunState::Cancelled,
+            Some(_) => RunState::Approved,
+            None if self.header.needs_approval => RunState::NeedsApproval,
+            None => RunState::Recorded,
+        }
+    }
+
+    /// Returns the sequence number that its exporter had read. The run's start took the next one.
+    pub fn get_planned_sequence(&self) -> PaymentSequence {
+        self.sequence.saturating_sub(2)
     }
 
     /// Returns the message id of each file, and its range of `payments`. `batch` is the run's.

@@ -98,6 +98,8 @@ impl EventHistory {
                     instructed: payout,
                     due: Amount::ZERO,
                     recoverable: Amount::ZERO,
+                    payer: job.payer.clone(),
+                    executions: None,
                     question: None,
                     is_open: false,
                 })

@@ -57,6 +57,10 @@ pub struct Payment {
     pub due: Amount,
     /// What this row's beneficiary has been sent under the job's key, beyond what it is owed.
     pub recoverable: Amount,
+    /// The row of the bank details whose account pays the job, if that is not the owner's.
+    pub payer: Option<String>,
+    /// How many of the executors and verifiers have computed the settled outcome themselves.
+    pub executions: Option<u8>,
     #[serde(skip)]
     pub question: Option<Question>,
     /// The job's key may be owed something that no run has, and the job has no hold of its own.
@@ -81,7 +85,7 @@ impl Overpayment {
 
 impl Payment {
     /// The names of the fields, in order.
-    pub const COLUMNS: [&str; 10] = [
+    pub const COLUMNS: [&str; 12] = [
         "job_id",
         "beneficiary",
         "payout",
@@ -92,6 +96,8 @@ impl Payment {
         "instructed",
         "due",
         "recoverable",
+        "payer",
+        "executions",
     ];
 }
 
@@ -322,6 +328,8 @@ impl<'a> Judge<'a> {
                 true => key.compute_recoverable(&job.beneficiary),
                 false => Amount::ZERO,
             },
+            payer: job.payer.clone(),
+            executions: self.history.get_batch().count_executions(job),
             question,
             is_open: match state {
                 _ if attempt.decision.is_held => false,

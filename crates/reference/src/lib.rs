@@ -1,5 +1,9 @@
 //! Local execution of a job list: the reference with which settled outcomes are compared.
 
+mod saved_jobs;
+
+pub use saved_jobs::execute_saved_jobs;
+
 use anyhow::{Context as _, Result};
 use gerdt_client::ReportRow;
 use gerdt_engine::{

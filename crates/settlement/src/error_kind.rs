@@ -10,6 +10,10 @@ use gerdt_evidence::EvidenceError;
 pub enum ErrorKind {
     Config,
     InvalidInput,
+    /// The run is recorded, and has no file until it is approved.
+    NeedsApproval,
+    /// Only the owner can answer the error's question.
+    NeedsDecision,
     NotFound,
     NotReady,
     Refused,
@@ -37,6 +41,7 @@ impl HasErrorKind for WriteError {
     fn get_kind(&self) -> ErrorKind {
         match self {
             WriteError::Refused(_) | WriteError::Expired(_) => ErrorKind::Refused,
+            WriteError::Unsigned(error) => error.get_kind(),
             WriteError::Unknown(_) => ErrorKind::UnknownOutcome,
         }
     }
@@ -57,6 +62,8 @@ impl HasErrorKind for BatchError {
             ) => ErrorKind::InvalidInput,
             UnknownProgram(_) | UnknownBatch { .. } | UnknownJob(_) => ErrorKind::NotFound,
             ProgramHashMismatch { .. } => ErrorKind::Verification,
+            Payment(PaymentError::UnplannedRun(_)) => ErrorKind::Verification,
+            Payment(PaymentError::AmbiguousJobs { .. }) => ErrorKind::NeedsDecision,
             MissingResults { .. } => ErrorKind::Unavailable,
             Incomplete { .. }
             | Payment(PaymentError::AbortedBatch(_) | PaymentError::Contention(_)) => {
@@ -124,8 +131,13 @@ impl HasErrorKind for ExportError {
             | RejectedPayments(_)
             | Unit(_)
             | PastDate { .. } => ErrorKind::InvalidInput,
+            Split(_) => ErrorKind::InvalidInput,
+            NeedsApproval { .. } => ErrorKind::NeedsApproval,
+            UnknownRun(_) => ErrorKind::NotFound,
+            OtherAccounts(_) => ErrorKind::Verification,
+            Execution(_) => ErrorKind::Unavailable,
             NoPayableJob => ErrorKind::NotReady,
-            EmptyRun(_) | Unconfirmed(BatchError::Write(WriteError::Refused(_))) => {
+            EmptyRun(_) | Cancelled(_) | Unconfirmed(BatchError::Write(WriteError::Refused(_))) => {
                 ErrorKind::Refused
             }
             Unconfirmed(_) | Unwritten(_) => ErrorKind::UnknownOutcome,

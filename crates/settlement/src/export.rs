@@ -1,94 +1,27 @@
-//! A payment export: the local checks, the run on the ledger, then the file.
+//! A payment export: the local checks, the run on the ledger, then its files.
 
-use crate::{ExportSummary, output::PaymentOutput, summary::ExportOutcome};
+use crate::{
+    ExportError, ExportRequest, ExportSummary, FileSummary,
+    output::PaymentOutput,
+    run_files::{RenderedFile, RunRenderer},
+    second_opinion::SecondOpinion,
+    summary::ExportOutcome,
+};
 use gerdt_client::{
-    Attempts, BatchError, Client, ClientConfig, ClientError, LiveSource, LogReader, SavedJob,
-    Signer, SubmissionState, WriteError, create_job_facts,
-    files::{FileError, load_bank_details},
-    validate_complete,
+    Attempts, BatchError, Client, ClientConfig, ClientError, JobSelection, LiveSource, LogReader,
+    SavedJob, Signer, SubmissionState, WriteError, create_job_facts, validate_complete,
 };
-use gerdt_payments::{
-    BankAccount, BankDetails, EventHistory, MissingAccount, Notice, PaymentError, PaymentExport,
-    PaymentFile, PaymentFormat, RecordedRun, RejectedPayments, SchemeViolation, UnitConversion,
-    UnitError, validate_party,
-};
+use gerdt_payments::{EventHistory, FileTotals, RecordedRun, RunState, UnitError};
 use gerdt_types::{
-    AccountDigests, AccountId, BatchNumber, Height, LogChange, PaymentEntry, PaymentRun,
-    PaymentSequence, PayoutUnit, Refusal, RunPayment, hash_run_payments, validate_csv_name,
-    validate_name,
+    AccountId, Amount, BatchNumber, Height, KeyRole, LogChange, PaymentDecision, PaymentEntry,
+    PaymentRun, PaymentSequence, Refusal, hash_run_payments, validate_csv_name,
 };
-use jiff::{Timestamp, civil::Date, tz::TimeZone};
-use serde::Deserialize;
-use std::path::PathBuf;
+use std::collections::BTreeSet;
 
-/// The arguments of one export.
-#[derive(Clone, Debug, Deserialize)]
-pub struct ExportRequest {
-    pub batch_id: String,
-    pub run_id: String,
-    pub format: PaymentFormat,
-    pub output_path: PathBuf,
-    pub bank_details_path: Option<PathBuf>,
-    /// The row of the bank details that holds the paying account.
-    pub debtor: Option<String>,
-    pub execution_date: Option<Date>,
-    /// Only for a chain whose amounts are not in the minor unit of its currency.
-    pub payout_unit: Option<PayoutUnit>,
-    /// Lets a new run have another `payout_unit` than the batch's previous run.
-    pub replaces_payout_unit: bool,
-    /// Write a preview and record nothing.
-    pub is_dry_run: bool,
-}
+type SignerLoader<'a> = &'a (dyn Fn() -> Result<Signer, ClientError> + Sync);
 
-/// An export failed. Only after [`Self::Unconfirmed`] and [`Self::Unwritten`] can it have recorded a run.
-#[derive(Debug, thiserror::Error)]
-pub enum ExportError {
-    #[error(transparent)]
-    InvalidRunId(Refusal),
-    #[error("{0}")]
-    InvalidRequest(&'static str),
-    #[error(transparent)]
-    File(#[from] FileError),
-    #[error(transparent)]
-    Unit(#[from] UnitError),
-    #[error("the execution date {date} is before the ledger's UTC date, {today}")]
-    PastDate { date: Date, today: Date },
-    #[error("debtor: {0}")]
-    MissingDebtor(MissingAccount),
-    #[error("debtor: {0}")]
-    InvalidDebtor(SchemeViolation),
-    #[error(transparent)]
-    RejectedPayments(#[from] RejectedPayments),
-    #[error("no run was recorded: {0}")]
-    Unrecorded(Box<ExportError>),
-    #[error("no payment is ready and pain.001 requires one; `gerdt payment list` shows why")]
-    NoPayableJob,
-    #[error("run {0:?} has no payment and pain.001 requires one; there is nothing to send")]
-    EmptyRun(String),
-    #[error(transparent)]
-    Batch(#[from] BatchError),
-    #[error("cannot confirm the run; repeat the export with the same run id: {0}")]
-    Unconfirmed(BatchError),
-    #[error(
-        "the run is recorded, but this export wrote no file; repeat it with the same run id: {0}"
-    )]
-    Unwritten(Box<ExportError>),
-}
-
-impl From<ClientError> for ExportError {
-    fn from(error: ClientError) -> Self {
-        Self::Batch(error.into())
-    }
-}
-
-impl From<PaymentError> for ExportError {
-    fn from(error: PaymentError) -> Self {
-        Self::Batch(error.into())
-    }
-}
-
-/// Records the run unless it exists or this is a preview, and writes its file. Every local check
-/// precedes the record, which cannot be undone.
+/// Records the run unless it exists or this is a preview, and writes its files. Every local check
+/// precedes the record, which only a cancellation undoes.
 pub async fn export_payments(
     client: &Client,
     config: &ClientConfig,
@@ -98,140 +31,125 @@ pub async fn export_payments(
         .await
 }
 
-/// Like [`export_payments`]. It calls `load_signer` only if it has something to record.
+/// Like [`export_payments`]. It needs the result of `load_signer` only if it has something to record.
 pub async fn export_with_signer(
     client: &Client,
     owner: AccountId,
-    load_signer: &(dyn Fn() -> Result<Signer, ClientError> + Sync),
+    load_signer: SignerLoader<'_>,
     request: &ExportRequest,
 ) -> Result<ExportSummary, ExportError> {
-    request.validate_arguments()?;
-    let bank_details = request.bank_details_path.as_deref().map(load_bank_details).transpose()?;
-    let debtor = request.find_debtor(bank_details.as_ref())?;
-    let conversion = UnitConversion::new(client.get_genesis(), request.payout_unit)?;
-    let output = PaymentOutput::open(&request.output_path)?;
-    let number = client.find_batch(owner, &request.batch_id).await?;
-    let mut exporter = Exporter {
-        client,
-        request,
-        load_signer,
-        bank_details: bank_details.as_ref(),
-        debtor,
-        conversion,
-        owner,
-        number,
-        jobs: Vec::new(),
-        sent_sequence: None,
-        has_sent_run: false,
-    };
-    exporter.write_run(output).await.map_err(|error| match error {
-        ExportError::Batch(error @ (BatchError::Read(_) | BatchError::Write(_)))
-            if exporter.has_sent_run =>
-        {
-            ExportError::Unconfirmed(error)
-        }
-        error => error,
-    })
+    Exporter::new(client, owner, load_signer, request)?.export_run().await
 }
 
-struct Exporter<'a> {
+pub(crate) struct Exporter<'a> {
     client: &'a Client,
     request: &'a ExportRequest,
-    load_signer: &'a (dyn Fn() -> Result<Signer, ClientError> + Sync),
-    bank_details: Option<&'a BankDetails>,
-    debtor: Option<&'a BankAccount>,
-    conversion: UnitConversion,
+    load_signer: SignerLoader<'a>,
     owner: AccountId,
-    number: BatchNumber,
+    pub renderer: RunRenderer<'a>,
+    /// Whether it returns a summary without files, instead of recording a run without payments.
+    pub skips_empty_run: bool,
     jobs: Vec<SavedJob>,
+    second_opinion: SecondOpinion,
     /// The number that the run which this export has started gets once it is complete.
     sent_sequence: Option<PaymentSequence>,
     /// Whether a transaction of this export may record the run.
     has_sent_run: bool,
 }
 
-/// A rendered run.
-struct RunFile {
-    export: PaymentExport,
-    content: Vec<u8>,
-    accounts: AccountDigests,
-}
+impl<'a> Exporter<'a> {
+    /// Makes the checks that need no batch.
+    pub fn new(
+        client: &'a Client,
+        owner: AccountId,
+        load_signer: SignerLoader<'a>,
+        request: &'a ExportRequest,
+    ) -> Result<Self, ExportError> {
+        let renderer = RunRenderer::new(client.get_genesis(), request)?;
+        PaymentOutput::open(&request.output_path)?;
+        Ok(Self {
+            client,
+            request,
+            load_signer,
+            owner,
+            renderer,
+            skips_empty_run: false,
+            jobs: Vec::new(),
+            second_opinion: SecondOpinion::default(),
+            sent_sequence: None,
+            has_sent_run: false,
+        })
+    }
 
-impl Exporter<'_> {
-    /// Each attempt writes the file, or saves one missing record and starts again.
-    async fn write_run(&mut self, output: PaymentOutput<'_>) -> Result<ExportSummary, ExportError> {
-        let Self { client, request, owner, number, .. } = *self;
-        let is_recorded = client.fetch_payment_run(owner, number, &request.run_id).await?.is_some();
-        // Without a key the export can still find the run, if that read was stale.
-        if !is_recorded
-            && !request.is_preview()
-            && let Ok(signer) = self.load_owner_key()
+    pub async fn export_run(mut self) -> Result<ExportSummary, ExportError> {
+        let number = self.client.find_batch(self.owner, &self.request.batch_id).await?;
+        self.write_run(number).await.map_err(|error| match error {
+            ExportError::Batch(error @ (BatchError::Read(_) | BatchError::Write(_)))
+                if self.has_sent_run =>
+            {
+                ExportError::Unconfirmed(error)
+            }
+            error => error,
+        })
+    }
+
+    async fn write_run(&mut self, number: BatchNumber) -> Result<ExportSummary, ExportError> {
+        let Self { client, request, owner, .. } = *self;
+        // A new run must cover every job that was final before this call, and a stale state could
+        // lack the cancellation of a recorded one.
+        match self.load_owner_key().ok().filter(|_| !request.is_preview()) {
+            Some(signer) => drop(client.submit_barrier(&signer).await.map_err(BatchError::from)?),
+            None => client.enforce_max_lag(0).await?,
+        }
+        if !request.is_preview()
+            && client.fetch_payment_run(owner, number, &request.run_id).await?.is_none()
         {
-            // The run must cover every job that was final before this call.
-            client.submit_barrier(&signer).await.map_err(BatchError::from)?;
             client.wait_for_pending_run(owner).await?;
         }
         let mut attempts = Attempts::default();
-        let (history, file) = loop {
+        let (history, files) = loop {
             attempts.start_next()?;
             let observed_height = client.get_height();
-            let history = self.fetch_history().await?;
-            let is_saved = if let Some(run) = history.get_batch().find_run(&request.run_id) {
-                let file = self.render_recorded_run(&history, run)?;
-                if run.validate_accounts(&[file.accounts])? || request.is_preview() {
-                    break (history, file);
-                }
-                output.validate_content(&file.content).map_err(create_unwritten_error)?;
-                let entry = PaymentEntry::RunAccounts {
-                    run_sequence: run.sequence,
-                    accounts: vec![file.accounts],
-                };
-                let signer = self.load_owner_key()?;
-                client
-                    .submit_change(&signer, number, history.sequence, LogChange::Append(entry))
-                    .await?
-            } else {
-                // A run of an earlier release may have such an id.
-                validate_csv_name(&request.run_id).map_err(ExportError::InvalidRunId)?;
-                validate_complete(&client.fetch_batch(number).await?)?;
-                let (payments, timestamp_s) =
-                    (history.plan_run()?, client.fetch_timestamp_s().await?);
-                let file = self.render_new_run(&history, &payments, timestamp_s, &output);
-                let file = file.map_err(|cause| ExportError::Unrecorded(Box::new(cause)))?;
-                if request.is_preview() {
-                    break (history, file);
-                }
-                self.send_run(&history, &payments, &file, observed_height).await?
+            let mut history = self.fetch_history(number).await?;
+            if self.hold_differing_jobs(&mut history).await? {
+                continue;
+            }
+            let files = match history.get_batch().find_run(&request.run_id) {
+                Some(run) => self.render_recorded_run(&history, run).await?,
+                None => self.record_new_run(&history, observed_height).await?,
             };
-            if !is_saved {
-                client.wait_for_pending_run(owner).await?;
+            match files {
+                Some(files) => break (history, files),
+                None => client.wait_for_pending_run(owner).await?,
             }
         };
         let batch = client.fetch_batch(number).await?;
         let run = history.get_batch().find_run(&request.run_id);
-        let is_file_written = match output.commit(&file.content) {
-            Err(error) if run.is_some() => return Err(create_unwritten_error(error)),
-            result => result?,
-        };
+        let files = files.into_iter().map(|file| self.write_file(file)).collect::<Result<_, _>>();
         let jobs = self.jobs.iter().map(|(_, (spec, job))| (spec, job));
         let outcome = ExportOutcome {
+            run_id: request.run_id.clone(),
             height: client.get_height(),
             is_repeat: run.is_some_and(|run| Some(run.sequence) != self.sent_sequence),
             is_preview: request.is_preview(),
-            is_file_written,
+            files: files.map_err(|error| {
+                if run.is_some() { create_unwritten_error(error) } else { error }
+            })?,
             submission_state: SubmissionState::classify_batch(&batch, jobs),
+            executed_count: self.second_opinion.executed_indexes.len(),
+            differing_job_ids: Vec::from_iter(self.second_opinion.differing_jobs.values().cloned()),
         };
-        Ok(ExportSummary::new(&history, file.export, &self.conversion, outcome))
+        Ok(ExportSummary::new(&history, &self.renderer.conversion, outcome))
     }
 
-    async fn fetch_history(&mut self) -> Result<EventHistory, ExportError> {
+    async fn fetch_history(&mut self, number: BatchNumber) -> Result<EventHistory, ExportError> {
         let source = &mut LiveSource(self.client);
         let mut reader = LogReader::open(source, self.client.get_chain_id(), self.owner).await?;
-        let job_count = self.client.fetch_batch(self.number).await?.spec.job_count as usize;
+        let job_count = self.client.fetch_batch(number).await?.spec.job_count as usize;
         if self.jobs.len() != job_count || !self.jobs.iter().all(|(_, (_, job))| job.has_ended()) {
-            self.jobs = reader.read_jobs(self.number).await?;
+            self.jobs = reader.read_jobs(number).await?;
         }
-        let history = reader.read_history(self.number, create_job_facts(&self.jobs)).await?;
+        let history = reader.read_history(number, create_job_facts(&self.jobs)).await?;
         history.get_batch().validate_runs()?;
         Ok(history)
     }
@@ -244,46 +162,151 @@ impl Exporter<'_> {
         Ok(signer)
     }
 
-    /// Returns whether the run has started.
-    async fn send_run(
+    /// Returns whether it has changed the log. A preview holds the jobs only in `history`.
+    async fn hold_differing_jobs(
+        &mut self,
+        history: &mut EventHistory,
+    ) -> Result<bool, ExportError> {
+        let Some(min_count) = self.request.min_executions else { return Ok(false) };
+        let is_new_run = history.get_batch().find_run(&self.request.run_id).is_none();
+        let indexes = history.list_jobs_to_execute(min_count.get(), is_new_run);
+        self.second_opinion.execute_jobs(self.client, &self.jobs, &indexes).await?;
+        let unheld = BTreeSet::from_iter(indexes.into_iter().filter(|&index| {
+            self.second_opinion.differing_jobs.contains_key(&index)
+                && !history.get_batch().has_hold(index)
+        }));
+        if unheld.is_empty() || self.request.is_preview() {
+            history.get_batch_mut().apply_decision(unheld.into_iter(), PaymentDecision::Hold);
+            return Ok(false);
+        }
+        let job_ids = unheld.iter().map(|index| self.second_opinion.differing_jobs[index].clone());
+        let (signer, selection) = (self.load_owner_key()?, JobSelection::Ids(job_ids.collect()));
+        self.client
+            .decide_payments(&signer, history.number, &selection, PaymentDecision::Hold)
+            .await?;
+        Ok(true)
+    }
+
+    /// Returns the files, unless it first has to record their accounts.
+    async fn render_recorded_run(
+        &self,
+        history: &EventHistory,
+        run: &RecordedRun,
+    ) -> Result<Option<Vec<RenderedFile>>, ExportError> {
+        let (request, PaymentRun { name, unit, .. }) = (self.request, &run.header);
+        if unit.is_some() && *unit != request.payout_unit {
+            return Err(UnitError::RunConflict(name.clone()).into());
+        }
+        if run.is_cancelled() && !request.is_preview() {
+            return Err(ExportError::Cancelled(name.clone()));
+        }
+        let files = self.renderer.render_files(history, run).map_err(|error| match error {
+            ExportError::EmptyRun(_) => error,
+            error => create_unwritten_error(error),
+        })?;
+        let accounts = Vec::from_iter(files.iter().map(|file| file.accounts));
+        let has_accounts = run.validate_accounts(&accounts)?;
+        if request.is_preview() {
+            return Ok(Some(files));
+        }
+        if run.get_state() == RunState::NeedsApproval {
+            let (conversion, exports) =
+                (&self.renderer.conversion, files.iter().map(|file| &file.export));
+            let total: Amount = exports.clone().map(|export| export.compute_total()).sum();
+            return Err(ExportError::NeedsApproval {
+                batch_id: request.batch_id.clone(),
+                run_id: name.clone(),
+                payment_count: exports.map(|export| export.payments.len()).sum(),
+                total: conversion.format.run_scoped(|| format!("{total} {}", conversion.currency)),
+            });
+        }
+        if has_accounts {
+            return Ok(Some(files));
+        }
+        for file in &files {
+            (PaymentOutput::open(&file.path)
+                .and_then(|output| output.validate_content(&file.content)))
+            .map_err(create_unwritten_error)?;
+        }
+        let signer = self.load_owner_key()?;
+        self.client.validate_roles(&signer, &[KeyRole::Submitter]).await?;
+        let policy = self.client.fetch_key_policy(self.owner).await?;
+        if run.header.needs_approval || policy.approval_count > 0 {
+            return Err(ExportError::InvalidRequest(format!(
+                "run {name:?} was recorded without these accounts, so no approver has seen them; export \
+                 it with its first options, or cancel it"
+            )));
+        }
+        let change =
+            LogChange::Append(PaymentEntry::RunAccounts { run_sequence: run.sequence, accounts });
+        self.client.submit_change(&signer, history.number, history.sequence, change).await?;
+        Ok(None)
+    }
+
+    /// Returns the files of a preview. Otherwise it sends the run, which a later read must find.
+    async fn record_new_run(
         &mut self,
         history: &EventHistory,
-        payments: &[RunPayment],
-        file: &RunFile,
         observed_height: Height,
-    ) -> Result<bool, ExportError> {
-        let (signer, chunks) = (self.load_owner_key()?, history.create_chunks(payments));
-        let run = PaymentRun {
-            name: self.request.run_id.clone(),
-            timestamp_s: file.export.timestamp_s,
+    ) -> Result<Option<Vec<RenderedFile>>, ExportError> {
+        let Self { client, request, .. } = *self;
+        // A run of an earlier release may have such an id.
+        validate_csv_name(&request.run_id).map_err(ExportError::InvalidRunId)?;
+        validate_complete(&client.fetch_batch(history.number).await?)?;
+        let mut payments = history.plan_run()?;
+        if payments.is_empty() && self.skips_empty_run {
+            return Ok(Some(Vec::new()));
+        }
+        let create_unrecorded_error = |cause| ExportError::Unrecorded(Box::new(cause));
+        let files =
+            history.split_run(&mut payments, self.renderer.limits, &self.renderer.conversion);
+        let (files, chunks) = (
+            files.map_err(|error| create_unrecorded_error(error.into()))?,
+            history.create_chunks(&payments),
+        );
+        let header = PaymentRun {
+            name: request.run_id.clone(),
+            timestamp_s: client.fetch_timestamp_s().await?,
             observed_height,
             is_batch_aborted: history.get_batch().is_aborted,
-            unit: self.request.payout_unit,
+            unit: request.payout_unit,
             chunk_count: chunks.len() as u32,
-            payments_digest: hash_run_payments(payments),
-            files: vec![gerdt_types::RunFile {
-                payment_count: payments.len() as u32,
-                accounts: file.accounts,
-            }],
+            payments_digest: hash_run_payments(&payments),
+            files,
             needs_approval: false,
         };
+        let run = RecordedRun { payments, ..RecordedRun::new(PaymentSequence::MAX, 0, header) };
+        let files = self.render_new_run(history, &run);
+        if files.is_err()
+            && client
+                .fetch_payment_run(self.owner, history.number, &request.run_id)
+                .await?
+                .is_some()
+        {
+            // A concurrent export has recorded the run and written its files since `history` was read.
+            return Ok(None);
+        }
+        let files = files.map_err(create_unrecorded_error)?;
+        if request.is_preview() {
+            return Ok(Some(files));
+        }
+        let (mut header, signer) = (run.header, self.load_owner_key()?);
+        header.files.iter_mut().zip(files).for_each(|(row, file)| row.accounts = file.accounts);
+        client.validate_roles(&signer, &[KeyRole::Submitter]).await?;
+        header.needs_approval = client.fetch_key_policy(self.owner).await?.approval_count > 0;
         self.has_sent_run = true;
-        let has_started =
-            self.client.submit_run(&signer, self.number, history.sequence, run, chunks).await?;
-        if has_started {
+        if client.submit_run(&signer, history.number, history.sequence, header, chunks).await? {
             self.sent_sequence = Some(history.sequence + 2);
         }
-        Ok(has_started)
+        Ok(None)
     }
 
     /// Makes the checks that apply only to a run that is not recorded yet, and renders its preview.
     fn render_new_run(
         &self,
         history: &EventHistory,
-        payments: &[RunPayment],
-        timestamp_s: u64,
-        output: &PaymentOutput,
-    ) -> Result<RunFile, ExportError> {
+        run: &RecordedRun,
+    ) -> Result<Vec<RenderedFile>, ExportError> {
         let request = self.request;
         let previous_run =
             history.get_batch().runs.last().filter(|_| !request.replaces_payout_unit);
@@ -292,121 +315,20 @@ impl Exporter<'_> {
         }) {
             return Err(UnitError::BatchConflict(request.batch_id.clone()).into());
         }
-        let now = Timestamp::from_second(timestamp_s as i64).unwrap_or(Timestamp::MAX);
-        let today = TimeZone::UTC.to_datetime(now).date();
-        if let Some(date) = request.execution_date.filter(|date| *date < today) {
-            return Err(ExportError::PastDate { date, today });
-        }
-        let export =
-            history.create_export(&request.run_id, timestamp_s, payments, &self.conversion);
-        if request.format == PaymentFormat::Pain001 && export.payments.is_empty() {
-            return Err(ExportError::NoPayableJob);
-        }
-        let file =
-            self.render_file(PaymentExport { message_id: "PREVIEW".into(), ..export }, false)?;
-        output.validate_vacant()?;
-        Ok(file)
+        request.validate_date(run.header.timestamp_s)?;
+        let files = self.renderer.render_files(history, run)?;
+        files.iter().try_for_each(|file| PaymentOutput::open(&file.path)?.validate_vacant())?;
+        Ok(files)
     }
 
-    fn render_recorded_run(
-        &self,
-        history: &EventHistory,
-        run: &RecordedRun,
-    ) -> Result<RunFile, ExportError> {
-        let PaymentRun { name, timestamp_s, unit, .. } = &run.header;
-        if unit.is_some() && *unit != self.request.payout_unit {
-            return Err(UnitError::RunConflict(name.clone()).into());
-        }
-        let export = history.create_export(name, *timestamp_s, &run.payments, &self.conversion);
-        if self.request.format == PaymentFormat::Pain001 && export.payments.is_empty() {
-            return Err(ExportError::EmptyRun(name.clone()));
-        }
-        self.render_file(export, true).map_err(create_unwritten_error)
-    }
-
-    fn render_file(
-        &self,
-        export: PaymentExport,
-        is_recorded: bool,
-    ) -> Result<RunFile, ExportError> {
-        let Self { client, request, bank_details, debtor, .. } = *self;
-        let notice = match is_recorded && !request.is_preview() {
-            true => client.get_genesis().is_test_network.then_some(Notice::TestNetwork),
-            false => Some(Notice::Preview),
-        };
-        let execution_date = request.execution_date;
-        let file = PaymentFile { export: &export, bank_details, debtor, execution_date, notice };
-        let (content, accounts) = self.conversion.format.run_scoped(|| {
-            file.validate_payments(request.format, is_recorded)?;
-            let render_file = || -> std::io::Result<_> {
-                Ok((
-                    file.render_bytes(request.format)?,
-                    file.compute_account_digests(request.format)?,
-                ))
-            };
-            Ok::<_, ExportError>(
-                render_file().map_err(|error| FileError::new(&request.output_path, error))?,
-            )
-        })?;
-        Ok(RunFile { export, content, accounts })
+    fn write_file(&self, file: RenderedFile) -> Result<(FileSummary, Amount), ExportError> {
+        let is_written = PaymentOutput::open(&file.path)?.commit(&file.content)?;
+        let totals = self.renderer.conversion.format.run_scoped(|| FileTotals::new(&file.export));
+        let total = file.export.compute_total();
+        Ok((FileSummary { path: file.path, totals, is_written }, total))
     }
 }
 
 fn create_unwritten_error(cause: impl Into<ExportError>) -> ExportError {
     ExportError::Unwritten(Box::new(cause.into()))
-}
-
-impl ExportRequest {
-    /// Returns the request for a CSV file without accounts.
-    pub fn new(batch_id: &str, run_id: &str, output_path: PathBuf) -> Self {
-        Self {
-            batch_id: batch_id.to_owned(),
-            run_id: run_id.to_owned(),
-            format: PaymentFormat::Csv,
-            output_path,
-            bank_details_path: None,
-            debtor: None,
-            execution_date: None,
-            payout_unit: None,
-            replaces_payout_unit: false,
-            is_dry_run: false,
-        }
-    }
-
-    /// No bank can execute pain.001 without accounts, so that is a preview too.
-    fn is_preview(&self) -> bool {
-        self.is_dry_run
-            || (self.format == PaymentFormat::Pain001 && self.bank_details_path.is_none())
-    }
-
-    fn find_debtor<'a>(
-        &self,
-        bank_details: Option<&'a BankDetails>,
-    ) -> Result<Option<&'a BankAccount>, ExportError> {
-        let Some((details, reference)) = bank_details.zip(self.debtor.as_deref()) else {
-            return Ok(None);
-        };
-        let debtor = details.get_account(reference).map_err(ExportError::MissingDebtor)?;
-        if self.format == PaymentFormat::Pain001 {
-            validate_party(debtor).map_err(ExportError::InvalidDebtor)?;
-        }
-        Ok(Some(debtor))
-    }
-
-    fn validate_arguments(&self) -> Result<(), ExportError> {
-        validate_name("the run id", &self.run_id).map_err(ExportError::InvalidRunId)?;
-        let is_output = |path: &PathBuf| {
-            let paths = path.canonicalize().ok().zip(self.output_path.canonicalize().ok());
-            paths.is_some_and(|(input, output)| input == output)
-        };
-        let reason = match (&self.bank_details_path, &self.debtor) {
-            (Some(path), _) if is_output(path) => "the output would overwrite the bank details",
-            (Some(_), None) if self.format == PaymentFormat::Pain001 => {
-                "pain001 with bank details needs a debtor"
-            }
-            (None, Some(_)) => "a debtor needs bank details",
-            _ => return Ok(()),
-        };
-        Err(ExportError::InvalidRequest(reason))
-    }
 }

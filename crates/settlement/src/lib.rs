@@ -1,13 +1,25 @@
 //! An owner's night, from a list of jobs to its payment files. The commands and the Python package
 //! both call it. See `docs/guides/payments.md`.
 
+mod cutoff;
 mod error_kind;
 mod export;
+mod export_request;
 mod output;
+mod run_files;
+mod second_opinion;
+mod settle;
 mod submission;
 mod summary;
+mod votes;
 
+pub use cutoff::{Cutoff, InvalidCutoff};
 pub use error_kind::{ErrorKind, HasErrorKind};
-pub use export::{ExportError, ExportRequest, export_payments, export_with_signer};
+pub use export::{export_payments, export_with_signer};
+pub use export_request::{ExportError, ExportRequest};
+pub use settle::{
+    SettleError, SettleEvent, SettleOutcome, SettleRequest, SettleSummary, settle_batch,
+};
 pub use submission::{Submission, SubmissionError, SubmissionEvent};
-pub use summary::ExportSummary;
+pub use summary::{ExportSummary, FileSummary};
+pub use votes::{RunReview, VoteRequest, vote_on_run};

@@ -18,20 +18,16 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub(crate) struct PaymentOutput<'a> {
     path: &'a Path,
     file: AtomicFile<'a>,
-    /// Whether the path had a file to keep before the export read the ledger.
-    is_occupied: bool,
 }
 
 impl<'a> PaymentOutput<'a> {
     pub fn open(path: &'a Path) -> Result<Self, FileError> {
-        let file = AtomicFile::create(path)?;
-        let is_occupied = read_existing(path)?.is_some_and(|content| !is_replaceable(&content));
-        Ok(Self { path, file, is_occupied })
+        Ok(Self { path, file: AtomicFile::create(path)? })
     }
 
     /// Checks that the file of a new run, which no existing file can equal, can be written.
     pub fn validate_vacant(&self) -> Result<(), FileError> {
-        if self.is_occupied { Err(create_conflict_error(self.path)) } else { Ok(()) }
+        self.validate_content(b"")
     }
 
     /// Checks that no existing file stops [`Self::commit`] of `content`.

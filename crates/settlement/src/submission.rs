@@ -3,6 +3,7 @@
 use gerdt_client::{
     BatchError, BatchPlan, BatchRequest, Client, Signer, SubmittedBatch, TransferError,
 };
+use gerdt_types::KeyRole;
 use gerdt_vm::SharedData;
 use std::sync::Arc;
 
@@ -52,8 +53,12 @@ impl Submission {
         mut on_event: impl FnMut(SubmissionEvent),
     ) -> Result<SubmittedBatch, SubmissionError> {
         let Self { signer, request, data, allows_late_close, .. } = self;
+        client.validate_roles(signer, &[KeyRole::Submitter]).await?;
         let plan = self.plan_new_batch(client).await?;
-        plan.iter().for_each(|plan| on_event(SubmissionEvent::Planned(plan)));
+        if let Some(plan) = &plan {
+            on_event(SubmissionEvent::Planned(plan));
+            client.validate_key_fees(signer, plan.funds.total_fees).await?;
+        }
         match plan {
             _ if *allows_late_close => {}
             Some(plan) => plan.validate_close()?,

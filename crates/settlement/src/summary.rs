@@ -2,17 +2,23 @@
 
 use gerdt_client::SubmissionState;
 use gerdt_payments::{
-    EventHistory, PaymentExport, PaymentState, UnitConversion, validate_unambiguous,
+    EventHistory, FileTotals, PaymentState, UnitConversion, validate_unambiguous,
 };
 use gerdt_types::{Amount, Height};
-use serde::Serialize;
-use std::collections::BTreeSet;
+use serde::{Serialize, Serializer};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
 
 /// A run's control totals, and the number of jobs in no run by state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct ExportSummary {
     pub run_id: String,
-    pub message_id: String,
+    /// That of the first file.
+    pub message_id: Option<String>,
+    /// Empty only if `gerdt settle` has found nothing payable.
+    pub files: Vec<FileSummary>,
     /// A height at which the ledger has the run, unless this is a preview.
     pub height: Height,
     /// False only if this export has sent the run, so for at most one caller.
@@ -21,10 +27,10 @@ pub struct ExportSummary {
     pub is_preview: bool,
     /// Whether every job that may be owed something is in a run, apart from the owner's own holds.
     pub is_complete: bool,
-    /// False if the output path had exactly this file already.
+    /// False if each path had exactly its file already.
     pub is_file_written: bool,
     pub payment_count: usize,
-    /// The sum of the file's amounts, with their decimals.
+    /// The sum of the files' amounts, with their decimals.
     pub total: String,
     pub currency: String,
     pub unsettled_count: usize,
@@ -55,36 +61,57 @@ pub struct ExportSummary {
     pub submission_state: SubmissionState,
     /// The batch's other runs that have a payment.
     pub other_run_ids: BTreeSet<String>,
+    /// The jobs that `min_executions` has had this export execute.
+    pub executed_count: usize,
+    /// Those of them whose settled outcome differs. They are held.
+    pub differing_job_ids: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct FileSummary {
+    #[serde(serialize_with = "serialize_path")]
+    pub path: PathBuf,
+    #[serde(flatten)]
+    pub totals: FileTotals,
+    /// False if the path had exactly this file already.
+    pub is_written: bool,
+}
+
+/// The default fails for a name that is not UTF-8, and the file is written by then.
+fn serialize_path<S: Serializer>(path: &Path, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(&path.display())
 }
 
 /// What an export has done.
 pub(crate) struct ExportOutcome {
+    pub run_id: String,
     pub height: Height,
     pub is_repeat: bool,
     pub is_preview: bool,
-    pub is_file_written: bool,
+    /// Each with its total.
+    pub files: Vec<(FileSummary, Amount)>,
     pub submission_state: SubmissionState,
+    pub executed_count: usize,
+    pub differing_job_ids: Vec<String>,
 }
 
 impl ExportSummary {
     pub(crate) fn new(
         history: &EventHistory,
-        export: PaymentExport,
         conversion: &UnitConversion,
         outcome: ExportOutcome,
     ) -> Self {
-        let ExportOutcome { height, is_repeat, is_preview, is_file_written, submission_state } =
-            outcome;
+        let ExportOutcome { run_id, height, is_repeat, is_preview, submission_state, .. } = outcome;
+        let (files, totals): (Vec<_>, Vec<_>) = outcome.files.into_iter().unzip();
         let (batch, payments) = (history.get_batch(), history.list_payments());
         let count_jobs = |state| payments.iter().filter(|payment| payment.state == state).count();
-        let is_recorded = batch.find_run(&export.run_id).is_some();
+        let is_recorded = batch.find_run(&run_id).is_some();
         let count_open =
             |state| payments.iter().filter(|row| row.is_open && row.state == state).count();
         let overpayments = history.list_overpayments();
-        let other_runs = batch
-            .runs
-            .iter()
-            .filter(|run| run.header.name != export.run_id && !run.payments.is_empty());
+        let other_runs = batch.runs.iter().filter(|run| {
+            run.header.name != run_id && !run.payments.is_empty() && !run.is_cancelled()
+        });
         let rows = batch.jobs.iter().zip(&payments);
         let abort_held_count = rows
             .filter(|(job, row)| {
@@ -102,9 +129,9 @@ impl ExportSummary {
             height,
             is_repeat,
             is_preview,
-            is_file_written,
-            payment_count: export.payments.len(),
-            total: conversion.format.run_scoped(|| export.compute_total().to_string()),
+            is_file_written: files.iter().any(|file| file.is_written),
+            payment_count: files.iter().map(|file| file.totals.payment_count).sum(),
+            total: conversion.format.run_scoped(|| totals.into_iter().sum::<Amount>().to_string()),
             unsettled_count: count_jobs(PaymentState::Unsettled),
             unverified_count: count_jobs(PaymentState::Unverified),
             held_count: count_jobs(PaymentState::Held),
@@ -121,9 +148,12 @@ impl ExportSummary {
             recoverable_total: overpayments.iter().map(|row| row.recoverable).sum(),
             submission_state,
             other_run_ids: other_runs.map(|run| run.header.name.clone()).collect(),
-            run_id: export.run_id,
-            message_id: export.message_id,
-            currency: export.currency,
+            run_id,
+            message_id: files.first().map(|file| file.totals.message_id.clone()),
+            files,
+            currency: conversion.currency.clone(),
+            executed_count: outcome.executed_count,
+            differing_job_ids: outcome.differing_job_ids,
         };
         summary.is_complete = summary.describe_omissions().is_none();
         summary
@@ -140,6 +170,7 @@ impl ExportSummary {
                 "held through another batch (`payment release --all-inherited`)",
             ),
             (self.unresolved_count, "failed or superseded, and not paid by a retry or correction"),
+            (self.differing_job_ids.len(), "held, because this machine computes another outcome"),
             (self.payable_count, "payable"),
             (self.ambiguous_count, "ambiguous"),
         ];

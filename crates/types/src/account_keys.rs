@@ -2,8 +2,8 @@
 //! the reasons.
 
 use crate::{
-    AccountId, Action, BatchNumber, Hash, LogChange, PaymentDecision, PaymentEntry,
-    PaymentSequence, PublicKey, Refusal, hash_value, validate_range,
+    AccountId, Action, Amount, BatchNumber, Hash, Height, LogChange, Parameters, PaymentDecision,
+    PaymentEntry, PaymentSequence, PublicKey, Refusal, hash_value, validate_range,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,9 +11,12 @@ use std::{
 };
 
 pub const MAX_ACCOUNT_KEY_COUNT: usize = 32;
+const DAY_MS: u64 = 86_400_000;
 
 pub(crate) mod tables {
-    use super::{AccountId, BatchNumber, KeyPolicy, PaymentSequence, PublicKey, RunTally};
+    use super::{
+        AccountId, BatchNumber, DailyFees, KeyPolicy, PaymentSequence, PublicKey, RunTally,
+    };
 
     crate::define_tables! {
         /// Absent while an account has [`KeyPolicy::create_initial`].
@@ -22,6 +25,8 @@ pub(crate) mod tables {
         KeyProposals = 111: (AccountId, PublicKey) => KeyPolicy;
         /// The votes on the run at this sequence number.
         RunTallies = 112: (BatchNumber, PaymentSequence) => RunTally;
+        /// By account and key, the latest day of each key with a fee limit.
+        KeyFees = 113: (AccountId, PublicKey) => DailyFees;
     }
 }
 
@@ -46,6 +51,16 @@ wire_types! {
         /// The approvers that a run, its cancellation, or a change of the approvers needs. With 0,
         /// runs need no approval and one admin decides the rest.
         pub approval_count: u8,
+        /// The fees that each submitter or reviewer may cause in a day, unless it is an admin. Execution fees go to
+        /// executors, so without it a submitter could transfer the balance to an accomplice.
+        pub daily_fee_limit: Amount,
+    }
+
+    /// The fees of one key in the day that starts at a multiple of a day's blocks.
+    #[derive(Copy, Default)]
+    pub struct DailyFees {
+        pub start_height: Height,
+        pub amount: Amount,
     }
 
     #[derive(Copy)]
@@ -83,6 +98,8 @@ wire_types! {
         NoAdmin,
         #[error("approval_count is {approval_count}, but only {approver_count} key(s) have the role approver")]
         TooFewApprovers { approval_count: u8, approver_count: u8 },
+        #[error("the key's fees of this day would be {total}, above the account's daily_fee_limit of {limit}")]
+        FeeLimit { total: Amount, limit: Amount },
     }
 }
 
@@ -156,7 +173,11 @@ impl Action {
 impl KeyPolicy {
     /// Returns the policy of an account that has never changed its keys.
     pub fn create_initial(account: AccountId) -> Self {
-        Self { keys: [(account, [KeyRole::Admin].into())].into(), approval_count: 0 }
+        Self {
+            keys: [(account, [KeyRole::Admin].into())].into(),
+            approval_count: 0,
+            daily_fee_limit: Amount::ZERO,
+        }
     }
 
     pub fn compute_digest(&self) -> Hash {
@@ -175,12 +196,27 @@ impl KeyPolicy {
         Err(KeyRefusal::MissingRole { signer, role: roles[0] }.into())
     }
 
+    /// Returns whether `daily_fee_limit` applies to `key`.
+    pub fn limits_fees(&self, key: &PublicKey) -> bool {
+        let is_limited =
+            self.has_role(key, KeyRole::Submitter) || self.has_role(key, KeyRole::Reviewer);
+        is_limited && !self.has_role(key, KeyRole::Admin)
+    }
+
     pub fn list_keys(&self, role: KeyRole) -> impl Iterator<Item = PublicKey> {
         self.keys.keys().copied().filter(move |key| self.has_role(key, role))
     }
 
     pub fn get_voter_role(&self) -> KeyRole {
         if self.approval_count == 0 { KeyRole::Admin } else { KeyRole::Approver }
+    }
+
+    pub fn validate_voter(&self, signer: PublicKey) -> Result<(), Refusal> {
+        let role = self.get_voter_role();
+        if self.has_role(&signer, role) {
+            return Ok(());
+        }
+        Err(KeyRefusal::MissingRole { signer, role }.into())
     }
 
     /// Returns the number of keys with [`Self::get_voter_role`] that decide a vote.
@@ -207,6 +243,21 @@ impl KeyPolicy {
             return Err(KeyRefusal::TooFewApprovers { approval_count, approver_count }.into());
         }
         Ok(())
+    }
+}
+
+impl DailyFees {
+    /// Returns these fees with `amount` more at `height`, which may be in a later day.
+    pub fn add_amount(self, parameters: &Parameters, height: Height, amount: Amount) -> Self {
+        let day_blocks = (DAY_MS / parameters.block_interval_ms.max(1)).max(1);
+        let start_height = height - height % day_blocks;
+        let earlier = if start_height == self.start_height { self.amount.0 } else { 0 };
+        Self { start_height, amount: Amount(earlier.saturating_add(amount.0)) }
+    }
+
+    pub fn validate_limit(self, policy: &KeyPolicy) -> Result<(), Refusal> {
+        let (total, limit) = (self.amount, policy.daily_fee_limit);
+        if total > limit { Err(KeyRefusal::FeeLimit { total, limit }.into()) } else { Ok(()) }
     }
 }
 

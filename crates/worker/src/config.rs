@@ -94,7 +94,7 @@ impl WorkerConfig {
     pub(crate) fn load_signer(&self) -> Result<Signer, FileError> {
         let key = files::read_key(&self.key_file)?;
         let principal = self.account.filter(|account| *account != key.get_public_key());
-        Ok(Signer { key, principal })
+        Ok(Signer { key, principal, external: None })
     }
 
     /// Creates `data_dir`, and returns the options of a client that resumes from its height file.

@@ -2,10 +2,11 @@
 
 use super::batch::{BatchArgument, add_path_context, print_report};
 use super::model::load_data_file;
+use super::payment::{print_payments, print_statements};
 use crate::context::{Context, block_on};
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{
-    BatchError, Payment, SubmissionState,
+    BatchError, SubmissionState,
     files::{AtomicFile, load_genesis, read_file},
 };
 use gerdt_engine::{Cancellation, Engine, LoadedProgram};
@@ -13,8 +14,7 @@ use gerdt_evidence::{
     BatchEvidence, EvidenceSummary, JobEvidence, ModelSummary, PaymentChecks, Reconciliation,
     RunSummary, export_evidence, read_bundle, verify_evidence,
 };
-use gerdt_jobs_file::write_csv;
-use gerdt_payments::UnitConversion;
+use gerdt_payments::{RunState, UnitConversion};
 use gerdt_reference::compute_output;
 use gerdt_types::{PayoutUnit, hash_program};
 use gerdt_vm::MAX_ELF_BYTES;
@@ -61,6 +61,8 @@ pub enum Command {
     Report(BundleArguments),
     /// Verify a bundle and print its payments, like `payment list`
     Payments(BundleArguments),
+    /// Verify a bundle and print what each payer owes, like `payment statement`
+    Statement(BundleArguments),
     /// Execute one job from a bundle and compare the outcome with the settled one
     Rerun(RerunArguments),
 }
@@ -135,11 +137,8 @@ impl Command {
                 print_summary(context, evidence.summary, checks)
             }
             Self::Report(bundle) => print_report(context, &bundle.load_evidence()?.report),
-            Self::Payments(bundle) => {
-                let payments = bundle.load_evidence()?.payments;
-                context
-                    .print_data(&payments, |stdout| write_csv(stdout, &Payment::COLUMNS, &payments))
-            }
+            Self::Payments(bundle) => print_payments(context, &bundle.load_evidence()?.payments),
+            Self::Statement(bundle) => print_statements(context, &bundle.load_evidence()?.payments),
             Self::Rerun(arguments) => arguments.run(context),
         }
     }
@@ -239,13 +238,27 @@ impl SummaryView {
         }
         writeln!(output, "pruned     {} claim(s)", summary.pruned_claim_count)?;
         writeln!(output, "payouts    {} {currency}", summary.total_payout)?;
-        for RunSummary { run_id, payment_count, total } in &summary.runs {
-            let is_reconciled = reconciliation.reconciled_run_ids.contains(run_id);
-            let note = if is_reconciled { "; its file matches" } else { "" };
+        for run in &summary.runs {
+            let RunSummary { run_id, payment_count, total, files, .. } = run;
+            let describe_match =
+                |is_reconciled| if is_reconciled { "; its file matches" } else { "" };
+            let note = match run.state {
+                RunState::NeedsApproval => "; not approved",
+                RunState::Cancelled => "; cancelled",
+                _ => describe_match(reconciliation.reconciled_run_ids.contains(run_id)),
+            };
             writeln!(
                 output,
                 "run        {run_id}: {payment_count} payment(s), {total} {currency}{note}"
             )?;
+            for file in files.iter().filter(|file| files.len() > 1 || file.payer.is_some()) {
+                let note = describe_match(
+                    reconciliation.reconciled_message_ids.contains(&file.message_id),
+                );
+                writeln!(output, "  file     {file}{note}")?;
+            }
+            run.approvers.iter().try_for_each(|key| writeln!(output, "  approved by {key}"))?;
+            run.cancellers.iter().try_for_each(|key| writeln!(output, "  cancelled by {key}"))?;
         }
         writeln!(output, "in no run  {} {currency}", summary.unexported_payout)
     }

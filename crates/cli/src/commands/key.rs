@@ -1,13 +1,21 @@
 //! `gerdt key`
 
 use super::{batch::add_path_context, validator_set::validate_members};
-use crate::{context::Context, json_file::create_json, output::print_message};
-use anyhow::{Result, ensure};
+use crate::{
+    context::Context,
+    json_file::create_json,
+    output::{print_message, write_stdout},
+};
+use anyhow::{Context as _, Result, ensure};
 use gerdt_client::files::{read_key, write_config, write_consensus_key, write_key};
 use gerdt_types::certificate::ConsensusKey;
-use gerdt_types::{AccountId, PublicKey, SecretKey, ValidatorInfo, ValidatorSet};
+use gerdt_types::{AccountId, Hash, PublicKey, SecretKey, ValidatorInfo, ValidatorSet};
 use serde_json::{Value, json};
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    io::{self, Read},
+    path::PathBuf,
+};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -20,12 +28,24 @@ pub enum Command {
         #[arg(value_name = "FILE")]
         key_file: PathBuf,
     },
+    /// Sign the 32 bytes on stdin, as the `[signer]` command of another user or machine
+    Sign {
+        /// The secret key
+        #[arg(value_name = "FILE")]
+        key_file: PathBuf,
+    },
 }
 
 #[derive(clap::Subcommand)]
 pub enum KeyRole {
     /// A key that controls funds: account.key and client.toml
-    Account(OutputArguments),
+    Account {
+        #[command(flatten)]
+        output: OutputArguments,
+        /// Make it a further key of this account, which `account change-keys` gives its roles
+        #[arg(long)]
+        account: Option<AccountId>,
+    },
     /// An executor's or watcher's key, which cannot move funds: worker.key and worker.toml
     Worker {
         #[command(flatten)]
@@ -71,9 +91,14 @@ impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
         let public_key = match self {
             Self::Show { key_file } => read_key(&key_file)?.get_public_key(),
+            Self::Sign { key_file } => return print_signature(&read_key(&key_file)?),
             Self::Generate(KeyRole::Validator(arguments)) => arguments.generate_files()?,
-            Self::Generate(KeyRole::Account(output)) => {
-                output.create_config("client.toml", json!({ "key_file": "account.key" }))?;
+            Self::Generate(KeyRole::Account { output, account }) => {
+                let mut config = json!({ "key_file": "account.key" });
+                if let Some(account) = account {
+                    config["account"] = json!(account);
+                }
+                output.create_config("client.toml", config)?;
                 output.create_key("account.key", SecretKey::generate())?
             }
             Self::Generate(KeyRole::Worker { output, account }) => {
@@ -87,6 +112,13 @@ impl Command {
             writeln!(stdout, "{public_key}")
         })
     }
+}
+
+fn print_signature(key: &SecretKey) -> Result<()> {
+    let mut input = Vec::new();
+    io::stdin().take(size_of::<Hash>() as u64 + 1).read_to_end(&mut input)?;
+    let digest = Hash(input.try_into().ok().context("expected exactly 32 bytes on stdin")?);
+    write_stdout(|stdout| writeln!(stdout, "{}", hex::encode(key.sign_digest(&digest).0)))
 }
 
 impl OutputArguments {

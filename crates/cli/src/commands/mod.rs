@@ -20,6 +20,7 @@ mod monitor;
 mod payment;
 mod result;
 mod rules;
+mod settle;
 mod status;
 mod validator;
 mod validator_set;
@@ -28,7 +29,6 @@ mod watch;
 mod worker;
 mod worker_metrics;
 
-pub use payment::PartialExport;
 pub use watch::UncoveredSettlements;
 
 use crate::context::{Context, block_on};
@@ -54,6 +54,9 @@ pub enum Command {
     Bench(bench::Command),
     /// Show the certified height and whether blocks are becoming final
     Status(status::Arguments),
+    /// Submit a file of jobs, wait for them and write the payment file; safe to interrupt and repeat
+    #[command(after_help = settle::EXIT_STATUSES)]
+    Settle(Box<settle::Arguments>),
     /// Submit, follow and report batches of jobs
     #[command(subcommand)]
     Batch(batch::Command),
@@ -63,7 +66,7 @@ pub enum Command {
     /// Download the bytes of a job's result
     #[command(subcommand)]
     Result(result::Command),
-    /// Export, hold and release payments
+    /// Export, approve, hold and release payments
     #[command(subcommand)]
     Payment(payment::Command),
     /// Export the proofs of a settled batch, and verify them offline
@@ -98,7 +101,7 @@ pub enum Command {
     /// Change parameters, programs' caps and default owners by the validators' approval
     #[command(subcommand)]
     Rules(rules::Command),
-    /// Manage an account's funds and workers
+    /// Manage an account's funds, keys and workers
     #[command(subcommand)]
     Account(account::Command),
     /// Fund a separate account for bonds, which limits what workers can lose
@@ -154,6 +157,7 @@ impl Command {
             #[cfg(feature = "adversaries")]
             Self::Bench(command) => command.run(context),
             Self::Status(arguments) => block_on(arguments.run(context)),
+            Self::Settle(arguments) => block_on(arguments.run(context)),
             Self::Batch(command) => command.run(context),
             Self::Vm(vm::Command::Run(arguments)) => arguments.run(context),
             Self::Validator(command) => command.run(context),

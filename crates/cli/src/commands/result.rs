@@ -4,13 +4,12 @@ use super::batch::BatchArgument;
 use crate::{context::Context, output::print_message};
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{BatchError, Client, TransferError, files::AtomicFile};
-use gerdt_engine::{ComputePool, Engine, LoadedProgram, Priority};
-use gerdt_reference::compute_output;
+use gerdt_reference::execute_saved_jobs;
 use gerdt_types::tables::{JobSpecs, Jobs};
-use gerdt_types::{Hash, Height, JobId, JobSpec};
-use gerdt_vm::{MachineVersion, SharedData, compute_result_root};
+use gerdt_types::{Hash, Height, JobId};
+use gerdt_vm::compute_result_root;
 use serde::Serialize;
-use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, time::Duration};
 use tokio::time::sleep;
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -65,7 +64,9 @@ impl Command {
                 // An upload may still be under way, and finish long before a 20-minute job does.
                 tokio::select! {
                     result = retry_download(&client, id) => (result, "shards"),
-                    result = recompute_result(&client, id, spec) => (result?, "recomputation"),
+                    results = execute_saved_jobs(&client, id.batch, vec![spec], |output| Ok(output.result)) => {
+                        (results?.remove(0), "recomputation")
+                    }
                 }
             }
             result => (result?, "shards"),
@@ -94,21 +95,4 @@ async fn retry_download(client: &Client, job: JobId) -> Vec<u8> {
             return result;
         }
     }
-}
-
-/// Executes `spec`. Dropping the future cancels the execution.
-async fn recompute_result(client: &Client, job: JobId, spec: JobSpec) -> Result<Vec<u8>> {
-    let version =
-        MachineVersion::for_batch(client.fetch_batch(job.batch).await?.spec.machine_version);
-    let elf = client.fetch_program(&spec.program).await?;
-    let program = LoadedProgram::load_for_version(&elf, version, Engine::default())?;
-    let data = match &spec.data {
-        Some(commitment) => Some(Arc::new(SharedData::new(client.fetch_data(commitment).await?)?)),
-        None => None,
-    };
-    let pool = ComputePool::new(NonZeroUsize::MIN);
-    let run = pool.run_work(Priority::Urgent([0; 3]), move |cancellation| {
-        compute_output(&spec, program, data, cancellation)
-    });
-    Ok(run.await?.result)
 }

@@ -37,6 +37,7 @@ mod result_runs;
 mod results;
 mod rules;
 mod scheduling;
+mod settle;
 mod settlement;
 mod support;
 mod upgrade;

@@ -349,7 +349,7 @@ async fn a_corrected_reading_pays_the_difference_and_an_overpayment_is_listed() 
     assert!(text.contains("recoverable: 34.52 EUR overpaid on 1 job(s)"), "{text}");
     let list = network.run_command("payment list fixed").await;
     assert!(
-        list.contains(",34.52,0.00,0.00\n") && list.ends_with(",night,0.00,0.00,34.52\n"),
+        list.contains(",34.52,0.00,0.00,") && list.contains(",night,0.00,0.00,34.52,"),
         "{list}"
     );
     let text = network.run_command("payment export fixed --run-id a --output fixed.csv").await;

@@ -6,7 +6,10 @@ use super::source::{RowSource, SavedJob};
 use gerdt_payments::{BatchHistory, EventBatches, EventHistory, JobFacts, has_event_name};
 use gerdt_types::{
     AccountId, BatchEvent, BatchNumber, ChainId, PaidKey, PaymentEntry, PaymentSequence,
-    tables::{Batches, DeclaredBatches, PaidKeys, PaymentEntries, PaymentLogs, RunPayments},
+    tables::{
+        Batches, DeclaredBatches, ExecutionCounts, PaidKeys, PaymentEntries, PaymentLogs,
+        RunPayments,
+    },
 };
 use std::collections::{BTreeSet, HashMap};
 
@@ -98,7 +101,14 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         let rows = self.source.scan_rows::<PaymentEntries>(&number).await?.value.into_iter();
         let entries = rows.map(|((_, sequence), (height, entry))| (sequence, height, entry));
         let entries = entries.take_while(|entry| entry.0 <= self.sequence);
-        Ok(BatchHistory::new(batch.spec.name.clone(), batch.is_aborted(), batch.end_index, entries))
+        let mut history = BatchHistory::new(
+            batch.spec.name.clone(),
+            batch.is_aborted(),
+            batch.end_index,
+            entries,
+        );
+        history.usual_execution_count = 1 + batch.spec.verifiers.len() as u8;
+        Ok(history)
     }
 
     pub async fn read_jobs(&mut self, number: BatchNumber) -> Result<Vec<SavedJob>, S::Error> {
@@ -136,6 +146,9 @@ impl<'a, S: RowSource> LogReader<'a, S> {
             unnamed_payers,
         };
         history.get_batch_mut().jobs = jobs;
+        let counts = self.source.scan_rows::<ExecutionCounts>(&number).await?.value.into_iter();
+        history.get_batch_mut().execution_counts =
+            counts.map(|(id, count)| (id.index, count)).collect();
 
         let jobs = history.list_unpaid_jobs();
         let mut payers = self.find_payers(jobs.iter().map(|job| job.id_key).collect()).await?;

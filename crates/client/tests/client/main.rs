@@ -1,5 +1,6 @@
 //! The client against validators that lie. They serve a real ledger and store over loopback HTTP.
 
+mod approvals;
 mod archive;
 mod batches;
 mod declarations;
@@ -17,7 +18,9 @@ mod mock;
 mod payment_nights;
 mod proofs;
 mod saved_writes;
+mod settle;
 mod slow_links;
+mod split_runs;
 mod uploads;
 mod validator_changes;
 mod verifiers;

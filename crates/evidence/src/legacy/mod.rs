@@ -9,7 +9,7 @@ mod tables;
 pub(crate) use migrated::{is_old_settlement, read_migrated_runs};
 
 use crate::{
-    BatchEvidence, EvidenceError, EvidenceSummary, JobEvidence, ModelSummary, RunEvidence,
+    BatchEvidence, EvidenceError, EvidenceSummary, JobEvidence, ModelSummary, RunSummary,
     records::{Source, create_dispute_lookup},
     validate_equal,
 };
@@ -82,7 +82,7 @@ pub(crate) async fn read_records(
         total_payout: Amount(batch.total_payout.0),
         unexported_payout: unexported.map(|payment| payment.payout).sum(),
         currency: genesis.currency.clone(),
-        runs: runs.iter().map(RunEvidence::create_summary).collect(),
+        runs: runs.chunks(1).map(RunSummary::new).collect(),
         models: ModelSummary::list_models(jobs.iter().map(|job| &job.spec)),
     };
     let describe_dispute = create_dispute_lookup(claims, events);

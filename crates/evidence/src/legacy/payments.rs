@@ -173,6 +173,8 @@ impl PaymentRecords {
                 instructed: select_payout(PaymentState::Exported),
                 due: select_payout(PaymentState::Payable),
                 recoverable: Amount::ZERO,
+                payer: None,
+                executions: None,
                 question: None,
                 is_open: false,
             }

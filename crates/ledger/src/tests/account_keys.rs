@@ -8,6 +8,8 @@ use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// A job of [`Exchange::create_submission`] has an execution fee of 1.00.
+const FEE_LIMIT: Amount = Amount(350);
 const NIGHTLY: PublicKey = get_worker(1);
 const ADMIN: PublicKey = get_worker(2);
 const APPROVERS: [PublicKey; 3] = [get_worker(3), get_worker(4), get_worker(5)];
@@ -17,7 +19,8 @@ const KEYS: [PublicKey; 6] = [SUBMITTER, NIGHTLY, ADMIN, APPROVERS[0], APPROVERS
 fn create_policy() -> KeyPolicy {
     let roles = [(NIGHTLY, Submitter), (ADMIN, Admin)].into_iter();
     let keys = roles.chain(APPROVERS.map(|key| (key, Approver)));
-    KeyPolicy { keys: keys.map(|(key, role)| (key, [role].into())).collect(), approval_count: 2 }
+    let keys = keys.map(|(key, role)| (key, [role].into())).collect();
+    KeyPolicy { keys, approval_count: 2, daily_fee_limit: FEE_LIMIT }
 }
 
 fn create_missing_role(signer: PublicKey, role: KeyRole) -> Result<(), Refusal> {
@@ -59,6 +62,22 @@ impl Exchange {
     fn create_payment(&self, change: LogChange) -> Action {
         let log = self.0.find_row::<PaymentLogs>(&SUBMITTER).unwrap_or_default();
         PaymentAction { batch: 0, previous_sequence: log.sequence, change }.into()
+    }
+
+    /// Returns a new batch of one job, or else the job that the latest batch lacks.
+    fn create_submission(&self) -> Action {
+        let (batch, record) = self.0.list_rows::<Batches>(&()).pop().unwrap();
+        let jobs = vec![self.0.get_row::<JobSpecs>(&JOB)];
+        match record.added_count {
+            0 => Action::AddJobs { batch, first_index: 0, jobs },
+            _ => Action::CreateBatch(create_batch_spec(&format!("after-{batch}"), &jobs, &[])),
+        }
+    }
+
+    /// Returns the balance, with the limits that will return to it.
+    fn get_funds(&self) -> Amount {
+        let batches = self.0.list_rows::<Batches>(&()).into_iter();
+        self.0.get_account(SUBMITTER).balance + batches.map(|row| row.1.spec.total_limit).sum()
     }
 
     fn change_log(&mut self, signer: PublicKey, change: LogChange) -> Result<(), Refusal> {
@@ -148,6 +167,21 @@ fn a_run_is_approved_and_cancelled_by_distinct_approvers_of_its_digest() {
 }
 
 #[test]
+fn the_nightly_key_spends_at_most_its_fee_limit_in_a_day() {
+    let mut exchange = Exchange::with_policy();
+    for _ in 0..2 {
+        let funds = exchange.get_funds();
+        let mut results =
+            std::iter::repeat_with(|| exchange.submit(NIGHTLY, exchange.create_submission()));
+        let refusal = results.find_map(Result::err).unwrap();
+        assert!(matches!(refusal, Refusal::Key(KeyRefusal::FeeLimit { .. })), "{refusal}");
+        assert!((Amount(300)..=FEE_LIMIT).contains(&(funds - exchange.get_funds())));
+        exchange.submit(ADMIN, exchange.create_submission()).unwrap();
+        exchange.0.height += 86_400_000 / exchange.0.genesis.parameters.block_interval_ms;
+    }
+}
+
+#[test]
 fn a_stolen_admin_key_cannot_keep_the_approvers_from_revoking_it() {
     let (mut exchange, mut policy) = (Exchange::with_policy(), create_policy());
     policy.keys.remove(&ADMIN);
@@ -158,6 +192,7 @@ fn a_stolen_admin_key_cannot_keep_the_approvers_from_revoking_it() {
 
     let (mut other, stale_change) = (create_policy(), exchange.create_key_change(create_policy()));
     other.keys.remove(&NIGHTLY);
+    other.daily_fee_limit = Amount::ZERO;
     exchange.submit(ADMIN, exchange.create_key_change(other)).unwrap();
     assert_eq!(exchange.submit(ADMIN, stale_change), Err(KeyRefusal::StalePolicy.into()));
     exchange.submit(APPROVERS[2], Action::ApproveKeys(policy.clone())).unwrap();
@@ -174,6 +209,7 @@ fn the_largest_policy_and_run_cost_no_more_than_estimated() {
     let policy = KeyPolicy {
         keys: keys.iter().map(|key| (*key, roles.clone())).collect(),
         approval_count: keys.len() as u8,
+        daily_fee_limit: FEE_LIMIT,
     };
     exchange.submit(SUBMITTER, exchange.create_key_change(policy.clone())).unwrap();
     let mut start = create_run(true);
@@ -199,18 +235,21 @@ fn the_largest_policy_and_run_cost_no_more_than_estimated() {
 struct Checker {
     proposals: BTreeMap<PublicKey, KeyPolicy>,
     votes: BTreeMap<(PaymentSequence, PublicKey), RunVote>,
+    /// What each submitter or reviewer has cost the account while it was no admin.
+    losses: BTreeMap<PublicKey, Amount>,
     /// The kinds of change that were checked.
     events: BTreeSet<&'static str>,
 }
 
 impl Checker {
-    /// `signer` has signed the accepted `action` under `policy`, and it has appended `entry`.
+    /// `signer` has signed the accepted `action` under `policy`, and it has appended `entry`
+    /// and cost the account `loss`.
     fn check_action(
         &mut self,
         exchange: &Exchange,
         policy: &KeyPolicy,
         (signer, action): (PublicKey, Action),
-        entry: Option<PaymentEntry>,
+        (entry, loss): (Option<PaymentEntry>, Amount),
     ) {
         let has_role = |key, role| policy.keys.get(&key).is_some_and(|set| set.contains(&role));
         let is_quorum = |keys: BTreeSet<PublicKey>| match usize::from(policy.approval_count) {
@@ -221,6 +260,10 @@ impl Checker {
             assert!(is_allowed, "unauthorized {event} by {signer} under {policy:?}");
             self.events.insert(event);
         };
+        if (has_role(signer, Submitter) || has_role(signer, Reviewer)) && !has_role(signer, Admin) {
+            *self.losses.entry(signer).or_default() += loss;
+            check("fee", self.losses[&signer] <= FEE_LIMIT);
+        }
         match action {
             Action::ApproveKeys(proposal) => drop(self.proposals.insert(signer, proposal)),
             Action::VoteOnRun(vote) => drop(self.votes.insert((vote.run_sequence, signer), vote)),
@@ -274,7 +317,8 @@ fn choose_action(exchange: &Exchange, policies: &[KeyPolicy], random: &mut ChaCh
     let verdict = [RunVerdict::Approve, RunVerdict::Cancel][usize::from(random.random_bool(0.2))];
     let vote = exchange.list_votes(verdict).iter().rev().nth(random.random_range(0..2)).copied();
     let policy = policies.choose(random).unwrap().clone();
-    let change = match (random.random_range(0..20), vote) {
+    let change = match (random.random_range(0..23), vote) {
+        (20.., _) => return exchange.create_submission(),
         (0, _) => return Action::Transfer { recipient: NIGHTLY, amount: Amount(1) },
         (1, _) => return Action::AuthorizeWorker { worker: NIGHTLY, is_authorized: true },
         (2, _) => return create_registration(Role::Executor, 0, 0),
@@ -306,7 +350,11 @@ fn run_adversary() -> BTreeSet<&'static str> {
                 roles.filter(|_| random.random_bool(0.5)).collect()
             };
             let keys = KEYS.map(|key| (key, choose_roles())).into();
-            KeyPolicy { keys, approval_count: random.random_range(0..4) }
+            KeyPolicy {
+                keys,
+                approval_count: random.random_range(0..4),
+                daily_fee_limit: FEE_LIMIT,
+            }
         }));
         policies.push(policies[0].clone());
         policies[2].keys.values_mut().for_each(|roles| _ = roles.remove(&Reviewer));
@@ -314,9 +362,15 @@ fn run_adversary() -> BTreeSet<&'static str> {
             let (policy, entry_count) = (exchange.get_policy(), exchange.list_entries().len());
             let signer = *KEYS.choose(&mut random).unwrap();
             let action = choose_action(&exchange, &policies, &mut random);
+            let funds = exchange.get_funds();
             if exchange.submit(signer, action.clone()).is_ok() {
                 let entry = exchange.list_entries().into_iter().nth(entry_count).map(|row| row.1);
-                checker.check_action(&exchange, &policy, (signer, action), entry);
+                checker.check_action(
+                    &exchange,
+                    &policy,
+                    (signer, action),
+                    (entry, funds - exchange.get_funds()),
+                );
             }
         }
         events.extend(checker.events);
@@ -327,7 +381,7 @@ fn run_adversary() -> BTreeSet<&'static str> {
 #[test]
 fn no_sequence_of_transactions_gets_around_a_role_or_a_quorum() {
     let events = run_adversary();
-    assert_eq!(events.len(), 8, "{events:?}");
+    assert_eq!(events.len(), 9, "{events:?}");
 }
 
 #[test]
@@ -335,6 +389,7 @@ fn the_adversary_finds_each_planted_fault() {
     for (fault, expected) in [
         (Fault::RevokedKeyWorks, "unauthorized own worker"),
         (Fault::AdminChangesApprovers, "unauthorized change of approvers"),
+        (Fault::LimitIgnoresExecutionFees, "unauthorized fee"),
         (Fault::RevokedVotesCount, "unauthorized verdict"),
         (Fault::AccountsSkipApproval, "unauthorized bank details"),
     ] {

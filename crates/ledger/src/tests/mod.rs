@@ -61,6 +61,8 @@ use std::cell::Cell;
 pub enum Fault {
     /// An account's own key can claim after its revocation.
     RevokedKeyWorks,
+    /// The fee limit of a key counts only transaction fees.
+    LimitIgnoresExecutionFees,
     /// One admin can change the approvers.
     AdminChangesApprovers,
     /// The vote of a former approver counts.

@@ -2,7 +2,7 @@
 
 use gerdt_payments::{
     BankDetails, Notice, Payment, PaymentExport, PaymentFile, PaymentFormat, PaymentState,
-    ProvenRun, Reconciler, RunOrigin,
+    ProvenRun, Reconciler, RunOrigin, RunState,
 };
 use gerdt_types::{AccountDigests, Amount, MAX_RUN_TIMESTAMP_S, limits::MAX_NAME_BYTES};
 
@@ -24,6 +24,8 @@ fn create_export(timestamp_s: u64) -> PaymentExport {
         instructed: Amount(payout),
         due: Amount::ZERO,
         recoverable: Amount::ZERO,
+        payer: None,
+        executions: None,
         question: None,
         is_open: false,
     });
@@ -143,7 +145,7 @@ fn a_csv_file_reconciles_only_as_the_export_writes_it() {
     let (export, notice) = (&create_export(0), Some(Notice::TestNetwork));
     let mut audit = Audit {
         is_test_network: true,
-        ..Audit::new(export, RunOrigin::Log(AccountDigests::default()), None)
+        ..Audit::new(export, RunOrigin::Log(AccountDigests::default(), RunState::Recorded), None)
     };
     let file =
         PaymentFile { export, bank_details: None, debtor: None, execution_date: None, notice };
@@ -187,12 +189,16 @@ fn a_file_reconciles_only_if_every_account_in_it_is_checked() {
         (&create_export(1_800_000_000), BankDetails::from_csv(BANK_DETAILS.as_bytes()).unwrap());
     let (bank_details, debtor) = (Some(&details), details.get_account("b").ok());
     let file = PaymentFile { export, bank_details, debtor, execution_date: None, notice: None };
-    let logged = RunOrigin::Log(file.compute_account_digests(PaymentFormat::Pain001).unwrap());
+    let logged = RunOrigin::Log(
+        file.compute_account_digests(PaymentFormat::Pain001).unwrap(),
+        RunState::Recorded,
+    );
     let ([csv, xml], [_, other_payer]) =
         (write_files(export, Some("b")).unwrap(), write_files(export, Some("a")).unwrap());
     let replace_iban =
         |text: &str| text.replace("DE89370400440532013000", "DE02120300000000202051");
-    let (unbound, old) = (RunOrigin::Log(AccountDigests::default()), RunOrigin::Version4);
+    let (unbound, old) =
+        (RunOrigin::Log(AccountDigests::default(), RunState::Recorded), RunOrigin::Version4);
     for (origin, has_details, debtor, text, expected) in [
         (logged, false, None, &csv, ""),
         (logged, false, None, &xml, ""),
@@ -346,9 +352,9 @@ impl<'a> Audit<'a> {
         let Self { is_test_network, bank_details, .. } = *self;
         let debtor =
             self.debtor.map(|reference| bank_details.unwrap().get_account(reference).unwrap());
-        let (runs, reconciled_run_ids) = (std::slice::from_ref(&self.run), Default::default());
+        let (runs, reconciled_message_ids) = (std::slice::from_ref(&self.run), Default::default());
         let mut reconciler =
-            Reconciler { runs, is_test_network, bank_details, debtor, reconciled_run_ids };
+            Reconciler { runs, is_test_network, bank_details, debtor, reconciled_message_ids };
         reconciler.reconcile_file(text).map(drop).map_err(|error| error.to_string())
     }
 }
@@ -359,7 +365,10 @@ fn fuzzed_payment_files_are_refused_or_keep_their_amounts_and_accounts() {
     let export = &create_export(1_800_000_000);
     let (bank_details, debtor) = (Some(&details), details.get_account("b").ok());
     let file = PaymentFile { export, bank_details, debtor, execution_date: None, notice: None };
-    let origin = RunOrigin::Log(file.compute_account_digests(PaymentFormat::Pain001).unwrap());
+    let origin = RunOrigin::Log(
+        file.compute_account_digests(PaymentFormat::Pain001).unwrap(),
+        RunState::Recorded,
+    );
     let audit = Audit::new(export, origin, None);
     let is_accepted =
         |bytes: &[u8]| str::from_utf8(bytes).is_ok_and(|text| audit.reconcile_file(text).is_ok());

@@ -1,7 +1,7 @@
 //! The fair queue of one lane (T2).
 
 use super::pool::Verdict;
-use gerdt_types::{AccountId, Action, Hash, JobId, Lane, PublicKey, TransactionBody};
+use gerdt_types::{AccountId, Action, Authority, Hash, JobId, Lane, PublicKey, TransactionBody};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 /// The memory of a decoded transaction and its index entries, beyond its encoded size.
@@ -27,6 +27,8 @@ impl Group {
         match (&body.action, verdict.job) {
             (Action::Attest(_), _) => Self::Attester(body.signer),
             (_, Some(job)) if verdict.lane != Lane::General => Self::Job(job),
+            // A stolen key must not fill the queue in which its revocation waits.
+            _ if body.action.get_authority() != Authority::Worker => Self::Account(body.signer),
             _ => Self::Account(body.get_account()),
         }
     }

@@ -1,6 +1,7 @@
 //! `gerdt account`
 
 mod issuance;
+mod keys;
 mod statement;
 mod transfer;
 mod workers;
@@ -11,7 +12,7 @@ use crate::context::Context;
 use anyhow::{Result, ensure};
 use gerdt_client::Client;
 use gerdt_types::tables::{Authorizations, SubmitterAuthorizations, Table};
-use gerdt_types::{AccountId, Action, PublicKey, WorkerId};
+use gerdt_types::{AccountId, Action, Hash, PublicKey, WorkerId};
 use serde_json::json;
 
 #[derive(clap::Subcommand)]
@@ -30,6 +31,15 @@ pub enum Command {
     Transfer(transfer::TransferArguments),
     /// As a validator, approve new money for an account; a quorum of equal approvals credits it
     Issue(issuance::Arguments),
+    /// Print the account's keys with their roles, and the proposed changes
+    Keys(AccountArgument),
+    /// Add, revoke or rotate keys, or require approvals. A change of the approvers becomes a proposal
+    ChangeKeys(keys::ChangeArguments),
+    /// As an approver, approve a proposed change of keys
+    ApproveKeys {
+        /// As `account keys` prints it. That of the current keys withdraws your approval
+        digest: Hash,
+    },
     /// Print each worker's state, capacity and backlog as CSV
     Workers(AccountArgument),
     /// Let worker keys register, claim and move for this account
@@ -79,6 +89,11 @@ impl Command {
             Self::Workers(argument) => {
                 workers::print_workers(context, client, argument.resolve_account(context)?).await
             }
+            Self::Keys(argument) => {
+                keys::print_keys(context, client, argument.resolve_account(context)?).await
+            }
+            Self::ChangeKeys(arguments) => arguments.run(context, client).await,
+            Self::ApproveKeys { digest } => keys::approve_keys(context, client, digest).await,
             Self::Issue(arguments) => arguments.run(context, client).await,
             Self::Transfer(arguments) => arguments.run(context, client).await,
             Self::AuthorizeWorker(workers) | Self::RevokeWorker { workers, .. } => {

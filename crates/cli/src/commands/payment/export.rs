@@ -1,16 +1,21 @@
 //! `gerdt payment export`
 
-use crate::{commands::batch::BatchArgument, context::Context, output::print_message};
+use crate::{
+    commands::batch::BatchArgument, context::Context, exit_status::StatusError,
+    output::print_message,
+};
 use anyhow::Result;
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use gerdt_client::SubmissionState;
 use gerdt_payments::PaymentFormat;
-use gerdt_settlement::{ExportRequest, ExportSummary, export_payments};
+use gerdt_settlement::{
+    ExportError, ExportRequest, ExportSummary, FileSummary, HasErrorKind, export_payments,
+};
 use gerdt_types::PayoutUnit;
 use std::{
-    fmt,
     io::{self, Write},
-    path::{Path, PathBuf},
+    num::{NonZeroU8, NonZeroU32},
+    path::PathBuf,
 };
 
 #[derive(clap::Args)]
@@ -20,21 +25,8 @@ pub struct Arguments {
     /// A new id covers the payments that no run has covered; a used id gives its payments again
     #[arg(long, value_name = "RUN")]
     run_id: String,
-    /// The format of the file
-    #[arg(long, default_value = "csv")]
-    format: PaymentFormat,
-    /// The file to write. It appears complete or not at all, and replaces only a preview
-    #[arg(long, value_name = "FILE")]
-    output: PathBuf,
-    /// A local CSV file of beneficiary,name,iban and optionally bic and an address
-    #[arg(long, value_name = "FILE")]
-    bank_details: Option<PathBuf>,
-    /// The row of --bank-details that holds the paying account, for pain001
-    #[arg(long, value_name = "REFERENCE", requires = "bank_details")]
-    debtor: Option<String>,
-    /// The requested execution date, for pain001 [default: the UTC date of the run]
-    #[arg(long, value_name = "YYYY-MM-DD")]
-    execution_date: Option<jiff::civil::Date>,
+    #[command(flatten)]
+    files: FileArguments,
     /// What the program's payout counts, on a chain of release 0.3.0 in a currency without two decimals
     #[arg(long, value_name = "UNIT", value_parser = create_unit_parser())]
     payout_unit: Option<PayoutUnit>,
@@ -46,28 +38,46 @@ pub struct Arguments {
     dry_run: bool,
 }
 
-/// The file is written, but jobs that may be owed something are in no run.
-#[derive(Debug)]
-pub struct PartialExport {
-    omissions: String,
-    ambiguity: Option<String>,
+#[derive(clap::Args)]
+pub struct FileArguments {
+    /// The format of the file
+    #[arg(long, default_value = "csv")]
+    format: PaymentFormat,
+    /// The file to write. It appears complete or not at all, and replaces only a preview
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// A local CSV file of beneficiary,name,iban and optionally bic and an address
+    #[arg(long, value_name = "FILE")]
+    bank_details: Option<PathBuf>,
+    /// The row of --bank-details that holds the account that pays the jobs without a payer, for pain001
+    #[arg(long, value_name = "REFERENCE", requires = "bank_details")]
+    debtor: Option<String>,
+    /// The requested execution date, for pain001 [default: the UTC date of the run]
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    execution_date: Option<jiff::civil::Date>,
+    /// Split a new run into numbered files of at most this many payments
+    #[arg(long, value_name = "COUNT")]
+    max_file_payments: Option<NonZeroU32>,
+    /// Split a new run into numbered files of at most this total
+    #[arg(long, value_name = "AMOUNT")]
+    max_file_total: Option<String>,
+    /// First execute on this machine each unpaid job that fewer parties have executed, and hold it if it differs
+    #[arg(long, value_name = "COUNT")]
+    min_executions: Option<NonZeroU8>,
 }
 
-impl PartialExport {
-    /// Differs from the status of a failure (1) and of invalid arguments (2).
-    pub const EXIT_STATUS: u8 = 3;
-}
-
-impl std::error::Error for PartialExport {}
-
-impl fmt::Display for PartialExport {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { omissions, ambiguity } = self;
-        write!(
-            formatter,
-            "the file is written and can be paid, but these jobs need a later run: {omissions}"
-        )?;
-        ambiguity.iter().try_for_each(|question| write!(formatter, ". {question}"))
+impl FileArguments {
+    pub fn into_request(self, batch_id: &str, run_id: &str) -> ExportRequest {
+        ExportRequest {
+            format: self.format,
+            bank_details_path: self.bank_details,
+            debtor: self.debtor,
+            execution_date: self.execution_date,
+            max_file_payments: self.max_file_payments,
+            max_file_total: self.max_file_total,
+            min_executions: self.min_executions,
+            ..ExportRequest::new(batch_id, run_id, self.output)
+        }
     }
 }
 
@@ -84,50 +94,64 @@ pub fn create_unit_parser() -> impl TypedValueParser<Value = PayoutUnit> {
 
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
-        if self.format == PaymentFormat::Pain001 && self.bank_details.is_none() {
+        if self.files.format == PaymentFormat::Pain001 && self.files.bank_details.is_none() {
             print_message(
                 "warning: without --bank-details the file names no account, so no bank can execute it",
             );
         }
         let request = ExportRequest {
-            batch_id: self.batch.batch_id,
-            run_id: self.run_id,
-            format: self.format,
-            output_path: self.output,
-            bank_details_path: self.bank_details,
-            debtor: self.debtor,
-            execution_date: self.execution_date,
             payout_unit: self.payout_unit,
             replaces_payout_unit: self.replace_payout_unit,
             is_dry_run: self.dry_run,
+            ..self.files.into_request(&self.batch.batch_id, &self.run_id)
         };
         let config = context.load_client_config()?;
         let client = config.create_client()?;
-        let summary = export_payments(&client, &config, &request).await?;
+        let summary = match export_payments(&client, &config, &request).await {
+            Err(error @ ExportError::NeedsApproval { .. }) => {
+                return Err(StatusError::from_kind(error.get_kind(), error.to_string()).into());
+            }
+            result => result?,
+        };
         if client.get_genesis().is_test_network {
             print_message("warning: this is a test network, so the file must not be paid");
         }
-        context
-            .print_data(&summary, |stdout| write_summary(stdout, &summary, &request.output_path))?;
-        match summary.describe_omissions().filter(|_| !summary.is_preview) {
-            Some(omissions) => {
-                Err(PartialExport { omissions, ambiguity: summary.ambiguity }.into())
-            }
-            None => Ok(()),
+        context.print_data(&summary, |stdout| write_export_summary(stdout, &summary))?;
+        if summary.is_complete || summary.is_preview {
+            return Ok(());
         }
+        Err(StatusError::create_partial(&summary).into())
     }
 }
 
-fn write_summary(output: &mut dyn Write, summary: &ExportSummary, path: &Path) -> io::Result<()> {
-    let (ExportSummary { run_id, payment_count, total, currency, .. }, path) =
-        (summary, path.display());
-    writeln!(output, "run {run_id}: {payment_count} payment(s), {total} {currency}, in {path}")?;
+pub fn write_export_summary(output: &mut dyn Write, summary: &ExportSummary) -> io::Result<()> {
+    let ExportSummary { run_id, payment_count, total, currency, files, .. } = summary;
+    let totals = format!("run {run_id}: {payment_count} payment(s), {total} {currency}");
+    match &files[..] {
+        [] => {}
+        [file] => writeln!(output, "{totals}, in {}", file.path.display())?,
+        _ => {
+            writeln!(output, "{totals}, in {} files", files.len())?;
+            for FileSummary { path, totals, .. } in files {
+                writeln!(output, "  {} {totals}", path.display())?;
+            }
+        }
+    }
+    if summary.executed_count > 0 {
+        let (count, ids) = (summary.executed_count, &summary.differing_job_ids);
+        writeln!(
+            output,
+            "executed here: {count} job(s), of which {} differ and are held",
+            ids.len()
+        )?;
+        ids.iter().try_for_each(|job_id| writeln!(output, "  {job_id}"))?;
+    }
     if summary.is_preview {
         writeln!(output, "this is a preview: nothing was recorded, and its file must not be paid")?;
     } else if summary.is_repeat {
         writeln!(output, "this run was recorded earlier: send its file to the bank only once")?;
     }
-    if !summary.is_file_written {
+    if !summary.is_file_written && !files.is_empty() {
         writeln!(output, "the file existed with exactly this content, and was not written again")?;
     }
     if summary.recoverable_count > 0 {

@@ -99,7 +99,7 @@ pub async fn prepare_accounts(
         if client.get_row::<SubmitterAuthorizations>(&authorization_key).await?.value.is_none() {
             actions.push(Action::AuthorizeSubmitter { submitter: account, is_authorized: true });
         }
-        signers.push(Signer { key, principal: None });
+        signers.push(key.into());
     }
     for outcome in client.submit_actions(submitter, actions).await {
         outcome?;

@@ -1,0 +1,199 @@
+//! `gerdt account keys`, `change-keys` and `approve-keys`
+
+use crate::{context::Context, output::print_message};
+use anyhow::{Context as _, Result, bail, ensure};
+use gerdt_client::{Client, Signer};
+use gerdt_jobs_file::parse_point_amount;
+use gerdt_types::{
+    AccountId, Action, Amount, Hash, KeyPolicy, KeyRole, PublicKey,
+    tables::{Authorizations, KeyProposals},
+};
+use serde::Serialize;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::{self, Write},
+};
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = true)]
+pub struct ChangeArguments {
+    /// Give a key exactly these of the roles admin, submitter, reviewer and approver; repeatable
+    #[arg(long, value_name = "PUBLIC_KEY=ROLE,ROLE", value_parser = parse_grant)]
+    grant: Vec<(PublicKey, BTreeSet<KeyRole>)>,
+    /// Remove a key, which may be the account's original one; repeatable
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    revoke: Vec<PublicKey>,
+    /// Require this many approvers for each payment run, its cancellation, and any change of the approvers
+    #[arg(long, value_name = "COUNT")]
+    approval_count: Option<u8>,
+    /// The execution and transaction fees that each submitter or reviewer may cause in a day
+    #[arg(long, value_name = "AMOUNT")]
+    daily_fee_limit: Option<String>,
+}
+
+#[derive(Serialize)]
+struct KeysView {
+    account: AccountId,
+    #[serde(flatten)]
+    current: PolicyView,
+    proposals: Vec<ProposalView>,
+    /// A change of keys does not revoke them.
+    workers: Vec<PublicKey>,
+    height: u64,
+}
+
+#[derive(Serialize)]
+struct PolicyView {
+    digest: Hash,
+    #[serde(flatten)]
+    policy: KeyPolicy,
+}
+
+#[derive(Serialize)]
+struct ProposalView {
+    #[serde(flatten)]
+    proposed: PolicyView,
+    approvers: Vec<PublicKey>,
+}
+
+fn parse_grant(text: &str) -> Result<(PublicKey, BTreeSet<KeyRole>)> {
+    let (key, roles) = text.split_once('=').context("expected PUBLIC_KEY=ROLE,ROLE")?;
+    let roles = roles.split_terminator(',').map(|role| serde_json::from_value(role.trim().into()));
+    Ok((key.parse()?, roles.collect::<Result<_, _>>()?))
+}
+
+impl ChangeArguments {
+    pub async fn run(self, context: &Context, client: &Client) -> Result<()> {
+        let (signer, current) = fetch_current_policy(context, client).await?;
+        let (mut policy, own_key) = (current.clone(), signer.get_public_key());
+        for key in &self.revoke {
+            ensure!(policy.keys.remove(key).is_some(), "{key} is not a key of the account");
+            ensure!(
+                self.grant.iter().all(|row| row.0 != *key),
+                "{key} is both granted and revoked"
+            );
+        }
+        policy.keys.extend(self.grant);
+        policy.approval_count = self.approval_count.unwrap_or(policy.approval_count);
+        match self.daily_fee_limit {
+            Some(text) => {
+                policy.daily_fee_limit =
+                    parse_point_amount(&text).context("invalid --daily-fee-limit")?
+            }
+            None => ensure!(
+                policy.daily_fee_limit > Amount::ZERO
+                    || policy
+                        .keys
+                        .keys()
+                        .all(|key| current.limits_fees(key) || !policy.limits_fees(key)),
+                "pass --daily-fee-limit, because a stolen submitter's key could pay the whole balance to an \
+                 executor as fees; `batch submit --dry-run` prints the fees of a night"
+            ),
+        }
+        policy.validate()?;
+        let action = if current.has_role(&own_key, KeyRole::Admin)
+            && current.allows_admin_change(&policy)
+        {
+            // The successor thereby proves that somebody has its secret.
+            ensure!(
+                policy.has_role(&own_key, KeyRole::Admin),
+                "an admin cannot remove its own role; grant it to the new key, and revoke this key with that one"
+            );
+            Action::SetKeys { previous_digest: current.compute_digest(), policy: policy.clone() }
+        } else {
+            Action::ApproveKeys(policy.clone())
+        };
+        submit_change(context, client, &signer, &current, action).await?;
+        if usize::from(policy.approval_count) == policy.list_keys(KeyRole::Approver).count().max(1)
+        {
+            print_message(
+                "warning: every approver is needed, so one lost key would stop all payments for good",
+            );
+        }
+        Ok(())
+    }
+}
+
+/// The digest of the current keys withdraws the signer's approval.
+pub async fn approve_keys(context: &Context, client: &Client, digest: Hash) -> Result<()> {
+    let (signer, current) = fetch_current_policy(context, client).await?;
+    let rows = client.scan_rows::<KeyProposals>(&signer.get_account()).await?.value;
+    let mut policies = rows.into_iter().map(|row| row.1).chain([current.clone()]);
+    let Some(policy) = policies.find(|policy| policy.compute_digest() == digest) else {
+        bail!("no proposal has the digest {digest}; `gerdt account keys` lists them");
+    };
+    submit_change(context, client, &signer, &current, Action::ApproveKeys(policy)).await
+}
+
+/// A change that is derived from a stale state could restore a revoked key.
+async fn fetch_current_policy(context: &Context, client: &Client) -> Result<(Signer, KeyPolicy)> {
+    let signer = context.load_client_config()?.load_signer()?;
+    client.submit_barrier(&signer).await?;
+    let policy = client.fetch_key_policy(signer.get_account()).await?;
+    Ok((signer, policy))
+}
+
+async fn submit_change(
+    context: &Context,
+    client: &Client,
+    signer: &Signer,
+    current: &KeyPolicy,
+    action: Action,
+) -> Result<()> {
+    if matches!(action, Action::ApproveKeys(_)) {
+        current.validate_voter(signer.get_public_key())?;
+    }
+    client.submit_action(signer, action).await?;
+    let view = print_keys(context, client, signer.get_account()).await;
+    view.context("the change or approval is saved, but the keys could not be read")
+}
+
+pub async fn print_keys(context: &Context, client: &Client, account: AccountId) -> Result<()> {
+    let create_view = |policy: KeyPolicy| PolicyView { digest: policy.compute_digest(), policy };
+    let current = create_view(client.fetch_key_policy(account).await?);
+    let mut proposals = BTreeMap::new();
+    for ((_, approver), policy) in client.scan_rows::<KeyProposals>(&account).await?.value {
+        let proposed = create_view(policy);
+        let entry = proposals.entry(proposed.digest);
+        entry.or_insert(ProposalView { proposed, approvers: Vec::new() }).approvers.push(approver);
+    }
+    let workers = client.scan_rows::<Authorizations>(&account).await?.value;
+    let view = KeysView {
+        account,
+        current,
+        proposals: proposals.into_values().collect(),
+        workers: workers.into_iter().map(|((_, worker), ())| worker).collect(),
+        height: client.get_height(),
+    };
+    context.print_data(&view, |stdout| {
+        writeln!(stdout, "keys {} at height {}", view.current.digest, view.height)?;
+        write_policy(stdout, &view.current.policy)?;
+        view.workers.iter().try_for_each(|worker| writeln!(stdout, "  {worker}  worker"))?;
+        for ProposalView { proposed, approvers } in &view.proposals {
+            let (digest, required) = (proposed.digest, view.current.policy.approval_count);
+            writeln!(
+                stdout,
+                "proposal {digest}, with {} of {required} approvals",
+                approvers.len()
+            )?;
+            write_policy(stdout, &proposed.policy)?;
+        }
+        Ok(())
+    })
+}
+
+fn write_policy(output: &mut dyn Write, policy: &KeyPolicy) -> io::Result<()> {
+    writeln!(output, "  a run needs {} approval(s)", policy.approval_count)?;
+    writeln!(
+        output,
+        "  a submitter or reviewer may spend {} in fees a day",
+        policy.daily_fee_limit
+    )?;
+    policy.keys.iter().try_for_each(|(key, roles)| {
+        writeln!(
+            output,
+            "  {key}  {}",
+            Vec::from_iter(roles.iter().map(KeyRole::to_string)).join(",")
+        )
+    })
+}

@@ -1,0 +1,237 @@
+//! An account whose runs need two of three approvers, and whose nightly key is not trusted.
+
+use crate::{exchange::*, mock::*};
+use gerdt_client::{ClientConfig, Signer, files::write_key};
+use gerdt_evidence::{BatchEvidence, PaymentChecks, export_evidence, verify_evidence};
+use gerdt_payments::RunState;
+use gerdt_settlement::{
+    ErrorKind, ExportError, ExportRequest, ExportSummary, HasErrorKind, RunReview, VoteRequest,
+    export_payments, vote_on_run,
+};
+use gerdt_types::{RunVerdict::*, *};
+use std::fs;
+
+const NIGHTLY: u8 = 20;
+const APPROVERS: [u8; 3] = [21, 22, 23];
+
+fn get_key(seed: u8) -> PublicKey {
+    create_signer(seed).get_public_key()
+}
+
+fn create_config(exchange: &Exchange, seed: u8) -> ClientConfig {
+    let key_file = Some(exchange.get_path(&format!("{seed}.key")));
+    ClientConfig { key_file, account: Some(get_key(0)), ..Default::default() }
+}
+
+async fn start_exchange() -> Exchange {
+    let exchange = Exchange::start(create_genesis()).await;
+    exchange.settle_batch(&create_night("night", 1, &[100, 200], None)).await.unwrap();
+    let mut policy = KeyPolicy::create_initial(get_key(0));
+    let previous_digest = policy.compute_digest();
+    for (seed, role) in APPROVERS
+        .map(|seed| (seed, KeyRole::Approver))
+        .into_iter()
+        .chain([(NIGHTLY, KeyRole::Submitter)])
+    {
+        policy.keys.insert(get_key(seed), [role].into());
+        write_key(&exchange.get_path(&format!("{seed}.key")), &create_signer(seed).key).unwrap();
+    }
+    (policy.approval_count, policy.daily_fee_limit) = (2, BALANCE);
+    let action = Action::SetKeys { previous_digest, policy };
+    exchange.client.submit_action(&create_signer(0), action).await.unwrap();
+    exchange
+}
+
+async fn export_run(
+    exchange: &Exchange,
+    request: &ExportRequest,
+) -> Result<ExportSummary, ExportError> {
+    export_payments(&exchange.network.create_client(), &create_config(exchange, NIGHTLY), request)
+        .await
+}
+
+fn create_vote(request: &ExportRequest, verdict: RunVerdict) -> VoteRequest {
+    let ExportRequest { batch_id, run_id, bank_details_path, debtor, .. } = request.clone();
+    VoteRequest {
+        batch_id,
+        run_id,
+        verdict,
+        bank_details_path,
+        debtor,
+        expected_total: None,
+        is_dry_run: false,
+    }
+}
+
+async fn submit_vote(
+    exchange: &Exchange,
+    seed: u8,
+    request: &VoteRequest,
+) -> Result<RunReview, ExportError> {
+    vote_on_run(&exchange.client, &create_config(exchange, seed), request).await
+}
+
+async fn complete_vote(
+    exchange: &Exchange,
+    request: &ExportRequest,
+    verdict: RunVerdict,
+) -> RunReview {
+    let vote = create_vote(request, verdict);
+    assert_eq!(submit_vote(exchange, APPROVERS[0], &vote).await.unwrap().missing_vote_count, 1);
+    submit_vote(exchange, APPROVERS[1], &vote).await.unwrap()
+}
+
+async fn fetch_evidence(exchange: &Exchange) -> BatchEvidence {
+    let bundle = export_evidence(&exchange.client, get_key(0), "night").await.unwrap();
+    verify_evidence(&bundle, exchange.client.get_genesis()).unwrap()
+}
+
+#[tokio::test]
+async fn a_payable_file_exists_only_after_two_approvers_have_checked_its_accounts() {
+    let exchange = start_exchange().await;
+    let request = exchange.create_bank_export();
+    let assert_waits = async || {
+        assert_eq!(
+            export_run(&exchange, &request).await.unwrap_err().get_kind(),
+            ErrorKind::NeedsApproval
+        );
+        assert!(!request.output_path.exists());
+    };
+    assert_waits().await;
+    let (vote, other_path) = (create_vote(&request, Approve), exchange.get_path("other.csv"));
+    fs::write(&other_path, BANK_DETAILS.replace("NL91ABNA0417164300", "DE75512108001245126199"))
+        .unwrap();
+    for (seed, vote, expected) in [
+        (NIGHTLY, vote.clone(), "does not have the role approver"),
+        (
+            APPROVERS[0],
+            VoteRequest { bank_details_path: Some(other_path), ..vote.clone() },
+            "other accounts",
+        ),
+        (
+            APPROVERS[0],
+            VoteRequest { debtor: Some("payee".into()), ..vote.clone() },
+            "other accounts",
+        ),
+        (
+            APPROVERS[0],
+            VoteRequest { bank_details_path: None, debtor: None, ..vote.clone() },
+            "your own copy",
+        ),
+        (
+            APPROVERS[0],
+            VoteRequest { expected_total: Some("3.01".into()), ..vote.clone() },
+            "total is 3.00",
+        ),
+        (APPROVERS[0], VoteRequest { run_id: "other".into(), ..vote.clone() }, "no run"),
+    ] {
+        let error = submit_vote(&exchange, seed, &vote).await.unwrap_err().to_string();
+        assert!(error.contains(expected), "expected {expected:?}: {error}");
+    }
+    let dry_run = VoteRequest { is_dry_run: true, ..vote.clone() };
+    assert_eq!(submit_vote(&exchange, APPROVERS[2], &dry_run).await.unwrap().missing_vote_count, 2);
+    for _ in 0..2 {
+        assert_eq!(
+            submit_vote(&exchange, APPROVERS[0], &vote).await.unwrap().voters,
+            [get_key(APPROVERS[0])]
+        );
+    }
+    assert_waits().await;
+    let unapproved = fetch_evidence(&exchange).await;
+
+    let reviews = tokio::join!(
+        submit_vote(&exchange, APPROVERS[1], &vote),
+        submit_vote(&exchange, APPROVERS[2], &vote)
+    );
+    let review = reviews.0.and(reviews.1).unwrap();
+    assert_eq!((review.state, review.voters.len()), (RunState::Approved, 2));
+    assert!(export_run(&exchange, &request).await.unwrap().is_complete);
+    let checks = PaymentChecks { paths: vec![request.output_path.clone()], ..Default::default() };
+    let error = unapproved.reconcile_files(&checks).unwrap_err().to_string();
+    assert!(error.contains("its state is needs_approval"), "{error}");
+    let evidence = fetch_evidence(&exchange).await;
+    evidence.reconcile_files(&checks).unwrap();
+    let run = &evidence.summary.runs[0];
+    assert_eq!((run.digest, &run.approvers), (Some(review.digest), &review.voters));
+}
+
+#[tokio::test]
+async fn an_approved_run_takes_no_bank_details_afterwards() {
+    let exchange = start_exchange().await;
+    let request = exchange.create_export("night", "run");
+    export_run(&exchange, &request).await.unwrap_err();
+    let result =
+        submit_vote(&exchange, APPROVERS[0], &create_vote(&exchange.create_bank_export(), Approve))
+            .await;
+    assert!(result.unwrap_err().to_string().contains("names no accounts"));
+    complete_vote(&exchange, &request, Approve).await;
+    let error = export_run(&exchange, &exchange.create_bank_export()).await.unwrap_err();
+    assert!(error.to_string().contains("no approver has seen them"), "{error}");
+    export_run(&exchange, &request).await.unwrap();
+}
+
+/// Each forged run is within the payouts of its batch, so only a second derivation exposes it.
+#[tokio::test]
+async fn an_approver_refuses_a_run_that_the_rules_do_not_give() {
+    let exchange = start_exchange().await;
+    export_run(&exchange, &exchange.create_export("night", "run")).await.unwrap_err();
+    let mut retry = create_night("retry", 1, &[100, 200], create_retry("night"));
+    exchange.settle_batch(&retry).await.unwrap();
+    retry = create_night("other", 2, &[100, 200, 300, 400], create_event("other"));
+    retry.jobs[3].payer = Some("Nord AG".into());
+    let number = exchange.submit_batch(&retry).await.unwrap();
+    exchange.settle_jobs(number, [0], false);
+    exchange.settle_jobs(number, 1..4, true);
+    exchange.decide_payments(number, select_jobs(&[1]), PaymentDecision::Hold).await.unwrap();
+
+    let nightly = Signer { principal: Some(get_key(0)), ..create_signer(NIGHTLY) };
+    for (batch, batch_id, run_id, indexes) in [
+        (1, "retry", "paid", &[0][..]),
+        (2, "other", "unverified", &[0]),
+        (2, "other", "held", &[1]),
+        (2, "other", "two-payers", &[2, 3]),
+    ] {
+        let payments = Vec::from_iter(indexes.iter().map(|&job_index| RunPayment {
+            job_index,
+            amount: Amount(100 * u64::from(job_index + 1)),
+            is_additional: false,
+        }));
+        let template = exchange.client.fetch_payment_run(get_key(0), 0, "run").await.unwrap();
+        let run = PaymentRun {
+            name: run_id.into(),
+            payments_digest: hash_run_payments(&payments),
+            files: vec![RunFile {
+                payment_count: indexes.len() as u32,
+                accounts: Default::default(),
+            }],
+            ..template.unwrap().header
+        };
+        let change =
+            LogChange::StartRun { run, first_chunk: RunChunk { payments, ..Default::default() } };
+        let sequence = exchange.client.fetch_payment_sequence(get_key(0)).await.unwrap();
+        assert!(exchange.client.submit_change(&nightly, batch, sequence, change).await.unwrap());
+        let vote = create_vote(&exchange.create_export(batch_id, run_id), Approve);
+        let error = submit_vote(&exchange, APPROVERS[0], &vote).await.unwrap_err();
+        assert_eq!(error.get_kind(), ErrorKind::Verification, "{run_id}: {error}");
+    }
+}
+
+#[tokio::test]
+async fn a_cancelled_run_is_never_exported_again() {
+    let exchange = start_exchange().await;
+    let first = exchange.create_export("night", "first");
+    export_run(&exchange, &first).await.unwrap_err();
+    complete_vote(&exchange, &first, Approve).await;
+    export_run(&exchange, &first).await.unwrap();
+    let approved_height = exchange.client.get_height();
+    assert_eq!(complete_vote(&exchange, &first, Cancel).await.state, RunState::Cancelled);
+
+    exchange.network.set_all_faults(create_lag_until_receipt(approved_height));
+    assert!(matches!(export_run(&exchange, &first).await, Err(ExportError::Cancelled(_))));
+    exchange.network.set_all_faults(Fault::None);
+    let result = submit_vote(&exchange, APPROVERS[2], &create_vote(&first, Approve)).await;
+    assert!(matches!(result, Err(ExportError::Cancelled(_))));
+    let checks = PaymentChecks { paths: vec![first.output_path], ..Default::default() };
+    let error = fetch_evidence(&exchange).await.reconcile_files(&checks).unwrap_err();
+    assert!(error.to_string().contains("its state is cancelled"), "{error}");
+}

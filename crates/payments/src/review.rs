@@ -1,0 +1,97 @@
+//! The checks of a run by someone who has not planned it, and the jobs that need a second opinion.
+
+use crate::{
+    BatchHistory, EventHistory, JobFacts, JobOutcome, PaymentError, PaymentState, RecordedRun,
+    keys::collect_keys,
+};
+use gerdt_types::RunPayment;
+use serde::Serialize;
+use std::collections::{BTreeSet, HashSet};
+
+/// The payments of a run that rest on more than a verified result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct RunFindings {
+    /// A reviewer has released them without a verifier's confirmation.
+    pub unverified_count: usize,
+    /// Fewer than two parties have executed them.
+    pub single_execution_count: usize,
+    /// A reviewer has released them on top of another batch's payment.
+    pub additional_count: usize,
+    /// An earlier run of the batch has them too, and was cancelled, rejected or for less.
+    pub repeated_count: usize,
+    /// A correction after the run has replaced them.
+    pub corrected_count: usize,
+}
+
+impl EventHistory {
+    /// Checks that the rules give exactly the payments of `run`, and one payer to each of its files.
+    /// This history is that of [`RecordedRun::get_planned_sequence`].
+    pub fn validate_planned_run(mut self, run: &RecordedRun) -> Result<(), PaymentError> {
+        let indexes = HashSet::<_>::from_iter(run.payments.iter().map(|payment| payment.job_index));
+        // The others may have settled since.
+        for job in self.get_batch_mut().jobs.iter_mut().filter(|job| !indexes.contains(&job.index))
+        {
+            job.outcome = JobOutcome::Unsettled;
+        }
+        let (batch, mut payments) = (self.get_batch(), run.payments.clone());
+        payments.sort_by_key(|payment| payment.job_index);
+        let get_payer =
+            |payment: &RunPayment| batch.find_job(payment.job_index).map(|job| &job.payer);
+        let has_mixed_file =
+            run.list_files(self.chain_id, self.number).into_iter().any(|(_, range)| {
+                run.payments[range]
+                    .windows(2)
+                    .any(|pair| get_payer(&pair[0]) != get_payer(&pair[1]))
+            });
+        if has_mixed_file || payments != self.plan_payments().1 {
+            return Err(PaymentError::UnplannedRun(run.header.name.clone()));
+        }
+        Ok(())
+    }
+
+    pub fn list_findings(&self, run: &RecordedRun) -> RunFindings {
+        let (batch, keys) = (self.get_batch(), collect_keys(self));
+        let earlier_runs = batch.runs.iter().filter(|other| other.sequence < run.sequence);
+        let earlier =
+            earlier_runs.flat_map(|other| &other.payments).map(|payment| payment.job_index);
+        let earlier_indexes = HashSet::<_>::from_iter(earlier);
+        let mut findings = RunFindings::default();
+        for payment in &run.payments {
+            let Some(job) = batch.find_job(payment.job_index) else { continue };
+            let is_verified = matches!(job.outcome, JobOutcome::Settled { is_verified: true, .. });
+            findings.unverified_count += usize::from(!is_verified);
+            findings.single_execution_count += usize::from(batch.count_executions(job) < Some(2));
+            findings.additional_count += usize::from(payment.is_additional);
+            findings.repeated_count += usize::from(earlier_indexes.contains(&job.index));
+            let key = &keys[&*job.normalized_id];
+            let version = key.get_attempt(self.number, job.index).version;
+            findings.corrected_count += usize::from(key.get_version() > version);
+        }
+        findings
+    }
+
+    /// Returns the indexes of the settled jobs that fewer than `min_count` parties have executed, and
+    /// that are held. For a new run it adds those that the run would pay, or close without a payment.
+    pub fn list_jobs_to_execute(&self, min_count: u8, is_new_run: bool) -> BTreeSet<u32> {
+        use PaymentState::{Failed, NoPayout, Overpaid, Payable};
+        let batch = self.get_batch();
+        let rows = batch.jobs.iter().zip(self.list_payments()).filter(|(job, row)| {
+            let is_open = is_new_run && matches!(row.state, Payable | NoPayout | Failed | Overpaid);
+            (is_open || batch.get_decision(job).is_held)
+                && row.executions.is_some_and(|count| count < min_count)
+        });
+        rows.map(|(job, _)| job.index).collect()
+    }
+}
+
+impl BatchHistory {
+    pub fn has_hold(&self, index: u32) -> bool {
+        self.find_job(index).is_some_and(|job| self.get_decision(job).is_held)
+    }
+
+    /// Returns how many of the executors and verifiers have computed the outcome of a settled `job`.
+    pub(crate) fn count_executions(&self, job: &JobFacts) -> Option<u8> {
+        let count = self.execution_counts.get(&job.index).unwrap_or(&self.usual_execution_count);
+        matches!(job.outcome, JobOutcome::Settled { .. }).then_some(*count)
+    }
+}

@@ -1,0 +1,165 @@
+//! Renders the files of a run with the local bank details.
+
+use crate::{ExportError, ExportRequest};
+use gerdt_client::files::{FileError, load_bank_details};
+use gerdt_jobs_file::parse_point_amount;
+use gerdt_payments::{
+    BankAccount, BankDetails, EventHistory, FileLimits, Notice, PaymentExport, PaymentFile,
+    PaymentFormat, RecordedRun, UnitConversion, validate_party,
+};
+use gerdt_types::{AccountDigests, Genesis, JobSpec};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
+
+/// Keeps a file's name below the limit of 255 bytes.
+const MAX_PAYER_SLUG_LENGTH: usize = 32;
+
+pub(crate) struct RunRenderer<'a> {
+    request: &'a ExportRequest,
+    is_test_network: bool,
+    bank_details: Option<BankDetails>,
+    pub conversion: UnitConversion,
+    pub limits: FileLimits,
+}
+
+pub(crate) struct RenderedFile {
+    pub export: PaymentExport,
+    pub path: PathBuf,
+    pub content: Vec<u8>,
+    pub accounts: AccountDigests,
+}
+
+impl<'a> RunRenderer<'a> {
+    pub fn new(genesis: &Genesis, request: &'a ExportRequest) -> Result<Self, ExportError> {
+        request.validate_arguments()?;
+        let bank_details =
+            request.bank_details_path.as_deref().map(load_bank_details).transpose()?;
+        let conversion = UnitConversion::new(genesis, request.payout_unit)?;
+        let max_total = request.max_file_total.as_deref();
+        let max_total =
+            conversion.format.run_scoped(|| max_total.map(parse_point_amount).transpose());
+        let max_total = max_total.map_err(|error| {
+            ExportError::InvalidRequest(format!("the maximum total of a file: {error}"))
+        })?;
+        let limits = FileLimits { max_payment_count: request.max_file_payments, max_total };
+        let is_test_network = genesis.is_test_network;
+        let renderer = Self { request, is_test_network, bank_details, conversion, limits };
+        if request.debtor.is_some() {
+            renderer.find_debtor(None)?;
+        }
+        Ok(renderer)
+    }
+
+    /// Returns the account that pays the jobs of `payer`, if the files name one.
+    fn find_debtor(&self, payer: Option<&str>) -> Result<Option<&BankAccount>, ExportError> {
+        let Some(details) = &self.bank_details else { return Ok(None) };
+        let is_pain001 = self.request.format == PaymentFormat::Pain001;
+        let Some(reference) = payer.filter(|_| is_pain001).or(self.request.debtor.as_deref())
+        else {
+            let reason = "pain001 with bank details needs a debtor for jobs without a payer";
+            return if is_pain001 {
+                Err(ExportError::InvalidRequest(reason.into()))
+            } else {
+                Ok(None)
+            };
+        };
+        let debtor = details.get_account(reference).map_err(ExportError::MissingDebtor)?;
+        if is_pain001 {
+            validate_party(debtor).map_err(ExportError::InvalidDebtor)?;
+        }
+        Ok(Some(debtor))
+    }
+
+    /// Returns the beneficiary of each of `jobs` that has no account. A missing debtor is an error.
+    pub fn list_missing_accounts<'j>(
+        &self,
+        jobs: &'j [JobSpec],
+    ) -> Result<Vec<&'j str>, ExportError> {
+        let Some(details) = &self.bank_details else { return Ok(Vec::new()) };
+        for payer in BTreeSet::from_iter(jobs.iter().map(|job| job.payer.as_deref())) {
+            self.find_debtor(payer)?;
+        }
+        let beneficiaries = jobs.iter().map(|job| &*job.beneficiary);
+        Ok(beneficiaries.filter(|beneficiary| details.get_account(beneficiary).is_err()).collect())
+    }
+
+    /// The files of a run that is not recorded are previews.
+    pub fn render_files(
+        &self,
+        history: &EventHistory,
+        run: &RecordedRun,
+    ) -> Result<Vec<RenderedFile>, ExportError> {
+        let (request, is_recorded) =
+            (self.request, history.get_batch().find_run(&run.header.name).is_some());
+        let notice = match is_recorded && !request.is_preview() {
+            true => self.is_test_network.then_some(Notice::TestNetwork),
+            false => Some(Notice::Preview),
+        };
+        let exports = history.create_exports(run, &self.conversion);
+        let is_numbered = exports.len() > 1 || exports[0].get_payer().is_some();
+        let files = (1..).zip(exports).map(|(number, mut export)| {
+            if request.format == PaymentFormat::Pain001 && export.payments.is_empty() {
+                return Err(match is_recorded {
+                    true => ExportError::EmptyRun(export.run_id),
+                    false => ExportError::NoPayableJob,
+                });
+            }
+            if !is_recorded {
+                export.message_id = "PREVIEW".into();
+            }
+            let path = match is_numbered {
+                true => derive_file_path(&request.output_path, number, export.get_payer()),
+                false => request.output_path.clone(),
+            };
+            let file = PaymentFile {
+                export: &export,
+                bank_details: self.bank_details.as_ref(),
+                debtor: self.find_debtor(export.get_payer())?,
+                execution_date: request.execution_date,
+                notice,
+            };
+            file.validate_payments(request.format, is_recorded)?;
+            let content =
+                file.render_bytes(request.format).map_err(|error| FileError::new(&path, error))?;
+            let accounts = file.compute_account_digests(request.format);
+            let accounts = accounts.map_err(|error| FileError::new(&path, error))?;
+            Ok(RenderedFile { export, path, content, accounts })
+        });
+        self.conversion.format.run_scoped(|| files.collect())
+    }
+}
+
+/// A payer is a user's text, so only its letters and digits enter the name. `number` makes that unique.
+fn derive_file_path(output_path: &Path, number: usize, payer: Option<&str>) -> PathBuf {
+    let slug = String::from_iter(payer.unwrap_or_default().chars().take(MAX_PAYER_SLUG_LENGTH));
+    let mut name = output_path.file_stem().unwrap_or_default().to_owned();
+    name.push(format!("-{number:03}"));
+    for word in
+        slug.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty())
+    {
+        name.push(format!("-{word}"));
+    }
+    if let Some(extension) = output_path.extension() {
+        name.extend([".".as_ref(), extension]);
+    }
+    output_path.with_file_name(name)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_payer_cannot_choose_the_directory_or_the_extension_of_its_file() {
+        for (output, payer, expected) in [
+            ("out/night.1.xml", None, "out/night.1-007.xml"),
+            ("payments", Some("Münchener Rück AG"), "payments-007-Münchener-Rück-AG"),
+            ("out/a.csv", Some("../../etc/x.sh"), "out/a-007-etc-x-sh.csv"),
+            ("a.csv", Some("$(?)"), "a-007.csv"),
+        ] {
+            assert_eq!(derive_file_path(Path::new(output), 7, payer), Path::new(expected));
+        }
+    }
+}

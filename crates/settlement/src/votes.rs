@@ -1,0 +1,212 @@
+//! An approver's check of a run, and its vote. The ledger judges no run, and whoever has recorded one
+//! may have used another program, so the approver derives the run again.
+
+use crate::{ExportError, ExportRequest, run_files::RunRenderer};
+use gerdt_client::{
+    BatchError, Client, ClientConfig, ClientError, LiveSource, LogReader, SavedJob, WriteError,
+    create_job_facts,
+};
+use gerdt_evidence::ModelSummary;
+use gerdt_jobs_file::parse_point_amount;
+use gerdt_payments::{
+    EventHistory, FileTotals, PaymentFormat, RecordedRun, RunFindings, RunState, UnitConversion,
+};
+use gerdt_types::{
+    AccountId, Action, Amount, BatchEvent, BatchNumber, Hash, Height, PublicKey, RunVerdict,
+    RunVote, tables::RunTallies,
+};
+use serde::{Deserialize, Serialize};
+use std::path::PathBuf;
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct VoteRequest {
+    pub batch_id: String,
+    pub run_id: String,
+    pub verdict: RunVerdict,
+    /// The approver's own copy. An approval needs it exactly if the run names accounts.
+    pub bank_details_path: Option<PathBuf>,
+    pub debtor: Option<String>,
+    /// Refuse a run with another total.
+    pub expected_total: Option<String>,
+    /// Make every check, and do not vote.
+    pub is_dry_run: bool,
+}
+
+/// What a run pays, and where its vote stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct RunReview {
+    pub run_id: String,
+    /// It covers the payments, their files and their bank details.
+    pub digest: Hash,
+    pub state: RunState,
+    /// Those that have voted for the request's verdict.
+    pub voters: Vec<PublicKey>,
+    pub missing_vote_count: usize,
+    pub payment_count: usize,
+    pub total: String,
+    pub currency: String,
+    pub files: Vec<FileTotals>,
+    /// What the batch is declared to be.
+    pub event: Option<String>,
+    pub models: Vec<ModelSummary>,
+    pub verifiers: Vec<AccountId>,
+    #[serde(flatten)]
+    pub findings: RunFindings,
+    pub height: Height,
+}
+
+/// Checks a run and votes on it. It may be repeated.
+pub async fn vote_on_run(
+    client: &Client,
+    config: &ClientConfig,
+    request: &VoteRequest,
+) -> Result<RunReview, ExportError> {
+    let (owner, verdict) = (config.resolve_batch_owner()?, request.verdict);
+    let signer = (!request.is_dry_run).then(|| config.load_signer()).transpose()?;
+    if let Some(signer) = &signer {
+        let validate_voter = || async {
+            let policy = client.fetch_key_policy(owner).await?;
+            policy
+                .validate_voter(signer.get_public_key())
+                .map_err(|refusal| BatchError::from(WriteError::Refused(refusal)))
+        };
+        client.validate_with_refresh(validate_voter).await?;
+        // A stale state could lack the run, or a bank's reply to it.
+        client.submit_barrier(signer).await.map_err(BatchError::from)?;
+    }
+    let number = client.find_batch(owner, &request.batch_id).await?;
+    let jobs = client.fetch_indexed_jobs(number).await?.value;
+    let history = client.fetch_history_of_jobs(owner, number, create_job_facts(&jobs)).await?;
+    let create_unknown = || ExportError::UnknownRun(request.run_id.clone());
+    let run = history.get_batch().find_run(&request.run_id).ok_or_else(create_unknown)?;
+    let mut review = describe_run(client, &history, run, &jobs).await?;
+    match verdict {
+        RunVerdict::Approve if run.is_cancelled() => {
+            Err(ExportError::Cancelled(request.run_id.clone()))?
+        }
+        RunVerdict::Approve => {
+            history.get_batch().validate_runs()?;
+            validate_files(client, request, &history, run)?;
+            let source = &mut LiveSource(client);
+            let mut reader = LogReader::open(source, client.get_chain_id(), owner).await?;
+            reader.sequence = run.get_planned_sequence();
+            let facts = history.get_batch().jobs.clone();
+            reader.read_history(number, facts).await?.validate_planned_run(run)?;
+        }
+        RunVerdict::Cancel => {}
+    }
+    if let Some(signer) = signer.filter(|_| review.state.awaits_verdict(verdict)) {
+        let vote =
+            RunVote { batch: number, run_sequence: run.sequence, digest: review.digest, verdict };
+        let outcome = client.submit_action(&signer, Action::VoteOnRun(vote)).await;
+        let result = review.read_votes(client, owner, number, verdict).await;
+        // Other approvers may have completed the quorum first.
+        if review.state.awaits_verdict(verdict) {
+            outcome.map_err(BatchError::from)?;
+        }
+        result.map_err(|cause| BatchError::ReadAfterWrite { saved_write: "the vote", cause })?;
+    } else {
+        review.read_votes(client, owner, number, verdict).await?;
+    }
+    Ok(review)
+}
+
+async fn describe_run(
+    client: &Client,
+    history: &EventHistory,
+    run: &RecordedRun,
+    jobs: &[SavedJob],
+) -> Result<RunReview, ExportError> {
+    let conversion = UnitConversion::new(client.get_genesis(), run.header.unit)?;
+    let exports = history.create_exports(run, &conversion);
+    let total: Amount = exports.iter().map(|export| export.compute_total()).sum();
+    let event = history.get_batch().declaration.as_ref().map(|event| match event {
+        BatchEvent::Named(name) => format!("event {name}"),
+        BatchEvent::RetryOf(original) => format!("retry of {}", history.batches[original].name),
+        BatchEvent::Corrects(original) => format!("corrects {}", history.batches[original].name),
+    });
+    Ok(RunReview {
+        run_id: run.header.name.clone(),
+        digest: run.header.compute_digest(&history.chain_id, history.number),
+        state: run.get_state(),
+        voters: Vec::new(),
+        missing_vote_count: 0,
+        payment_count: exports.iter().map(|export| export.payments.len()).sum(),
+        total: conversion.format.run_scoped(|| total.to_string()),
+        files: conversion.format.run_scoped(|| exports.iter().map(FileTotals::new).collect()),
+        currency: conversion.currency,
+        event,
+        models: ModelSummary::list_models(jobs.iter().map(|(_, (spec, _))| spec)),
+        verifiers: client.fetch_batch(history.number).await?.spec.verifiers,
+        findings: history.list_findings(run),
+        height: 0,
+    })
+}
+
+/// Writes the run's files in memory with the approver's bank details, and compares their digests.
+fn validate_files(
+    client: &Client,
+    request: &VoteRequest,
+    history: &EventHistory,
+    run: &RecordedRun,
+) -> Result<(), ExportError> {
+    let has_parties = run.accounts.iter().any(|accounts| accounts.parties.is_some());
+    let has_accounts =
+        has_parties || run.accounts.iter().any(|accounts| accounts.creditors.is_some());
+    let create_error = |reason: String| Err(ExportError::InvalidRequest(reason));
+    if has_accounts != request.bank_details_path.is_some() {
+        return create_error(match has_accounts {
+            true => "the run names accounts; pass your own copy of the bank details to check them"
+                .into(),
+            false => "the run names no accounts, so an approval would not cover these bank details"
+                .into(),
+        });
+    }
+    let export = ExportRequest {
+        format: if has_parties { PaymentFormat::Pain001 } else { PaymentFormat::Csv },
+        bank_details_path: request.bank_details_path.clone(),
+        debtor: request.debtor.clone(),
+        payout_unit: run.header.unit,
+        is_dry_run: true,
+        ..ExportRequest::new(&request.batch_id, &request.run_id, PathBuf::new())
+    };
+    let renderer = RunRenderer::new(client.get_genesis(), &export)?;
+    let files = renderer.render_files(history, run)?;
+    if !files.iter().map(|file| &file.accounts).eq(&run.accounts) {
+        return Err(ExportError::OtherAccounts(request.run_id.clone()));
+    }
+    let Some(text) = &request.expected_total else { return Ok(()) };
+    let total: Amount = files.iter().map(|file| file.export.compute_total()).sum();
+    renderer.conversion.format.run_scoped(|| match parse_point_amount(text) {
+        Ok(expected) if expected == total => Ok(()),
+        Ok(expected) => create_error(format!("the run's total is {total}, expected {expected}")),
+        Err(error) => create_error(format!("the expected total: {error}")),
+    })
+}
+
+impl RunReview {
+    async fn read_votes(
+        &mut self,
+        client: &Client,
+        owner: AccountId,
+        number: BatchNumber,
+        verdict: RunVerdict,
+    ) -> Result<(), ClientError> {
+        let policy = client.fetch_key_policy(owner).await?;
+        let run = client.fetch_payment_run(owner, number, &self.run_id).await?;
+        let run = run.expect("an earlier state had the run");
+        let tally = client.get_row::<RunTallies>(&(number, run.sequence)).await?.value;
+        let votes = tally.unwrap_or_default().votes.into_iter();
+        let votes =
+            votes.filter(|&(key, vote)| vote == verdict && policy.validate_voter(key).is_ok());
+        self.state = run.get_state();
+        let keys = if verdict == RunVerdict::Approve { run.approvers } else { run.cancellers };
+        self.voters = keys.unwrap_or_else(|| votes.map(|(key, _)| key).collect());
+        // A lowered quorum counts the votes again at the next one.
+        let missing_count = policy.get_quorum_count().saturating_sub(self.voters.len()).max(1);
+        self.missing_vote_count =
+            if self.state.awaits_verdict(verdict) { missing_count } else { 0 };
+        self.height = client.get_height();
+        Ok(())
+    }
+}
