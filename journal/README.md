@@ -94,6 +94,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 ## Results
 
 - [Storing results](results.md)
+- [Storing and fetching datasets](datasets.md)
 - [Moving a night's results](result-transfer.md)
 - [One rule for results](result-deadlines.md)
 - [Results that nobody owed](result-runs.md) â€ 

@@ -68,6 +68,7 @@ impl Context {
                 signer,
                 request,
                 data,
+                dataset: None,
                 has_stated_rate: rate.is_some(),
                 allows_late_close,
             })

@@ -40,7 +40,7 @@ pub fn verify_evidence(
             evidence.reconcile_files(&checks).map_err(Error::new::<VerificationError>)?;
         let data =
             data.map(SharedData::new).transpose().map_err(Error::new::<InvalidInputError>)?;
-        let data = data.map(|data| data.get_commitment());
+        let data = data.map(|data| gerdt_types::data::DataName::File(data.get_commitment()));
         (evidence.validate_model(program.as_deref().map(hash_program), data))
             .map_err(Error::new::<VerificationError>)?;
         let statements = PayerStatement::list_statements(&evidence.payments);

@@ -56,7 +56,6 @@ EXCHANGES = {
         200,
     ),
     "/v1/shards/download": ([2**40], 503),
-    "/v1/data/upload": ({"min_height": 2**40, "id": CHUNK, "bytes": [1]}, 503),
     "/v1/data/download": (CHUNK, 404),
     "/v1/archive/download": ([HASH], 200),
     "/metrics": (None, 200),

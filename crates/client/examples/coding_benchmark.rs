@@ -23,7 +23,7 @@ fn main() {
         println!("{result_bytes} bytes, {shard_count} shards");
         let result = Vec::from_iter(rand::random_iter::<u8>().take(result_bytes));
         let encoding = ResultEncoding {
-            job: JobId { batch: 0, index: 0 },
+            subject: gerdt_types::storage::EncodingSubject::Result(JobId { batch: 0, index: 0 }),
             result_root: gerdt_vm::compute_result_root(&result),
             result_bytes: result_bytes as u64,
             shards: compute_shard_commitment(&result, shard_count),

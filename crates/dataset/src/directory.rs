@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use gerdt_types::Genesis;
 use gerdt_vm::Hash;
 use gerdt_vm::dataset::{
-    CHUNK_BYTES, Chunk, ChunkSource, ChunkTree, Dataset, FileProperties, MAX_FILE_COUNT, Manifest,
-    ManifestError, TextDetector, compute_chunk_root,
+    CHUNK_BYTES, Chunk, ChunkSource, ChunkTree, Dataset, FileEntry, FileProperties, MAX_FILE_COUNT,
+    Manifest, ManifestError, TextDetector, compute_chunk_root,
 };
 use rayon::prelude::{IntoParallelRefIterator, ParallelIterator};
 use sha2::{Digest, Sha256};
@@ -28,9 +28,9 @@ pub enum DirectoryError {
     Walk(String),
     #[error("{0:?} is not a regular file or directory with a UTF-8 name")]
     UnsupportedFile(PathBuf),
-    #[error("{0:?} has no files")]
+    #[error("{0:?} is not a directory with files")]
     Empty(PathBuf),
-    #[error("{0:?} changed while it was being read")]
+    #[error("{0:?} has changed since it was hashed")]
     Changed(PathBuf),
     #[error("{path:?}: {reason}")]
     Digest { path: PathBuf, reason: DigestError },
@@ -42,6 +42,8 @@ pub enum DirectoryError {
          --no-data-digest (Python: no_data_digest)"
     )]
     UnlistedFiles { count: usize, path: String },
+    #[error("the dataset's {LISTING_NAME} files have more than {MAX_LISTING_BYTES} bytes")]
+    ListingsTooLarge,
     #[error(transparent)]
     Manifest(#[from] ManifestError),
 }
@@ -70,8 +72,13 @@ impl Directory {
     ) -> Result<Self, DirectoryError> {
         let mut files = list_files(path)?;
         // A directory beyond the limits is refused before it is read.
-        Manifest::new(files.clone())?;
-        let digests = read_listings(path, &files)?;
+        let read_listing = |entry: &FileEntry| {
+            let (path, mut bytes) = (path.join(&entry.path), Vec::new());
+            let read_file = |file: File| file.take(MAX_LISTING_BYTES).read_to_end(&mut bytes);
+            File::open(&path).and_then(read_file).map_err(create_read_error(&path))?;
+            Ok(bytes)
+        };
+        let digests = collect_digests(&Manifest::new(files.clone())?, read_listing)?;
         let total_bytes = files.values().map(|file| file.size_bytes).sum();
         let read_bytes = AtomicU64::new(0);
         let count_bytes = |count| {
@@ -96,6 +103,11 @@ impl Directory {
         let roots = roots.chain(contents.into_iter().flat_map(|content| content.1));
         let tree = ChunkTree::new(roots.collect()).expect("a manifest fits its chunks");
         Ok(Self { path: path.into(), manifest, manifest_bytes, tree, unlisted_paths })
+    }
+
+    /// Trusts nothing under `path`: each chunk is compared with `tree` when it is read.
+    pub(crate) fn from_manifest(path: PathBuf, manifest: Manifest, tree: ChunkTree) -> Self {
+        Self { path, manifest_bytes: manifest.encode(), manifest, tree, unlisted_paths: Vec::new() }
     }
 
     /// Checks that each file had a digest. The chain of `genesis` needs that unless it is a test
@@ -171,16 +183,19 @@ pub(crate) fn get_listing_prefix(path: &str) -> Option<&str> {
     path.strip_suffix(LISTING_NAME).filter(|prefix| prefix.is_empty() || prefix.ends_with('/'))
 }
 
-/// Returns the digests, by path, in all listings among `files`.
-fn read_listings(
-    root: &Path,
-    files: &Files,
+/// Returns the digests, by path, in all listings of `manifest`.
+pub(crate) fn collect_digests(
+    manifest: &Manifest,
+    read_listing: impl Fn(&FileEntry) -> Result<Vec<u8>, DirectoryError>,
 ) -> Result<BTreeMap<String, Sha256Digest>, DirectoryError> {
-    let mut digests = BTreeMap::new();
-    for prefix in files.keys().filter_map(|name| get_listing_prefix(name)) {
-        let (path, mut bytes) = (root.join(prefix).join(LISTING_NAME), Vec::new());
-        (File::open(&path).and_then(|file| file.take(MAX_LISTING_BYTES).read_to_end(&mut bytes)))
-            .map_err(create_read_error(&path))?;
+    let (mut digests, mut total_bytes) = (BTreeMap::new(), 0);
+    for entry in manifest.get_entries() {
+        let Some(prefix) = get_listing_prefix(&entry.path) else { continue };
+        total_bytes += entry.properties.size_bytes;
+        if total_bytes > MAX_LISTING_BYTES {
+            return Err(DirectoryError::ListingsTooLarge);
+        }
+        let (path, bytes) = (PathBuf::from(&entry.path), read_listing(entry)?);
         let create_error = |reason| DirectoryError::Digest { path: path.clone(), reason };
         for line in parse_listing(&String::from_utf8_lossy(&bytes)) {
             let (line_number, name, digest) = line.map_err(create_error)?;
@@ -188,7 +203,7 @@ fn read_listings(
             // `sha256sum * > SHA256SUMS` lists the listing itself while it is incomplete.
             if name == LISTING_NAME {
                 continue;
-            } else if !files.contains_key(&file_path) {
+            } else if manifest.find_entry(&file_path).is_none() {
                 return Err(DirectoryError::AbsentFile { listing: path, name });
             } else if *digests.entry(file_path).or_insert(digest) != digest {
                 return Err(create_error(DigestError::Conflict(line_number)));

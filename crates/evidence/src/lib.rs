@@ -4,12 +4,14 @@
 //! query: the verifier derives each range from the rows before it, with the code that the exporter
 //! ran, so a bundle cannot choose what it proves. See `docs/guides/audit.md`.
 
+mod datasets;
 mod legacy;
 mod model;
 mod payment_files;
 mod records;
 mod transcript;
 
+pub use datasets::DatasetSummary;
 pub use model::{ModelMismatch, ModelSummary};
 pub use payment_files::{PaymentChecks, Reconciliation};
 pub use records::{BatchEvidence, EvidenceSummary, JobEvidence, RunEvidence, RunSummary};
@@ -75,7 +77,7 @@ struct Bundle {
     batch_id: String,
     validator_changes: Vec<FinalityProof>,
     replies: Vec<QueryReply>,
-    /// In order of first use by a job.
+    /// The data files and then the excerpts of the datasets, each in order of first use by a job.
     data_files: Vec<Vec<u8>>,
 }
 
@@ -90,6 +92,9 @@ pub async fn export_evidence(
     let mut data_files = Vec::new();
     for commitment in evidence.list_data_commitments() {
         data_files.push(client.fetch_data(&commitment).await?);
+    }
+    for root in evidence.list_dataset_roots() {
+        data_files.push(datasets::fetch_excerpt(client, root).await?);
     }
     let bundle = Bundle {
         chain_id: client.get_chain_id(),
@@ -140,8 +145,15 @@ pub fn verify_evidence(bytes: &[u8], genesis: &Genesis) -> Result<BatchEvidence,
     let read_pages = replayer.archive_pages.iter().flatten().filter(|(_, (_, is_read))| *is_read);
     validate_equal("the number of archive pages", page_count, read_pages.count())?;
 
-    let commitments = evidence.list_data_commitments();
-    validate_equal("the number of data files", bundle.data_files.len(), commitments.len())?;
+    let (commitments, roots) = (evidence.list_data_commitments(), evidence.list_dataset_roots());
+    validate_equal(
+        "the number of data files",
+        bundle.data_files.len(),
+        commitments.len() + roots.len(),
+    )?;
+    for (excerpt, root) in bundle.data_files[commitments.len()..].iter().zip(roots) {
+        evidence.add_dataset(root, excerpt)?;
+    }
     for (bytes, commitment) in bundle.data_files.into_iter().zip(commitments) {
         let data = SharedData::new(bytes).ok().filter(|data| data.get_commitment() == commitment);
         let reason = format!("data file {} does not match its commitment", commitment.root);

@@ -1,6 +1,6 @@
 //! The programs and data files that a batch ran.
 
-use gerdt_types::{Hash, JobSpec, hash_program};
+use gerdt_types::{Hash, JobSpec, data::DataName, hash_program};
 use gerdt_vm::{DataCommitment, Declarations};
 use serde::Serialize;
 use std::{collections::HashMap, fmt};
@@ -10,6 +10,8 @@ use std::{collections::HashMap, fmt};
 pub struct ModelSummary {
     pub program: Hash,
     pub data: Option<DataCommitment>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dataset: Option<Hash>,
     pub job_count: usize,
 }
 
@@ -26,9 +28,9 @@ impl ModelSummary {
     /// Returns the distinct models of `jobs`, in order of first use.
     pub fn list_models<'a>(jobs: impl IntoIterator<Item = &'a JobSpec>) -> Vec<Self> {
         let (mut models, mut indexes) = (Vec::new(), HashMap::new());
-        for &JobSpec { program, data, .. } in jobs {
-            let index = *indexes.entry((program, data)).or_insert_with(|| {
-                models.push(Self { program, data, job_count: 0 });
+        for &JobSpec { program, data, dataset, .. } in jobs {
+            let index = *indexes.entry((program, data, dataset)).or_insert_with(|| {
+                models.push(Self { program, data, dataset, job_count: 0 });
                 models.len() - 1
             });
             models[index].job_count += 1;
@@ -39,8 +41,9 @@ impl ModelSummary {
 
 impl fmt::Display for ModelSummary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { program, data, job_count } = self;
-        write!(formatter, "{job_count} job(s) with program {program} and {}", format_data(*data))
+        let Self { program, data, dataset, job_count } = self;
+        let data = data.map(DataName::File).or(dataset.map(DataName::Dataset));
+        write!(formatter, "{job_count} job(s) with program {program} and {}", format_data(data))
     }
 }
 
@@ -50,7 +53,7 @@ impl crate::BatchEvidence {
     pub fn validate_model(
         &self,
         program: Option<Hash>,
-        data: Option<DataCommitment>,
+        data: Option<DataName>,
     ) -> Result<(), ModelMismatch> {
         let hash_elf = |model: &Vec<u8>| {
             hash_program(Declarations::decode_model(model).map_or(model, |(_, elf)| elf))
@@ -64,8 +67,8 @@ impl crate::BatchEvidence {
                 {
                     (format!("program {}", job.program), format!("program {hash}"))
                 }
-                _ if data.is_some() && data != job.data => {
-                    (format_data(job.data), format_data(data))
+                _ if data.is_some() && data != job.list_data_names().next() => {
+                    (format_data(job.list_data_names().next()), format_data(data))
                 }
                 _ => continue,
             };
@@ -75,9 +78,10 @@ impl crate::BatchEvidence {
     }
 }
 
-fn format_data(data: Option<DataCommitment>) -> String {
+fn format_data(data: Option<DataName>) -> String {
     match data {
-        Some(DataCommitment { root, length_bytes }) => {
+        Some(DataName::Dataset(root)) => format!("dataset {root}"),
+        Some(DataName::File(DataCommitment { root, length_bytes })) => {
             format!("data {root} ({length_bytes} bytes)")
         }
         None => "no data file".into(),

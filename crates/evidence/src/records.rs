@@ -44,6 +44,8 @@ pub struct BatchEvidence {
     pub programs: BTreeMap<Hash, Vec<u8>>,
     /// The data file of every job that has one.
     pub data_files: HashMap<DataCommitment, Arc<SharedData>>,
+    /// By root, the dataset of every job that has one.
+    pub datasets: BTreeMap<Hash, gerdt_dataset::DatasetContents>,
 }
 
 /// The rows differ between format versions, and only their JSON is shown.
@@ -89,6 +91,8 @@ pub struct EvidenceSummary {
     /// Oldest first.
     pub runs: Vec<RunSummary>,
     pub models: Vec<ModelSummary>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub datasets: Vec<crate::DatasetSummary>,
 }
 
 /// The control totals of one payment run.
@@ -216,6 +220,7 @@ pub(crate) async fn read_records(
         unexported_payout: unexported.map(|payment| payment.payout).sum(),
         currency: conversion.currency,
         runs: run_summaries,
+        datasets: Vec::new(),
         models: ModelSummary::list_models(rows.iter().map(|(_, (spec, _))| spec)),
     };
     let jobs = Vec::from_iter(rows.into_iter().map(|(id, (spec, job))| JobEvidence {
@@ -235,6 +240,7 @@ pub(crate) async fn read_records(
         describe_dispute: create_dispute_lookup(claims, events),
         machine_version: batch.spec.machine_version,
         data_files: HashMap::new(),
+        datasets: Default::default(),
     })
 }
 

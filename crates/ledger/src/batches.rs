@@ -10,12 +10,12 @@ use gerdt_types::limits::{
     MAX_BATCH_JOB_COUNT, MAX_RULE_ENTRY_COUNT, MAX_SMALL_INPUT_BYTES, MAX_VERIFIER_COUNT,
 };
 use gerdt_types::tables::{
-    BatchNames, Batches, DataFiles, DeclaredRates, JobHeaders, JobNames, JobSpecs,
-    SubmitterAuthorizations, Table,
+    BatchNames, Batches, DeclaredRates, JobHeaders, JobNames, JobSpecs, SubmitterAuthorizations,
+    Table,
 };
 use gerdt_types::{
     AccountId, Amount, Batch, BatchNumber, BatchSpec, Hash, JobId, JobSpec, Refusal, StateRead,
-    StorageError, Termination, hash_name, hash_value, storage, validate_name, validate_range,
+    StorageError, Termination, hash_name, hash_value, validate_name, validate_range,
 };
 use gerdt_vm::ProgramCommitment;
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
@@ -285,11 +285,6 @@ impl Ledger<'_> {
         spec.to_machine_config()
             .validate_limits(program)
             .map_err(|error| create_job_refusal(spec, error))?;
-        match spec.data {
-            Some(data) if !self.has_row::<DataFiles>(&storage::hash_data_commitment(&data))? => {
-                Err(Refusal::UnknownData(data.root))?
-            }
-            _ => Ok(()),
-        }
+        self.validate_stored_data(spec)
     }
 }

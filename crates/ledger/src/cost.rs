@@ -67,7 +67,6 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         Action::CreateBatch(_)
         | Action::CancelBatch { .. }
         | Action::AllowLateClose { .. }
-        | Action::RegisterData(_)
         | Action::Watermark(_) => 30,
         Action::CreateRatedBatch { rates, .. } => 30 + 2 * rates.len() as u64,
         Action::RegisterWorker(Registration { owners, corrections_ms, .. }) => {
@@ -90,7 +89,7 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         }
         Action::Claim { .. } | Action::ExtendWindow { .. } => CLAIM_US,
         Action::ClaimJobs { members } => CLAIM_US * members.len() as u64,
-        Action::AcknowledgeData { .. } => 100,
+        Action::RegisterData(encodings) => 30 + ENCODING_US * encodings.len() as u64,
         // It reads the approval of every validator.
         Action::ApproveIssuance(_) => 30 + 2 * MAX_VALIDATOR_COUNT as u64,
         // A witness, the signature of its assertion, and an elimination.
@@ -99,9 +98,7 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         // It reads the waiver of every validator, and may copy the successor.
         Action::WaiveHandover { .. } => 400 + 2 * MAX_VALIDATOR_COUNT as u64,
         Action::AcknowledgeShards { groups, .. } => 30 + 15 * groups.len() as u64,
-        Action::WithdrawAcknowledgements(withdrawal) => {
-            30 + 15 * withdrawal.groups.len() as u64 + 100 * withdrawal.manifest_ids.len() as u64
-        }
+        Action::WithdrawAcknowledgements(withdrawal) => 30 + 15 * withdrawal.groups.len() as u64,
         Action::AttestEncodings { .. } => 45,
         Action::ApproveValidators { validators, .. } => {
             POSSESSION_PROOF_US * validators.0.len() as u64

@@ -148,7 +148,6 @@ impl<'a> BlockExecutor<'a> {
         ledger.update_shard_holders()?;
         ledger.advance_handover(&inclusion_heights)?;
         ledger.fire_result_timers()?;
-        ledger.expire_data_uploads()?;
         ledger.expire_program_uploads()?;
         ledger.prune_receipts()?;
 
@@ -261,9 +260,7 @@ impl Ledger<'_> {
             Action::AttestEncodings { group_index, valid_bits, invalid_bits } => {
                 self.plan_encoding_attestation(body.signer, group_index, valid_bits, invalid_bits)
             }
-            Action::RegisterData(ref manifest) => self.plan_data_registration(account, manifest),
-            Action::AcknowledgeData { generation, manifest_id, deadline_height } => self
-                .plan_data_acknowledgement(body.signer, generation, manifest_id, deadline_height),
+            Action::RegisterData(ref encodings) => self.plan_data_registration(account, encodings),
             Action::ApproveValidators { set_index, ref validators } => {
                 self.plan_validator_approval(body, *id, set_index, validators)
             }

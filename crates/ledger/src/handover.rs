@@ -4,10 +4,10 @@
 //! Something that is stored with too few of their acknowledgements voids their confirmations. Under
 //! load that would go on for ever, so in the closing period of an epoch it stays pending instead.
 
-use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
+use crate::ledger::{Ledger, Plan, PlanResult, Result, get_key_range, require_condition};
 use crate::schema::DeferredTallies;
 use gerdt_types::limits::RECEIPT_MARGIN_BLOCKS;
-use gerdt_types::storage::{Handover, can_survive_faults};
+use gerdt_types::storage::{Handover, can_survive_faults, load_number_ranges};
 use gerdt_types::tables::{
     ArchiveRoots, DataFiles, Encodings, HandoverValidators, HandoverWaivers, Handovers, Table,
     ValidatorApprovals, ValidatorChanges,
@@ -167,8 +167,7 @@ impl Ledger<'_> {
             && self.has_row::<DeferredTallies>(&())?
         {
             self.delete_row::<DeferredTallies>(&());
-            self.review_shard_tallies()?;
-            return self.review_data_tallies();
+            return self.review_shard_tallies();
         }
         if self.rules.is_completion_height(self.height)
             && let Some(handover) = self.get_row::<Handovers>(&())?
@@ -182,9 +181,20 @@ impl Ledger<'_> {
         Ok(())
     }
 
+    fn find_oldest_encoding_height(&self) -> Result<Option<Height>> {
+        let mut heights = Vec::new();
+        for numbers in load_number_ranges(&self.state)? {
+            let range = get_key_range::<Encodings>(&numbers.start, &numbers.end);
+            for row in self.state.scan_bytes(&range, 1)? {
+                heights.push(Encodings::decode_row(&row)?.1.created_height);
+            }
+        }
+        Ok(heights.into_iter().min())
+    }
+
     fn has_enough_confirmations(&self, handover: &Handover) -> Result<bool> {
         let (indexes, faulty_count) = (&handover.confirmed_indexes, handover.faulty_count.into());
-        let Some((_, oldest)) = self.get_first_row::<Encodings>(&())? else {
+        let Some(oldest_height) = self.find_oldest_encoding_height()? else {
             return Ok(indexes.len() > faulty_count
                 || (self.get_first_row::<DataFiles>(&())?.is_none()
                     && self.get_first_row::<ArchiveRoots>(&())?.is_none()));
@@ -196,10 +206,7 @@ impl Ledger<'_> {
         // The first condition saves reading every earlier set.
         Ok(can_survive(holder_count as u16) && {
             let changes = self.state.scan_rows::<ValidatorChanges>(&(), usize::MAX)?;
-            self.genesis
-                .list_shard_counts(&changes, oldest.created_height)
-                .into_iter()
-                .all(can_survive)
+            self.genesis.list_shard_counts(&changes, oldest_height).into_iter().all(can_survive)
         })
     }
 }

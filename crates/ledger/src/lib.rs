@@ -25,7 +25,7 @@ mod claim_groups;
 mod claims;
 
 mod cost;
-mod data_files;
+mod data;
 
 mod eliminations;
 mod executor;

@@ -11,7 +11,9 @@ use crate::ledger::{Ledger, Result};
 use crate::schema::UnpaidFees;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::MAX_VERIFIER_COUNT;
-use gerdt_types::storage::{EncodingNumber, ResultEncoding, ShardCommitment, Uploader};
+use gerdt_types::storage::{
+    EncodingNumber, EncodingSubject, ResultEncoding, ShardCommitment, Uploader,
+};
 use gerdt_types::tables::{
     Batches, EncodingCounts, Encodings, JobEncodings, Jobs, ValidatorChanges,
 };
@@ -126,7 +128,7 @@ impl Ledger<'_> {
     ) -> Result<()> {
         for (number, encoding) in encodings {
             if (encoding.result_root, encoding.result_bytes, encoding.shards) == content {
-                let is_agreed = self.is_agreed(&encoding, uploader.account, is_verifier)?;
+                let is_agreed = self.is_agreed(job, &encoding, uploader.account, is_verifier)?;
                 let validated_height =
                     encoding.validated_height.or(is_agreed.then_some(self.height));
                 return self.update_encoding(number, |encoding| {
@@ -137,7 +139,7 @@ impl Ledger<'_> {
         }
         let (result_root, result_bytes, shards) = content;
         let encoding = ResultEncoding {
-            job,
+            subject: EncodingSubject::Result(job),
             result_root,
             result_bytes,
             shards,
@@ -159,6 +161,7 @@ impl Ledger<'_> {
     /// The result itself rests on no more, so validators need not decode it.
     fn is_agreed(
         &self,
+        job: JobId,
         encoding: &ResultEncoding,
         account: AccountId,
         is_verifier: bool,
@@ -167,7 +170,7 @@ impl Ledger<'_> {
         if is_verifier {
             return Ok(others.next().is_some());
         }
-        let verifiers = self.get_existing_row::<Batches>(&encoding.job.batch)?.spec.verifiers;
+        let verifiers = self.get_existing_row::<Batches>(&job.batch)?.spec.verifiers;
         Ok(others.any(|other| verifiers.contains(&other.account)))
     }
 
@@ -219,23 +222,26 @@ impl Ledger<'_> {
         let mut encoding = old.clone();
         update(&mut encoding);
         self.put_row::<Encodings>(&number, &encoding);
+        let Some(job) = encoding.get_job() else {
+            return self.advance_data_encoding(number, &encoding);
+        };
         let is_newly_dispersed = encoding.dispersed_height != old.dispersed_height;
         for uploader in &old.uploaders {
             if is_newly_dispersed || !encoding.uploaders.contains(uploader) {
-                self.end_upload(uploader.worker, encoding.job, number)?;
+                self.end_upload(uploader.worker, job, number)?;
             }
         }
         if is_newly_dispersed && encoding.is_overdue {
-            self.end_result_runs(encoding.job, &encoding.uploaders)?;
+            self.end_result_runs(job, &encoding.uploaders)?;
         }
         // Before finality a verifier may still agree, or the result may turn out false.
         if encoding.is_unchecked() != old.is_unchecked() {
             let is_open = encoding.is_unchecked()
-                && self.get_existing_row::<Jobs>(&encoding.job)?.settlement.is_some();
+                && self.get_existing_row::<Jobs>(&job)?.settlement.is_some();
             self.set_check_bit(number, is_open)?;
         }
         if encoding.is_stored() && !old.is_stored() {
-            self.review_unpaid_fee(encoding.job)?;
+            self.review_unpaid_fee(job)?;
         }
         Ok(())
     }
@@ -245,19 +251,22 @@ impl Ledger<'_> {
         number: EncodingNumber,
         encoding: &ResultEncoding,
     ) -> Result<()> {
+        let Some(job) = encoding.get_job() else {
+            return self.delete_data_encoding(number, encoding);
+        };
         self.delete_row::<Encodings>(&number);
-        self.delete_row::<JobEncodings>(&(encoding.job, number));
+        self.delete_row::<JobEncodings>(&(job, number));
         if encoding.is_stored() {
             return Ok(());
         } else if encoding.is_unchecked() {
             self.set_check_bit(number, false)?;
         } else {
             for uploader in &encoding.uploaders {
-                self.end_upload(uploader.worker, encoding.job, number)?;
+                self.end_upload(uploader.worker, job, number)?;
             }
             self.set_pending_bit(number, false)?;
         }
-        self.review_unpaid_fee(encoding.job)
+        self.review_unpaid_fee(job)
     }
 
     pub fn review_unpaid_fee(&mut self, job: JobId) -> Result<()> {

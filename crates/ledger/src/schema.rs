@@ -72,13 +72,11 @@ define_tables! {
 define_tables! {
     /// The execution fees that wait for a result to be stored (B4).
     UnpaidFees = 171: JobId => crate::results::UnpaidFee;
-    /// The height at which each pending data file is abandoned.
-    DataUploadTimers = 172: (Height, Hash) => ();
     /// The next deadline of each final job whose result may not be stored yet (R8).
     ResultDeadlines = 175: ((Height, BatchNumber), PageIndex) => JobBitmap;
     /// The first encoding whose retention has not been reviewed (R5).
     RetentionCursor = 176: () => storage::EncodingNumber;
-    /// The height of the next review of each earlier encoding.
+    /// The height of the next review of each earlier encoding, and the deadline of each pending pack or index.
     RetentionTimers = 177: (Height, storage::EncodingNumber) => ();
     /// Present if a handover has kept something pending in this epoch (R11).
     DeferredTallies = 178: () => ();

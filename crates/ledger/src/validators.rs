@@ -1,12 +1,9 @@
 //! Approval and adoption of a new validator set (V1-V4).
 
 use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
-use gerdt_types::tables::{
-    ActiveValidators, DataUploads, Replays, Table, ValidatorApprovals, ValidatorChanges,
-};
+use gerdt_types::tables::{ActiveValidators, Replays, Table, ValidatorApprovals, ValidatorChanges};
 use gerdt_types::{
     Hash, Height, Refusal, Replay, StateRead, TableRead, TransactionBody, ValidatorSet, hash_value,
-    storage,
 };
 use std::borrow::Cow;
 
@@ -78,8 +75,7 @@ impl Ledger<'_> {
         self.review_approvals()?;
 
         self.restart_watermarks(&previous)?;
-        self.review_attestations()?;
-        self.review_data_acknowledgements()
+        self.review_attestations()
     }
 
     /// Drops the attestations of former members. A smaller set has a lower threshold, which the
@@ -95,15 +91,6 @@ impl Ledger<'_> {
                 current.iter().filter(|(_, other)| other == hash).count() <= faulty_count
             });
             self.ensure_row::<Replays>(&key, &Replay { attestations, ..replay })?;
-        }
-        Ok(())
-    }
-
-    /// Restarts each tally, which a smaller set could otherwise never complete (R7).
-    fn review_data_acknowledgements(&mut self) -> Result<()> {
-        for (id, upload) in self.state.scan_rows::<DataUploads>(&(), usize::MAX)? {
-            let upload = storage::DataUpload { acknowledgers: Vec::new(), ..upload };
-            self.ensure_row::<DataUploads>(&id, &upload)?;
         }
         Ok(())
     }

@@ -4,8 +4,8 @@
 //! therefore names its signer's generation, which a withdrawal increments.
 
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, require_condition};
-use gerdt_types::storage::{MAX_ACKNOWLEDGED_GROUP_COUNT, MAX_WITHDRAWN_FILE_COUNT, Withdrawal};
-use gerdt_types::tables::{AcknowledgementGroups, DataUploads, HolderGenerations};
+use gerdt_types::storage::{MAX_ACKNOWLEDGED_GROUP_COUNT, Withdrawal};
+use gerdt_types::tables::{AcknowledgementGroups, HolderGenerations};
 use gerdt_types::{PublicKey, Refusal, hash_value, validate_range};
 
 impl Ledger<'_> {
@@ -18,18 +18,13 @@ impl Ledger<'_> {
     pub fn plan_withdrawal<'t>(
         &self,
         signer: PublicKey,
-        Withdrawal { generation, groups, manifest_ids }: &'t Withdrawal,
+        Withdrawal { generation, groups }: &'t Withdrawal,
     ) -> PlanResult<'t> {
-        let (group_count, file_count) = (groups.len() as u64, manifest_ids.len() as u64);
+        let group_count = groups.len() as u64;
         validate_range(
             "the number of groups",
             group_count,
             0..=MAX_ACKNOWLEDGED_GROUP_COUNT as u64,
-        )?;
-        validate_range(
-            "the number of data files",
-            file_count,
-            0..=MAX_WITHDRAWN_FILE_COUNT as u64,
         )?;
         let holder_index = self.require_holder_index(signer)?;
         self.validate_generation(signer, *generation)?;
@@ -41,12 +36,6 @@ impl Ledger<'_> {
                 {
                     *holder_bits &= !bits;
                     ledger.put_row::<AcknowledgementGroups>(group_index, &group);
-                }
-            }
-            for id in manifest_ids {
-                if let Some(mut upload) = ledger.get_row::<DataUploads>(id)? {
-                    upload.acknowledgers.retain(|key| *key != signer);
-                    ledger.put_row::<DataUploads>(id, &upload);
                 }
             }
             Ok(())

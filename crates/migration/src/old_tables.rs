@@ -28,7 +28,6 @@ define_tables! {
     EventFirstBatches = 49: (AccountId, Hash) => BatchNumber;
     Encodings = 50: EncodingNumber => old::storage::ResultEncoding;
     AcknowledgementGroups = 53: u64 => old::storage::AcknowledgementGroup;
-    DataUploads = 55: Hash => old::storage::DataUpload;
     Transfers = 73: (AccountId, AccountId, Hash) => old::TransferRecord;
     Version4Heights = 87: () => Height;
     Version5Heights = 89: () => Height;

@@ -2,8 +2,8 @@
 
 use crate::steps::{Migrator, decode_rows};
 use crate::{Result, old_tables as old, recode_value};
-use gerdt_types::storage::{AcknowledgementGroup, DataUpload, ResultEncoding, Uploader};
-use gerdt_types::tables::{AcknowledgementGroups, DataUploads, Encodings, JobEncodings};
+use gerdt_types::storage::{AcknowledgementGroup, EncodingSubject, ResultEncoding, Uploader};
+use gerdt_types::tables::{AcknowledgementGroups, Encodings, JobEncodings};
 use gerdt_types::{AccountId, Hash, Job, JobId, Row, TableRead};
 
 /// No old rule withdrew the acknowledgements of a lost disk, so validators acknowledge again.
@@ -11,18 +11,6 @@ pub fn clear_acknowledgements(migrator: &mut Migrator, rows: &[Row]) -> Result<(
     for (index, group) in decode_rows::<old::AcknowledgementGroups>(rows)? {
         let group = AcknowledgementGroup { pending_bits: group.pending_bits, holder_bits: vec![] };
         migrator.ledger.put_row::<AcknowledgementGroups>(&index, &group);
-    }
-    Ok(())
-}
-
-pub fn convert_data_uploads(migrator: &mut Migrator, rows: &[Row]) -> Result<()> {
-    for (id, upload) in decode_rows::<old::DataUploads>(rows)? {
-        let upload = DataUpload {
-            manifest: recode_value(&upload.manifest)?,
-            deadline_height: upload.deadline_height,
-            acknowledgers: Vec::new(),
-        };
-        migrator.ledger.put_row::<DataUploads>(&id, &upload);
     }
     Ok(())
 }
@@ -40,7 +28,7 @@ impl Migrator<'_> {
             let row = self.get_old_row::<old::Encodings>(&number)?;
             let uploaders: Vec<Uploader> = recode_value(&row.uploaders)?;
             let encoding = ResultEncoding {
-                job: id,
+                subject: EncodingSubject::Result(id),
                 result_root: Hash(row.result_root.0),
                 result_bytes: row.result_bytes,
                 shards: recode_value(&row.shards)?,

@@ -67,9 +67,9 @@ const APPROVAL_TABLE_IDS: &[u8] = &[81, 230];
 const DERIVED_TABLE_IDS: &[u8] = &[5, 58, 85, 88, 145, 146, 150, 175];
 /// The tables that no live rule has.
 const RETIRED_TABLE_IDS: &[u8] = &[
-    20, 39, 40, 41, 42, 43, 44, 45, 46, 48, 49, 57, 87, 89, 91, 120, 127, 130, 134, 135, 136, 137,
-    142, 147, 148, 149, 158, 159, 161, 162, 163, 164, 165, 166, 167, 169, 170, 173, 174, 200, 210,
-    211, 212, 213, 214, 215, 216, 217, 218, 219, 220, 225, 232, 234, 235,
+    20, 39, 40, 41, 42, 43, 44, 45, 46, 48, 49, 55, 57, 87, 89, 91, 120, 127, 130, 134, 135, 136,
+    137, 142, 147, 148, 149, 158, 159, 161, 162, 163, 164, 165, 166, 167, 169, 170, 172, 173, 174,
+    200, 210, 211, 212, 213, 214, 215, 216, 217, 218, 219, 220, 225, 232, 234, 235,
 ];
 
 /// A change of the validators can occur in any block, and reads the rows of these steps. So they
@@ -77,7 +77,6 @@ const RETIRED_TABLE_IDS: &[u8] = &[
 const FIRST_STEPS: &[Step] = &[
     define_step("approvals", APPROVAL_TABLE_IDS, usize::MAX, delete_rows),
     define_step("acknowledgements", &[53], usize::MAX, results::clear_acknowledgements),
-    define_step("data uploads", &[55], usize::MAX, results::convert_data_uploads),
     define_step("rule changes", &[89], usize::MAX, batches::convert_activation_height),
 ];
 

@@ -99,6 +99,7 @@ impl HasErrorKind for TransferError {
             TransferError::Read(error) => error.get_kind(),
             TransferError::Write(error) => error.get_kind(),
             TransferError::Aborted(_) => ErrorKind::Refused,
+            TransferError::Chunk(_) | TransferError::Manifest(_) => ErrorKind::InvalidInput,
             TransferError::NotFinal(_) => ErrorKind::NotReady,
             _ => ErrorKind::Unavailable,
         }

@@ -1,10 +1,11 @@
 //! The steps from loaded jobs to a complete batch.
 
 use gerdt_client::{
-    BatchError, BatchPlan, BatchRequest, Client, Signer, SubmittedBatch, TransferError,
+    BatchError, BatchPlan, BatchRequest, Client, Signer, SubmittedBatch, TransferError, UploadPlan,
+    UploadProgress,
 };
 use gerdt_types::KeyRole;
-use gerdt_vm::SharedData;
+use gerdt_vm::{SharedData, dataset::Dataset};
 use std::sync::Arc;
 
 /// A batch with everything that its submission needs.
@@ -12,6 +13,7 @@ pub struct Submission {
     pub signer: Signer,
     pub request: BatchRequest,
     pub data: Option<Arc<SharedData>>,
+    pub dataset: Option<Arc<Dataset>>,
     /// Whether the owner has stated the rates. Measured ones differ between attempts.
     pub has_stated_rate: bool,
     pub allows_late_close: bool,
@@ -21,9 +23,7 @@ pub struct Submission {
 pub enum SubmissionEvent<'a> {
     /// The batch is new, and nothing has been spent yet.
     Planned(&'a BatchPlan),
-    UploadingData {
-        byte_count: u64,
-    },
+    UploadingData(UploadProgress),
     Saved {
         job_count: u32,
     },
@@ -39,9 +39,9 @@ pub enum SubmissionError {
 
 impl Submission {
     /// Makes every check and spends nothing. Returns the plan of the jobs that the ledger lacks.
-    pub async fn plan_jobs(&self, client: &Client) -> Result<Option<BatchPlan>, BatchError> {
-        match self.plan_new_batch(client).await? {
-            None => client.plan_missing_jobs(self.signer.get_account(), &self.request).await,
+    pub async fn plan_jobs(&self, client: &Client) -> Result<Option<BatchPlan>, SubmissionError> {
+        match self.plan_new_batch(client, self.plan_upload(client).await?.as_ref()).await? {
+            None => Ok(client.plan_missing_jobs(self.signer.get_account(), &self.request).await?),
             plan => Ok(plan),
         }
     }
@@ -52,9 +52,10 @@ impl Submission {
         client: &Client,
         mut on_event: impl FnMut(SubmissionEvent),
     ) -> Result<SubmittedBatch, SubmissionError> {
-        let Self { signer, request, data, allows_late_close, .. } = self;
+        let Self { signer, request, allows_late_close, .. } = self;
         client.validate_roles(signer, &[KeyRole::Submitter]).await?;
-        let plan = self.plan_new_batch(client).await?;
+        let upload = self.plan_upload(client).await?;
+        let plan = self.plan_new_batch(client, upload.as_ref()).await?;
         if let Some(plan) = &plan {
             on_event(SubmissionEvent::Planned(plan));
             client.validate_key_fees(signer, plan.funds.total_fees).await?;
@@ -64,17 +65,30 @@ impl Submission {
             Some(plan) => plan.validate_close()?,
             None => client.validate_resumed_close(signer.get_account(), request).await?,
         }
-        if let Some(data) = data {
-            on_event(SubmissionEvent::UploadingData { byte_count: data.get_bytes().len() as u64 });
-            client.upload_data(signer, data).await?;
+        if let Some(upload) = upload {
+            let on_progress = |progress| on_event(SubmissionEvent::UploadingData(progress));
+            client.upload_planned_data(signer, &upload, on_progress).await?;
         }
         let on_progress = |job_count| on_event(SubmissionEvent::Saved { job_count });
         Ok(client.submit_checked_batch(signer, request, *allows_late_close, on_progress).await?)
     }
 
-    async fn plan_new_batch(&self, client: &Client) -> Result<Option<BatchPlan>, BatchError> {
+    async fn plan_upload(&self, client: &Client) -> Result<Option<UploadPlan>, TransferError> {
+        let owner = self.signer.get_account();
+        match (&self.data, &self.dataset) {
+            (Some(data), _) => client.plan_file_upload(owner, data).await,
+            (None, Some(dataset)) => client.plan_dataset_upload(owner, dataset).await,
+            (None, None) => Ok(None),
+        }
+    }
+
+    async fn plan_new_batch(
+        &self,
+        client: &Client,
+        upload: Option<&UploadPlan>,
+    ) -> Result<Option<BatchPlan>, BatchError> {
         let account = self.signer.get_account();
-        let plan = client.plan_batch(account, &self.request, self.data.as_deref()).await?;
+        let plan = client.plan_batch(account, &self.request, upload).await?;
         if plan.is_none() && self.has_stated_rate {
             client.validate_saved_rates(account, &self.request).await?;
         }

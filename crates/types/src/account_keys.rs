@@ -161,7 +161,6 @@ impl Action {
             | Self::ApproveIssuance(_)
             | Self::Watermark(_)
             | Self::AcknowledgeShards { .. }
-            | Self::AcknowledgeData { .. }
             | Self::WithdrawAcknowledgements(_)
             | Self::AttestEncodings { .. }
             | Self::ConfirmHandover { .. }

@@ -16,6 +16,7 @@ mod changes;
 mod component_states;
 mod credential;
 mod currency;
+pub mod data;
 mod dispute;
 pub mod game;
 mod genesis;

@@ -36,7 +36,7 @@ wire_types! {
         InvalidProgram { reason: String },
         #[error("program {0} is not on the ledger")]
         UnknownProgram(Hash),
-        #[error("shared data file {0} is not stored by a quorum of validators")]
+        #[error("dataset or data file {0} is not stored")]
         UnknownData(Hash),
         #[error("batch name {0:?} is taken by a batch with different jobs or verifiers")]
         BatchConflict(String),

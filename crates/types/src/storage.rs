@@ -1,12 +1,15 @@
-//! Results and data files, whose bytes stay off the ledger (R1-R7 in `docs/reference/results.md`).
+//! Encodings, whose bytes stay off the ledger (R1-R13 in `docs/reference/results.md`).
 //!
 //! The ledger holds a commitment to every byte that a validator stores. Shards and chunks are
 //! checked against it, so the storage endpoints need no signature and accept any sender.
 
-use crate::{AccountId, Amount, Hash, Height, JobId, PublicKey, WorkerId, hash_value};
+use crate::data::{DataName, FIRST_DATA_NUMBER};
+use crate::tables::{EncodingCounts, NextDataNumbers};
+use crate::{AccountId, Hash, Height, JobId, PublicKey, WorkerId, hash_value};
 use crate::{Batch, Genesis, Job, JobSpec, Lane, Parameters, ValidatorIndex, limited_list};
+use crate::{StateRead, StorageError, TableRead};
 use gerdt_vm::{DataCommitment, SharedData};
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{cmp::Reverse, collections::BTreeSet, ops::Range};
 
 /// `POST` [`ResultOffer`], returns an [`OfferReply`].
 pub const RESULT_OFFER_PATH: &str = "/v1/results/offer";
@@ -18,8 +21,6 @@ pub const SHARD_OFFER_PATH: &str = "/v1/shards/offer";
 pub const SHARD_UPLOAD_PATH: &str = "/v1/shards/upload";
 /// `POST` a list of [`EncodingNumber`], returns the validator's list of [`Shard`] for each.
 pub const SHARD_DOWNLOAD_PATH: &str = "/v1/shards/download";
-/// `POST` [`ChunkUpload`].
-pub const CHUNK_UPLOAD_PATH: &str = "/v1/data/upload";
 /// `POST` [`ChunkId`], returns the chunk as a byte list.
 pub const CHUNK_DOWNLOAD_PATH: &str = "/v1/data/download";
 
@@ -37,16 +38,10 @@ pub const MAX_DOWNLOAD_BYTES: u64 = 8 << 20;
 pub const GROUP_SIZE: u64 = u64::BITS as u64;
 /// Groups in one [`crate::Action::AcknowledgeShards`] .
 pub const MAX_ACKNOWLEDGED_GROUP_COUNT: usize = 64;
-/// Data files in one [`Withdrawal`].
-pub const MAX_WITHDRAWN_FILE_COUNT: usize = 16;
 /// The upload tasks that a worker has at a time. Further ones wait on the ledger.
 pub const MAX_UPLOAD_TASK_COUNT: u32 = 4096;
 /// The size of every chunk of a data file but the last.
 pub const DATA_CHUNK_BYTES: usize = 1 << 20;
-/// How long a registered data file may take to reach 2f+1 validators.
-pub const DATA_UPLOAD_BLOCKS: u64 = 16_384;
-/// A chunk of a data file costs as much as this many KiB of transactions.
-const CHUNK_FEE_KIB: u64 = 64;
 
 /// The time from finality to a result's first deadline, in `base_lease_blocks` (R8).
 const UPLOAD_LEASE_COUNT: u64 = 3;
@@ -58,7 +53,7 @@ const MAX_HOLD_LEASE_COUNT: u64 = 10;
 /// The longest closing period of an epoch (R11).
 const MAX_CLOSING_BLOCKS: u64 = 256;
 
-/// Encodings are numbered in order of creation.
+/// Encodings are numbered in order of creation: results from 0, and data from [`FIRST_DATA_NUMBER`].
 pub type EncodingNumber = u64;
 
 wire_types! {
@@ -77,9 +72,21 @@ wire_types! {
         pub worker: WorkerId,
     }
 
-    /// Shards that validators hold for a job. It is *stored* once it is dispersed and validated.
+    /// What the shards of an encoding decode to.
+    #[derive(Copy)]
+    #[serde(rename_all = "snake_case")]
+    pub enum EncodingSubject {
+        Result(JobId),
+        /// Chunks of datasets or data files.
+        Pack,
+        /// The list of the packs that hold the chunks of `name`.
+        Index { name: DataName, owner: AccountId },
+    }
+
+    /// Shards that validators hold. It is *stored* once it is dispersed and validated.
     pub struct ResultEncoding {
-        pub job: JobId,
+        pub subject: EncodingSubject,
+        /// The root of the decoded bytes, whatever the subject.
         pub result_root: Hash,
         pub result_bytes: u64,
         pub shards: ShardCommitment,
@@ -121,7 +128,6 @@ wire_types! {
         pub generation: u64,
         /// Encodings by group index and bitmap.
         pub groups: Vec<(u64, u64)>,
-        pub manifest_ids: Vec<Hash>,
     }
 
     /// A validator, in the list that assigns shard indexes (R6).
@@ -198,17 +204,10 @@ wire_types! {
         pub shards: Vec<(EncodingNumber, Shard)>,
     }
 
-    /// Lets each chunk of a data file be checked alone (R7).
+    /// Lets each chunk of a data file that validators hold whole be checked alone (R7).
     pub struct DataManifest {
         pub commitment: DataCommitment,
         pub chunk_hashes: Vec<Hash>,
-    }
-
-    /// A registered data file that fewer than 2f+1 validators have acknowledged.
-    pub struct DataUpload {
-        pub manifest: DataManifest,
-        pub deadline_height: Height,
-        pub acknowledgers: Vec<PublicKey>,
     }
 
     /// Names a chunk of a data file.
@@ -216,14 +215,6 @@ wire_types! {
     pub struct ChunkId {
         pub manifest_id: Hash,
         pub index: u32,
-    }
-
-    /// A chunk of a registered data file.
-    pub struct ChunkUpload {
-        /// A height at which the file is registered.
-        pub min_height: Height,
-        pub id: ChunkId,
-        pub bytes: Vec<u8>,
     }
 }
 
@@ -286,7 +277,25 @@ impl Handover {
     }
 }
 
+/// Returns the numbers that results have had, and those that packs and indexes have had.
+pub fn load_number_ranges(
+    state: &impl StateRead,
+) -> Result<[Range<EncodingNumber>; 2], StorageError> {
+    Ok([
+        0..state.get_row::<EncodingCounts>(&())?.unwrap_or(0),
+        FIRST_DATA_NUMBER..state.get_row::<NextDataNumbers>(&())?.unwrap_or(FIRST_DATA_NUMBER),
+    ])
+}
+
 impl ResultEncoding {
+    /// Returns the job whose result this encodes.
+    pub fn get_job(&self) -> Option<JobId> {
+        match self.subject {
+            EncodingSubject::Result(job) => Some(job),
+            _ => None,
+        }
+    }
+
     pub fn has_uploader(&self, account: &AccountId) -> bool {
         self.uploaders.iter().any(|uploader| uploader.account == *account)
     }
@@ -371,11 +380,6 @@ pub fn create_stored_bytes_hasher() -> blake3::Hasher {
     blake3::Hasher::new_keyed(b"gerdt storage 1 shard or chunk  ")
 }
 
-/// Returns the key of a data file in [`crate::tables::DataFiles`].
-pub fn hash_data_commitment(commitment: &DataCommitment) -> Hash {
-    hash_value("data commitment", commitment)
-}
-
 impl Parameters {
     /// Returns the time from a job's finality to the first deadline of its result (R8).
     pub fn compute_upload_blocks(&self) -> u64 {
@@ -417,12 +421,6 @@ impl Parameters {
     /// Returns whether `height` is one of the last `block_count` heights of its epoch.
     fn is_in_last_blocks(&self, height: Height, block_count: u64) -> bool {
         height % self.epoch_length_blocks >= self.epoch_length_blocks - block_count
-    }
-
-    /// Returns the fee for registering a data file of `length_bytes` (R7).
-    pub fn compute_data_fee(&self, length_bytes: u64) -> Amount {
-        let chunk_count = length_bytes.div_ceil(DATA_CHUNK_BYTES as u64).max(1);
-        Amount(self.min_fee_per_kib.0.saturating_mul(chunk_count * CHUNK_FEE_KIB))
     }
 }
 

@@ -4,7 +4,7 @@
 //! other lanes. An action that the state admits only once needs no other replay protection. Any
 //! other action carries an expiry height, and its receipt rejects a second copy until then.
 
-use crate::storage::{DataManifest, ShardCommitment};
+use crate::storage::ShardCommitment;
 use crate::{
     AccountId, Amount, BatchNumber, BatchSpec, ChainId, Hash, Height, JobId, JobSpec, PublicKey,
     Refusal, ReplayStatement, RuleChange, SecretKey, Signature, Trace, ValidatorSet, Watermark,
@@ -57,8 +57,6 @@ wire_types! {
         Claim { job: JobId, trace: TraceReference, shards: Option<ShardCommitment> } = 7,
         /// A validator's signature on the result of a replay (D5, D6).
         Attest(ReplayStatement) = 11,
-        /// Pays for a data file, whose chunks validators then accept (R7).
-        RegisterData(DataManifest) = 13,
         /// Grants or revokes the right of `submitter` to name the account as a verifier.
         AuthorizeSubmitter { submitter: AccountId, is_authorized: bool } = 15,
         /// A validator's approval of the successor of the set at `set_index`. It replaces the
@@ -93,12 +91,11 @@ wire_types! {
         /// A validator has synced its shards of these encodings, by group index and bitmap (R2).
         /// `generation` is its number of withdrawals (R13).
         AcknowledgeShards { generation: u64, groups: Vec<(u64, u64)> } = 70,
-        /// A validator has synced the whole data file and checked its commitment (R7).
-        /// `deadline_height` tells this upload of the file from an abandoned one.
-        AcknowledgeData { generation: u64, manifest_id: Hash, deadline_height: Height } = 71,
         WithdrawAcknowledgements(crate::storage::Withdrawal) = 72,
         /// A validator has decoded these encodings and encoded them again (R12).
         AttestEncodings { group_index: u64, valid_bits: u64, invalid_bits: u64 } = 73,
+        /// Pays for packs or indexes of shared data, whose shards validators then accept.
+        RegisterData(Vec<crate::data::DataEncoding>) = 110,
         /// A validator holds its part of everything that was stored up to `height` (R11).
         ConfirmHandover { height: Height } = 33,
         /// A validator's standing approval of the set with `digest` needs no handover (R11).
@@ -171,7 +168,6 @@ impl Action {
         matches!(
             self,
             Self::AcknowledgeShards { .. }
-                | Self::AcknowledgeData { .. }
                 | Self::WithdrawAcknowledgements(_)
                 | Self::AttestEncodings { .. }
                 | Self::ConfirmHandover { .. }

@@ -4,7 +4,7 @@ use crate::archive::PageStore;
 use crate::execution::StateWriter;
 use crate::hooks::HonestHooks;
 use crate::mempool::{Mempool, Origin};
-use crate::results::DataFileStore;
+use crate::results::SharedInputs;
 use crate::{CertifiedState, NodeConfig, ValidatorHooks};
 use anyhow::ensure;
 use gerdt_client::{Client, ClientError, ClientOptions};
@@ -49,7 +49,7 @@ struct NodeState {
     writer: StateWriter,
     component_statuses: Mutex<BTreeMap<String, String>>,
     component_states: Mutex<ComponentStates>,
-    data_files: OnceLock<Arc<DataFileStore>>,
+    shared_inputs: OnceLock<Arc<SharedInputs>>,
     faults: mpsc::Sender<anyhow::Error>,
 }
 
@@ -80,7 +80,7 @@ impl Node {
             consensus,
             component_statuses: Mutex::default(),
             component_states: Mutex::default(),
-            data_files: OnceLock::new(),
+            shared_inputs: OnceLock::new(),
             faults,
         })))
     }
@@ -240,8 +240,8 @@ impl Node {
     }
 
     /// Returns the cell that the storage service fills when it starts.
-    pub(crate) fn get_data_files(&self) -> &OnceLock<Arc<DataFileStore>> {
-        &self.0.data_files
+    pub(crate) fn get_shared_inputs(&self) -> &OnceLock<Arc<SharedInputs>> {
+        &self.0.shared_inputs
     }
 
     pub(crate) fn get_hooks(&self) -> &dyn ValidatorHooks {

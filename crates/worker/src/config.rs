@@ -18,6 +18,7 @@ use crate::{Capacity, WorkerError, WorkerRuntime, core_queue::CoreQueue};
 const EXECUTOR_SLOTS_PER_THREAD: u32 = 16;
 /// A watcher's slot also stays occupied until the lease holder has claimed.
 const WATCHER_SLOTS_PER_THREAD: u32 = 128;
+const DEFAULT_DATASET_CACHE_MIB: u32 = 32 << 10;
 const DEFAULT_PROGRESS_INTERVAL_S: u32 = 120;
 const DEFAULT_SNAPSHOT_CACHE_MIB: u32 = 1024;
 
@@ -44,6 +45,11 @@ pub struct WorkerConfig {
     pub slot_count: Option<u32>,
     /// Memory for the snapshots that shorten dispute moves. The default is 1,024.
     pub snapshot_cache_mib: Option<u32>,
+    /// Keeps the downloaded parts of datasets. The workers of a machine can share one. The default is
+    /// `datasets` in `data_dir`.
+    pub dataset_cache_dir: Option<PathBuf>,
+    /// The size of `dataset_cache_dir`. The default is 32,768.
+    pub dataset_cache_mib: Option<u32>,
     /// The seconds between two saves of a running job. The default is 120.
     pub progress_interval_s: Option<u32>,
     /// The longest drain. The worker returns the leases that it cannot finish in this time.
@@ -56,7 +62,8 @@ pub struct WorkerConfig {
 
 impl ConfigFile for WorkerConfig {
     fn get_paths_mut(&mut self) -> Vec<&mut PathBuf> {
-        vec![&mut self.genesis, &mut self.key_file, &mut self.data_dir]
+        let paths = [&mut self.genesis, &mut self.key_file, &mut self.data_dir];
+        paths.into_iter().chain(&mut self.dataset_cache_dir).collect()
     }
 }
 
@@ -127,6 +134,10 @@ impl WorkerConfig {
             Duration::from_secs(interval_s),
         )
         .inspect_err(|error| tracing::warn!(%error, "cannot save progress in data_dir"));
+        let dataset_cache = gerdt_dataset::DiskCache::new(
+            self.dataset_cache_dir.clone().unwrap_or_else(|| self.data_dir.join("datasets")),
+            u64::from(self.dataset_cache_mib.unwrap_or(DEFAULT_DATASET_CACHE_MIB)) << 20,
+        );
         Ok(WorkerRuntime::with_files(
             Client::new(gerdt_client::files::load_genesis(&self.genesis)?, client_options)?,
             self.engine,
@@ -134,6 +145,7 @@ impl WorkerConfig {
             u64::from(cache_mib) << 20,
             core_queue,
             progress.ok(),
+            Some(dataset_cache),
         ))
     }
 }

@@ -280,7 +280,8 @@ pub(crate) async fn run_task(
     task: Task,
 ) -> TaskOutput {
     // The semaphore is fair, so it preserves the order of the leases.
-    let is_data_lease = matches!(task, Task::Execute { .. }) && spec.data.is_some();
+    let is_data_lease =
+        matches!(task, Task::Execute { .. }) && spec.list_data_names().next().is_some();
     let _permit =
         OptionFuture::from(is_data_lease.then(|| runtime.data_lease_permits.acquire())).await;
     loop {

@@ -4,12 +4,13 @@ use std::{num::NonZeroUsize, sync::Arc};
 
 use futures::future::OptionFuture;
 use gerdt_client::Client;
+use gerdt_dataset::DiskCache;
 use gerdt_engine::{
     ComputePool, Engine, EngineError, Execution, ExecutionCache, JobDefinition, LoadedProgram,
     Priority, SnapshotCache,
 };
 use gerdt_types::{BatchNumber, Hash, JobId, JobSpec};
-use gerdt_vm::{DataCommitment, MachineVersion, SharedData};
+use gerdt_vm::{DataCommitment, MachineVersion, SharedData, dataset::Dataset};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
@@ -25,6 +26,8 @@ use crate::{WorkerError, core_queue::CoreQueue, results::ResultBuffer, sweep::Sw
 const MAX_CACHED_PROGRAM_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 /// Further data files stay in memory only while a task uses them.
 const MAX_CACHED_DATA_FILE_COUNT: usize = 2;
+/// Likewise. Each has its index and up to 32 MiB of chunks.
+const MAX_CACHED_DATASET_COUNT: usize = 4;
 /// The leases that may have loaded their data file: a running one and the next.
 const DATA_LEASES_PER_THREAD: usize = 2;
 /// A job's snapshots outlive its claim, so that a later challenge finds them.
@@ -75,6 +78,8 @@ pub struct WorkerRuntime {
     programs: SharedCache<(Hash, MachineVersion), Arc<LoadedProgram>>,
     machine_versions: SharedCache<BatchNumber, MachineVersion>,
     data_files: SharedCache<DataCommitment, Arc<SharedData>>,
+    datasets: SharedCache<Hash, Arc<Dataset>>,
+    dataset_cache: Option<DiskCache>,
     executions: Mutex<LruCache<JobId, Arc<ExecutionCache>>>,
     pub(crate) results: ResultBuffer,
 }
@@ -86,7 +91,7 @@ impl WorkerRuntime {
         thread_count: NonZeroUsize,
         snapshot_cache_bytes: u64,
     ) -> Arc<Self> {
-        Self::with_files(client, engine, thread_count, snapshot_cache_bytes, None, None)
+        Self::with_files(client, engine, thread_count, snapshot_cache_bytes, None, None, None)
     }
 
     pub(crate) fn with_files(
@@ -96,6 +101,7 @@ impl WorkerRuntime {
         snapshot_cache_bytes: u64,
         core_queue: Option<CoreQueue>,
         progress: Option<ProgressDirectory>,
+        dataset_cache: Option<DiskCache>,
     ) -> Arc<Self> {
         Arc::new(Self {
             core_queue,
@@ -116,6 +122,8 @@ impl WorkerRuntime {
             machine_versions: LruCache::new(MAX_CACHED_EXECUTION_COUNT).into(),
             executions: LruCache::new(MAX_CACHED_EXECUTION_COUNT).into(),
             data_files: LruCache::unbounded().into(),
+            datasets: LruCache::unbounded().into(),
+            dataset_cache,
         })
     }
 
@@ -144,7 +152,9 @@ impl WorkerRuntime {
                 .await
                 .transpose()?,
             stride: self.client.get_genesis().compute_job_terms(spec).stride,
-            dataset: None,
+            dataset: OptionFuture::from(spec.dataset.map(|root| self.open_dataset(root)))
+                .await
+                .transpose()?,
         };
         let create_cache = || ExecutionCache::new(&definition.config, self.snapshots.clone());
         let cache = self.executions.lock().get_or_insert(job, create_cache).clone();
@@ -174,6 +184,16 @@ impl WorkerRuntime {
                 SharedData::new(bytes).map_err(EngineError::from)
             });
             Ok(Arc::new(load.await?))
+        };
+        cell.get_or_try_init(initialize_cell).await.cloned()
+    }
+
+    /// Reads the index of a dataset once. A run downloads the chunks that it reads, and fails without an
+    /// outcome if one is unavailable.
+    async fn open_dataset(&self, root: Hash) -> Result<Arc<Dataset>, WorkerError> {
+        let cell = get_cell_and_evict_unused(&self.datasets, root, MAX_CACHED_DATASET_COUNT);
+        let initialize_cell = || async {
+            Ok(Box::pin(self.client.open_dataset(root, self.dataset_cache.clone())).await?.into())
         };
         cell.get_or_try_init(initialize_cell).await.cloned()
     }

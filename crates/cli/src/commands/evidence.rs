@@ -1,6 +1,7 @@
 //! `gerdt evidence`. Only `export` uses the network or a configuration.
 
 use super::batch::{BatchArgument, add_path_context, print_report};
+use super::dataset::scan_directory;
 use super::model::load_data_file;
 use super::payment::{print_payments, print_statements};
 use crate::context::{Context, block_on};
@@ -16,7 +17,7 @@ use gerdt_evidence::{
 };
 use gerdt_payments::{RunState, UnitConversion};
 use gerdt_reference::compute_output;
-use gerdt_types::{PayoutUnit, hash_program};
+use gerdt_types::{PayoutUnit, data::DataName, hash_program};
 use gerdt_vm::MAX_ELF_BYTES;
 use serde::Serialize;
 use std::{
@@ -53,8 +54,8 @@ pub enum Command {
         /// Require every job to have run this program
         #[arg(long, value_name = "ELF")]
         program: Option<PathBuf>,
-        /// Require every job to have had this data file
-        #[arg(long, value_name = "FILE")]
+        /// Require every job to have had this data file or directory
+        #[arg(long, value_name = "PATH")]
         data: Option<PathBuf>,
     },
     /// Verify a bundle and print its jobs, like `batch report`
@@ -63,6 +64,8 @@ pub enum Command {
     Payments(BundleArguments),
     /// Verify a bundle and print what each payer owes, like `payment statement`
     Statement(BundleArguments),
+    /// Verify a bundle and print the providers' digests of its dataset, for `sha256sum --check`
+    Digests(BundleArguments),
     /// Execute one job from a bundle and compare the outcome with the settled one
     Rerun(RerunArguments),
 }
@@ -126,22 +129,47 @@ impl Command {
                     conversion,
                 };
                 let elf = program.map(|path| read_file(&path, MAX_ELF_BYTES)).transpose()?;
-                let data = data.as_deref().map(load_data_file).transpose()?;
+                let data = data.as_deref().map(compute_data_name).transpose()?;
                 let checks = Checks {
                     reconciliation: evidence.reconcile_files(&files)?,
                     is_program_checked: elf.is_some(),
                     is_data_checked: data.is_some(),
                 };
-                let data = data.map(|data| data.get_commitment());
                 evidence.validate_model(elf.as_deref().map(hash_program), data)?;
                 print_summary(context, evidence.summary, checks)
             }
             Self::Report(bundle) => print_report(context, &bundle.load_evidence()?.report),
             Self::Payments(bundle) => print_payments(context, &bundle.load_evidence()?.payments),
             Self::Statement(bundle) => print_statements(context, &bundle.load_evidence()?.payments),
+            Self::Digests(bundle) => print_digests(context, &bundle.load_evidence()?),
             Self::Rerun(arguments) => arguments.run(context),
         }
     }
+}
+
+fn compute_data_name(path: &Path) -> Result<DataName> {
+    Ok(match path.is_dir() {
+        true => DataName::Dataset(scan_directory(path)?.into_dataset().get_root()),
+        false => DataName::File(load_data_file(path)?.get_commitment()),
+    })
+}
+
+fn print_digests(context: &Context, evidence: &BatchEvidence) -> Result<()> {
+    let digests = evidence.datasets.iter().flat_map(|(root, contents)| {
+        contents.digests.iter().map(move |(path, digest)| (root, path, digest.to_string()))
+    });
+    let view = Vec::from_iter(digests.clone().map(|(root, path, sha256)| {
+        serde_json::json!({ "dataset": root, "path": path, "sha256": sha256 })
+    }));
+    context.print_data(&view, |stdout| {
+        digests.clone().try_for_each(|(_, path, digest)| {
+            // `sha256sum` marks the line of an escaped name with a backslash.
+            match path.contains(|character: char| character == '\\' || character.is_control()) {
+                true => writeln!(stdout, "\\{digest}  {}", path.escape_debug()),
+                false => writeln!(stdout, "{digest}  {path}"),
+            }
+        })
+    })
 }
 
 impl BundleArguments {
@@ -224,6 +252,9 @@ impl SummaryView {
         };
         for model in &summary.models {
             writeln!(output, "model      {model}{model_note}")?;
+        }
+        for dataset in &summary.datasets {
+            writeln!(output, "dataset    {dataset}")?;
         }
         writeln!(
             output,

@@ -7,6 +7,7 @@ pub mod batch;
 #[cfg(feature = "adversaries")]
 mod bench;
 mod dashboard;
+mod dataset;
 #[cfg(feature = "adversaries")]
 mod demo;
 mod devnet;
@@ -66,6 +67,9 @@ pub enum Command {
     /// Download the bytes of a job's result
     #[command(subcommand)]
     Result(result::Command),
+    /// Upload and download directories that jobs read
+    #[command(subcommand)]
+    Dataset(dataset::Command),
     /// Export, approve, hold and release payments
     #[command(subcommand)]
     Payment(payment::Command),
@@ -178,6 +182,7 @@ impl Command {
             Self::Dashboard(arguments) => block_on(arguments.run(context)),
             Self::Monitor(arguments) => block_on(arguments.run(context)),
             Self::Result(command) => block_on(command.run(context)),
+            Self::Dataset(command) => block_on(command.run(context)),
             Self::Payment(command) => block_on(command.run(context)),
             Self::Evidence(command) => command.run(context),
             Self::HelpMarkdown => help_markdown::print_reference(),

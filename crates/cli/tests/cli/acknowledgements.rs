@@ -1,15 +1,13 @@
-//! Validators that lose bytes which they have acknowledged, before those are stored (R2, R6, R7).
+//! Validators that lose bytes which they have acknowledged, before those are stored (R2, R6, R13).
 
 use crate::disputes::scan_table;
 use crate::results::create_options;
 use crate::support::{TestNetwork, wait_until};
 use gerdt_client::encode_result;
 use gerdt_devnet::{DevnetOptions, NodeRole};
-use gerdt_types::storage::{
-    CHUNK_UPLOAD_PATH, ChunkUpload, DataManifest, SHARD_UPLOAD_PATH, ShardUpload,
-};
-use gerdt_types::tables::{AcknowledgementGroups, DataUploads, Encodings};
-use gerdt_types::{Action, Parameters, encode};
+use gerdt_types::storage::{SHARD_UPLOAD_PATH, ShardUpload};
+use gerdt_types::tables::{AcknowledgementGroups, Encodings};
+use gerdt_types::{Parameters, data::FIRST_DATA_NUMBER, encode};
 
 /// Starts a network in which only the first 2f validators have free space, one below the quorum.
 async fn start_without_storage_quorum(options: DevnetOptions) -> TestNetwork {
@@ -77,25 +75,26 @@ async fn acknowledgements_of_lost_shards_do_not_make_an_encoding_stored() {
 async fn a_validator_withdraws_a_lost_data_file_before_it_is_complete() {
     let options = DevnetOptions { executor_count: 0, watcher_count: 0, ..Default::default() };
     let mut network = start_without_storage_quorum(options).await;
-    let (client, bytes) = (network.devnet.create_client().unwrap(), vec![7; 1000]);
-    let manifest = DataManifest::new(&gerdt_vm::SharedData::new(bytes.clone()).unwrap());
-    let (id, _) = manifest.list_chunks()[0];
+    let (client, data) = (
+        network.devnet.create_client().unwrap(),
+        gerdt_vm::SharedData::new(vec![7; 1000]).unwrap(),
+    );
     let signer = network.devnet.load_submitter().unwrap();
-    client.submit_action(&signer, Action::RegisterData(manifest)).await.unwrap();
-    let body = encode(&ChunkUpload { min_height: client.get_height(), id, bytes });
-    let url = network.devnet.get_node("validator-0").unwrap().rpc_url.clone().unwrap();
-    client.post_bytes(&url, CHUNK_UPLOAD_PATH, body.into(), 0).await.unwrap();
     let has_acknowledgements = async |expected_count| {
-        let row = client.get_row::<DataUploads>(&id.manifest_id).await;
-        row.is_ok_and(|row| row.value.unwrap().acknowledgers.len() == expected_count)
+        let Ok(groups) = client.scan_rows::<AcknowledgementGroups>(&()).await else { return false };
+        groups
+            .value
+            .iter()
+            .any(|row| row.1.count_acknowledgements(FIRST_DATA_NUMBER) == expected_count)
     };
-    wait_until("2f validators acknowledge the file", async || has_acknowledgements(2).await).await;
+    tokio::select! {
+        outcome = client.upload_data(&signer, &data) => panic!("the upload ended with {outcome:?}"),
+        () = wait_until("2f validators acknowledge the pack", async || has_acknowledgements(2).await) => {}
+    }
 
-    // Without free space, they cannot copy the file from one another again.
     for name in ["validator-0", "validator-1"] {
-        network.set_min_free_disk(name, u32::MAX);
-        network.restart_without_files(name, "data_files");
-        network.wait_for_component(name, "data files", "complete").await;
+        network.restart_without_files(name, "shards");
+        network.wait_for_component(name, "results", "complete").await;
     }
     network.devnet.kill_nodes(|node| node.name == "validator-0").unwrap();
     wait_until("both have withdrawn", async || has_acknowledgements(0).await).await;

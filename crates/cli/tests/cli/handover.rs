@@ -13,7 +13,7 @@ const EPOCH_BLOCKS: u64 = 40;
 const REMOVAL: &str = "--remove validator-4 --remove validator-5 --remove validator-6";
 
 impl TestNetwork {
-    async fn approve_change(&self, validator_indexes: &[usize], options: &str) {
+    pub async fn approve_change(&self, validator_indexes: &[usize], options: &str) {
         for index in validator_indexes {
             let key = format!("--operator-key-file nodes/validator-{index}/node.key");
             self.run_command(&format!("validator-set approve change.json {key}{options}")).await;

@@ -12,6 +12,8 @@ mod chaos;
 mod clocks;
 mod currencies;
 mod dashboard;
+mod data_uploads;
+mod datasets;
 mod demo;
 mod devnet;
 mod disputes;
@@ -20,7 +22,6 @@ mod first_night;
 mod floating_point;
 mod handover;
 mod https;
-mod junk_manifests;
 mod limits;
 #[allow(dead_code, reason = "the client's tests use the rest")]
 #[path = "../../../client/tests/client/mock.rs"]

@@ -15,6 +15,8 @@ use std::{fs, path::PathBuf};
 const JOB_COUNT: usize = 4;
 const STEP_COUNT: u64 = 2_000_000;
 const FLOOD_MODEL: &[u8] = include_bytes!("../../../../guests/elf/flood.elf");
+/// The shards of the model's two results, of its data file's three packs, and of their index.
+const MODEL_STATUS: &str = "complete; 6 shards held, 0 missing";
 const MODEL_ARGUMENTS: &str = "model.csv --program flood.elf --data terrain.bin";
 
 pub fn create_options() -> DevnetOptions {
@@ -145,7 +147,7 @@ async fn validators_that_serve_garbage_corrupt_no_result_and_no_data_file() {
     network.devnet.start_network().await.unwrap();
     network.submit_model().await;
     for name in ["validator-4", "validator-5", "validator-6"] {
-        network.wait_for_component(name, "results", "complete; 2 shards held").await;
+        network.wait_for_component(name, "results", MODEL_STATUS).await;
     }
     network.wait_until_stored().await;
     let roots = network.list_result_roots("batch report night").await;
@@ -193,9 +195,8 @@ async fn the_scrub_repairs_damage_that_nobody_reads() {
     let mut network = TestNetwork::start(create_options()).await;
     network.submit_model().await;
     network.wait_until_stored().await;
-    let (name, held_status) = ("validator-0", "complete; 2 shards held, 0 missing");
+    let (name, held_status) = ("validator-0", MODEL_STATUS);
     network.wait_for_component(name, "results", held_status).await;
-    network.wait_for_component(name, "data files", "complete; 1 files").await;
     network
         .devnet
         .kill_nodes(|node| node.name == name || node.role != NodeRole::Validator)
@@ -203,22 +204,15 @@ async fn the_scrub_repairs_damage_that_nobody_reads() {
     let damage_file = |path: PathBuf| {
         let bytes = fs::read(&path).unwrap();
         fs::write(&path, Vec::from_iter(bytes.iter().map(|byte| !byte))).unwrap();
-        (path, bytes)
     };
-    let chunks =
-        Vec::from_iter(network.list_stored_files(name, "data_files").into_iter().map(damage_file));
     for path in network.list_stored_files(name, "shards") {
         if path.extension().is_some_and(|extension| extension == "shards") {
             damage_file(path);
         }
     }
     network.devnet.start_nodes(|node| node.name == name).unwrap();
-    network.wait_for_component(name, "scrub", "complete; 3 chunks, 2 results").await;
-    network.wait_for_component(name, "results", &format!("{held_status}, 2 repaired")).await;
-    wait_until("the chunks are restored", async || {
-        chunks.iter().all(|(path, expected)| fs::read(path).is_ok_and(|bytes| bytes == *expected))
-    })
-    .await;
+    network.wait_for_component(name, "scrub", "complete; 0 chunks, 6 results").await;
+    network.wait_for_component(name, "results", &format!("{held_status}, 6 repaired")).await;
 }
 
 #[tokio::test]
@@ -395,7 +389,6 @@ async fn validators_accept_only_committed_bytes_and_readers_recompute_the_rest()
     let shards = encode_result(&result, encoding.shards).unwrap();
     let encode_shard = |shard| encode(&ShardUpload { min_height, shards: vec![(0, shard)] });
     let encode_upload = |number, result| encode(&ResultUpload { min_height, number, result });
-    let id = ChunkId { manifest_id: Hash([0; 32]), index: 0 };
     for (path, body, expected_status) in [
         (RESULT_UPLOAD_PATH, encode_upload(0, vec![0; result.len()]), 400),
         (RESULT_UPLOAD_PATH, encode_upload(0, Vec::new()), 400),
@@ -405,7 +398,6 @@ async fn validators_accept_only_committed_bytes_and_readers_recompute_the_rest()
         (SHARD_OFFER_PATH, encode(&ShardOffer { min_height, numbers: vec![0; 257] }), 400),
         (SHARD_DOWNLOAD_PATH, encode(&vec![0u64; MAX_DOWNLOAD_COUNT + 1]), 400),
         (SHARD_DOWNLOAD_PATH, encode(&vec![u64::MAX]), 503),
-        (CHUNK_UPLOAD_PATH, encode(&ChunkUpload { min_height, id, bytes: vec![1] }), 400),
     ] {
         let error = storage.post_upload(0, path, body.into()).await.unwrap_err();
         assert!(
@@ -492,13 +484,8 @@ async fn a_data_file_reaches_workers_and_is_repaired_from_peers() {
     network.submit_model().await;
 
     for name in ["validator-0", "validator-1"] {
-        network.restart_without_files(name, "data_files");
-        network.wait_for_component(name, "data files", "complete; 1 files").await;
-        wait_until("the chunks are on disk", async || {
-            network.list_stored_files(name, "data_files").len() == 3
-        })
-        .await;
-        network.wait_for_component(name, "results", "complete; 2 shards held").await;
+        network.restart_without_files(name, "shards");
+        network.wait_for_component(name, "results", &format!("{MODEL_STATUS}, 6 repaired")).await;
     }
 }
 

@@ -114,6 +114,23 @@ impl StoredNetwork {
         self.start_validators();
     }
 
+    /// Validators still hold a release's data file whole, and repair it.
+    async fn assert_data_file_is_repaired(&mut self) {
+        let names = ["validator-0", "validator-3"];
+        let directories =
+            names.map(|name| self.network.get_file_path(&format!("nodes/{name}/data/data_files")));
+        self.network.devnet.kill_nodes(|node| node.name == names[0]).unwrap();
+        let expected = directories.clone().map(|directory| read_files(&directory));
+        assert!(expected.iter().all(|files| !files.is_empty()));
+        expected[0].keys().for_each(|path| fs::write(path, "damaged").unwrap());
+        self.network.restart_without_files(names[1], "data_files");
+        self.start_validators();
+        let is_intact =
+            |(path, bytes): (&PathBuf, &Vec<u8>)| fs::read(path).is_ok_and(|read| read == *bytes);
+        wait_until("the chunks are restored", async || expected.iter().flatten().all(is_intact))
+            .await;
+    }
+
     /// The half-done batch and its dispute settle, the old data is whole, and a new batch runs.
     async fn assert_chain_continues(&mut self) {
         self.network.devnet.start_network().await.unwrap();
@@ -190,6 +207,7 @@ async fn a_chain_of_release_0_4_0_continues_although_its_validators_are_killed_i
 async fn a_chain_of_release_0_5_0_continues_and_finishes_its_payment_run() {
     let mut stored = StoredNetwork::unpack(RELEASE_0_5_0, "127.71.0.5").await;
     stored.assert_chain_continues().await;
+    stored.assert_data_file_is_repaired().await;
     let network = &stored.network;
     let read_text = |name: &str| fs::read_to_string(network.get_file_path(name)).unwrap();
     assert_has_columns(

@@ -4,10 +4,10 @@
 
 use super::order::{list_missing_ranges, plan_index_ranges};
 use super::{BatchError, BatchRequest, pricing::Pricing};
-use crate::{Client, ClientError, EventDeclaration, Signer, program::CHUNK_BYTES};
+use crate::{Client, ClientError, EventDeclaration, Signer, UploadPlan, program::CHUNK_BYTES};
 
-use gerdt_types::storage::{DataManifest, hash_data_commitment};
-use gerdt_types::tables::{Accounts, DataFiles, DataUploads, Programs};
+use gerdt_types::data::{DataEncoding, MAX_REGISTERED_COUNT};
+use gerdt_types::tables::{Accounts, Programs};
 use gerdt_types::{
     Account, AccountId, Action, Amount, BatchEvent, BatchNumber, BatchSpec, JobSpec, LogChange,
     PaymentAction, PaymentEntry, Refusal, compute_upload_work_bytes, get_encoded_length,
@@ -69,6 +69,15 @@ impl Costs {
         self.fixed = self.fixed.saturating_add(amount.0);
     }
 
+    fn add_upload(&mut self, upload: &UploadPlan, pricing: &Pricing) {
+        let sizes = upload.list_unregistered_sizes();
+        sizes.iter().for_each(|&size| self.add_fixed(pricing.parameters.compute_data_fee(size)));
+        // The index has a transaction of its own.
+        for group in sizes.chunks(MAX_REGISTERED_COUNT).chain(sizes.get(..1)) {
+            self.transaction_sizes.push(group.len() * size_of::<DataEncoding>());
+        }
+    }
+
     /// Returns the total if transactions cost `fee_multiplier` times the minimum fee.
     fn compute_total(&self, pricing: &Pricing, fee_multiplier: u64) -> Amount {
         let fee_per_kib = pricing.parameters.min_fee_per_kib.0.saturating_mul(fee_multiplier);
@@ -80,13 +89,30 @@ impl Costs {
 }
 
 impl Client {
+    /// Checks that `account` can pay for all of `upload`, and spends nothing.
+    pub async fn validate_upload_funds(
+        &self,
+        account: AccountId,
+        upload: &UploadPlan,
+    ) -> Result<(), BatchError> {
+        let (pricing, mut costs) =
+            (self.fetch_pricing(Default::default()).await?, Costs::default());
+        costs.add_upload(upload, &pricing);
+        let (required, available) =
+            (costs.compute_total(&pricing, 1), self.fetch_account(account).await?.balance);
+        if available < required {
+            return Err(BatchError::InsufficientFunds { required, available });
+        }
+        Ok(())
+    }
+
     /// Sums the limits and every fee of a new batch, with its missing programs and data file.
     pub(super) async fn estimate_funds(
         &self,
         account: AccountId,
         BatchRequest { jobs, programs, rates, event, .. }: &BatchRequest,
         spec: &BatchSpec,
-        manifest: Option<&DataManifest>,
+        upload: Option<&UploadPlan>,
     ) -> Result<FundsEstimate, ClientError> {
         let pricing = self.fetch_pricing(rates.clone()).await?;
         let mut costs =
@@ -121,13 +147,7 @@ impl Client {
                 costs.transaction_sizes.push(chunk.len());
             }
         }
-        if let Some(manifest @ DataManifest { commitment, .. }) = manifest
-            && self.get_row::<DataUploads>(&manifest.compute_id()).await?.value.is_none()
-            && self.get_row::<DataFiles>(&hash_data_commitment(commitment)).await?.value.is_none()
-        {
-            costs.add_fixed(pricing.parameters.compute_data_fee(commitment.length_bytes));
-            costs.transaction_sizes.push(get_encoded_length(manifest));
-        }
+        upload.inspect(|upload| costs.add_upload(upload, &pricing));
         let total_fees = costs.compute_total(&pricing, 1);
         costs.add_fixed(spec.total_limit);
 

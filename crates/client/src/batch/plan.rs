@@ -6,7 +6,6 @@ use gerdt_types::Backlog;
 use gerdt_types::late_close::MAX_UNCONFIRMED_CLOSE_S;
 use gerdt_types::tables::{OutstandingWork, UrgentWork};
 use gerdt_types::{AccountId, Amount, BatchSpec, Hash, Height, JobSpec};
-use gerdt_vm::SharedData;
 use serde::Serialize;
 use std::fmt;
 
@@ -206,10 +205,10 @@ impl Client {
         &self,
         account: AccountId,
         request: &BatchRequest,
-        data: Option<&SharedData>,
+        upload: Option<&crate::UploadPlan>,
     ) -> Result<Option<BatchPlan>, BatchError> {
         let machine_version = self.fetch_machine_version(request).await?;
-        let estimate_funds = self.validate_submission(account, request, data);
+        let estimate_funds = self.validate_submission(account, request, upload);
         self.project_jobs(account, request, machine_version, estimate_funds).await
     }
 

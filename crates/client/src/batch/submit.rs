@@ -8,11 +8,10 @@ use gerdt_types::{
     AccountId, Action, Amount, Batch, BatchNumber, BatchSpec, Hash, Height, JobSpec, hash_jobs,
     hash_name,
     limits::{MAX_BATCH_JOB_COUNT, MAX_STEP_LIMIT, MAX_VERIFIER_COUNT},
-    storage::DataManifest,
     tables::{JobNames, Programs, SubmitterAuthorizations},
     validate_csv_name, validate_name, validate_range,
 };
-use gerdt_vm::{MachineVersion, SharedData};
+use gerdt_vm::MachineVersion;
 use serde::Serialize;
 use std::{
     collections::{BTreeMap, HashSet},
@@ -171,15 +170,15 @@ impl Client {
     }
 
     /// Checks `request`, its verifiers and the funds of `account`, and spends nothing. Call it before
-    /// uploading `data`, whose fee it includes. Returns `None` if the batch exists already.
+    /// the `upload`, whose fee it includes. Returns `None` if the batch exists already.
     pub async fn validate_submission(
         &self,
         account: AccountId,
         request: &BatchRequest,
-        data: Option<&SharedData>,
+        upload: Option<&crate::UploadPlan>,
     ) -> Result<Option<FundsEstimate>, BatchError> {
         let spec = request.create_spec().map_err(BatchError::InvalidBatch)?;
-        self.validate_accounts(account, request, &spec, data.map(DataManifest::new).as_ref()).await
+        self.validate_accounts(account, request, &spec, upload).await
     }
 
     async fn validate_accounts(
@@ -187,7 +186,7 @@ impl Client {
         account: AccountId,
         request: &BatchRequest,
         spec: &BatchSpec,
-        manifest: Option<&DataManifest>,
+        upload: Option<&crate::UploadPlan>,
     ) -> Result<Option<FundsEstimate>, BatchError> {
         (self.get_genesis().validate_minor_unit())
             .map_err(|error| BatchError::InvalidBatch(error.to_string()))?;
@@ -198,7 +197,7 @@ impl Client {
             let (capacities, consents, estimate) = tokio::try_join!(
                 self.fetch_verifier_capacities(&spec.verifiers, machine_version),
                 self.get_rows::<SubmitterAuthorizations>(&consents),
-                self.estimate_funds(account, request, spec, manifest)
+                self.estimate_funds(account, request, spec, upload)
             )?;
             if !spec.verifiers.is_empty() {
                 self.fetch_pricing(request.rates.clone())

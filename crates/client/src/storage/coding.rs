@@ -1,7 +1,8 @@
 //! Systematic Reed-Solomon shards of a result, and the Merkle tree that commits to them (R1).
 
 use gerdt_types::storage::{
-    ResultEncoding, Shard, ShardCommitment, create_stored_bytes_hasher, hash_stored_bytes,
+    EncodingSubject, ResultEncoding, Shard, ShardCommitment, create_stored_bytes_hasher,
+    hash_stored_bytes,
 };
 use gerdt_types::{Hash, MAX_VALIDATOR_COUNT, hash_value};
 use reed_solomon_simd::ReedSolomonEncoder;
@@ -165,7 +166,13 @@ pub fn decode_result(
     }
     let mut result = Vec::from_iter(shards.into_values()).concat();
     result.truncate(encoding.result_bytes as usize);
-    (gerdt_vm::compute_result_root(&result) == encoding.result_root).then_some(result)
+    let is_valid = match encoding.subject {
+        EncodingSubject::Pack => {
+            gerdt_dataset::decode_pack(&result, &encoding.result_root).is_some()
+        }
+        _ => gerdt_vm::compute_result_root(&result) == encoding.result_root,
+    };
+    is_valid.then_some(result)
 }
 
 #[cfg(test)]
@@ -181,7 +188,7 @@ mod tests {
         let mut result = vec![0; result_bytes as usize];
         StdRng::seed_from_u64(result_bytes).fill_bytes(&mut result);
         let encoding = ResultEncoding {
-            job: JobId { batch: 0, index: 0 },
+            subject: EncodingSubject::Result(JobId { batch: 0, index: 0 }),
             result_root: gerdt_vm::compute_result_root(&result),
             result_bytes,
             shards: compute_shard_commitment(&result, shard_count),

@@ -1,7 +1,9 @@
-//! Results and data files: erasure coding, upload and verified download. See `docs/reference/results.md`.
+//! Results, datasets and data files: erasure coding, upload and verified download. See `docs/reference/results.md`.
 
 mod coding;
 mod data;
+mod data_plan;
+mod data_upload;
 mod result_state;
 mod results;
 mod set_change;
@@ -12,12 +14,15 @@ mod upload;
 pub use coding::{
     compute_max_holder_bytes, compute_shard_commitment, decode_result, encode_result, verify_shard,
 };
+pub use data_plan::{UploadPlan, run_blocking};
+pub use data_upload::UploadProgress;
 pub use result_state::{ResultCounts, ResultState};
 pub use transfer::{DownloadError, StorageClient};
 pub use upload::{Receipts, ResultLoader, ResultSender, ShardSender};
 
 use crate::{ClientError, WriteError};
-use gerdt_types::{Hash, JobId};
+use gerdt_types::{Hash, JobId, storage::EncodingNumber};
+use gerdt_vm::dataset::{ChunkError, ManifestError};
 
 /// An operation on a result or data file failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,17 +41,25 @@ pub enum TransferError {
         "the validators hold no encoding of the result: none was uploaded, it was badly encoded, or it has expired"
     )]
     NoEncoding,
-    #[error("data file {0} is not stored on this chain")]
+    #[error("dataset or data file {0} is not stored on this chain")]
     UnknownData(Hash),
     #[error("no validator served chunk {index} of data file {root}")]
     MissingChunk { root: Hash, index: u32 },
-    #[error("no validator accepted chunk {index} of the data file; the last one replied: {reason}")]
-    ChunkRefused { index: u32, reason: crate::ReplyError },
+    #[error("the stored pack or index {0} is malformed")]
+    MalformedData(Hash),
+    #[error(transparent)]
+    Chunk(#[from] ChunkError),
+    #[error(transparent)]
+    Manifest(#[from] ManifestError),
     #[error(
-        "only {acknowledged_count} validators stored the data file, but {quorum_count} are required; \
-         check their status and submit again"
+        "the validators have stopped storing the data{}; check their status, and submit again to resume",
+        .0.as_ref().map_or(String::new(), |reason| format!(" (the last refusal: {reason})"))
     )]
-    DataNotReplicated { acknowledged_count: usize, quorum_count: usize },
+    UploadStalled(Option<String>),
+    #[error("encoding {0} of the upload has expired or failed its check; submit again to resume")]
+    UploadDeleted(EncodingNumber),
+    #[error("the transfer was interrupted")]
+    Interrupted,
     #[error(
         "the change keeps {kept_count} of the current validators, but stored results need \
          {required_count}; split it into smaller changes"

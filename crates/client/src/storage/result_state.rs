@@ -128,7 +128,9 @@ impl Client {
     ) -> Result<Vec<ResultRecord>, ClientError> {
         let mut encodings_by_job = BTreeMap::<JobId, Vec<_>>::new();
         for row in self.list_encodings(prefix).await? {
-            encodings_by_job.entry(row.1.job).or_default().push(row);
+            if let Some(job) = row.1.get_job() {
+                encodings_by_job.entry(job).or_default().push(row);
+            }
         }
         let (parameters, height) = (&self.get_genesis().parameters, self.get_height());
         let mut records = Vec::from_iter(jobs.iter().map(|(id, job)| {

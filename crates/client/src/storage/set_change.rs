@@ -3,9 +3,10 @@
 use super::TransferError;
 use crate::{Client, ClientError, decode_rows, query::WaitCondition};
 use futures::future::join_all;
+use gerdt_types::data::FIRST_DATA_NUMBER;
 use gerdt_types::storage::{ShardCommitment, can_survive_faults};
 use gerdt_types::tables::{Encodings, ShardHolders, Table, ValidatorChanges};
-use gerdt_types::{Height, ValidatorIndex, ValidatorInfo, ValidatorSet};
+use gerdt_types::{Height, KeyRange, ValidatorIndex, ValidatorInfo, ValidatorSet};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -71,10 +72,15 @@ impl Client {
     /// Returns the size of the current set, and of each earlier one whose encodings may remain.
     async fn fetch_shard_counts(&self) -> Result<BTreeSet<u16>, ClientError> {
         let changes = self.scan_rows::<ValidatorChanges>(&()).await?.value;
-        let page =
-            self.query_page(&[Encodings::get_prefix_range(&())], WaitCondition::None).await?;
-        let encodings = decode_rows::<Encodings>(&page.ranges[0].rows)?;
-        let start_height = encodings.first().map_or(Height::MAX, |row| row.1.created_height);
+        let mut start_height = Height::MAX;
+        for first_number in [0, FIRST_DATA_NUMBER] {
+            let start = Encodings::encode_key(&first_number);
+            let range = KeyRange { start, ..Encodings::get_prefix_range(&()) };
+            let page = self.query_page(&[range], WaitCondition::None).await?;
+            let encodings = decode_rows::<Encodings>(&page.ranges[0].rows)?;
+            start_height =
+                encodings.iter().map(|row| row.1.created_height).fold(start_height, Height::min);
+        }
         Ok(self.get_genesis().list_shard_counts(&changes, start_height))
     }
 

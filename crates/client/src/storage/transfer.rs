@@ -16,7 +16,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, interval_at};
 
 /// The idle timeout of a request, for each [`TIMEOUT_UNIT_BYTES`] that it or its reply carries.
-pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 const TIMEOUT_UNIT_BYTES: usize = 4 << 20;
 /// After each such interval a download asks further validators, in case some are frozen.
 const HEDGE_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,6 +37,13 @@ pub enum DownloadError {
     TooFewShards { valid_count: usize, required_count: usize, have_all_replied: bool },
     #[error("the stored shards do not decode to result_root")]
     BadEncoding,
+}
+
+impl DownloadError {
+    /// Returns whether no validator is left that could change the outcome.
+    pub fn is_final(&self) -> bool {
+        !matches!(self, Self::TooFewShards { have_all_replied: false, .. })
+    }
 }
 
 /// The storage endpoints of a list of validators.
@@ -68,7 +75,7 @@ impl StorageClient {
 
     /// Returns the validator indexes in a pseudorandom order that depends only on `seed`, except
     /// that those with a recent timeout come last.
-    pub(super) fn rank_validators(&self, seed: Hash) -> Vec<usize> {
+    fn rank_validators(&self, seed: Hash) -> Vec<usize> {
         let mut order = Vec::from_iter(0..self.urls.len());
         let timeout_times = self.client.shared.storage_timeouts.lock();
         order.sort_by_cached_key(|&index| {
@@ -93,17 +100,7 @@ impl StorageClient {
         max_bytes: usize,
     ) -> Result<Vec<u8>, ReplyError> {
         let unit_count = ((body.len() + max_bytes) / TIMEOUT_UNIT_BYTES).max(1) as u32;
-        self.post_with_timeout(index, path, body, max_bytes, REQUEST_TIMEOUT * unit_count).await
-    }
-
-    pub(super) async fn post_with_timeout(
-        &self,
-        index: usize,
-        path: &str,
-        body: Bytes,
-        max_bytes: usize,
-        idle_timeout: Duration,
-    ) -> Result<Vec<u8>, ReplyError> {
+        let idle_timeout = REQUEST_TIMEOUT * unit_count;
         let request =
             self.client.post_bytes(&self.urls[index], path, body, max_bytes + MAX_ERROR_BYTES);
         run_with_idle_timeout(idle_timeout, request)
@@ -181,19 +178,13 @@ impl StorageClient {
         encodings.into_iter().zip(collected).map(decode_shards).collect()
     }
 
-    /// Downloads the chunk whose hash is `hash`. While its file `is_pending`, the search follows
-    /// the uploader's order of validators; afterwards it is random, which spreads the load.
-    pub async fn download_chunk(
-        &self,
-        id: ChunkId,
-        hash: Hash,
-        is_pending: bool,
-    ) -> Option<Vec<u8>> {
+    /// Downloads the chunk whose hash is `hash`, of a data file that validators hold whole.
+    pub async fn download_chunk(&self, id: ChunkId, hash: Hash) -> Option<Vec<u8>> {
         let request = Download {
             path: CHUNK_DOWNLOAD_PATH,
             body: encode(&id).into(),
             max_bytes: DATA_CHUNK_BYTES,
-            seed: if is_pending { compute_chunk_seed(id) } else { Hash(rand::random()) },
+            seed: Hash(rand::random()),
             reply_count: 1,
         };
         let mut chunk = None;
@@ -301,9 +292,4 @@ struct Download {
     seed: Hash,
     /// The replies that suffice if all are complete.
     reply_count: usize,
-}
-
-/// Returns the seed of the order in which an uploader offers chunk `id` to validators.
-pub(super) fn compute_chunk_seed(id: ChunkId) -> Hash {
-    hash_value("chunk seed", &id)
 }

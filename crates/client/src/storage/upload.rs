@@ -135,22 +135,37 @@ impl ResultSender {
         load_result: ResultLoader,
         attempt_index: u32,
     ) {
+        let outcome = self.send_shards(number, load_result, attempt_index).await;
+        self.wait_for_next_attempt(outcome.is_ok(), attempt_index).await;
+    }
+
+    /// Succeeds if 2f+1 holders say that they have their shards. An error has a disperser's reply, if any.
+    pub(super) async fn send_shards(
+        &self,
+        number: EncodingNumber,
+        load_result: ResultLoader,
+        attempt_index: u32,
+    ) -> Result<(), Option<ReplyError>> {
         let (receipts, receiver) = oneshot::channel();
         _ = self.submissions.send(Submission {
             number,
             load_result: load_result.clone(),
             receipts,
         });
-        let mut is_accepted = match receiver.await {
+        let is_accepted = match receiver.await {
             Ok(receipts) => receipts.wait_for_quorum().await,
             Err(_) => false,
         };
-        // This worker may have no route to the holders, or too slow a link for three times the bytes.
-        if !is_accepted && attempt_index > 0 {
-            let outcome = self.send_to_disperser(number, load_result).await;
-            tracing::debug!(number, ?outcome, "an upload to a disperser ended");
-            is_accepted = outcome == Some(Ok(()));
+        if is_accepted || attempt_index == 0 {
+            return is_accepted.then_some(()).ok_or(None);
         }
+        // This sender may have no route to the holders, or too slow a link for three times the bytes.
+        let outcome = self.send_to_disperser(number, load_result).await;
+        tracing::debug!(number, ?outcome, "an upload to a disperser ended");
+        outcome.ok_or(None)?.map_err(Some)
+    }
+
+    pub(super) async fn wait_for_next_attempt(&self, is_accepted: bool, attempt_index: u32) {
         let max_blocks = self.client.get_genesis().parameters.base_lease_blocks;
         let backoff_blocks = max_blocks.min(MIN_RETRY_BLOCKS << attempt_index.min(16));
         let block_count = if is_accepted { max_blocks } else { backoff_blocks };

@@ -3,9 +3,7 @@
 use crate::mock::{Network, create_genesis, run_with_timeout};
 use axum::{body::Bytes, routing::post};
 use gerdt_client::{Client, ClientOptions, DownloadError, StorageClient};
-use gerdt_types::storage::{
-    ChunkId, DATA_CHUNK_BYTES, DataManifest, hash_data_commitment, hash_stored_bytes,
-};
+use gerdt_types::storage::{ChunkId, DATA_CHUNK_BYTES, DataManifest, hash_stored_bytes};
 use gerdt_types::tables::{DataFiles, Table};
 use gerdt_types::{Changes, Hash, api::QUERY_PATH, decode, encode};
 use gerdt_vm::SharedData;
@@ -23,7 +21,7 @@ async fn is_chunk_accepted(host: &str, chunk: Vec<u8>) -> bool {
     let client = Client::new(create_genesis(), ClientOptions::default()).unwrap();
     let (storage, hash) = (StorageClient::new(client, vec![url]), hash_stored_bytes(&chunk));
     let id = ChunkId { manifest_id: Hash([0; 32]), index: 0 };
-    run_with_timeout(storage.download_chunk(id, hash, true)).await == Some(chunk)
+    run_with_timeout(storage.download_chunk(id, hash)).await == Some(chunk)
 }
 
 #[tokio::test]
@@ -50,7 +48,7 @@ async fn a_download_waits_for_a_busy_validator_until_its_timeout() {
             StorageClient::new(client, vec![url]).with_busy_timeout(Duration::from_secs(timeout_s));
         let (id, hash) =
             (ChunkId { manifest_id: Hash([0; 32]), index: 0 }, hash_stored_bytes(&[7]));
-        assert_eq!(run_with_timeout(storage.download_chunk(id, hash, true)).await, expected);
+        assert_eq!(run_with_timeout(storage.download_chunk(id, hash)).await, expected);
     }
 }
 
@@ -64,7 +62,9 @@ async fn a_data_file_is_downloaded_after_every_validator_was_busy() {
     }
     let chain = Network::start_with_genesis(genesis.clone()).await.chain;
     let data = SharedData::new(vec![7]).unwrap();
-    let key = DataFiles::encode_key(&hash_data_commitment(&data.get_commitment()));
+    let key = DataFiles::encode_key(
+        &gerdt_types::data::DataName::File(data.get_commitment()).compute_key(),
+    );
     let manifest = encode(&DataManifest::new(&data));
     chain.lock().commit_state(&Changes::from_sorted(&[(&key, Some(&manifest))]));
     let handle_query = async move |body: Bytes| {
@@ -102,7 +102,7 @@ async fn a_busy_validator_is_asked_again_while_another_is_frozen() {
     let storage =
         StorageClient::new(client, urls.into()).with_busy_timeout(Duration::from_secs(14));
     let (id, hash) = (ChunkId { manifest_id: Hash([0; 32]), index: 0 }, hash_stored_bytes(&[7]));
-    assert_eq!(run_with_timeout(storage.download_chunk(id, hash, true)).await, Some(vec![7]));
+    assert_eq!(run_with_timeout(storage.download_chunk(id, hash)).await, Some(vec![7]));
 }
 
 /// A lookup on a blocking thread would delay the disk, and the shutdown of the runtime.

@@ -45,8 +45,10 @@ async fn the_smallest_accepted_balance_completes_the_batch_and_a_smaller_one_spe
     let account = signer.get_account();
     let estimate = client.validate_submission(account, &request, None).await.unwrap().unwrap();
     let (required, data) = (estimate.min_required, SharedData::new(vec![1; 100]).unwrap());
-    let with_data = client.validate_submission(account, &request, Some(&data)).await.unwrap();
-    assert_eq!(with_data.unwrap().min_required, required + Amount(64 + 1));
+    let upload = client.plan_file_upload(account, &data).await.unwrap();
+    let with_data = client.validate_submission(account, &request, upload.as_ref()).await.unwrap();
+    // A pack and the index, each with its transaction.
+    assert_eq!(with_data.unwrap().min_required, required + Amount(2 * (64 + 1)));
     // The program and the jobs have over 300 KiB.
     assert!(estimate.max_required > required + Amount(1023 * 300));
 

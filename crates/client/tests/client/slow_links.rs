@@ -1,13 +1,10 @@
 //! Transfers that take longer than the hedge delay or the timeout, but never stall.
 
 use crate::mock::*;
-use axum::{
-    body::Bytes,
-    http::{StatusCode, Uri},
-};
-use gerdt_client::{Client, ClientOptions, ReplyError, StorageClient, TransferError};
+use axum::body::Bytes;
+use gerdt_client::{Client, ClientOptions, StorageClient};
 use gerdt_types::api::{Admission, Submission};
-use gerdt_types::storage::{CHUNK_UPLOAD_PATH, ChunkId, DATA_CHUNK_BYTES, hash_stored_bytes};
+use gerdt_types::storage::{ChunkId, DATA_CHUNK_BYTES, hash_stored_bytes};
 use gerdt_types::{
     Hash, decode, encode,
     tables::{Accounts, Table},
@@ -74,7 +71,7 @@ async fn a_chunk_that_is_arriving_is_requested_once() {
     let client = Client::new(create_genesis(), ClientOptions::default()).unwrap();
     let (storage, hash) = (StorageClient::new(client, vec![url; 4]), hash_stored_bytes(&chunk));
     let id = ChunkId { manifest_id: Hash([0; 32]), index: 0 };
-    assert!(storage.download_chunk(id, hash, false).await == Some(chunk));
+    assert!(storage.download_chunk(id, hash).await == Some(chunk));
     assert_eq!(request_count.load(Relaxed), 1);
 }
 
@@ -177,25 +174,6 @@ async fn each_bulk_resend_reaches_more_validators_on_a_slow_uplink() {
         }
     })
     .await;
-}
-
-#[tokio::test]
-async fn a_data_chunk_gets_a_reply_that_takes_longer_than_the_first_timeout() {
-    let network = Network::start().await;
-    let (forwarder, url) = (network.create_client(), network.urls[0].clone());
-    let routes = axum::Router::new().fallback(async move |uri: Uri, body: Bytes| {
-        if uri.path() == CHUNK_UPLOAD_PATH {
-            tokio::time::sleep(Duration::from_secs(16)).await;
-            return Err(StatusCode::INSUFFICIENT_STORAGE);
-        }
-        Ok(forwarder.post_bytes(&url, uri.path(), body, usize::MAX).await.unwrap())
-    });
-    let validator_urls = vec![start_server(routes).await];
-    let client = network.create_client_with(ClientOptions { validator_urls, ..Default::default() });
-    let data = gerdt_vm::SharedData::new(vec![7; 100]).unwrap();
-    let error = client.upload_data(&create_signer(0), &data).await.unwrap_err();
-    let TransferError::ChunkRefused { reason, .. } = error else { panic!("{error}") };
-    assert!(matches!(reason, ReplyError::Status { status: 507, .. }), "{reason}");
 }
 
 #[tokio::test]

@@ -93,7 +93,7 @@ async fn start_endpoints(fault: Behavior, faulty_count: usize) -> (Arc<Endpoints
 /// Returns whether 2f+1 holders accepted every result.
 async fn send_results(sender: &ShardSender) -> bool {
     let encoding = ResultEncoding {
-        job: JobId { batch: 0, index: 0 },
+        subject: gerdt_types::storage::EncodingSubject::Result(JobId { batch: 0, index: 0 }),
         result_root: Hash([0; 32]),
         result_bytes: RESULT.len() as u64,
         shards: compute_shard_commitment(RESULT, ENDPOINT_COUNT as u16),

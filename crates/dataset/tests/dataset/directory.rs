@@ -1,4 +1,4 @@
-use gerdt_dataset::{DigestError, Directory, DirectoryError};
+use gerdt_dataset::{DatasetContents, DigestError, Directory, DirectoryError};
 use gerdt_vm::dataset::{CHUNK_BYTES, Dataset};
 use std::{fs, path::Path};
 use tempfile::TempDir;
@@ -43,7 +43,7 @@ fn a_directory_is_the_dataset_of_its_files_until_one_changes() {
     let dataset = Directory::scan(root.path()).unwrap().into_dataset();
     fs::write(root.path().join("a0.txt"), "2\n").unwrap();
     let reason = dataset.load_chunk(4).unwrap_err().reason;
-    assert!(reason.ends_with("a0.txt\" changed while it was being read"), "{reason}");
+    assert!(reason.ends_with("a0.txt\" has changed since it was hashed"), "{reason}");
 }
 
 #[test]
@@ -79,4 +79,28 @@ fn links_are_followed_and_what_is_no_tree_of_files_is_refused() {
     fs::remove_file(root.path().join("socket")).unwrap();
     std::os::unix::fs::symlink(root.path(), root.path().join("loop")).unwrap();
     assert!(matches!(get_error(root.path()), DirectoryError::Walk(_)));
+}
+
+#[test]
+fn an_excerpt_proves_the_digests_and_lets_a_part_of_the_files_be_read() {
+    let listing = format!("{DIGEST}  a\n").into_bytes();
+    let files = [("t/SHA256SUMS", listing), ("t/a", b"abc".into()), ("unlisted", vec![5; 100_000])];
+    let dataset = Dataset::from_files(files.clone()).unwrap();
+    let root = dataset.get_root();
+    let excerpt = DatasetContents::create_excerpt(dataset.into()).unwrap();
+    assert!(excerpt.len() < 1000);
+    let contents = DatasetContents::verify_excerpt(&excerpt, &root).unwrap();
+    assert_eq!(contents.digests, [("t/a".into(), DIGEST.parse().unwrap())].into());
+    assert!(contents.list_files().map(|file| &file.path).eq(["t/a", "unlisted"]));
+    gerdt_fuzz::run_seeds(3000, |rng| {
+        // A chunk may have further trailing zeros, which prove the same.
+        let altered =
+            DatasetContents::verify_excerpt(&gerdt_fuzz::mutate_bytes(rng, &excerpt), &root);
+        assert!(altered.is_none_or(|altered| altered.digests == contents.digests));
+    });
+
+    let directory = write_files(&files[1..2]);
+    let partial = contents.open_directory(directory.path().into()).unwrap();
+    assert_eq!(partial.read_bytes(2 * CHUNK_BYTES, 3).unwrap(), b"abc");
+    assert!(partial.load_chunk(3).is_err());
 }

@@ -83,6 +83,7 @@ pub(crate) async fn read_records(
         unexported_payout: unexported.map(|payment| payment.payout).sum(),
         currency: genesis.currency.clone(),
         runs: runs.chunks(1).map(RunSummary::new).collect(),
+        datasets: Vec::new(),
         models: ModelSummary::list_models(jobs.iter().map(|job| &job.spec)),
     };
     let describe_dispute = create_dispute_lookup(claims, events);
@@ -98,6 +99,7 @@ pub(crate) async fn read_records(
         machine_version: batch.spec.machine_version,
         programs,
         data_files: HashMap::new(),
+        datasets: Default::default(),
     })
 }
 

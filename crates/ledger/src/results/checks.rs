@@ -13,7 +13,7 @@ use gerdt_types::{PublicKey, Refusal, TableRead, hash_value};
 
 impl Ledger<'_> {
     /// Starts or ends the check of encoding `number`. A group exists only while it has a check.
-    pub(super) fn set_check_bit(&mut self, number: EncodingNumber, is_open: bool) -> Result<()> {
+    pub fn set_check_bit(&mut self, number: EncodingNumber, is_open: bool) -> Result<()> {
         let (group_index, bit) = (number / GROUP_SIZE, get_group_bit(number));
         let mut group = self.get_row::<EncodingChecks>(&group_index)?.unwrap_or_default();
         if (group.pending_bits & bit != 0) != is_open {
@@ -59,7 +59,7 @@ impl Ledger<'_> {
             let encoding = self.get_existing_row::<Encodings>(&number)?;
             self.delete_encoding(number, &encoding)?;
             // If it was a verifier's, that verifier owes the result again (R8).
-            self.schedule_deadline_if_settled(encoding.job)?;
+            encoding.get_job().map(|job| self.schedule_deadline_if_settled(job)).transpose()?;
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use crate::ledger::{Ledger, Result, get_key_range};
 use crate::schema::{RetentionCursor, RetentionTimers};
+use gerdt_types::data::FIRST_DATA_NUMBER;
 use gerdt_types::storage::{EncodingNumber, ResultEncoding};
 use gerdt_types::tables::{Encodings, Jobs, Table};
 use gerdt_types::{Row, StateRead};
@@ -40,7 +41,7 @@ impl Ledger<'_> {
     /// Returns the next rows of [`Encodings`], unless the first is still too young for a review.
     fn list_unreviewed_rows(&self) -> Result<Vec<Row>> {
         let first_number = self.get_row::<RetentionCursor>(&())?.unwrap_or(0);
-        let range = get_key_range::<Encodings>(&first_number, &EncodingNumber::MAX);
+        let range = get_key_range::<Encodings>(&first_number, &FIRST_DATA_NUMBER);
         match self.state.scan_bytes(&range, 1)?.pop() {
             Some(row) if self.has_outlived_retention(&Encodings::decode_row(&row)?.1) => {
                 self.state.scan_bytes(&range, EXPIRY_BUDGET)
@@ -55,7 +56,9 @@ impl Ledger<'_> {
         number: EncodingNumber,
         encoding: &ResultEncoding,
     ) -> Result<()> {
-        let job = self.get_existing_row::<Jobs>(&encoding.job)?;
+        // A pack or an index has a timer only until it is dispersed.
+        let Some(id) = encoding.get_job() else { return self.delete_encoding(number, encoding) };
+        let job = self.get_existing_row::<Jobs>(&id)?;
         let end_height = match job.has_ended() {
             true => self.rules.compute_result_end_height(&job),
             false => self.height + self.rules.result_retention_blocks,

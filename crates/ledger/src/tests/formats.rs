@@ -1,6 +1,6 @@
 //! A scenario with every kind of action, and the encodings that signatures cover.
 
-use super::storage::create_manifest;
+use super::data::{create_data_acknowledgement, create_data_verdict, create_pack};
 use super::support::*;
 
 /// Applies one transaction per block and keeps the blocks.
@@ -26,14 +26,13 @@ impl Recorder {
         self.blocks.extend(vec![Vec::new(); block_count]);
     }
 
-    /// Stores a data file, and the result of a second job that `trace` fits.
+    /// Stores a pack, and the result of a second job that `trace` fits.
     fn record_storage(&mut self, mut trace: Trace) {
-        let (jobs, manifest) = (vec![self.chain.get_row::<JobSpecs>(&JOB)], create_manifest());
-        let (job, manifest_id) = (JobId { batch: 1, index: 0 }, manifest.compute_id());
-        let shards = Some(storage::ShardCommitment { shard_count: 4, root: manifest_id });
+        let (jobs, pack) = (vec![self.chain.get_row::<JobSpecs>(&JOB)], create_pack(0, 4));
+        let (job, shards) = (JobId { batch: 1, index: 0 }, Some(pack.shards));
         trace.terminal_state.result_bytes = 100;
         for (account, action) in [
-            (SUBMITTER, Action::RegisterData(manifest)),
+            (SUBMITTER, Action::RegisterData(vec![pack])),
             (SUBMITTER, Action::CreateBatch(create_batch_spec("storage", &jobs, &[]))),
             (SUBMITTER, Action::AddJobs { batch: 1, first_index: 0, jobs }),
             (EXECUTOR, Action::Claim { job, trace: TraceReference::Full(trace.into()), shards }),
@@ -46,7 +45,10 @@ impl Recorder {
                 key,
                 Action::AcknowledgeShards { generation: 0, groups: vec![(0, 1)] },
             );
-            self.record_action(key, key, self.chain.create_data_acknowledgement(0));
+            self.record_action(key, key, create_data_acknowledgement(0, 1));
+        }
+        for key in [0, 1].map(get_validator) {
+            self.record_action(key, key, create_data_verdict(1, 0));
         }
     }
 

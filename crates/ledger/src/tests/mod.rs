@@ -9,6 +9,7 @@ mod claim_groups;
 mod claims;
 mod clock_attack;
 mod costs;
+mod data;
 mod deadlines;
 mod dispute_prices;
 mod encoding_checks;

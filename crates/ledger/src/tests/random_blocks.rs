@@ -2,8 +2,8 @@
 //!
 //! Keys change their role and account, and the leader includes refused and mutated transactions.
 
+use super::data::create_pack;
 use super::extremes::list_mutations;
-use super::storage::create_manifest;
 use super::support::*;
 use crate::schema::ChainStates;
 use gerdt_types::game::{Move, SignedMove};
@@ -165,7 +165,7 @@ impl RandomChain {
             Action::Transfer { recipient: other, amount: Amount(500) },
             Action::NamedTransfer { name, recipient: other, amount: Amount(500) },
             Action::AuthorizeSubmitter { submitter: other, is_authorized: self.random.random() },
-            Action::RegisterData(create_manifest()),
+            Action::RegisterData(vec![create_pack(self.random.random_range(0..4), 4)]),
         ];
         Some((record.owner, record.owner, self.choose_item(&actions)?))
     }
@@ -239,18 +239,17 @@ impl RandomChain {
     }
 
     fn plan_storage_action(&mut self) -> Action {
+        let group_index = [0, 0, super::data::DATA_GROUP][self.random.random_range(0..3)];
         let (groups, generation) =
-            (vec![(0, self.random.random())], self.random.random_range(0..4) / 3);
+            (vec![(group_index, self.random.random())], self.random.random_range(0..4) / 3);
         match self.random.random_range(0..16) {
-            0..9 => Action::AcknowledgeShards { generation, groups },
-            9..12 => self.chain.create_data_acknowledgement(generation),
+            0..12 => Action::AcknowledgeShards { generation, groups },
             12..15 => {
                 let (valid_bits, invalid_bits) = self.random.random();
-                Action::AttestEncodings { group_index: 0, valid_bits, invalid_bits }
+                Action::AttestEncodings { group_index, valid_bits, invalid_bits }
             }
             _ => {
-                let manifest_ids = vec![create_manifest().compute_id()];
-                let withdrawal = storage::Withdrawal { generation: 0, groups, manifest_ids };
+                let withdrawal = storage::Withdrawal { generation: 0, groups };
                 Action::WithdrawAcknowledgements(withdrawal)
             }
         }

@@ -234,8 +234,7 @@ impl Simulation {
             .wiped_validator
             .filter(|&(key, generation)| self.get_generation(key) == generation);
         if let Some((key, generation)) = self.wiped_validator.filter(|_| self.random.random()) {
-            let (groups, manifest_ids) = (vec![(0, u64::MAX)], Vec::new());
-            let withdrawal = Withdrawal { generation, groups, manifest_ids };
+            let withdrawal = Withdrawal { generation, groups: vec![(0, u64::MAX)] };
             self.send_action(key, key, Action::WithdrawAcknowledgements(withdrawal));
         }
         let recent_actions = self.sent_acknowledgements.iter().rev().take(8).cloned();
@@ -297,8 +296,9 @@ impl Simulation {
             self.run_block();
             self.check_encodings(old_count)?;
             let encodings = self.chain.list_rows::<Encodings>(&()).into_iter();
-            let stored_ids =
-                BTreeSet::from_iter(encodings.filter(|row| row.1.is_stored()).map(|row| row.1.job));
+            let stored_ids = BTreeSet::from_iter(
+                encodings.filter(|row| row.1.is_stored()).filter_map(|row| row.1.get_job()),
+            );
             if self.chain.list_rows::<Jobs>(&()).into_iter().all(|(id, job)| {
                 job.settlement.is_some_and(|settlement| {
                     stored_ids.contains(&id) || settlement.trace_digest != true_digest

@@ -1,9 +1,9 @@
-//! Encodings, acknowledgements, the execution fee and data files (R1-R7, B4, C1, C8).
+//! Encodings, acknowledgements and the execution fee (R1-R6, B4, C8).
 
+use super::data::{DATA_GROUP, create_data_acknowledgement, create_pack};
 use super::support::*;
 use crate::schema::{ResultDeadlines, RetentionTimers, RivalExecutions, UnpaidFees, UploadCounts};
-use gerdt_types::storage::*;
-use gerdt_vm::SharedData;
+use gerdt_types::{data::FIRST_DATA_NUMBER, storage::*};
 
 /// Returns a claim of the default job with a result of 100 bytes, whose shards have `root_byte`.
 pub fn create_storing_claim(chain: &TestChain, truth: &History, root_byte: u8) -> Action {
@@ -27,6 +27,7 @@ fn create_acknowledgement(bits: u64) -> Action {
 }
 
 impl TestChain {
+    /// Checks that no result has left a row. Those of packs remain.
     pub fn assert_no_storage_rows(&self) {
         let table_ids = [
             Encodings::ID,
@@ -41,21 +42,22 @@ impl TestChain {
             RivalExecutions::ID,
             Tasks::ID,
         ];
-        assert_eq!(self.state.keys().find(|key| table_ids.contains(&key[0])), None);
+        let is_data_key = |key: &[u8]| {
+            let number = key.last_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes));
+            match key[0] {
+                Encodings::ID | RetentionTimers::ID => number >= FIRST_DATA_NUMBER,
+                AcknowledgementGroups::ID | EncodingChecks::ID => number >= DATA_GROUP,
+                _ => false,
+            }
+        };
+        let mut keys = self.state.keys().filter(|key| table_ids.contains(&key[0]));
+        assert_eq!(keys.find(|key| !is_data_key(key)), None);
     }
 
     pub fn acknowledge_shards(&mut self, validator_indexes: &[usize], bits: u64) {
         for &index in validator_indexes {
             self.apply_action(get_validator(index), create_acknowledgement(bits));
         }
-    }
-
-    /// Returns the acknowledgement of [`create_manifest`], for its upload if that is pending.
-    pub fn create_data_acknowledgement(&self, generation: u64) -> Action {
-        let manifest_id = create_manifest().compute_id();
-        let upload = self.find_row::<DataUploads>(&manifest_id);
-        let deadline_height = upload.map_or(0, |upload| upload.deadline_height);
-        Action::AcknowledgeData { generation, manifest_id, deadline_height }
     }
 
     pub fn is_dispersed(&self, number: EncodingNumber) -> bool {
@@ -89,18 +91,17 @@ fn fee_waits_for_a_quorum_of_distinct_validators_but_finality_does_not() {
 
 #[test]
 fn a_withdrawn_acknowledgement_neither_counts_nor_can_be_repeated() {
-    let (mut chain, manifest) = (start_claimed_job(1), create_manifest());
-    chain.apply_action(SUBMITTER, Action::RegisterData(manifest.clone()));
-    let old_actions = [create_acknowledgement(1), chain.create_data_acknowledgement(0)];
-    let manifest_ids = vec![manifest.compute_id()];
-    let withdrawal = Withdrawal { generation: 0, groups: vec![(0, 1)], manifest_ids };
+    let mut chain = start_claimed_job(1);
+    chain.apply_action(SUBMITTER, Action::RegisterData(vec![create_pack(0, 4)]));
+    let old_actions = [create_acknowledgement(1), create_data_acknowledgement(0, 1)];
+    let withdrawal = Withdrawal { generation: 0, groups: vec![(0, 1), (DATA_GROUP, 1)] };
     let withdrawal = Action::WithdrawAcknowledgements(withdrawal);
     chain.assert_refused(EXECUTOR, withdrawal.clone(), Refusal::NotValidator(EXECUTOR));
     let apply_actions = |chain: &mut TestChain, index, actions: &[Action]| {
         for action in actions {
             chain.apply_action(get_validator(index), action.clone());
         }
-        [chain.is_dispersed(0), chain.list_rows::<DataFiles>(&()).len() == 1]
+        [0, FIRST_DATA_NUMBER].map(|number| chain.is_dispersed(number))
     };
     apply_actions(&mut chain, 0, &old_actions);
     apply_actions(&mut chain, 1, &old_actions);
@@ -111,20 +112,9 @@ fn a_withdrawn_acknowledgement_neither_counts_nor_can_be_repeated() {
     assert_eq!(apply_actions(&mut chain, 2, &old_actions), [false; 2]);
     let new_actions = [
         Action::AcknowledgeShards { generation: 1, groups: vec![(0, 1)] },
-        chain.create_data_acknowledgement(1),
+        create_data_acknowledgement(1, 1),
     ];
     assert_eq!(apply_actions(&mut chain, 0, &new_actions), [true; 2]);
-}
-
-#[test]
-fn the_acknowledgement_of_an_abandoned_data_file_does_not_count_for_its_next_upload() {
-    let (mut chain, manifest) = (TestChain::new(create_genesis(4)), create_manifest());
-    chain.apply_action(SUBMITTER, Action::RegisterData(manifest.clone()));
-    let action = chain.create_data_acknowledgement(0);
-    chain.height += DATA_UPLOAD_BLOCKS;
-    chain.advance_blocks(2);
-    chain.apply_action(SUBMITTER, Action::RegisterData(manifest.clone()));
-    chain.assert_refused(get_validator(0), action, Refusal::UnknownData(manifest.compute_id()));
 }
 
 #[test]
@@ -176,11 +166,7 @@ fn fuzzed_acknowledgements_leave_no_row_and_no_held_fee() {
             let mut action = match rng.random_range(0..8) {
                 0..4 => Action::AcknowledgeShards { generation, groups },
                 4..7 => Action::AttestEncodings { group_index: 0, valid_bits, invalid_bits: bits },
-                _ => Action::WithdrawAcknowledgements(Withdrawal {
-                    generation,
-                    groups,
-                    manifest_ids: Vec::new(),
-                }),
+                _ => Action::WithdrawAcknowledgements(Withdrawal { generation, groups }),
             };
             if rng.random() {
                 action = decode(&gerdt_fuzz::mutate_bytes(rng, &encode(&action))).unwrap_or(action);
@@ -250,38 +236,16 @@ fn a_removed_validator_loses_its_acknowledgement_and_the_others_keep_theirs() {
     assert!(chain.is_dispersed(0));
 }
 
-pub fn create_manifest() -> DataManifest {
-    DataManifest::new(&SharedData::new(vec![7; 5000]).unwrap())
-}
-
 #[test]
-fn a_job_may_name_a_data_file_only_once_a_quorum_holds_it() {
-    let (mut chain, _) = TestChain::with_default_job(&[]);
-    let manifest = create_manifest();
-    let jobs = vec![JobSpec { data: Some(manifest.commitment), ..chain.get_row::<JobSpecs>(&JOB) }];
-    chain.apply_action(SUBMITTER, Action::CreateBatch(create_batch_spec("data", &jobs, &[])));
-    let false_manifest = DataManifest { chunk_hashes: vec![Hash([0; 32])], ..manifest.clone() };
-    chain.apply_action(get_sybil(0), Action::RegisterData(false_manifest));
-    chain.apply_action(SUBMITTER, Action::RegisterData(manifest.clone()));
-
-    let addition = Action::AddJobs { batch: 1, first_index: 0, jobs };
-    let acknowledgement = chain.create_data_acknowledgement(0);
-    chain.assert_refused(SUBMITTER, acknowledgement.clone(), Refusal::NotValidator(SUBMITTER));
-    for key in [0, 1, 2].map(get_validator) {
-        chain.assert_refused(
-            SUBMITTER,
-            addition.clone(),
-            Refusal::UnknownData(manifest.commitment.root),
-        );
-        chain.apply_action(key, acknowledgement.clone());
-        assert!(chain.submit_action(key, acknowledgement.clone()).is_err());
+fn pending_and_dispersed_encodings_expire_with_no_row_and_no_held_fee() {
+    for (validator_indexes, bits) in [(&[0][..], 0b01), (&[0, 1, 2], 0b01), (&[0, 1, 2], 0b10)] {
+        let mut chain = start_claimed_job(2);
+        chain.acknowledge_shards(validator_indexes, bits);
+        let end_height = chain.wait_for_settlement().height + 250;
+        chain.advance_to_height(end_height);
+        assert_eq!(chain.list_rows::<Encodings>(&()).len(), 2);
+        chain.advance_blocks(3);
+        chain.assert_no_storage_rows();
+        assert_eq!(chain.list_earnings(), [Amount::ZERO; 2]);
     }
-    chain.apply_action(SUBMITTER, addition);
-    chain.assert_refused(SUBMITTER, Action::RegisterData(manifest), Refusal::Duplicate);
-
-    assert_eq!(chain.list_rows::<DataUploads>(&()).len(), 1);
-    chain.height += DATA_UPLOAD_BLOCKS;
-    chain.advance_blocks(2);
-    assert_eq!(chain.list_rows::<DataUploads>(&()), []);
-    assert_eq!(chain.list_rows::<DataFiles>(&()).len(), 1);
 }

@@ -27,14 +27,14 @@ impl TestChain {
             BatchNames Batches JobNames JobSpecs Jobs Claims AccountClaims Traces DisputeEvents
             Replays SubmitterAuthorizations GameTasks VerifierBonds FallenTraces VerifierClaims
             BarredKeys BlockTimes Encodings JobEncodings EncodingCounts AcknowledgementGroups
-            ShardHolders DataUploads DataFiles Handovers HandoverValidators HandoverWaivers
+            ShardHolders DataFiles Handovers HandoverValidators HandoverWaivers
             EncodingChecks UploadCounts QueuedUploads ActiveValidators ValidatorApprovals
             ValidatorChanges Transfers Penalties ActiveProtocolVersion ExecutionFeeTotals Issuances
             IssuanceApprovals IssuedTotals ActiveParameters ProgramCaps DefaultOwners DeclaredRates
             OutstandingWork ExecutionCounts JobHeaders RuleChangeHeights Shares RetiredCommitments
             ChainStates LaneHeights Uploads UnallocatedLimits JobStates TraceClaims RivalTraces
             RivalOrder Challenges SegmentRequests WorkerStates JobQueues Timers UploadTimers
-            UnpaidFees DataUploadTimers ResultDeadlines RetentionCursor RetentionTimers
+            UnpaidFees ResultDeadlines RetentionCursor RetentionTimers
             DeferredTallies RivalExecutions PaymentLogs PaymentEntries RunPayments DeclaredBatches
             PaidKeys MigratedRuns IssuanceProposals
         )

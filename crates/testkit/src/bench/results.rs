@@ -50,8 +50,10 @@ pub async fn measure_storage(
         start_height = start_height.min(record.created_height);
     }
     let rows = client.scan_rows::<Encodings>(&()).await?.value;
-    let encodings =
-        rows.iter().map(|row| &row.1).filter(|encoding| batches.contains(&encoding.job.batch));
+    let encodings = rows
+        .iter()
+        .map(|row| &row.1)
+        .filter(|encoding| encoding.get_job().is_some_and(|job| batches.contains(&job.batch)));
     let spans = encodings
         .clone()
         .filter_map(|encoding| Some((encoding.created_height, encoding.get_stored_height()?)));

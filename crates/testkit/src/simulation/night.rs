@@ -226,7 +226,8 @@ impl Night {
         let jobs = state.scan_rows::<Jobs>(&(), usize::MAX)?.into_iter();
         let payouts = jobs.filter_map(|(_, job)| Some(job.settlement?.payout));
         let encodings = state.scan_rows::<Encodings>(&(), usize::MAX)?.into_iter();
-        let stored_jobs = encodings.filter_map(|(_, row)| row.get_stored_height().map(|_| row.job));
+        let stored_jobs =
+            encodings.filter_map(|(_, row)| row.get_stored_height().and(row.get_job()));
         Ok(payouts.eq(self.jobs.iter().map(|job| job.limit))
             && BTreeSet::from_iter(stored_jobs).len() == self.jobs.len())
     }

@@ -115,19 +115,18 @@ define_tables! {
 }
 
 define_tables! {
-    /// The encodings of results that validators store or await.
+    /// The encodings of results, packs and indexes that validators store or await.
     Encodings = 50: storage::EncodingNumber => storage::ResultEncoding;
     /// The encodings of each job.
     JobEncodings = 51: (JobId, storage::EncodingNumber) => ();
-    /// The number of the next encoding.
+    /// The number of the next encoding of a result.
     EncodingCounts = 52: () => storage::EncodingNumber;
     /// The acknowledgements of pending encodings, by group index.
     AcknowledgementGroups = 53: u64 => storage::AcknowledgementGroup;
     /// The validators, in the order that assigns shard indexes.
     ShardHolders = 54: () => Vec<storage::ShardHolder>;
-    /// Pending data files by manifest identifier.
-    DataUploads = 55: Hash => storage::DataUpload;
-    /// Stored data files by [`storage::hash_data_commitment`].
+    /// By [`crate::data::DataName::compute_key`], the data files that validators hold whole. Only
+    /// the migration writes these rows.
     DataFiles = 56: Hash => storage::DataManifest;
     /// The settled jobs that a verifier still has to run, in order to store their result (R8).
     ResultRuns = 58: JobId => ();
@@ -141,6 +140,14 @@ define_tables! {
     HolderGenerations = 62: PublicKey => u64;
     /// The verdicts on dispersed encodings of final results, by group index (R12).
     EncodingChecks = 63: u64 => storage::EncodingCheckGroup;
+    /// The number of the next pack or index.
+    NextDataNumbers = 195: () => storage::EncodingNumber;
+    /// Packs and indexes by [`crate::data::DataEncoding::compute_id`].
+    DataEncodings = 196: Hash => storage::EncodingNumber;
+    /// By [`crate::data::DataName::compute_key`], the index of each stored dataset and data file.
+    DataIndexes = 197: Hash => storage::EncodingNumber;
+    /// The indexes of each owner's latest datasets, newest first.
+    RecentDatasets = 198: AccountId => Vec<storage::EncodingNumber>;
 }
 
 define_tables! {

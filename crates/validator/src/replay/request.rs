@@ -30,5 +30,15 @@ pub fn load_request(
     let chunks = state.scan_rows::<ProgramChunks>(&(program_hash, record.uploader), usize::MAX)?;
     let elf = Vec::from_iter(chunks.into_iter().flat_map(|(_, bytes)| bytes));
     let data = command.config.data.map(|data| node.load_shared_data(&data)).transpose()?;
-    Ok(ReplayRequest { program_hash, machine_version, elf, data, command, start_state, niceness })
+    let dataset = command.config.dataset.map(|root| node.load_dataset(root)).transpose()?;
+    Ok(ReplayRequest {
+        program_hash,
+        machine_version,
+        elf,
+        data,
+        dataset,
+        command,
+        start_state,
+        niceness,
+    })
 }

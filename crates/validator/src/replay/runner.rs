@@ -8,7 +8,7 @@ use gerdt_engine::{
     Cancellation, Engine, Execution, JobDefinition, LoadedProgram, SnapshotCache, replay_segment,
 };
 use gerdt_types::{Hash, JobId};
-use gerdt_vm::{MachineConfig, MachineVersion, SharedData, TerminalState};
+use gerdt_vm::{MachineConfig, MachineVersion, SharedData, TerminalState, dataset::Dataset};
 use std::sync::{Arc, atomic::AtomicU64};
 
 /// Lets the replay of a job's next segment resume where the previous one ended.
@@ -32,6 +32,7 @@ pub struct ReplayRequest {
     pub(super) machine_version: u32,
     pub(super) elf: Vec<u8>,
     pub(super) data: Option<Arc<SharedData>>,
+    pub(super) dataset: Option<Arc<Dataset>>,
     pub(super) command: Command,
     /// Empty unless the operation is [`Operation::ReplaySegment`].
     pub(super) start_state: StartState,
@@ -87,6 +88,7 @@ impl Operation {
 pub(super) struct Replayer {
     program: Arc<LoadedProgram>,
     data: Option<Arc<SharedData>>,
+    dataset: Option<Arc<Dataset>>,
     snapshots: Arc<SnapshotCache>,
     latest_execution: Option<(JobId, Execution)>,
 }
@@ -96,6 +98,7 @@ impl Replayer {
         elf: &[u8],
         machine_version: u32,
         data: Option<Arc<SharedData>>,
+        dataset: Option<Arc<Dataset>>,
         engine: Engine,
     ) -> Result<Self> {
         let snapshots = SnapshotCache::new(SNAPSHOT_CACHE_BYTES).into();
@@ -104,7 +107,7 @@ impl Replayer {
             MachineVersion::for_batch(machine_version),
             engine,
         )?;
-        Ok(Self { program, data, snapshots, latest_execution: None })
+        Ok(Self { program, data, dataset, snapshots, latest_execution: None })
     }
 
     pub fn run_command(&mut self, command: &Command, start_state: &[u8]) -> Result<ReplayOutput> {
@@ -143,7 +146,7 @@ impl Replayer {
                     config: command.config.clone(),
                     data: self.data.clone(),
                     stride: command.stride,
-                    dataset: None,
+                    dataset: self.dataset.clone(),
                 };
                 Execution::new(definition, self.snapshots.clone())?
             }
@@ -168,6 +171,7 @@ impl ReplayRunner for InlineRunner {
                 &request.elf,
                 request.machine_version,
                 request.data.clone(),
+                request.dataset.clone(),
                 Engine::Interpreter,
             )?
             .run_command(&request.command, &start_state)

@@ -27,6 +27,8 @@ const BASE_CPU_TIME_MS: u64 = 30_000;
 const MIN_STEPS_PER_MS: u64 = 1000;
 /// Covers the engine with the largest program.
 const BASE_MEMORY_BYTES: u64 = (512 << 20) + SNAPSHOT_CACHE_BYTES;
+/// Covers a dataset's tree, its cached chunks, and the resident chunks of two machines.
+const DATASET_MEMORY_BYTES: u64 = 128 << 20;
 /// An idle process keeps its translated program and its snapshots.
 const MAX_IDLE_PROCESS_COUNT: usize = 8;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -47,6 +49,7 @@ struct ProcessKey {
     batch: BatchNumber,
     program_hash: Hash,
     data: Option<DataCommitment>,
+    dataset: Option<Hash>,
     engine: Engine,
     niceness: i32,
 }
@@ -94,23 +97,32 @@ impl SubprocessRunner {
         cpu_time_ms: &AtomicU64,
     ) -> Result<ReplayOutput> {
         let &ReplayRequest { program_hash, machine_version, niceness, ref command, .. } = request;
-        let (batch, data) = (command.job.batch, command.config.data);
-        let key = ProcessKey { batch, program_hash, data, engine, niceness };
+        let (batch, data, dataset) =
+            (command.job.batch, command.config.data, command.config.dataset);
+        let key = ProcessKey { batch, program_hash, data, dataset, engine, niceness };
         let limits = compute_limits(request);
         let mut process = match self.take_idle_process(key) {
             Some(process) => process,
             None => {
                 let mut process = ChildProcess::spawn((self.create_command)(engine))?;
-                let setup =
-                    encode(&Setup::Program { niceness, machine_version, has_data: data.is_some() });
+                let chunk_roots =
+                    request.dataset.as_ref().map(|dataset| dataset.get_tree().list_chunk_roots());
+                let setup = encode(&Setup::Program {
+                    niceness,
+                    machine_version,
+                    has_data: data.is_some(),
+                    chunk_roots,
+                });
                 let data_bytes = request.data.as_ref().map_or(&[][..], |data| data.get_bytes());
                 let frames = [&setup, &request.elf, data_bytes];
                 process.exchange_frames(&frames, None, limits, cpu_time_ms).await?;
                 process
             }
         };
+        process.set_dataset(request.dataset.clone());
         let (frames, state) = ([&encode(command)[..]], Some(&request.start_state));
         let output = decode(&process.exchange_frames(&frames, state, limits, cpu_time_ms).await?)?;
+        process.set_dataset(None);
         if command.config.memory_bytes <= super::queue::MAX_SMALL_MEMORY_BYTES {
             self.add_idle_process(key, process);
         }
@@ -174,6 +186,7 @@ fn compute_limits(request: &ReplayRequest) -> Limits {
         cpu_time_ms: BASE_CPU_TIME_MS + (max_steps + hashing_steps) / MIN_STEPS_PER_MS,
         memory_bytes: BASE_MEMORY_BYTES
             + machine_bytes
+            + config.dataset.map_or(0, |_| DATASET_MEMORY_BYTES)
             + request.start_state.get_size_bytes() as u64,
     }
 }

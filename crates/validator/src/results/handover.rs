@@ -4,7 +4,6 @@ use super::{HolderPosition, RepairPlan, Service};
 use gerdt_store::Snapshot;
 use gerdt_types::tables::{DataFiles, Handovers};
 use gerdt_types::{Action, TableRead, ValidatorIndex};
-use std::sync::atomic::Ordering;
 
 impl Service {
     /// Sends the confirmation that `state` awaits, unless `plan` lacks a shard that it covers or a
@@ -26,9 +25,6 @@ impl Service {
         }
         let files = state.scan_rows::<DataFiles>(&(), usize::MAX)?;
         if files.iter().any(|row| !self.data_files.list_missing_chunks(&row.1).is_empty()) {
-            return Ok(());
-        }
-        if !self.has_withdrawn_files.load(Ordering::Relaxed) {
             return Ok(());
         }
         self.data_files.sync_chunks()?;

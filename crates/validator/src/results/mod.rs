@@ -1,4 +1,4 @@
-//! Storage of result shards and data files (R1-R7 in `docs/reference/results.md`).
+//! Storage of the shards of results and datasets (R1-R13 in `docs/reference/results.md`).
 //!
 //! ```text
 //! worker -> admission -> uploads -> shard_store -> acknowledgement -> ledger
@@ -23,29 +23,30 @@ mod routes;
 mod scrub;
 mod shard_log;
 mod shard_store;
+mod shared_inputs;
 mod uploads;
 mod withdrawal;
 
 pub use checks::CheckPlanner;
-pub(crate) use data_files::DataFileStore;
 pub use repair_planner::{RepairPlan, RepairPlanner};
 pub(crate) use shard_log::{read_file, remove_file};
 pub use shard_store::{HolderPosition, ShardStore};
+pub(crate) use shared_inputs::SharedInputs;
 
 use crate::{Node, rpc::CONCURRENT_READ_COUNT, rpc::FairQueue};
 use admission::Reservations;
 use anyhow::Context;
+use data_files::DataFileStore;
 use faults::run_until_fault;
 use gerdt_client::{Client, ShardSender, StorageClient};
 use gerdt_store::{Snapshot, SystemDisk};
-use gerdt_types::storage::{ShardHolder, hash_data_commitment};
-use gerdt_types::tables::{DataFiles, ShardHolders};
+use gerdt_types::storage::ShardHolder;
+use gerdt_types::tables::ShardHolders;
 use gerdt_types::{Height, TableRead};
-use gerdt_vm::{DataCommitment, SharedData};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use std::{convert::Infallible, io, num::NonZeroU32, time::Duration};
 use tokio::runtime::{Builder, Runtime};
@@ -100,9 +101,7 @@ struct Service {
     /// The results that this process has sent to their holders.
     dispersal_count: AtomicU64,
     shards: ShardStore,
-    data_files: Arc<DataFileStore>,
-    /// Whether the ledger counts no acknowledgement of a lost data file (R13).
-    has_withdrawn_files: AtomicBool,
+    data_files: DataFileStore,
     /// Bounds the downloads that are read from disk but not yet charged to a memory budget.
     read_permits: Semaphore,
     /// Bounds each caller's downloads that hold or await `read_permits`.
@@ -129,13 +128,13 @@ pub(crate) fn start_storage(
         result_reservations: Reservations::default(),
         dispersal_count: AtomicU64::default(),
         shards: ShardStore::open(open_disk("shards")?).context("cannot open the shard log")?,
-        data_files: DataFileStore::open(open_disk("data_files")?)?.into(),
-        has_withdrawn_files: AtomicBool::default(),
+        data_files: DataFileStore::open(open_disk("data_files")?)?,
         read_permits: Semaphore::new(CONCURRENT_READ_COUNT),
         download_queue: FairQueue::new(CONCURRENT_READ_COUNT),
         holders: Mutex::default(),
     });
-    node.get_data_files().get_or_init(|| service.data_files.clone());
+    let inputs = Arc::new(SharedInputs::new(service.client.clone(), runtime.handle().clone()));
+    runtime.spawn(node.get_shared_inputs().get_or_init(|| inputs).clone().run_eviction());
     let routes = routes::create_routes(service.clone(), runtime.handle().clone());
     runtime.spawn(async move {
         service.node.wait_until_live().await;
@@ -172,20 +171,6 @@ pub(crate) fn create_storage_runtime() -> io::Result<Runtime> {
         .on_thread_start(|| _ = rustix::process::setpriority_process(None, STORAGE_NICENESS))
         .enable_all()
         .build()
-}
-
-impl Node {
-    /// Returns the stored data file with `commitment`. It fails until this validator has copied
-    /// every chunk. Blocking.
-    pub fn load_shared_data(&self, commitment: &DataCommitment) -> anyhow::Result<Arc<SharedData>> {
-        let manifest =
-            self.get_executed_state().get_row::<DataFiles>(&hash_data_commitment(commitment))?;
-        let data = match manifest.zip(self.get_data_files().get()) {
-            Some((manifest, store)) => store.load_data(&manifest)?,
-            None => None,
-        };
-        data.with_context(|| format!("data file {} is not on this validator yet", commitment.root))
-    }
 }
 
 impl Service {

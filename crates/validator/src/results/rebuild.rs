@@ -3,8 +3,10 @@
 use super::{Holders, Service};
 use futures::{Stream, StreamExt, stream, stream::FuturesUnordered};
 use gerdt_client::DownloadError;
+use gerdt_dataset::DataIndex;
+use gerdt_types::data::DataName;
 use gerdt_types::storage::{
-    EncodingNumber, MAX_DOWNLOAD_BYTES, MAX_DOWNLOAD_COUNT, ResultEncoding,
+    EncodingNumber, EncodingSubject, MAX_DOWNLOAD_BYTES, MAX_DOWNLOAD_COUNT, ResultEncoding,
 };
 use gerdt_types::tables::{Encodings, JobEncodings};
 use gerdt_types::{StorageError, TableRead, TableRow};
@@ -92,8 +94,9 @@ async fn download_from_other_encodings(
     holders: &Holders,
     (number, encoding): (EncodingNumber, &ResultEncoding),
 ) -> Result<Option<Vec<u8>>, StorageError> {
+    let Some(job) = encoding.get_job() else { return Ok(None) };
     let (state, mut rows) = (service.node.get_executed_state(), Vec::new());
-    for ((_, other_number), ()) in state.scan_rows::<JobEncodings>(&encoding.job, usize::MAX)? {
+    for ((_, other_number), ()) in state.scan_rows::<JobEncodings>(&job, usize::MAX)? {
         let is_alternative = |other: &ResultEncoding| {
             other_number != number
                 && other.dispersed_height.is_some()
@@ -112,6 +115,12 @@ async fn download_from_other_encodings(
     Ok(None)
 }
 
+/// Returns whether `bytes` locate every chunk of `name` in a stored pack. Blocking.
+fn is_index_valid(service: &Service, name: DataName, bytes: &[u8]) -> Result<bool, StorageError> {
+    let Some(index) = DataIndex::decode(bytes, name) else { return Ok(false) };
+    index.has_only_stored_packs(&service.node.get_executed_state())
+}
+
 async fn rebuild_batch(
     service: &Arc<Service>,
     holders: &Holders,
@@ -127,10 +136,18 @@ async fn rebuild_batch(
         {
             result = Ok(bytes);
         }
+        if let (Ok(bytes), EncodingSubject::Index { name, .. }) = (&result, encoding.subject)
+            && !encoding.is_stored()
+        {
+            let bytes = bytes.clone();
+            if !service.run_blocking(move |service| is_index_valid(service, name, &bytes)).await? {
+                result = Err(DownloadError::BadEncoding);
+            }
+        }
         let outcome = match result {
             Ok(result) if shards.accept_result(position, (number, encoding), &result)? => Ok(()),
             Ok(_) | Err(DownloadError::BadEncoding) => {
-                tracing::warn!(number, job = %encoding.job, "the shards do not encode the result");
+                tracing::warn!(number, subject = ?encoding.subject, "the shards do not encode their subject");
                 Err(DownloadError::BadEncoding)
             }
             Err(error) => {

@@ -2,10 +2,13 @@
 
 use super::{HolderPosition, ShardStore};
 use gerdt_store::Snapshot;
-use gerdt_types::storage::{EncodingNumber, GROUP_SIZE, ShardCommitment, get_group_bit};
-use gerdt_types::tables::{AcknowledgementGroups, EncodingCounts, Encodings, Table};
+use gerdt_types::storage::{
+    EncodingNumber, GROUP_SIZE, ShardCommitment, get_group_bit, load_number_ranges,
+};
+use gerdt_types::tables::{AcknowledgementGroups, Encodings, Table};
 use gerdt_types::{Height, KeyRange, StateRead, TableRead};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 /// A shard may still be in its uploader's queue for this long after the result is stored.
 const GRACE_BLOCKS: u64 = 16;
@@ -15,8 +18,8 @@ const SWEEP_INTERVAL_BLOCKS: u64 = 1024;
 /// Follows the encodings of which one holder may lack a shard.
 pub struct RepairPlanner {
     position: HolderPosition,
-    /// The first encoding that no pass has seen.
-    next_number: EncodingNumber,
+    /// The first result that no pass has seen, and the first such pack or index.
+    next_numbers: [EncodingNumber; 2],
     next_sweep_height: Height,
     /// The encodings that the next pass checks. A caller removes those that it gives up on.
     pub(super) incomplete_numbers: BTreeSet<EncodingNumber>,
@@ -33,19 +36,22 @@ pub struct RepairPlan {
     pub due_numbers: Vec<EncodingNumber>,
 }
 
-/// Deletes the segments whose encodings are all below `end_number` and deleted in `state`. An older
+/// Deletes the segments whose encodings are all among `numbers` and deleted in `state`. An older
 /// encoding may outlast them, because it is kept until its job has been final for the retention.
 fn prune_unused_segments(
     shards: &ShardStore,
     state: &impl StateRead,
-    end_number: EncodingNumber,
+    numbers: &Range<EncodingNumber>,
 ) -> anyhow::Result<()> {
     for range in shards.log.list_segment_ranges() {
         let keys = KeyRange {
             start: Encodings::encode_key(&range.start),
             end: Some(Encodings::encode_key(&range.end)),
         };
-        if range.end <= end_number && state.scan_bytes(&keys, 1)?.is_empty() {
+        if numbers.start <= range.start
+            && range.end <= numbers.end
+            && state.scan_bytes(&keys, 1)?.is_empty()
+        {
             shards.log.prune_range(range)?;
         }
     }
@@ -54,7 +60,12 @@ fn prune_unused_segments(
 
 impl RepairPlanner {
     pub fn new(position: HolderPosition) -> Self {
-        Self { position, next_number: 0, next_sweep_height: 0, incomplete_numbers: BTreeSet::new() }
+        Self {
+            position,
+            next_numbers: [0; 2],
+            next_sweep_height: 0,
+            incomplete_numbers: BTreeSet::new(),
+        }
     }
 
     /// Deletes the shards that have expired in `state`, and lists the missing ones. Blocking.
@@ -63,17 +74,19 @@ impl RepairPlanner {
         shards: &ShardStore,
         state: &Snapshot,
     ) -> anyhow::Result<RepairPlan> {
-        let end_number = state.get_row::<EncodingCounts>(&())?.unwrap_or(0);
-        let first_number =
-            state.scan_rows::<Encodings>(&(), 1)?.pop().map_or(end_number, |row| row.0);
+        let ranges = load_number_ranges(state)?;
+        let oldest_row = state.scan_rows::<Encodings>(&(), 1)?.pop();
+        let first_number = oldest_row.map_or(u64::MAX, |row| row.0).min(ranges[0].end);
         shards.log.prune_shards(first_number)?;
         if state.get_height() >= self.next_sweep_height {
             self.next_sweep_height = state.get_height() + SWEEP_INTERVAL_BLOCKS;
-            prune_unused_segments(shards, state, end_number)?;
+            ranges.iter().try_for_each(|numbers| prune_unused_segments(shards, state, numbers))?;
         }
-        self.incomplete_numbers.extend(self.next_number.max(first_number)..end_number);
+        for (Range { start, end }, next_number) in ranges.into_iter().zip(&mut self.next_numbers) {
+            self.incomplete_numbers.extend(start.max(first_number).max(*next_number)..end);
+            *next_number = end;
+        }
         self.incomplete_numbers.append(&mut shards.log.take_damaged_numbers());
-        self.next_number = end_number;
 
         let groups =
             BTreeMap::from_iter(state.scan_rows::<AcknowledgementGroups>(&(), usize::MAX)?);

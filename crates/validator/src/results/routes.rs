@@ -4,9 +4,7 @@
 
 use super::dispersal::{handle_result_offer, handle_result_upload};
 use super::faults::is_transient;
-use super::uploads::{
-    UPLOAD_TIMEOUT, handle_chunk_upload, handle_shard_offer, handle_shard_upload,
-};
+use super::uploads::{UPLOAD_TIMEOUT, handle_shard_offer, handle_shard_upload};
 use super::{Holders, Service};
 use crate::rpc::{
     ApiError, Caller, Encoding, EvictionScope, MemoryBudget, decode_limited_request,
@@ -16,12 +14,12 @@ use axum::routing::{MethodRouter, post};
 use axum::{Extension, Router, extract::Request, http::StatusCode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::storage::{
-    CHUNK_DOWNLOAD_PATH, CHUNK_UPLOAD_PATH, ChunkId, ChunkUpload, DATA_CHUNK_BYTES, EncodingNumber,
-    MAX_DOWNLOAD_BYTES, MAX_DOWNLOAD_COUNT, RESULT_OFFER_PATH, RESULT_UPLOAD_PATH, ResultEncoding,
-    ResultOffer, ResultUpload, SHARD_BATCH_BYTES, SHARD_DOWNLOAD_PATH, SHARD_OFFER_PATH,
-    SHARD_UPLOAD_PATH, Shard, ShardCommitment, ShardOffer, ShardUpload,
+    CHUNK_DOWNLOAD_PATH, ChunkId, EncodingNumber, MAX_DOWNLOAD_BYTES, MAX_DOWNLOAD_COUNT,
+    RESULT_OFFER_PATH, RESULT_UPLOAD_PATH, ResultEncoding, ResultOffer, ResultUpload,
+    SHARD_BATCH_BYTES, SHARD_DOWNLOAD_PATH, SHARD_OFFER_PATH, SHARD_UPLOAD_PATH, Shard,
+    ShardCommitment, ShardOffer, ShardUpload, load_number_ranges,
 };
-use gerdt_types::tables::{EncodingCounts, Encodings};
+use gerdt_types::tables::Encodings;
 use gerdt_types::{
     Hash, Height, TableRead,
     api::UNMETERED_BYTES,
@@ -36,8 +34,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// The largest result or shard, after an almost full batch.
 const MAX_BODY_BYTES: usize = MAX_RESULT_BYTES as usize + 2 * SHARD_BATCH_BYTES;
-/// A chunk as a JSON list.
-const MAX_CHUNK_BODY_BYTES: usize = 6 * DATA_CHUNK_BYTES;
 /// The memory for the request and reply bodies of each endpoint.
 const ENDPOINT_BUDGET_BYTES: usize = 64 << 20;
 
@@ -95,12 +91,6 @@ impl StorageRequest for ResultUpload {
     }
 }
 
-impl StorageRequest for ChunkUpload {
-    fn get_upload_height(&self) -> Option<Height> {
-        Some(self.min_height)
-    }
-}
-
 impl StorageRequest for ShardUpload {
     fn get_upload_height(&self) -> Option<Height> {
         Some(self.min_height)
@@ -130,10 +120,6 @@ pub(super) fn create_routes(service: Arc<Service>, runtime: Handle) -> Router {
         .route(
             SHARD_DOWNLOAD_PATH,
             create_route(context.clone(), UNMETERED_BYTES, handle_shard_download),
-        )
-        .route(
-            CHUNK_UPLOAD_PATH,
-            create_route(context.clone(), MAX_CHUNK_BODY_BYTES, handle_chunk_upload),
         )
         .route(
             PAGE_DOWNLOAD_PATH,
@@ -213,8 +199,9 @@ async fn handle_shard_download(
         return Err(create_refusal(StatusCode::BAD_REQUEST, reason));
     }
     // An empty list would tell a repairing validator that the shard is lost.
-    let end_number = state.get_row::<EncodingCounts>(&())?.unwrap_or(0);
-    if let Some(number) = numbers.iter().find(|&&number| number >= end_number) {
+    let ranges = load_number_ranges(&state)?;
+    let is_unknown = |number: &&_| !ranges.iter().any(|range| range.contains(*number));
+    if let Some(number) = numbers.iter().find(is_unknown) {
         let height = state.get_height();
         let reason = format!("the validator is at height {height}, before encoding {number}");
         return Err(create_refusal(StatusCode::SERVICE_UNAVAILABLE, reason));
@@ -224,15 +211,17 @@ async fn handle_shard_download(
     let read_lists = move |service: &Service| {
         let read_list = |(number, encoding): (_, Option<ResultEncoding>)| {
             let Some(encoding) = encoding else { return Ok(Vec::new()) };
-            let mut shards = service.shards.read_verified_shards((number, &encoding))?;
-            for shard in &mut shards {
-                service.node.get_hooks().alter_stored_bytes(&mut shard.bytes);
-            }
+            let shards = service.shards.read_verified_shards((number, &encoding))?;
             Ok(select_served_shards(shards, encoding.shards, holders.as_deref()))
         };
         numbers.into_iter().zip(encodings).map(read_list).collect()
     };
-    service.run_blocking(read_lists).await
+    let lists: std::io::Result<Vec<Vec<Shard>>> = service.run_blocking(read_lists).await;
+    let mut lists = lists?;
+    for shard in lists.iter_mut().flatten() {
+        service.node.get_hooks().alter_stored_bytes(&mut shard.bytes);
+    }
+    Ok(lists)
 }
 
 /// Caps `shards` at the count that a downloader accepts from one holder, assigned ones first. A

@@ -9,7 +9,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_store::{Disk, DiskFile, FileVersion};
-use gerdt_types::{decode, encode, storage::EncodingNumber};
+use gerdt_types::{data::FIRST_DATA_NUMBER, decode, encode, storage::EncodingNumber};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use std::collections::{BTreeMap, BTreeSet};
@@ -74,7 +74,8 @@ struct LogState {
     /// The encodings that have lost a shard since [`ShardLog::take_damaged_numbers`].
     damaged_numbers: BTreeSet<EncodingNumber>,
     segments: BTreeMap<u32, Segment>,
-    open_segment: Option<OpenSegment>,
+    /// By whether it receives data. That never expires, so it must not keep expired results on disk.
+    open_segments: BTreeMap<bool, OpenSegment>,
     /// The segments that `unsynced` refers to. A sync must use the descriptor that wrote.
     unsynced_files: BTreeMap<u32, Arc<dyn DiskFile>>,
     next_segment_number: u32,
@@ -100,7 +101,7 @@ impl LogState {
             for shards in [&mut self.durable, &mut self.unsynced] {
                 self.damaged_numbers.extend(shards.extract_if(.., is_lost).map(|(key, _)| key.0));
             }
-            self.open_segment.take_if(|segment| segment.number == number);
+            self.open_segments.retain(|_, segment| segment.number != number);
         }
         Ok(file)
     }
@@ -121,7 +122,7 @@ impl LogState {
     fn discard_unsynced_shards(&mut self) {
         self.damaged_numbers.extend(std::mem::take(&mut self.unsynced).keys().map(|key| key.0));
         self.unsynced_files.clear();
-        self.open_segment = None;
+        self.open_segments.clear();
     }
 }
 
@@ -245,7 +246,8 @@ impl ShardLog {
         // After a failed append the segment's length is unknown, so it is not put back.
         let has_capacity =
             |open: &OpenSegment| state.segments[&open.number].length_bytes < SEGMENT_BYTES;
-        let open_segment = match state.open_segment.take().filter(has_capacity) {
+        let is_data = key.0 >= FIRST_DATA_NUMBER;
+        let open_segment = match state.open_segments.remove(&is_data).filter(has_capacity) {
             Some(open_segment) => open_segment,
             None => {
                 let number = state.next_segment_number;
@@ -265,7 +267,7 @@ impl ShardLog {
         segment.length_bytes = location.get_end_offset();
         state.unsynced.insert(key, location);
         state.unsynced_files.insert(segment_number, open_segment.payload_file.clone());
-        state.open_segment = Some(open_segment);
+        state.open_segments.insert(is_data, open_segment);
         Ok(())
     }
 
@@ -414,7 +416,7 @@ impl ShardLog {
     pub fn prune_range(&self, Range { start, end }: Range<EncodingNumber>) -> io::Result<()> {
         let _guard = self.maintenance_lock.lock();
         let expired_segments = {
-            let LogState { durable, segments, unsynced_files, open_segment, .. } =
+            let LogState { durable, segments, unsynced_files, open_segments, .. } =
                 &mut *self.state.lock();
             durable.extract_if((start, 0)..(end, 0), |_, _| true).for_each(drop);
             let is_expired = |number: &u32, segment: &mut Segment| {
@@ -423,7 +425,7 @@ impl ShardLog {
                     && !unsynced_files.contains_key(number)
             };
             let expired_segments = Vec::from_iter(segments.extract_if(.., is_expired));
-            open_segment.take_if(|segment| !segments.contains_key(&segment.number));
+            open_segments.retain(|_, segment| segments.contains_key(&segment.number));
             expired_segments
         };
         for (segment_number, _) in expired_segments {

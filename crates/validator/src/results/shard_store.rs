@@ -47,7 +47,7 @@ impl HolderPosition {
 /// The verified shards of one validator. Its methods block on the disk.
 pub struct ShardStore {
     pub(super) log: ShardLog,
-    pub(super) withdrawals: WithdrawalSender,
+    withdrawals: WithdrawalSender,
     /// The height of this validator's next turn to acknowledge.
     next_turn_height: Mutex<Height>,
 }
@@ -157,7 +157,7 @@ impl ShardStore {
             group.pending_bits & !group.get_awaited_bits(position.index)
         };
         let groups = self.select_encodings(position, state, get_bits, false)?;
-        self.withdrawals.withdraw_acknowledgements(node, state, groups, Vec::new())
+        self.withdrawals.withdraw_acknowledgements(node, state, groups)
     }
 
     /// Returns, by group, those encodings of `get_bits` whose shards are durable or else are not.

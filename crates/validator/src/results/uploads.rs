@@ -1,4 +1,4 @@
-//! The handlers that receive shards and chunks.
+//! The handlers that receive shards.
 
 use super::routes::{HandlerError, create_refusal};
 use super::{Holders, Service};
@@ -6,11 +6,8 @@ use axum::http::StatusCode;
 use futures::FutureExt;
 use gerdt_client::compute_max_holder_bytes;
 use gerdt_store::Snapshot;
-use gerdt_types::storage::{
-    ChunkUpload, DATA_CHUNK_BYTES, EncodingNumber, MAX_OFFERED_COUNT, ShardOffer, ShardUpload,
-    hash_stored_bytes,
-};
-use gerdt_types::tables::{DataUploads, Encodings};
+use gerdt_types::storage::{EncodingNumber, MAX_OFFERED_COUNT, ShardOffer, ShardUpload};
+use gerdt_types::tables::Encodings;
 use gerdt_types::{Height, TableRead};
 use std::sync::Arc;
 use tokio::sync::OwnedSemaphorePermit;
@@ -113,23 +110,4 @@ pub(super) async fn handle_shard_upload(
         }
     }
     Ok(())
-}
-
-pub(super) async fn handle_chunk_upload(
-    service: Arc<Service>,
-    ChunkUpload { min_height, id, bytes }: ChunkUpload,
-) -> Result<(), HandlerError> {
-    let (state, _) = prepare_upload(&service, min_height, Instant::now() + UPLOAD_TIMEOUT).await?;
-    let (upload, hash) =
-        (state.get_row::<DataUploads>(&id.manifest_id)?, hash_stored_bytes(&bytes));
-    let expected_hash =
-        upload.and_then(|upload| upload.manifest.chunk_hashes.get(id.index as usize).copied());
-    if expected_hash != Some(hash) || bytes.len() > DATA_CHUNK_BYTES {
-        let reason =
-            format!("the bytes are not chunk {} of pending data file {}", id.index, id.manifest_id);
-        return Err(create_refusal(StatusCode::BAD_REQUEST, reason));
-    }
-    Ok(service
-        .run_blocking(move |service| service.data_files.write_chunk(id, hash, &bytes))
-        .await?)
 }

@@ -2,9 +2,9 @@
 
 use crate::Node;
 use gerdt_store::Snapshot;
-use gerdt_types::storage::{MAX_ACKNOWLEDGED_GROUP_COUNT, MAX_WITHDRAWN_FILE_COUNT, Withdrawal};
-use gerdt_types::tables::{AcknowledgementGroups, DataUploads, HolderGenerations};
-use gerdt_types::{Action, Hash, Height, StorageError, TableRead};
+use gerdt_types::storage::{MAX_ACKNOWLEDGED_GROUP_COUNT, Withdrawal};
+use gerdt_types::tables::{AcknowledgementGroups, HolderGenerations};
+use gerdt_types::{Action, Height, StorageError, TableRead};
 use std::sync::OnceLock;
 
 /// Returns the generation that the acknowledgements of `node` must name in `state`.
@@ -23,7 +23,7 @@ pub struct WithdrawalSender {
 }
 
 impl WithdrawalSender {
-    /// Withdraws the acknowledgements of `groups` and `manifest_ids`, or of the first of them.
+    /// Withdraws the acknowledgements of `groups`, or of the first of them.
     /// Returns whether `state` needs no withdrawal. `node` must have caught up. Blocking.
     ///
     /// An earlier process may have signed acknowledgements that no block has yet, and its disk may
@@ -33,23 +33,20 @@ impl WithdrawalSender {
         node: &Node,
         state: &Snapshot,
         mut groups: Vec<(u64, u64)>,
-        mut manifest_ids: Vec<Hash>,
     ) -> Result<bool, StorageError> {
         let get_final_height = || node.get_consensus().get_status().finalized_height;
         if state.get_height() < *self.start_height.get_or_init(get_final_height) {
             return Ok(false);
         }
         let generation = load_generation(node, state)?;
-        let has_pending_uploads = !state.scan_rows::<AcknowledgementGroups>(&(), 1)?.is_empty()
-            || !state.scan_rows::<DataUploads>(&(), 1)?.is_empty();
+        let has_pending_uploads = !state.scan_rows::<AcknowledgementGroups>(&(), 1)?.is_empty();
         let min_generation =
             *self.min_generation.get_or_init(|| generation + u64::from(has_pending_uploads));
-        if generation >= min_generation && groups.is_empty() && manifest_ids.is_empty() {
+        if generation >= min_generation && groups.is_empty() {
             return Ok(true);
         }
         groups.truncate(MAX_ACKNOWLEDGED_GROUP_COUNT);
-        manifest_ids.truncate(MAX_WITHDRAWN_FILE_COUNT);
-        let withdrawal = Withdrawal { generation, groups, manifest_ids };
+        let withdrawal = Withdrawal { generation, groups };
         let admission = node.submit_action(Action::WithdrawAcknowledgements(withdrawal));
         tracing::debug!(?admission, generation, "withdrew acknowledgements");
         Ok(false)

@@ -16,9 +16,9 @@ use gerdt_types::{
     certificate::FinalityProof,
     start_state::{START_STATE_PATH, StateChunk, StateChunkReply},
     storage::{
-        CHUNK_DOWNLOAD_PATH, CHUNK_UPLOAD_PATH, ChunkId, ChunkUpload, EncodingNumber,
-        RESULT_OFFER_PATH, RESULT_UPLOAD_PATH, ResultOffer, ResultUpload, SHARD_DOWNLOAD_PATH,
-        SHARD_OFFER_PATH, SHARD_UPLOAD_PATH, ShardOffer, ShardUpload,
+        CHUNK_DOWNLOAD_PATH, ChunkId, EncodingNumber, RESULT_OFFER_PATH, RESULT_UPLOAD_PATH,
+        ResultOffer, ResultUpload, SHARD_DOWNLOAD_PATH, SHARD_OFFER_PATH, SHARD_UPLOAD_PATH,
+        ShardOffer, ShardUpload,
     },
 };
 use schemars::{JsonSchema, SchemaGenerator, generate::SchemaSettings};
@@ -160,14 +160,6 @@ const ENDPOINTS: &[Endpoint] = &[
         request: Some(describe_either_encoding::<Vec<EncodingNumber>>),
         reply: describe_binary,
         reply_description: "The Borsh encoding of `Vec<Vec<Shard>>`, with one list per number",
-    },
-    Endpoint {
-        path: CHUNK_UPLOAD_PATH,
-        operation_id: "upload_data_chunk",
-        summary: "Upload a chunk of a registered data file",
-        request: Some(describe_either_encoding::<ChunkUpload>),
-        reply: describe_binary,
-        reply_description: "Empty",
     },
     Endpoint {
         path: CHUNK_DOWNLOAD_PATH,

@@ -235,14 +235,13 @@ async fn requests_that_fill_the_limit_of_an_address_do_not_exclude_a_new_one() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn unfinished_bodies_of_one_address_leave_memory_for_another() {
-    use gerdt_types::storage::{CHUNK_UPLOAD_PATH, RESULT_UPLOAD_PATH, SHARD_UPLOAD_PATH};
+    use gerdt_types::storage::{RESULT_UPLOAD_PATH, SHARD_UPLOAD_PATH};
     const BODY_BYTES: usize = UNMETERED_BYTES + (512 << 10);
     let cluster = Cluster::start(&[None]).await;
     for path in [
         TRANSACTIONS_PATH,
         SHARD_UPLOAD_PATH,
         RESULT_UPLOAD_PATH,
-        CHUNK_UPLOAD_PATH,
         game::MOVES_PATH,
         start_state::START_STATE_PATH,
     ] {

@@ -3,11 +3,12 @@
 use crate::cluster::{Cluster, TEST_TIMEOUT, wait_until};
 use crate::fixture::*;
 use gerdt_types::api::{BINARY_CONTENT_TYPE, CANCEL_HEADER, CREDENTIAL_HEADER, Credential};
-use gerdt_types::storage::{CHUNK_DOWNLOAD_PATH, ChunkId, DataManifest};
+use gerdt_types::storage::{EncodingNumber, SHARD_DOWNLOAD_PATH};
 use gerdt_types::*;
 use gerdt_validator::ValidatorHooks;
 use gerdt_vm::SharedData;
 use parking_lot::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
@@ -15,16 +16,20 @@ use tokio::time::timeout;
 
 const BACKLOG_COUNT: usize = 200;
 
-/// Records the first byte of each served chunk, and blocks until the sender of `release` is dropped.
+/// Once it is armed, it records the first data byte of each served pack, and blocks until the sender
+/// of `release` is dropped.
 struct ReadRecorder {
+    is_armed: AtomicBool,
     first_bytes: Mutex<Vec<u8>>,
     release: Mutex<mpsc::Receiver<()>>,
 }
 
 impl ValidatorHooks for ReadRecorder {
     fn alter_stored_bytes(&self, bytes: &mut Vec<u8>) {
-        self.first_bytes.lock().push(bytes[0]);
-        let _ = self.release.lock().recv();
+        if self.is_armed.load(Ordering::Relaxed) {
+            self.first_bytes.lock().push(bytes[8]);
+            let _ = self.release.lock().recv();
+        }
     }
 }
 
@@ -49,10 +54,10 @@ enum Downloader {
 }
 
 /// Returns once the validator's handler of downloads has received the request.
-async fn request_chunk(
+async fn request_shard(
     cluster: &Cluster,
     source_host: u8,
-    id: ChunkId,
+    number: EncodingNumber,
     account_index: Option<u8>,
 ) -> TcpStream {
     let credential_header = account_index.map_or_else(String::new, |index| {
@@ -64,9 +69,9 @@ async fn request_chunk(
     let socket = TcpSocket::new_v4().unwrap();
     socket.bind(([127, 0, 0, source_host], 0).into()).unwrap();
     let address = cluster.get_url(0, "").strip_prefix("http://").unwrap().parse().unwrap();
-    let (mut stream, body) = (socket.connect(address).await.unwrap(), encode(&id));
+    let (mut stream, body) = (socket.connect(address).await.unwrap(), encode(&vec![number]));
     let head = format!(
-        "POST {CHUNK_DOWNLOAD_PATH} HTTP/1.1\r\nhost: test\r\nconnection: close\r\n\
+        "POST {SHARD_DOWNLOAD_PATH} HTTP/1.1\r\nhost: test\r\nconnection: close\r\n\
          expect: 100-continue\r\n{CANCEL_HEADER}: 1\r\n\
          {credential_header}content-type: {BINARY_CONTENT_TYPE}\r\ncontent-length: {}\r\n\r\n",
         body.len()
@@ -81,17 +86,22 @@ async fn request_chunk(
 /// Queues a backlog, and returns how much of it is read before a download from `source_host`.
 async fn count_earlier_reads(kind: Backlog, source_host: u8, downloader: Downloader) -> usize {
     let (release, receiver) = mpsc::channel();
-    let recorder =
-        Arc::new(ReadRecorder { first_bytes: Mutex::default(), release: receiver.into() });
+    let recorder = Arc::new(ReadRecorder {
+        is_armed: false.into(),
+        first_bytes: Mutex::default(),
+        release: receiver.into(),
+    });
     let cluster = Cluster::start(&[Some(recorder.clone())]).await;
     // A panic must release the validator before it stops the cluster.
     let (release, mut ids, mut backlog) = (release, Vec::new(), Vec::new());
-    for byte in [0, 1] {
+    for byte in [2, 1] {
         let data = SharedData::new(vec![byte]).unwrap();
         let signer = gerdt_client::Signer::from(get_account_key(0));
         cluster.create_client(0).upload_data(&signer, &data).await.unwrap();
-        ids.push(DataManifest::new(&data).list_chunks()[0].0);
+        // Each file has a pack and an index.
+        ids.push(data::FIRST_DATA_NUMBER + 2 * ids.len() as u64);
     }
+    recorder.is_armed.store(true, Ordering::Relaxed);
     for index in 0..BACKLOG_COUNT {
         let host = match kind {
             Backlog::ManyAddresses => 10 + index as u8,
@@ -99,7 +109,7 @@ async fn count_earlier_reads(kind: Backlog, source_host: u8, downloader: Downloa
             _ => 2,
         };
         backlog.push(
-            request_chunk(&cluster, host, ids[0], (kind == Backlog::OneAccount).then_some(1)).await,
+            request_shard(&cluster, host, ids[0], (kind == Backlog::OneAccount).then_some(1)).await,
         );
     }
     wait_until("a read blocks", async || !recorder.first_bytes.lock().is_empty()).await;
@@ -113,15 +123,15 @@ async fn count_earlier_reads(kind: Backlog, source_host: u8, downloader: Downloa
     let download = async {
         if downloader != Downloader::Owner {
             let account_index = (downloader == Downloader::Account).then_some(0);
-            return backlog.push(request_chunk(&cluster, source_host, ids[1], account_index).await);
+            return backlog.push(request_shard(&cluster, source_host, ids[1], account_index).await);
         }
         let key_file = cluster.configs[0].genesis.with_file_name("owner.key");
         gerdt_client::files::write_key(&key_file, &get_account_key(0)).unwrap();
         let (genesis, key_file) = (cluster.configs[0].genesis.clone(), Some(key_file));
         let config = gerdt_client::ClientConfig { genesis, key_file, ..Default::default() };
         let (client, url) = (config.create_client().unwrap(), cluster.get_url(0, ""));
-        let body = encode(&ids[1]).into();
-        client.post_bytes(&url, CHUNK_DOWNLOAD_PATH, body, 1000).await.unwrap();
+        let body = encode(&vec![ids[1]]).into();
+        client.post_bytes(&url, SHARD_DOWNLOAD_PATH, body, 1000).await.unwrap();
     };
     tokio::join!(download, async {
         cluster.wait_for_blocks(0, 10).await;

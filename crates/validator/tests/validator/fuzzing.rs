@@ -54,7 +54,6 @@ fn create_samples(genesis: &Genesis) -> Vec<Request> {
         encode_requests(SHARD_OFFER_PATH, ShardOffer { min_height, numbers: vec![0, u64::MAX] }),
         encode_requests(SHARD_UPLOAD_PATH, ShardUpload { min_height, shards }),
         encode_requests(SHARD_DOWNLOAD_PATH, vec![0, u64::MAX]),
-        encode_requests(CHUNK_UPLOAD_PATH, ChunkUpload { min_height, id, bytes: vec![1] }),
         encode_requests(CHUNK_DOWNLOAD_PATH, id),
     ]
     .concat()

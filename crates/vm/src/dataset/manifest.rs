@@ -98,6 +98,10 @@ impl Manifest {
         &self.entries
     }
 
+    pub fn get_size_bytes(&self) -> u64 {
+        self.size_bytes as u64
+    }
+
     pub fn find_entry(&self, path: &str) -> Option<&FileEntry> {
         let index = self.entries.binary_search_by(|entry| entry.path.as_str().cmp(path));
         Some(&self.entries[index.ok()?])

@@ -1,9 +1,8 @@
 //! `gerdt batch submit`
 
 use super::{JobsFileArguments, parse_rate, plan::write_plan};
-use crate::{
-    commands::payment::EventArguments, context::Context, output::print_message, progress::Progress,
-};
+use crate::commands::dataset::create_upload_printer;
+use crate::{commands::payment::EventArguments, context::Context, progress::Progress};
 use anyhow::Result;
 use gerdt_client::{BatchError, BatchRequest, Client, ClientConfig, SubmittedBatch};
 use gerdt_jobs_file::{JobList, JobsFileOptions};
@@ -63,7 +62,7 @@ impl SubmissionArguments {
         let event = self.event.into_declaration();
         let request = BatchRequest { name: self.batch_id, jobs, programs, verifiers, rates, event };
         let (has_stated_rate, allows_late_close) = (self.rate.is_some(), self.allow_late_close);
-        Ok(Submission { signer, request, data, has_stated_rate, allows_late_close })
+        Ok(Submission { signer, request, data, dataset: None, has_stated_rate, allows_late_close })
     }
 }
 
@@ -71,20 +70,24 @@ impl SubmissionArguments {
 pub fn create_event_printer(
     client: &Client,
     submission: &Submission,
-) -> impl FnMut(SubmissionEvent) + use<> {
+) -> impl FnMut(SubmissionEvent) + Send + use<> {
     let (currency, total_count) =
         (client.get_genesis().currency.clone(), submission.request.jobs.len() as u32);
-    let mut progress = None;
+    let (mut progress, mut upload_printer) = (None, None);
     move |event| match event {
         // Like every message, it may be lost.
         SubmissionEvent::Planned(plan) => _ = write_plan(&mut std::io::stderr(), plan, &currency),
-        SubmissionEvent::UploadingData { byte_count } => {
-            print_message(format_args!("replicating the data file ({byte_count} bytes)"))
+        SubmissionEvent::UploadingData(counts) => {
+            upload_printer.get_or_insert_with(create_upload_printer)(counts)
         }
-        SubmissionEvent::Saved { job_count } if job_count == total_count => progress = None,
-        SubmissionEvent::Saved { job_count } => progress
-            .get_or_insert_with(|| Progress::new("jobs saved", total_count.into()))
-            .set_count(job_count.into()),
+        SubmissionEvent::Saved { job_count } => {
+            upload_printer = None;
+            let create_bar = || Progress::new("jobs saved", total_count.into());
+            match job_count == total_count {
+                true => progress = None,
+                false => progress.get_or_insert_with(create_bar).set_count(job_count.into()),
+            }
+        }
     }
 }
 

@@ -37,16 +37,25 @@ impl TestChain {
         }
     }
 
-    /// Exactly the unchecked encodings of settled jobs have a check, and each upload task is counted.
+    /// Exactly the unchecked encodings of data and of settled jobs have a check, and each upload task is counted.
     fn assert_storage_indexes(&self) {
         let groups = self.list_rows::<EncodingChecks>(&()).into_iter();
         let checked_numbers = groups.flat_map(|(index, group)| {
             gerdt_types::storage::list_group_members(index, group.pending_bits)
         });
         let rows = self.list_rows::<Encodings>(&()).into_iter().filter(|(_, encoding)| {
-            encoding.is_unchecked() && self.get_row::<Jobs>(&encoding.job).settlement.is_some()
+            let is_settled = |job| self.get_row::<Jobs>(&job).settlement.is_some();
+            encoding.is_unchecked() && encoding.get_job().is_none_or(is_settled)
         });
         assert_eq!(Vec::from_iter(checked_numbers), Vec::from_iter(rows.map(|row| row.0)));
+        let rows = self.list_rows::<Encodings>(&()).into_iter();
+        let ids = rows.filter_map(|(number, encoding)| {
+            Some((gerdt_types::data::DataEncoding::from_row(&encoding)?.compute_id(), number))
+        });
+        assert_eq!(BTreeMap::from_iter(self.list_rows::<DataEncodings>(&())), ids.collect());
+        for (_, number) in self.list_rows::<DataIndexes>(&()) {
+            assert!(self.get_row::<Encodings>(&number).is_stored());
+        }
         let mut task_counts = BTreeMap::new();
         for ((worker, _, key), _) in self.list_rows::<Tasks>(&()) {
             if key == TaskKey::Store {

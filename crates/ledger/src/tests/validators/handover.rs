@@ -1,9 +1,9 @@
 //! The handover of stored results and data files before a validator change (R11).
 
 use super::{WATERMARK_BLOCKS, create_approval, create_set, get_operator};
-use crate::tests::storage::create_manifest;
+use crate::tests::data::{create_data_acknowledgement, create_data_verdict, create_pack};
 use crate::tests::support::*;
-use gerdt_types::storage::EncodingNumber;
+use gerdt_types::{data::FIRST_DATA_NUMBER, storage::EncodingNumber};
 
 const EPOCH_BLOCKS: u64 = 20;
 const SEVEN: &[u8] = &[0, 1, 2, 3, 4, 5, 6];
@@ -176,17 +176,33 @@ fn no_handover_completes_in_the_last_32_blocks_of_a_long_epoch() {
 }
 
 #[test]
-fn a_closing_period_keeps_results_and_data_files_pending_only_while_it_lasts() {
-    let (mut chain, manifest) =
-        (create_chain(&[0, 1, 2, 3, 4, 5, 6, 7, 8, 9], 10), create_manifest());
+fn a_change_waits_for_a_dataset_when_no_result_is_stored() {
+    let mut genesis = Genesis { validators: create_set(SEVEN), ..create_genesis(0) };
+    genesis.parameters.epoch_length_blocks = EPOCH_BLOCKS;
+    genesis.balances.extend((0..10).map(|seed| (get_operator(seed), INITIAL_BALANCE)));
+    let mut chain = TestChain::new(genesis);
+    chain.advance_to_next_epoch();
+    chain.apply_action(SUBMITTER, Action::RegisterData(vec![create_pack(0, 7)]));
+    chain.apply_as_operators(WITHOUT_2_AND_3, create_data_acknowledgement(0, 1));
+    chain.apply_as_operators(&[4, 5, 6], create_data_verdict(1, 0));
+    chain.apply_as_operators(WITHOUT_2_AND_3, create_approval(0, FOUR));
+    chain.confirm_handover(&[0, 1, 2]);
+    assert!(!(0..3).any(|_| chain.advance_to_next_epoch()));
+    chain.confirm_handover(&[3]);
+    assert!(chain.advance_to_next_epoch());
+}
+
+#[test]
+fn a_closing_period_keeps_results_and_packs_pending_only_while_it_lasts() {
+    let mut chain = create_chain(&[0, 1, 2, 3, 4, 5, 6, 7, 8, 9], 10);
     let quorum = &[0, 4, 5, 6, 7, 8, 9];
     chain.apply_as_operators(quorum, create_approval(0, FOUR));
-    chain.apply_action(SUBMITTER, Action::RegisterData(manifest.clone()));
+    chain.apply_action(SUBMITTER, Action::RegisterData(vec![create_pack(0, 10)]));
     chain.advance_to_closing_period();
     chain.acknowledge_as_operators(quorum, 0);
-    chain.apply_as_operators(quorum, chain.create_data_acknowledgement(0));
+    chain.apply_as_operators(quorum, create_data_acknowledgement(0, 1));
     let list_states =
-        |chain: &TestChain| [chain.is_dispersed(0), chain.list_rows::<DataFiles>(&()).len() == 1];
+        |chain: &TestChain| [0, FIRST_DATA_NUMBER].map(|number| chain.is_dispersed(number));
     assert_eq!(list_states(&chain), [false; 2]);
     assert!(!chain.advance_to_next_epoch());
     assert_eq!(list_states(&chain), [true; 2]);

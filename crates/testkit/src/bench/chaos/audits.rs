@@ -35,8 +35,9 @@ impl RecordingClient {
     }
 
     async fn read_oldest_encoding(&self) -> Result<Observation> {
-        let Verified { height, value } = self.client.scan_rows::<Encodings>(&()).await?;
-        let ids = Vec::from_iter(value.iter().map(|(_, encoding)| encoding.job));
+        let Verified { height, mut value } = self.client.scan_rows::<Encodings>(&()).await?;
+        value.retain(|row| row.1.get_job().is_some());
+        let ids = Vec::from_iter(value.iter().filter_map(|row| row.1.get_job()));
         let jobs = self.client.get_rows::<Jobs>(&ids).await?.value;
         let ages = value.iter().zip(jobs).map(|((_, encoding), job)| {
             let final_height =
@@ -133,8 +134,11 @@ impl RecordingClient {
         let encodings = client.scan_rows::<Encodings>(&()).await?.value;
         let retention_blocks = load.genesis.parameters.result_retention_blocks;
         let expiry_height = client.get_height().checked_sub(retention_blocks);
-        let first_encodings: BTreeMap<_, _> =
-            encodings.iter().rev().map(|(_, encoding)| (encoding.job, encoding)).collect();
+        let first_encodings: BTreeMap<_, _> = encodings
+            .iter()
+            .rev()
+            .filter_map(|(_, encoding)| Some((encoding.get_job()?, encoding)))
+            .collect();
         // A late upload only delays its fee.
         let may_lose_fee = |encoding: &ResultEncoding| encoding.is_overdue && !encoding.is_stored();
         let mut statement = ObservedStatement { nodes: nodes.into(), ..Default::default() };

@@ -2,17 +2,22 @@
 //!
 //! It reads frames from stdin and writes one frame to stdout per exchange. A frame is a
 //! little-endian `u32` length and that many bytes. The first exchange is a [`Setup`], and each later
-//! one a command with its start state. Any error ends the process.
+//! one a command with its start state. Before its reply, the process may request chunks of
+//! the dataset, each with [`CHUNK_REQUEST_TAG`] and an index. Any error ends the process.
 
 use super::sandbox::confine_process;
 use crate::replay::runner::Replayer;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_engine::{Engine, run_self_test};
-use gerdt_types::{decode, encode};
+use gerdt_types::{Hash, decode, encode};
 use gerdt_vm::SharedData;
+use gerdt_vm::dataset::{Chunk, ChunkSource, ChunkTree, Dataset};
 use std::io::{self, Read, Write};
 use std::sync::Arc;
+
+/// Takes the place of a reply's length.
+pub(super) const CHUNK_REQUEST_TAG: u32 = u32::MAX;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Setup {
@@ -22,12 +27,16 @@ pub(super) enum Setup {
         niceness: i32,
         machine_version: u32,
         has_data: bool,
+        /// Those of the dataset.
+        chunk_roots: Option<Vec<Hash>>,
     },
 }
 
 /// Confines this process, which must have one thread, and serves the validator that started it.
 pub fn serve_replay_requests(engine: Engine) -> Result<()> {
-    let Setup::Program { niceness, machine_version, has_data } = decode(&read_frame()?)? else {
+    let Setup::Program { niceness, machine_version, has_data, chunk_roots } =
+        decode(&read_frame()?)?
+    else {
         confine_process(0)?;
         run_self_test(engine)?;
         return Ok(write_frame(&[])?);
@@ -35,11 +44,27 @@ pub fn serve_replay_requests(engine: Engine) -> Result<()> {
     confine_process(niceness)?;
     let (elf, data_bytes) = (read_frame()?, read_frame()?);
     let data = has_data.then(|| SharedData::new(data_bytes).map(Arc::new)).transpose()?;
-    let mut replayer = Replayer::new(&elf, machine_version, data, engine)?;
+    let tree =
+        chunk_roots.map(|roots| ChunkTree::new(roots).context("too many chunks")).transpose()?;
+    let dataset = tree.map(|tree| Dataset::new(tree, Box::new(ParentProcess)).into());
+    let mut replayer = Replayer::new(&elf, machine_version, data, dataset, engine)?;
     write_frame(&[])?;
     loop {
         let output = replayer.run_command(&decode(&read_frame()?)?, &read_frame()?)?;
         write_frame(&encode(&output))?;
+    }
+}
+
+/// The validator downloads each chunk, because this process can open no socket.
+struct ParentProcess;
+
+impl ChunkSource for ParentProcess {
+    fn read_chunk(&self, index: u32, _root: &Hash) -> Result<Chunk, String> {
+        let request = [CHUNK_REQUEST_TAG, index].map(u32::to_le_bytes);
+        let sent =
+            io::stdout().write_all(request.as_flattened()).and_then(|()| io::stdout().flush());
+        let bytes = sent.and_then(|()| read_frame()).map_err(|error| error.to_string())?;
+        Chunk::new(bytes).ok_or_else(|| "it is too large".into())
     }
 }
 

@@ -1,14 +1,19 @@
 //! The validator's end of one replay process.
 
+use super::child::CHUNK_REQUEST_TAG;
 use crate::replay::state_storage::StartState;
 use anyhow::{Context, Result, bail, ensure};
+use gerdt_vm::dataset::{Chunk, Dataset};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{process::Stdio, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
+use tokio::time::{Instant, sleep};
 
 const MAX_REPLY_BYTES: u32 = 64 << 10;
 const STATE_CHUNK_BYTES: usize = 1 << 20;
+const CHUNK_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The period at which limits are checked. A process gains at most about 100 MB in this time.
 const SAMPLING_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -24,6 +29,7 @@ pub struct Limits {
 pub struct ChildProcess {
     child: Child,
     monitor: UsageMonitor,
+    dataset: Option<Arc<Dataset>>,
 }
 
 struct UsageMonitor {
@@ -39,7 +45,12 @@ impl ChildProcess {
         let child = command.spawn().context("cannot start a replay process")?;
         let pid = child.id().expect("the process has not been awaited");
         let process = procfs::process::Process::new(pid as i32)?;
-        Ok(Self { child, monitor: UsageMonitor { process, cpu_time_ms: 0 } })
+        Ok(Self { child, monitor: UsageMonitor { process, cpu_time_ms: 0 }, dataset: None })
+    }
+
+    /// Chooses the dataset whose chunks the process may request.
+    pub fn set_dataset(&mut self, dataset: Option<Arc<Dataset>>) {
+        self.dataset = dataset;
     }
 
     pub fn is_running(&mut self) -> bool {
@@ -56,7 +67,9 @@ impl ChildProcess {
         total_cpu_time_ms: &AtomicU64,
     ) -> Result<Vec<u8>> {
         let start_ms = self.monitor.cpu_time_ms;
-        let mut exchange = std::pin::pin!(transfer_frames(&mut self.child, frames, state));
+        let load_chunk = |index| wait_for_chunk(self.dataset.clone(), index, total_cpu_time_ms);
+        let mut exchange =
+            std::pin::pin!(transfer_frames(&mut self.child, frames, state, load_chunk));
         loop {
             let reply =
                 tokio::time::timeout(SAMPLING_INTERVAL, &mut exchange).await.ok().transpose()?;
@@ -89,10 +102,33 @@ impl UsageMonitor {
     }
 }
 
-async fn transfer_frames(
+/// Downloads a chunk, however long that takes: a failure would only start the replay again. The wait
+/// counts as CPU time, because it occupies a slot likewise.
+async fn wait_for_chunk(
+    dataset: Option<Arc<Dataset>>,
+    index: u32,
+    total_cpu_time_ms: &AtomicU64,
+) -> std::io::Result<Arc<Chunk>> {
+    let dataset = dataset.ok_or_else(|| std::io::Error::other("the job has no dataset"))?;
+    loop {
+        let (dataset, start) = (dataset.clone(), Instant::now());
+        let outcome = tokio::task::spawn_blocking(move || dataset.load_chunk(index)).await?;
+        if let Err(error) = &outcome {
+            tracing::warn!(%error, "a replay waits for its dataset");
+            sleep(CHUNK_RETRY_DELAY).await;
+        }
+        total_cpu_time_ms.fetch_add(start.elapsed().as_millis() as u64, Ordering::Relaxed);
+        if let Ok(chunk) = outcome {
+            return Ok(chunk);
+        }
+    }
+}
+
+async fn transfer_frames<F: Future<Output = std::io::Result<Arc<Chunk>>>>(
     child: &mut Child,
     frames: &[&[u8]],
     state: Option<&StartState>,
+    load_chunk: impl Fn(u32) -> F,
 ) -> Result<Vec<u8>> {
     let (stdin, stdout) =
         child.stdin.as_mut().zip(child.stdout.as_mut()).expect("`spawn` opens both pipes");
@@ -109,7 +145,15 @@ async fn transfer_frames(
                 stdin.write_all(&state.read_range(range).await?).await?;
             }
         }
-        stdout.read_u32_le().await
+        loop {
+            let length = stdout.read_u32_le().await?;
+            if length != CHUNK_REQUEST_TAG {
+                return std::io::Result::Ok(length);
+            }
+            let chunk = load_chunk(stdout.read_u32_le().await?).await?;
+            stdin.write_u32_le(chunk.len() as u32).await?;
+            stdin.write_all(&chunk).await?;
+        }
     };
     let length = match read_length.await {
         Ok(length) => length,

@@ -1,0 +1,48 @@
+# Storing and fetching datasets
+
+## Problem
+
+A catastrophe reads 18 GB of terrain in 100,000 files, and new rainfall each night. A data file had at most 256 MiB, each validator held all
+of it, and each worker downloaded all of it. The bytes cannot be recomputed, and a job that names unreadable ones has a replay that never ends.
+
+## Options
+
+The figures are arithmetic for 20 GB, 100,000 files and 100 validators. Only the chosen design was built.
+
+| Unit of storage | Live rows | Per validator | A night that changes one small file per site | Verdict |
+|---|--:|--:|--:|---|
+| Whole copies | 80 | 20 GB | 20 GB | Rejected |
+| An encoding per file | 200,000 | 0.6 GB | Its own size | Rejected: 40,000 more encodings each night |
+| Packs that are the dataset's own address space | 40,000 | 0.6 GB | 20 GB, because every pack changes | Rejected. It needs no index, but the root would depend on the packing |
+| Packs, and an index outside the root | 40,000 to 80,000 | 0.6 GB | Its own size, and 15 MB of index and manifest | Chosen |
+
+| Pack size | Rows | Download for a tile of 200 KB | Verdict |
+|---|--:|--:|---|
+| 1 MiB | 40,000 | 1 MiB | Chosen: one charge of the machine is then at most one chunk's download |
+| 4 MiB | 10,000 | 4 MiB | Rejected: an owner could make each chunk cost four |
+
+| Proof that an index is readable | Validators' cost each night | Verdict |
+|---|--:|---|
+| Decode every pack that it names | 34 x 20 GB | Rejected |
+| The ledger hashes the chunk roots | 4 MB of transactions | Rejected |
+| A pack's root covers its chunks' roots, so f+1 validators compare hashes | 34 x 8 MB | Chosen |
+
+Packs and indexes are rows of `Encodings`, so no new code disperses, checks, repairs, withdraws or hands them over. They are numbered from 2^62.
+Among results, one permanent pack would have pinned a 64 MiB segment of expired shards, and the oldest would have stopped the pruning by number.
+
+Single data files take the same path, because a file's root is a subtree of a dataset's. That deleted the registration of manifests, a second
+kind of acknowledgement and withdrawal, and three classes of permits for searching chunks that may not exist.
+
+## Wrong guesses
+
+- **Charging each chunk's first read covers fetching.** A job that cycles over more chunks than a host keeps would make each cheap step cost a
+  hash of 1 MiB or a download. The machine therefore has 32 resident chunks, and charges every other read.
+- **A root proves a data file.** An index could give the last chunk bytes beyond the file's length. The root would match, but no reader could
+  build the file. A pack's root therefore covers each chunk's size too.
+- **Any shard count within a factor of two will do**, as for results. A handover protects only the counts that validator sets have had.
+
+## Not built
+
+- Encoding again after the set has grown. Data of 4 validators costs each of 100 a half, not 3%.
+- Reading a small file from the one or two shards that hold it. A worker downloads its whole pack.
+- Deleting a dataset.
