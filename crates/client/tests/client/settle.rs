@@ -32,6 +32,7 @@ async fn settle_night(
         signer: create_signer(0),
         request: night.clone(),
         data: None,
+        dataset: None,
         has_stated_rate: false,
         allows_late_close: true,
     };
