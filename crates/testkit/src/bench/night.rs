@@ -112,7 +112,7 @@ pub struct NightFigures {
 /// Settles the jobs of `options` and checks every outcome against local execution.
 pub async fn run_night(options: NightOptions) -> Result<BenchReport<SeriesFigures>> {
     let list = options.jobs.load_jobs(options.network.seed)?;
-    let reference = options.reference.create_run(&list).await?;
+    let reference = options.reference.create_run(&list, usize::MAX).await?;
     let shape = DevnetOptions {
         executor_count: options.executors,
         watcher_count: options.watchers.unwrap_or(options.executors),

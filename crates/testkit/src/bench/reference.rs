@@ -29,13 +29,18 @@ pub struct ReferenceOptions {
 }
 
 impl ReferenceOptions {
-    pub async fn create_run(&self, list: &JobList) -> Result<ReferenceRun> {
+    /// Runs at most `thread_count` jobs at a time. Cores share caches and execution units, so more
+    /// threads than the workers have would raise the CPU time, and the floor with it.
+    pub async fn create_run(&self, list: &JobList, thread_count: usize) -> Result<ReferenceRun> {
         if let Some((path, cpu_s)) = self.expected.as_ref().zip(self.work_cpu) {
             let rows = read_expected_rows(path, list)?;
             return Ok(ReferenceRun { rows, cpu_time: Duration::from_secs(cpu_s.get()) });
         }
         let (list, expected_path) = (list.clone(), self.expected.clone());
-        tokio::task::spawn_blocking(move || create_reference(list, expected_path)).await?
+        let thread_count = thread_count.clamp(1, std::thread::available_parallelism()?.get());
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
+        tokio::task::spawn_blocking(move || pool.install(|| create_reference(list, expected_path)))
+            .await?
     }
 
     pub fn warn_of_remote_workers(&self, network: &BenchNetwork) {

@@ -94,10 +94,15 @@ pub async fn run_catastrophe(
 ) -> Result<BenchReport<CatastropheFigures>> {
     let seed = options.network.seed;
     let list = options.jobs.load_jobs(seed)?;
-    let reference = options.reference.create_run(&list).await?;
+    let honest_count = options.executors.saturating_sub(options.scenario.count_hostile_executors());
+    let thread_count = match options.network.network {
+        Some(_) => usize::MAX,
+        None => 2 * honest_count * options.worker_threads.get(),
+    };
+    let reference = options.reference.create_run(&list, thread_count).await?;
     let shape = DevnetOptions {
         executor_count: options.executors,
-        watcher_count: options.executors.saturating_sub(options.scenario.count_hostile_executors()),
+        watcher_count: honest_count,
         worker_thread_count: options.worker_threads,
         ..DevnetOptions::default()
     };
@@ -143,7 +148,7 @@ async fn settle_past_nights(
     };
     let seed = options.network.seed;
     let list = jobs.load_jobs(seed)?;
-    let reference = ReferenceOptions::default().create_run(&list).await?;
+    let reference = ReferenceOptions::default().create_run(&list, usize::MAX).await?;
     let no_faults = FaultOptions { preemption_interval: 0, lose_region_at: None, ..options.faults };
     let schedule = FaultSchedule::new(no_faults, seed, &network.devnet.get_manifest().nodes)?;
     for index in 1..=options.past_nights {
