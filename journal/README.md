@@ -57,6 +57,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [Exactly-once payment export](payments.md)
 - [One payment per job across batches](duplicate-payments.md)
 - [Which payouts are valid](payout-validity.md)
+- [A job as a command line](command-lines.md)
 - [Machine version 4: rules in the machine instead of the compiler](machine-4.md)
 - [Absent and rewritten inputs](absent-inputs.md)
 - [Rules for jobs files](jobs-file-rules.md)

@@ -10,7 +10,7 @@ failed a valid SWMM run, needed over 92 GiB for one file of SFINCS, and did noth
 A program on the ledger is a model: a manifest, then the ELF file. Workers, replays and evidence fetch it by hash, as before. The manifest is a prefix, not a
 trailer, because no stored ELF file can start with it, while any could end like one. The loader copies it into the image, where the runtime reads it.
 The step function loads the one byte for NaNs only on the step that has one, so the registers and the witness did not grow. Paths are sets, and
-`data` is only one path, so a directory tree needs no new kind of declaration. Arguments belong to the job; an environment, outputs and a payout routine go into the manifest.
+`data` is only one path, so a directory tree needs no new kind of declaration. Arguments belong to the job; the environment, the outputs and the payout routine are in the manifest.
 
 The cost: a declaration changes the program's hash, so a model with a text data file is uploaded again, and has no approved rate cap.
 

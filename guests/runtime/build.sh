@@ -5,9 +5,10 @@ set -eu
 output=$(realpath "${1:?usage: build.sh OUTPUT_FILE}")
 cd "$(dirname "$0")"
 # Relaxation would use gp, which belongs to the program.
-riscv64-linux-gnu-gcc -march=rv64im_zicsr -mabi=lp64 -mcmodel=medlow -mno-relax -O2 -Wall -Wextra -Werror \
+riscv64-linux-gnu-gcc -march=rv64imc_zicsr -mabi=lp64 -mcmodel=medlow -mno-relax -O2 -Wall -Wextra -Werror \
     -ffreestanding -fno-pie -fno-stack-protector -fno-tree-loop-distribute-patterns -fno-jump-tables \
     -nostdlib -static -Wl,--build-id=none -T runtime.ld \
-    entry.S start.c system_calls.c files.c memory.c payout.c -o "$output"
+    entry.S start.c system_calls.c memory.c payout.c \
+    text.c streams.c dataset.c scratch.c paths.c descriptors.c directories.c outputs.c -o "$output"
 riscv64-linux-gnu-objcopy --output-target binary --only-section .text "$output"
 chmod a-x "$output"

@@ -3,10 +3,13 @@
     .section .text.entry, "ax"
     .globl _start
 _start:
+    .option push
+    .option norvc
     ebreak
     j system_call
     ebreak
     j start_process
+    .option pop
 
 /* void read_dataset_leaves(void *leaves, uint64_t offset, size_t leaf_count); see crates/vm/src/dataset_read.rs.
  * Tests call it at this address. */
@@ -17,12 +20,14 @@ read_dataset_leaves:
     ret
 
 start_process:
-    /* prepare_process() fills the top page of the stack, so its own frame lies below. */
-    li sp, 0x7c000000 - 4096
+    /* prepare_process() fills the top INITIAL_STACK_BYTES of the stack, so its own frame lies below. */
+    li sp, 0x7c000000 - (52 << 10)
     call prepare_process
     mv sp, a0
-    /* A nonzero a0 would be an exit handler. */
+    /* A nonzero a0 would be an exit handler. Without a frame, no backtrace leads into the previous program. */
     li a0, 0
+    li s0, 0
+    li ra, 0
     jr a1
 
 .macro access_saved_registers instruction

@@ -6,8 +6,10 @@
 
 /* glibc maps blocks of at least 128 KiB, which leave at most 4,096 gaps in 1 GiB. */
 #define MAX_FREE_RANGE_COUNT 8192
-/* RAM ends at most 4 MiB of code and 1 GiB above 64 KiB. */
-#define MAX_PAGE_COUNT ((1029ul << 20) / PAGE_BYTES)
+/* RAM ends at most 32 MiB of code and 1 GiB above 64 KiB. */
+#define MAX_PAGE_COUNT ((1057ul << 20) / PAGE_BYTES)
+/* Scratch files get their pages from slabs, which stay allocated when the payout routine starts. */
+#define SLAB_BYTES (256ul << 10)
 #define STACK_BASE (GERDT_RESULT_ADDRESS - STACK_BYTES)
 
 typedef uint64_t __attribute__((may_alias)) word;
@@ -25,6 +27,12 @@ static uintptr_t heap_start, program_break;
 /* One bit per page: whether it is allocated and shared or a copy of a file, so that Linux would not zero it. */
 static uint8_t backed_pages[MAX_PAGE_COUNT / 8];
 static bool has_backed_pages;
+/* Ascending addresses. */
+static uint32_t slabs[MAX_PAGE_COUNT * PAGE_BYTES / SLAB_BYTES];
+static size_t slab_count;
+/* The unused part of the latest slab, and a list of the pages that files have given back. */
+static struct range slab_range;
+static void **free_file_pages;
 
 void copy_bytes(void *destination, const void *source, size_t byte_count) {
     uint8_t *output = destination, *end = output + byte_count;
@@ -110,10 +118,21 @@ static void allocate_pages(size_t index, uintptr_t start, uintptr_t end) {
         remove_free_range(index);
 }
 
-void initialize_heap(uintptr_t image_end) {
-    program_break = heap_start = align_to_page(image_end);
-    unused_range = (struct range){heap_start, GERDT_INPUT->ram_end};
-    free_pages(unused_range.start, unused_range.end);
+/* For a routine, the memory from `replaced_bytes` on still holds the model's bytes and the job's files. */
+void initialize_heap(uintptr_t image_end, size_t replaced_bytes) {
+    uintptr_t start = program_break = heap_start = align_to_page(image_end);
+    uintptr_t first_file_address = start > replaced_bytes ? start : replaced_bytes;
+    if (slab_count && slabs[0] < first_file_address)
+        fail_allocation(first_file_address - slabs[0]);
+    if (!replaced_bytes)
+        unused_range = (struct range){start, GERDT_INPUT->ram_end};
+    else if (replaced_bytes < start)
+        zero_bytes((void *)replaced_bytes, start - replaced_bytes);
+    unused_range.start = clamp_address(start, unused_range.start, unused_range.end);
+    free_range_count = 0;
+    for (size_t index = 0; index < slab_count; start = slabs[index++] + SLAB_BYTES)
+        free_pages(start, slabs[index]);
+    free_pages(start, GERDT_INPUT->ram_end);
 }
 
 /* A refusal returns the old break, as on Linux. The C library then calls mmap(), which succeeds or fails the job. */
@@ -143,14 +162,38 @@ static void *map_zero_pages(size_t byte_count) {
     fail_allocation(byte_count);
 }
 
+/* Returns a page of zeros. */
+void *allocate_file_page(void) {
+    void **page = free_file_pages;
+    if (page) {
+        free_file_pages = *page;
+        zero_bytes(page, PAGE_BYTES);
+        return page;
+    }
+    if (slab_range.start == slab_range.end) {
+        slab_range.start = (uintptr_t)map_zero_pages(SLAB_BYTES);
+        slab_range.end = slab_range.start + SLAB_BYTES;
+        size_t index = slab_count++;
+        for (; index && slabs[index - 1] > slab_range.start; index--)
+            slabs[index] = slabs[index - 1];
+        slabs[index] = slab_range.start;
+    }
+    return (void *)(uintptr_t)(slab_range.end -= PAGE_BYTES);
+}
+
+void free_file_page(void *page) {
+    *(void **)page = free_file_pages;
+    free_file_pages = page;
+}
+
 long map_memory(size_t byte_count, int protection, int flags, int descriptor, size_t offset) {
     if (byte_count == 0 || offset % PAGE_BYTES || !(flags & MAP_TYPE))
         return -EINVAL;
     bool is_file = !(flags & MAP_ANONYMOUS), is_shared = flags & MAP_SHARED, is_writable = protection & PROT_WRITE;
     if (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE) || (flags & MAP_TYPE) > MAP_PRIVATE || (is_file && is_shared && is_writable))
         fail_job(UNSUPPORTED_ARGUMENTS, __NR_mmap);
-    const uint8_t *bytes = is_file ? get_mapped_bytes(descriptor, offset, byte_count, is_writable) : NULL;
-    if (is_file && !is_writable)
+    const uint8_t *bytes = is_file ? prepare_mapping(descriptor, offset, byte_count, is_writable) : NULL;
+    if (bytes)
         return (long)bytes;
     void *pages = map_zero_pages(byte_count);
     if (is_file || is_shared)

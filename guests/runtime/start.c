@@ -1,10 +1,11 @@
-/* Process start-up: the initial stack of the System V ABI. */
-#include "runtime.h"
+/* Process start-up, for the model and then for its payout routine: the initial stack of the System V ABI. */
+#include "files.h"
 
 #include <linux/auxvec.h>
 
 #define PROGRAM_HEADER_BYTES 56
 #define EXTENSION_BIT(letter) (1ul << ((letter) - 'a'))
+#define START_ROUTINE_CALL 0x4702
 
 /* Written by the loader. */
 struct program_info {
@@ -16,15 +17,22 @@ struct initial_registers {
     uint64_t pc;
 };
 
-/* Fills the top page of the stack. The C library sets up thread-local storage from the program headers. */
+/* The memory that the routine's image has replaced, or zero while the model runs. */
+static size_t replaced_bytes;
+
+/* Copies `text` below `*top`, and returns its address. */
+static uintptr_t push_text(char **top, const char *text) {
+    copy_text(*top -= get_length(text) + 1, text);
+    return (uintptr_t)*top;
+}
+
+/* Fills at most the top INITIAL_STACK_BYTES of the stack. The C library sets up thread-local storage from the program headers. */
 struct initial_registers prepare_process(void) {
     const struct program_info *program = (const struct program_info *)0xffe0;
-    char *stack = (char *)GERDT_OUTPUT - PAGE_BYTES, *name = stack + PAGE_BYTES - 32, *random_bytes = name + 16;
-    copy_bytes(name, "model", sizeof "model");
+    char *random_bytes = (char *)GERDT_OUTPUT - 16, *top = random_bytes;
     fill_random((uint8_t *)random_bytes, 16);
-    const uint64_t words[] = {
-        /* argc, argv and an empty environment. */
-        1, (uintptr_t)name, 0, 0,
+    uintptr_t name = push_text(&top, "model");
+    const uint64_t auxiliary_vector[] = {
         AT_PHDR, program->program_headers,
         AT_PHENT, PROGRAM_HEADER_BYTES,
         AT_PHNUM, program->program_header_count,
@@ -35,13 +43,42 @@ struct initial_registers prepare_process(void) {
             | EXTENSION_BIT('c'),
         AT_SECURE, 0,
         AT_RANDOM, (uintptr_t)random_bytes,
-        AT_EXECFN, (uintptr_t)name,
+        AT_EXECFN, name,
         AT_NULL, 0,
     };
-    copy_bytes(stack, words, sizeof words);
-    initialize_heap(program->image_end);
+    uint64_t *stack = (uint64_t *)((char *)GERDT_OUTPUT - INITIAL_STACK_BYTES), *word = stack;
+    *word++ = 1 + GERDT_INPUT->argument_count;
+    *word++ = name;
+    const char *text = GERDT_INPUT->arguments;
+    for (size_t index = 0; index < GERDT_INPUT->argument_count; index++, text += get_length(text) + 1)
+        *word++ = push_text(&top, text);
+    *word++ = 0;
+    for (text = NULL; (text = find_declaration(ENVIRONMENT_VARIABLE, text));)
+        *word++ = push_text(&top, text);
+    *word++ = 0;
+    copy_bytes(word, auxiliary_vector, sizeof auxiliary_vector);
+    initialize_heap(program->image_end, replaced_bytes);
     open_standard_streams();
-    bound_data_pointers();
-    GERDT_OUTPUT->payout = NO_PAYOUT;
+    if (!replaced_bytes)
+        bound_data_pointers();
+    reset_payout();
     return (struct initial_registers){stack, program->entry};
+}
+
+void finish_process(int exit_code) {
+    /* The size of the routine's image, or zero; see crates/vm/src/routine.rs. */
+    size_t routine_bytes = *(const uint64_t *)0xe700;
+    if (exit_code == 0 && routine_bytes) {
+        replaced_bytes = routine_bytes;
+        close_all_files();
+        reset_working_directory();
+        __asm__ volatile("csrw 3, zero");
+        call_machine(START_ROUTINE_CALL, 0);
+    }
+    if (exit_code == 0) {
+        finish_payout();
+        archive_outputs();
+    }
+    tag_exact_payout();
+    exit_machine(exit_code);
 }

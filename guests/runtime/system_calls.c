@@ -23,8 +23,8 @@
 #define EXECUTE_ACCESS 1
 #define ALL_ACCESS 7
 
-/* An ecall inside the runtime ends the job: as an exit for __NR_exit, otherwise as a failure. */
-static _Noreturn void call_machine(long number, long value) {
+/* An ecall inside the runtime is a call of the machine. An unknown `number` fails the job with `value`. */
+void call_machine(long number, long value) {
     register long a0 __asm__("a0") = value, a7 __asm__("a7") = number;
     __asm__ volatile("ecall" : : "r"(a0), "r"(a7) : "memory");
     __builtin_unreachable();
@@ -107,17 +107,22 @@ static long describe_kernel(struct new_utsname *kernel) {
     return 0;
 }
 
+/* Whether a library makes this call between finding that an output is absent and creating it. */
+static bool may_precede_creation(long number) {
+    return number == __NR_openat || number == __NR_mkdirat || number == __NR_renameat2 || number == __NR_unlinkat
+           || number == __NR_newfstatat || number == __NR_statx || number == __NR_faccessat || number == __NR_faccessat2
+           || number == __NR_brk || number == __NR_mmap || number == __NR_munmap;
+}
+
 long handle_system_call(long number, const long *arguments) {
     long first = arguments[0], second = arguments[1], third = arguments[2];
     size_t offset = arguments[3];
     struct stat status;
+    if (!may_precede_creation(number))
+        validate_awaited_path();
     switch (number) {
     case __NR_exit:
-    case __NR_exit_group:
-        if ((int)first == 0)
-            finish_payout();
-        tag_exact_payout();
-        exit_machine((int)first);
+    case __NR_exit_group: finish_process(first);
 
     case __NR_openat: return open_file(first, (const char *)second, third);
     case __NR_close: return close_file(first);
@@ -143,8 +148,16 @@ long handle_system_call(long number, const long *arguments) {
         return describe_path(first, (const char *)second, &status) ?: third & EXECUTE_ACCESS ? -EACCES : 0;
     case __NR_readlinkat: return describe_path(first, (const char *)second, &status) ?: -EINVAL;
     case __NR_ppoll: return poll_files((struct pollfd *)first, second);
-    case __NR_getcwd: return (size_t)second < 2 ? -ERANGE : (copy_bytes((void *)first, "/", 2), 2);
+    case __NR_getcwd: return get_working_directory((char *)first, second);
+    case __NR_chdir: return change_directory((const char *)first);
+    case __NR_fchdir: return change_to_descriptor(first);
+    case __NR_getdents64: return list_directory(first, (void *)second, third);
+    case __NR_mkdirat: return create_directory(first, (const char *)second);
+    case __NR_unlinkat: return remove_path(first, (const char *)second, third);
+    case __NR_renameat2: return rename_path(first, (const char *)second, third, (const char *)arguments[3], arguments[4]);
+    case __NR_umask: return 022;
     case __NR_ioctl: return control_device(first, second, (int *)third);
+    case __NR_flock:
     case __NR_fsync:
     case __NR_fdatasync:
     case __NR_fadvise64: return describe_descriptor(first, &status);
@@ -169,6 +182,7 @@ long handle_system_call(long number, const long *arguments) {
     case __NR_sysinfo: return describe_system((struct sysinfo *)first);
     case __NR_uname: return describe_kernel((struct new_utsname *)first);
     case __NR_sched_getaffinity: return second < 8 ? -EINVAL : (*(uint64_t *)third = 1, 8);
+    case __NR_getcpu: return return_zeros(first, sizeof(int)) | return_zeros(second, sizeof(int));
     case __NR_getpid:
     case __NR_gettid:
     case __NR_set_tid_address: return PROCESS_ID;

@@ -26,8 +26,12 @@ else
     # allocation and hoisting constants out of loops would use more registers than x86-64 has.
     options+=(-mno-strict-align -mtune=thead-c906 -fno-schedule-insns -fno-move-loop-invariants)
 fi
+if [ "$compiler" != clang ] && ! command -v "${command[0]}" >/dev/null; then
+    echo "error: ${command[0]} is not installed; run: sudo apt-get install $compiler-riscv64-linux-gnu" >&2
+    exit 1
+fi
 for argument; do
-    case $argument in -c | -E | -S) exec "${command[@]}" "${options[@]}" "$@" ;; esac
+    case $argument in -c | -E | -S | -M | -MM | --version) exec "${command[@]}" "${options[@]}" "$@" ;; esac
 done
 
 object_directory=$(mktemp -d)
@@ -35,7 +39,7 @@ trap 'rm -r "$object_directory"' EXIT
 sources=("$sdk_directory"/{memory,bits,float_traps,signed_char}.c)
 link_options=(-static -s -Xlinker --gc-sections "-Wl,--wrap=localeconv")
 if [[ "$compiler $*" =~ ^g\+\+|-lstdc\+\+ ]]; then
-    "$sdk_directory/wrap_chars.sh" >"$object_directory/char_wrappers.s"
+    bash "$sdk_directory/wrap_chars.sh" >"$object_directory/char_wrappers.s"
     sources+=("$object_directory/char_wrappers.s")
     mapfile -t wrap_options < <(sed -n 's/^__wrap_\(.*\):$/-Wl,--wrap=\1/p' "$object_directory/char_wrappers.s")
     link_options+=("${wrap_options[@]}" "-Wl,--defsym=_ZNKSt5ctypeIwE8do_widenEc=gerdt_widen_char"

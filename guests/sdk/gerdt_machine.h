@@ -21,6 +21,10 @@ struct gerdt_input_region {
     uint64_t input_length;
     uint64_t data_length;
     uint64_t ram_end;
+    uint64_t has_dataset;
+    uint64_t argument_count;
+    uint64_t reserved[7];
+    char arguments[4000];
 };
 
 struct gerdt_output_region {

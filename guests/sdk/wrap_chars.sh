@@ -4,7 +4,7 @@
 set -euo pipefail
 library=$(riscv64-linux-gnu-gcc -print-file-name=libstdc++.a)
 ios='St9basic_iosI[cw]St11char_traitsI[cw]EE'
-riscv64-linux-gnu-nm --defined-only --format=just-symbols "$library" | grep -E '^_Z.*(c|cm|S4_|4fillEv)$' | sort -u |
+riscv64-linux-gnu-nm --quiet --defined-only --format=just-symbols "$library" | grep -E '^_Z.*(c|cm|S4_|4fillEv)$' | sort -u |
     while read -r symbol; do
         register='' returns_char=''
         if [[ $symbol =~ ^_ZNK(Ss|St7__cxx1112basic_stringIcSt11char_traitsIcESaIcEE)[0-9]+r?find[a-z_]*Ecm$ ||

@@ -149,6 +149,7 @@ class Client:
             jobs: The path of a CSV, `.xlsx` or Parquet file, or the jobs themselves.
             program: The RV64GC ELF file that every `ProgramJob` runs.
             data: Up to 256 MiB that every job of `program` can read.
+            data_directory: Instead of `data`, a directory that every job sees read-only.
             no_data: Run without `data` although `program` refers to a data file.
             no_verifier: Name no verifier. A wrong result then becomes final unless some watcher
                 challenges it.
@@ -156,7 +157,8 @@ class Client:
                 declaration.
             allow_late_close: Submit even if the batch's windows cannot close within a day.
             allow_zeroed_ids: Accept long numeric ids that end in zeros, as if they were rounded.
-            columns: The file's heading for each column. `job_id` and `input` can join several.
+            columns: The file's heading for each column. `job_id`, `input` and `arguments` can
+                join several.
             ignore_columns: Headings with no effect on a payout. `"*"` stands for all others.
             step_limit: That of each job whose row has none.
             priority: That of each job whose row has none. Jobs of 9 run first, and of 0 last.
@@ -171,7 +173,11 @@ class Client:
             default_payout: Declare what a job pays if it sets no payout, instead of failing.
             handles_nans: Declare that `program` may compute, compare and convert NaNs.
             optional_paths: Declare the files that `program` may look for although they are absent.
-            read_to_end: `["data"]` declares that `program` expects to meet the end of `data`.
+            read_to_end: Declare the files whose end `program` expects to meet, such as `"data"`.
+            output_files: The files or directories, written by a job, that form its result as a
+                tar archive. `*` matches any text.
+            environment: Every job's environment variables, which are public.
+            payout_routine: The ELF file that runs after `program`, and sets the payout.
         """
         reply = self._native.submit_batch(batch_id, create_table(jobs, options))
         return create_record(SubmittedBatch, decode_json(reply))

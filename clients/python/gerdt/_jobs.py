@@ -14,6 +14,14 @@ from gerdt.errors import InvalidInputError
 FilePath = str | os.PathLike[str]
 # Far outside the range of an amount. It bounds the length of a decimal's fixed-point form.
 MAX_EXPONENT = 100
+PROGRAM_OPTIONS = (
+    "data",
+    "data_directory",
+    "step_limit",
+    "output_files",
+    "environment",
+    "payout_routine",
+)
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -44,6 +52,7 @@ class ProgramJob:
     memory_bytes: int | None = None
     priority: int | None = None
     payer: str | None = None
+    arguments: Sequence[str] = ()
 
 
 Jobs = FilePath | Iterable[WorkloadJob] | Iterable[ProgramJob]
@@ -54,6 +63,7 @@ class SubmitOptions(TypedDict, total=False):
 
     program: bytes | None
     data: bytes | None
+    data_directory: FilePath | None
     no_data: bool
     no_verifier: bool
     allow_failures: bool
@@ -75,6 +85,9 @@ class SubmitOptions(TypedDict, total=False):
     handles_nans: bool
     optional_paths: Sequence[str]
     read_to_end: Sequence[str]
+    output_files: Sequence[str]
+    environment: Mapping[str, str] | None
+    payout_routine: bytes | None
 
 
 @dataclass(frozen=True)
@@ -85,6 +98,7 @@ class JobTable:
     file_name: str | None
     program: bytes | None = None
     data: bytes | None = None
+    data_directory: FilePath | None = None
     no_data: bool = False
     no_verifier: bool = False
     allow_failures: bool = False
@@ -106,6 +120,9 @@ class JobTable:
     handles_nans: bool = False
     optional_paths: Sequence[str] = ()
     read_to_end: Sequence[str] = ()
+    output_files: Sequence[str] = ()
+    environment: Mapping[str, str] | None = None
+    payout_routine: bytes | None = None
 
     def __post_init__(self) -> None:
         for name in ["rate", "step_limit", "expect_job_count"]:
@@ -114,8 +131,10 @@ class JobTable:
                 raise InvalidInputError(f"{name}: {value} is out of range")
         if isinstance(self.priority, int) and not 0 <= self.priority <= 9:
             raise InvalidInputError(f"priority is {self.priority}, expected 0 to 9")
-        if set(self.read_to_end) - {"data"}:
-            raise InvalidInputError(f"read_to_end is {self.read_to_end!r}, expected ['data']")
+
+    @property
+    def environment_items(self) -> list[tuple[str, str]]:
+        return list((self.environment or {}).items())
 
     @property
     def default_payout_text(self) -> str | None:
@@ -158,10 +177,11 @@ def validate_event(event: str | None, retry_of: str | None, corrects: str | None
 def create_table(jobs: Jobs, options: SubmitOptions) -> JobTable:
     program, data = options.get("program"), options.get("data")
     validate_event(options.get("event"), options.get("retry_of"), options.get("corrects"))
-    if data is not None and program is None:
-        raise InvalidInputError("data requires program")
-    if options.get("step_limit") is not None and program is None:
-        raise InvalidInputError("step_limit requires program")
+    for name in PROGRAM_OPTIONS:
+        if options.get(name) not in (None, (), [], {}) and program is None:
+            raise InvalidInputError(f"{name} requires program")
+    if data is not None and options.get("data_directory") is not None:
+        raise InvalidInputError("data_directory excludes data")
     if data is None and options.get("data_sha256") is not None:
         raise InvalidInputError("data_sha256 requires data")
     if data is not None and options.get("no_data"):
@@ -204,6 +224,10 @@ def format_cell(index: int, name: str, value: object) -> str:
             return f"hex:{content.hex()}"
         case "input", _:
             expected = "bytes"
+        case "arguments", [*words] if all(isinstance(word, str) for word in words):
+            return " ".join("'" + word.replace("'", "'\"'\"'") + "'" for word in words)
+        case "arguments", _:
+            expected = "a sequence of str"
         case "limit", _:
             return format_amount(f"jobs[{index}].limit", value)
         case _, int(number) if not isinstance(number, bool):

@@ -3,7 +3,7 @@
 use crate::error::{Error, InvalidInputError, WaitTimeoutError};
 use crate::runtime::{Runtime, load_amount_format, run_computation};
 use gerdt_client::{BatchRequest, Client, ClientConfig, ClientError, EventDeclaration, Signer};
-use gerdt_dataset::validate_digest;
+use gerdt_dataset::{Directory, DirectoryError, validate_digest};
 use gerdt_jobs_file::{
     ColumnDeclarations, ColumnMapping, ControlTotals, JobList, JobsFileOptions, ProgramOptions,
     TableError, read_jobs_with_options,
@@ -12,7 +12,7 @@ use gerdt_payments::PayerStatement;
 use gerdt_sample::{build_model, choose_rates, validate_sample};
 use gerdt_settlement::{SettleRequest, Submission, export_payments, settle_batch, vote_on_run};
 use gerdt_types::{AmountFormat, BatchNumber, Genesis};
-use gerdt_vm::{DATA_PATH, Declarations, SharedData};
+use gerdt_vm::{DATA_PATH, Declarations, JobFiles, SharedData};
 use pyo3::prelude::*;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 use tokio::time::timeout;
@@ -55,20 +55,20 @@ impl Context {
             let jobs = table.parse_jobs(client.get_genesis());
             Ok((signer, jobs.map_err(Error::new::<InvalidInputError>)?))
         };
-        let (signer, (list, data)) = run_computation(load_inputs).await?;
+        let (signer, (list, files)) = run_computation(load_inputs).await?;
         let verifiers =
             if no_verifier { Vec::new() } else { self.config.resolve_verifiers(&signer) };
         let parameters = self.client.fetch_parameters().await?;
         let create_request = move || {
-            let rates = choose_rates(&list, data.as_ref(), &parameters, rate);
+            let rates = choose_rates(&list, &files, &parameters, rate);
             let rates = rates.map_err(Error::new::<InvalidInputError>)?;
             let JobList { jobs, programs } = list;
             let request = BatchRequest { name, jobs, programs, verifiers, rates, event };
             Ok(Submission {
                 signer,
                 request,
-                data,
-                dataset: None,
+                data: files.data,
+                dataset: files.dataset,
                 has_stated_rate: rate.is_some(),
                 allows_late_close,
             })
@@ -88,6 +88,7 @@ struct JobTable {
     file_name: Option<String>,
     program: Option<Vec<u8>>,
     data: Option<Vec<u8>>,
+    data_directory: Option<PathBuf>,
     no_data: bool,
     no_verifier: bool,
     allow_failures: bool,
@@ -109,6 +110,9 @@ struct JobTable {
     handles_nans: bool,
     optional_paths: Vec<String>,
     read_to_end: Vec<String>,
+    output_files: Vec<String>,
+    environment_items: Vec<(String, String)>,
+    payout_routine: Option<Vec<u8>>,
 }
 
 impl JobTable {
@@ -122,10 +126,13 @@ impl JobTable {
             handles_nans: self.handles_nans,
             optional_paths: optional_paths.chain(self.no_data.then(|| DATA_PATH.into())).collect(),
             read_to_end_paths: self.read_to_end.iter().cloned().collect(),
+            output_paths: self.output_files.iter().cloned().collect(),
+            environment: self.environment_items.iter().cloned().collect(),
+            payout_routine: self.payout_routine.clone(),
         })
     }
 
-    fn parse_jobs(self, genesis: &Genesis) -> Result<(JobList, Option<Arc<SharedData>>), String> {
+    fn parse_jobs(self, genesis: &Genesis) -> Result<(JobList, JobFiles), String> {
         let declarations = self.create_declarations()?;
         let digest = self.data_sha256.as_deref().map(str::parse).transpose();
         let digest = digest.map_err(|error| format!("data_sha256: {error}"))?;
@@ -135,11 +142,21 @@ impl JobTable {
             validate_digest(data, digest, self.no_data_digest, Some(genesis))
                 .map_err(|error| format!("data: {error}"))?;
         }
-        let model = self.program.map(|elf| build_model(&elf, declarations, data.as_deref()));
+        let dataset = self.data_directory.map(|path| {
+            let directory = Directory::scan(&path)?;
+            directory.validate_coverage(self.no_data_digest, Some(genesis))?;
+            Ok(directory.into_dataset().into())
+        });
+        let dataset = dataset
+            .transpose()
+            .map_err(|error: DirectoryError| format!("data_directory: {error}"))?;
+        let files = JobFiles { data, dataset };
+        let model = self.program.map(|elf| build_model(&elf, declarations, files.data.as_deref()));
         let model = model.transpose().map_err(|error| format!("program: {error}"))?;
-        let commitment = data.as_deref().map(SharedData::get_commitment);
-        let program = model.map(|model| ProgramOptions::new(model, commitment)).transpose();
+        let program =
+            model.map(|model| ProgramOptions::new(model, files.get_data_commitment())).transpose();
         let program = program.map_err(|error| format!("program: {error}"))?;
+        let program = program.map(|program| program.with_dataset(files.get_dataset_root()));
         let has_program = program.is_some();
         let total_limit =
             self.expect_total_text.as_deref().map(gerdt_jobs_file::parse_amount).transpose();
@@ -166,10 +183,10 @@ impl JobTable {
             (None, error) => format!("jobs: {error}"),
         })?;
         if has_program && !list.jobs.is_empty() {
-            validate_sample(&list, data.as_ref(), self.allow_failures)
+            validate_sample(&list, &files, self.allow_failures)
                 .map_err(|error| error.to_string())?;
         }
-        Ok((list, data))
+        Ok((list, files))
     }
 }
 

@@ -9,6 +9,7 @@ mod json_file;
 mod log_writer;
 mod metrics_server;
 mod output;
+mod output_files;
 mod process;
 mod progress;
 mod stderr;

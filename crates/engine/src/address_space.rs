@@ -69,6 +69,12 @@ impl AddressSpace {
         Ok(Self { mapping, readable_ranges })
     }
 
+    /// Undoes the translator's protection of `addresses`, which are readable.
+    pub fn allow_writes(&mut self, addresses: Range<u64>) -> io::Result<()> {
+        // SAFETY: This only adds rights.
+        unsafe { self.mapping.protect_range(addresses, MprotectFlags::READ | MprotectFlags::WRITE) }
+    }
+
     pub fn list_readable_ranges(&self) -> impl Iterator<Item = Range<u64>> {
         self.readable_ranges.iter().filter(|range| !range.is_empty()).cloned()
     }

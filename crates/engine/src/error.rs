@@ -1,7 +1,7 @@
 //! The crate's error type.
 
 use gerdt_vm::dataset::ChunkError;
-use gerdt_vm::{ConfigError, ElfError, Hash, MAX_SEGMENT_COUNT, StateError};
+use gerdt_vm::{ConfigError, ElfError, Hash, MAX_SEGMENT_COUNT, StateError, StepError};
 
 /// Why the engine gave no answer. A guest's trap is not an error but a terminal state (C2).
 #[derive(Debug, thiserror::Error)]
@@ -14,6 +14,9 @@ pub enum EngineError {
     Config(#[from] ConfigError),
     #[error(transparent)]
     Dataset(#[from] ChunkError),
+    /// An instance handles this, so no caller gets it.
+    #[error("the next step starts the payout routine")]
+    RoutineStart,
     #[error(
         "stride {stride} does not cover step_limit {step_limit} in {MAX_SEGMENT_COUNT} segments"
     )]
@@ -41,6 +44,15 @@ fn describe_mapping_error(error: &std::io::Error) -> &'static str {
              the like, or use the engine `interpreter`"
         }
         _ => "cannot map memory (a running job reserves 4 GiB of address space; check ulimit -v)",
+    }
+}
+
+impl From<StepError> for EngineError {
+    fn from(error: StepError) -> Self {
+        match error {
+            StepError::Dataset(error) => Self::Dataset(error),
+            StepError::RoutineStart => Self::RoutineStart,
+        }
     }
 }
 

@@ -421,7 +421,7 @@ impl Run {
         if let Some(snapshot) = self.cache.snapshots.find_snapshot(step)
             && snapshot.cpu.step_count > instance.get_cpu().step_count
         {
-            instance.restore_snapshot(&snapshot);
+            instance.restore_snapshot(&snapshot)?;
         }
         Ok(instance)
     }

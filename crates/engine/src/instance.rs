@@ -5,7 +5,9 @@ use std::sync::Arc;
 use gerdt_vm::dataset::ChunkError;
 use gerdt_vm::layout::PAGE_BYTES;
 use gerdt_vm::merkle::ZERO_PAGE;
-use gerdt_vm::{Cpu, Hash, InitialMemory, Status, TerminalState, Witness};
+use gerdt_vm::{
+    Cpu, Hash, InitialMemory, Memory, RoutineImage, Status, StepError, TerminalState, Witness,
+};
 
 use crate::float_mode::DefaultFloatMode;
 use crate::memory::GuestMemory;
@@ -36,6 +38,8 @@ pub(crate) struct Instance {
     program: Arc<LoadedProgram>,
     cpu: Cpu,
     memory: GuestMemory,
+    /// The hashes of the logged states that precede the routine's start.
+    logged_hashes: Vec<Hash>,
 }
 
 impl Instance {
@@ -51,15 +55,19 @@ impl Instance {
         let data_file = job.data.as_ref().map(|data| program.open_data_file(data)).transpose()?;
         let cpu = initial.get_cpu().clone();
         let memory = GuestMemory::new(initial, &program.image, data_file.as_deref())?;
-        Ok(Self { program, cpu, memory })
+        Ok(Self { program, cpu, memory, logged_hashes: Vec::new() })
     }
 
     /// Decodes the untrusted, exported `state`.
     pub fn from_state(job: &JobDefinition, state: &[u8]) -> Result<Self, EngineError> {
         let mut instance = Self::new(job)?;
-        let state = gerdt_vm::import_state(state, &instance.cpu)?;
+        if gerdt_vm::is_routine_state(state) {
+            instance.enter_routine()?;
+        }
+        let state = gerdt_vm::import_state(state, instance.memory.initial.get_cpu())?;
         // An omitted leaf is zero, even where the program has static data.
-        let image_addresses = job.program.image.get_pages().map(|(index, _)| index * PAGE_BYTES);
+        let program = instance.program.clone();
+        let image_addresses = program.image.get_pages().map(|(index, _)| index * PAGE_BYTES);
         for address in image_addresses.filter(|address| *address >= state.cpu.code_end) {
             instance.memory.write_bytes(address, &ZERO_PAGE);
         }
@@ -68,6 +76,32 @@ impl Instance {
         }
         instance.cpu = state.cpu;
         Ok(instance)
+    }
+
+    /// Switches the program and the memory to the payout routine, if there is one. The registers stay.
+    fn enter_routine(&mut self) -> Result<(), EngineError> {
+        if let Some(routine) = self.program.routine.clone()
+            && let Some((_, image)) = self.program.image.get_routine()
+            && let Some(initial) = self.memory.initial.enter_routine()
+        {
+            self.memory.enter_routine(initial, &image)?;
+            self.program = routine;
+        }
+        Ok(())
+    }
+
+    /// Takes the step that starts the routine if that has ended `result`'s run, and then returns `None`.
+    fn resume_run<T>(&mut self, result: Result<T, EngineError>) -> Result<Option<T>, EngineError> {
+        let Err(EngineError::RoutineStart) = result else { return result.map(Some) };
+        // The log cannot undo this step, so it ends here.
+        let is_logging =
+            self.memory.undo_log.as_mut().map(|log| log.record_state(&self.cpu)).is_some();
+        if is_logging {
+            self.logged_hashes = self.memory.compute_logged_hashes();
+            self.logged_hashes.pop();
+        }
+        gerdt_vm::execute_step(&mut self.cpu, &mut RoutineStart(&mut self.memory))?;
+        self.enter_routine().map(|()| None)
     }
 
     pub fn get_cpu(&self) -> &Cpu {
@@ -91,17 +125,19 @@ impl Instance {
         while let RunEnd::MemoryFault { safe_step } = end {
             *self = recreate_instance()?;
             end = self.run_translated(safe_step, cancellation)?;
-            if let (RunEnd::Completed, Some(translator)) = (&end, &self.program.clone().translator)
-            {
+            if let RunEnd::Completed = end {
                 self.interpret_steps(safe_step.saturating_sub(self.cpu.step_count), cancellation)?;
-                let Self { program, cpu, memory } = self;
-                translator.diagnose_fault(
-                    &program.interpreter,
-                    cpu,
-                    memory,
-                    end_step,
-                    cancellation,
-                )?;
+                let Self { program, cpu, memory, .. } = self;
+                let result = program.translator.as_ref().map_or(Ok(()), |translator| {
+                    translator.diagnose_fault(
+                        &program.interpreter,
+                        cpu,
+                        memory,
+                        end_step,
+                        cancellation,
+                    )
+                });
+                self.resume_run(result)?;
                 end = self.run_translated(end_step, cancellation)?;
             }
         }
@@ -115,7 +151,7 @@ impl Instance {
         cancellation: &Cancellation,
     ) -> Result<RunEnd, EngineError> {
         let is_long = end_step.saturating_sub(self.cpu.step_count) >= MIN_TRANSLATED_STEPS;
-        match &self.program.translator {
+        let result = match &self.program.translator {
             Some(translator) if is_long && self.cpu.status == Status::Running => translator
                 .run_until(
                     &self.program.interpreter,
@@ -125,7 +161,8 @@ impl Instance {
                     cancellation,
                 ),
             _ => Ok(RunEnd::Completed),
-        }
+        };
+        self.resume_run(result)?.map_or_else(|| self.run_translated(end_step, cancellation), Ok)
     }
 
     fn interpret_steps(
@@ -136,8 +173,13 @@ impl Instance {
         while step_count > 0 && self.cpu.status == Status::Running {
             cancellation.ensure_active()?;
             let slice_steps = step_count.min(SLICE_STEPS);
-            self.program.interpreter.run_steps(&mut self.cpu, &mut self.memory, slice_steps)?;
-            step_count -= slice_steps;
+            let start_step = self.cpu.step_count;
+            let result =
+                self.program.interpreter.run_steps(&mut self.cpu, &mut self.memory, slice_steps);
+            step_count -= match self.resume_run(result.map_err(EngineError::from))? {
+                Some(()) => slice_steps,
+                None => self.cpu.step_count - start_step,
+            };
         }
         Ok(())
     }
@@ -158,18 +200,20 @@ impl Instance {
             if let LoadedProgram { translator: Some(translator), interpreter, .. } = &*self.program
             {
                 let step_count = step - self.cpu.step_count;
-                translator.prefetch_steps(
+                let result = translator.prefetch_steps(
                     interpreter,
                     &mut self.cpu,
                     &mut self.memory,
                     step_count,
-                )?;
+                );
+                self.resume_run(result)?;
             }
             self.interpret_steps(step - self.cpu.step_count, cancellation)?;
             self.memory.undo_log.get_or_insert_default().record_state(&self.cpu);
             running_count += usize::from(self.cpu.status == Status::Running);
         }
-        let mut hashes = self.memory.compute_logged_hashes();
+        let mut hashes = std::mem::take(&mut self.logged_hashes);
+        hashes.extend(self.memory.compute_logged_hashes());
         if running_count < steps.len() {
             // A terminal state's hash also covers the result (C3).
             hashes[running_count..].fill(self.compute_hash());
@@ -217,8 +261,30 @@ impl Instance {
         PartialSnapshot::record_steps(&mut self.cpu, &mut self.memory, step_count)
     }
 
-    pub fn restore_snapshot(&mut self, snapshot: &Snapshot) {
+    /// `snapshot` is no earlier than the current state.
+    pub fn restore_snapshot(&mut self, snapshot: &Snapshot) -> Result<(), EngineError> {
+        if snapshot.cpu.runs_routine() {
+            self.enter_routine()?;
+        }
         snapshot.restore_memory(&mut self.memory);
         self.cpu = snapshot.cpu.clone();
+        Ok(())
+    }
+}
+
+/// Lets a step start the routine, and leaves the change of the memory to [`Instance::enter_routine`].
+struct RoutineStart<'a>(&'a mut GuestMemory);
+
+impl Memory for RoutineStart<'_> {
+    fn load(&mut self, address: u64, byte_count: usize) -> u64 {
+        self.0.load(address, byte_count)
+    }
+
+    fn store(&mut self, _: u64, _: usize, _: u64) {
+        unreachable!("the step that starts the routine stores nothing")
+    }
+
+    fn replace_image(&mut self, _: &RoutineImage) -> Result<(), StepError> {
+        Ok(())
     }
 }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use gerdt_vm::dataset::ChunkError;
+use gerdt_vm::StepError;
 use gerdt_vm::float::NAN_BOX;
 use gerdt_vm::instruction::register::F0;
 use gerdt_vm::instruction::{Condition, Operation, Register};
@@ -235,7 +235,7 @@ impl Interpreter {
         cpu: &mut Cpu,
         memory: &mut GuestMemory,
         mut step_count: u64,
-    ) -> Result<(), ChunkError> {
+    ) -> Result<(), StepError> {
         while step_count > 0 && cpu.status == Status::Running {
             let available_steps = step_count.min(cpu.step_limit.saturating_sub(cpu.step_count));
             step_count -=
@@ -257,7 +257,7 @@ impl Interpreter {
         max_steps: u64,
         observations: &mut Vec<Observation>,
         mut should_stop: impl FnMut(Observation, &[u64]) -> bool,
-    ) -> Result<(), ChunkError> {
+    ) -> Result<(), StepError> {
         observations.clear();
         let step_count =
             self.run_ordinary_steps(cpu, memory, max_steps, |observation, registers| {

@@ -6,7 +6,9 @@ use std::ops::Range;
 use gerdt_vm::dataset::ChunkError;
 use gerdt_vm::layout::{INPUT_BASE, LEAF_BYTES, PAGE_BYTES, PARAMETERS_BASE};
 use gerdt_vm::merkle::{Leaf, LeafTree, NodeCache, PAGE_LEVEL, Page, ZERO_PAGE, hash_pages};
-use gerdt_vm::{DatasetReader, Hash, InitialMemory, Memory, MemoryTree, Program, split_access};
+use gerdt_vm::{
+    DatasetReader, Hash, InitialMemory, Memory, MemoryTree, Program, RoutineImage, split_access,
+};
 
 use crate::address_space::{AddressSpace, DataFile};
 use crate::undo_log::UndoLog;
@@ -63,6 +65,25 @@ impl GuestMemory {
             is_page_dirty,
             dirty_page_indices: Vec::new(),
         })
+    }
+
+    /// Replaces the model's image by the routine's `image`. `initial` is the routine's base.
+    pub fn enter_routine(
+        &mut self,
+        initial: InitialMemory,
+        image: &RoutineImage,
+    ) -> io::Result<()> {
+        self.update_tree();
+        let addresses = initial.get_cpu().get_version().get_code_start()..image.size_bytes;
+        self.space.allow_writes(addresses.clone())?;
+        for index in addresses.start / PAGE_BYTES..addresses.end / PAGE_BYTES {
+            if self.get_page(index) != initial.get_page(index) {
+                self.space.write_bytes(index * PAGE_BYTES, initial.get_page(index));
+            }
+        }
+        self.initial = initial;
+        self.nodes.reset_first_subtree(image.get_level(), &self.initial);
+        Ok(())
     }
 
     /// Writes 1 to 8 `bytes` at the writable `address`.

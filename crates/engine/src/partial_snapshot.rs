@@ -15,7 +15,7 @@ use crate::undo_log::UndoLog;
 
 /// Recording stops at this many leaves.
 const MAX_LEAF_COUNT: usize = 1024;
-const NO_DATASET_READ: &str = "no covered step reads the dataset";
+const ONLY_MEMORY_STEPS: &str = "no covered step reads the dataset or starts the routine";
 
 pub(crate) struct PartialSnapshot {
     cpu: Cpu,
@@ -54,7 +54,7 @@ impl PartialSnapshot {
         let mut recorder = RecordingMemory { memory, leaves: BTreeMap::new() };
         while end_step - start_cpu.step_count < step_count && recorder.leaves.len() < MAX_LEAF_COUNT
         {
-            // The recorder has no dataset, so a snapshot ends before a step that needs one.
+            // The recorder has no dataset and no routine, so a snapshot ends before a step that needs either.
             if execute_step(cpu, &mut recorder).is_err() || cpu.status != Status::Running {
                 break;
             }
@@ -100,7 +100,7 @@ impl PartialSnapshot {
         let leaf_level = TreeLevel::from_leaves(memory.list_leaves());
         let levels = std::iter::successors(Some(leaf_level), compute_parents).collect();
         gerdt_vm::create_witness(&cpu, &ReplayTree { memory, levels }, &Default::default())
-            .expect(NO_DATASET_READ)
+            .expect(ONLY_MEMORY_STEPS)
     }
 
     fn get_sibling(&self, level: u32, index: u32) -> Hash {
@@ -166,7 +166,7 @@ impl<'a> ReplayMemory<'a> {
     }
 
     fn run_until(&mut self, cpu: &mut Cpu, step: u64) {
-        (cpu.step_count..step).for_each(|_| execute_step(cpu, self).expect(NO_DATASET_READ));
+        (cpu.step_count..step).for_each(|_| execute_step(cpu, self).expect(ONLY_MEMORY_STEPS));
     }
 
     fn list_leaves(&self) -> impl Iterator<Item = (u32, &Leaf)> {

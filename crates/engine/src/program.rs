@@ -38,6 +38,7 @@ pub struct LoadedProgram {
     pub(crate) image: Arc<Program>,
     pub(crate) interpreter: Interpreter,
     pub(crate) translator: Option<Translator>,
+    pub(crate) routine: Option<Arc<Self>>,
     /// The file of the latest job that had one. All jobs of a batch share it.
     data_file: Mutex<Option<Arc<DataFile>>>,
 }
@@ -60,13 +61,20 @@ impl LoadedProgram {
         max_version: MachineVersion,
         engine: Engine,
     ) -> Result<Arc<Self>, EngineError> {
-        let image = Arc::new(Program::load_for_version(elf, max_version)?);
+        Self::from_image(Program::load_for_version(elf, max_version)?.into(), engine)
+    }
+
+    fn from_image(image: Arc<Program>, engine: Engine) -> Result<Arc<Self>, EngineError> {
+        let routine = image
+            .get_routine()
+            .map(|(image, _)| Self::from_image(image.clone(), engine))
+            .transpose()?;
         let listing = Arc::new(Listing::new(&image));
         let interpreter = Interpreter::new(listing.clone());
         let translator = (engine == Engine::Translator)
             .then(|| Translator::new(image.clone(), listing))
             .transpose()?;
-        Ok(Arc::new(Self { image, interpreter, translator, data_file: Mutex::default() }))
+        Ok(Arc::new(Self { image, interpreter, translator, routine, data_file: Mutex::default() }))
     }
 
     pub(crate) fn open_data_file(&self, data: &SharedData) -> io::Result<Arc<DataFile>> {
@@ -89,6 +97,7 @@ impl LoadedProgram {
     /// Returns how many translations have failed their equivalence proof. That costs only speed.
     pub fn get_rejection_count(&self) -> u64 {
         self.translator.as_ref().map_or(0, Translator::get_rejection_count)
+            + self.routine.as_ref().map_or(0, |routine| routine.get_rejection_count())
     }
 
     /// Returns the commitment from which c_0 follows.

@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// The digest of the correct traces.
-const EXPECTED_DIGEST: &str = "4bf97e741dbc3fadd0b4cc7bbe23ae71d244336c6e5872cf041dcb9ad2fb2e79";
+const EXPECTED_DIGEST: &str = "bbd907b107801f23406db7bc1ea2de0e33633ee6057e5e7fd846d53467bdee53";
 
 /// Runs known jobs on `engine` and compares their traces with the recorded ones.
 ///

@@ -51,7 +51,15 @@ fn list_changed_chunks(memory: &GuestMemory) -> impl Iterator<Item = (u64, Range
         })
 }
 
-fn find_chunk(snapshot: Option<&Snapshot>, index: u64, hash: Hash) -> Option<&Arc<Chunk>> {
+fn find_chunk<'a>(
+    snapshot: Option<&'a Snapshot>,
+    memory: &GuestMemory,
+    index: u64,
+    hash: Hash,
+) -> Option<&'a Arc<Chunk>> {
+    // A chunk's pages start at `code_end`, which differs in the payout routine.
+    let snapshot =
+        snapshot.filter(|snapshot| snapshot.cpu.code_end == memory.initial.get_cpu().code_end);
     snapshot?.chunks.get(&index).filter(|chunk| chunk.hash == hash)
 }
 
@@ -63,7 +71,7 @@ impl Snapshot {
                 Chunk { hash, pages: page_indices.map(|index| *memory.get_page(index)).collect() }
                     .into()
             };
-            (index, find_chunk(previous, index, hash).cloned().unwrap_or_else(copy_chunk))
+            (index, find_chunk(previous, memory, index, hash).cloned().unwrap_or_else(copy_chunk))
         });
         Self { cpu: cpu.clone(), nodes: memory.nodes.clone(), chunks: chunks.collect() }
     }
@@ -76,7 +84,8 @@ impl Snapshot {
         max_bytes: u64,
     ) -> u64 {
         let copies = list_changed_chunks(memory).filter(|(index, page_indices, hash)| {
-            memory.has_dirty_page(page_indices) || find_chunk(previous, *index, *hash).is_none()
+            memory.has_dirty_page(page_indices)
+                || find_chunk(previous, memory, *index, *hash).is_none()
         });
         let chunk_count = copies.take(max_bytes.div_ceil(CHUNK_BYTES) as usize).count();
         chunk_count as u64 * CHUNK_BYTES + memory.nodes.get_size_bytes()
@@ -87,7 +96,7 @@ impl Snapshot {
         size_of::<Self>() as u64 + self.nodes.get_size_bytes()
     }
 
-    /// Makes `memory`, which belongs to the same job, equal to the saved one.
+    /// Makes `memory`, which belongs to the same job and program, equal to the saved one.
     pub fn restore_memory(&self, memory: &mut GuestMemory) {
         for (index, page_indices) in list_chunks(&self.cpu) {
             if !memory.has_dirty_page(&page_indices)

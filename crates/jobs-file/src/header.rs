@@ -11,7 +11,7 @@ use std::str::FromStr;
 /// The columns that hold numbers, which a scale in the heading would change.
 pub(crate) const NUMBER_COLUMNS: [&str; 7] =
     ["limit", "step_limit", "expected_steps", "memory_bytes", "steps", "seed", "result_bytes"];
-const JOINABLE_COLUMNS: [&str; 2] = ["job_id", "input"];
+const JOINABLE_COLUMNS: [&str; 3] = ["job_id", "input", "arguments"];
 const IGNORE_ADVICE: &str = "name it with --column NAME=HEADING, or if it has no effect on a \
     payout with --ignore-column HEADING (Python: columns, ignore_columns)";
 
@@ -103,7 +103,9 @@ impl Schema {
             } else if self.list_mapped_headings(name).len() > 1
                 && !JOINABLE_COLUMNS.contains(&&**name)
             {
-                Err(format!("--column {name} occurs twice; only job_id and input join columns"))
+                Err(format!(
+                    "--column {name} occurs twice; only job_id, input and arguments join columns"
+                ))
             } else {
                 Ok(())
             }

@@ -1,6 +1,7 @@
 //! Jobs files: one job per row.
 
 use crate::{
+    arguments::Arguments,
     header::{ColumnDeclarations, NUMBER_COLUMNS, Schema},
     locale::Locale,
     reader::read_table,
@@ -8,7 +9,7 @@ use crate::{
     rounded_ids::{RoundedIds, find_rounded_ids},
     row::TableRow,
     totals::{ControlTotals, Totals},
-    values::{validate_id, validate_input_words},
+    values::{validate_id, validate_input_words, validate_public_text},
 };
 use gerdt_types::{
     Genesis, Hash, JobSpec, hash_program,
@@ -21,6 +22,7 @@ use std::{collections::HashMap, error::Error, ops::RangeInclusive};
 
 const HEX_PREFIX: &str = "hex:";
 const PROGRAM_ADVICE: &str = "to run your own model, pass --program ELF (Python: program)";
+const QUOTE_ADVICE: &str = "; in arguments, single quotes pass any text unchanged";
 /// Leaves space for the slack between a workload's steps and its step limit.
 const MAX_WORKLOAD_STEPS: u64 = MAX_STEP_LIMIT / 2;
 
@@ -30,6 +32,7 @@ pub struct ProgramOptions {
     hash: Hash,
     commitment: gerdt_vm::ProgramCommitment,
     data: Option<DataCommitment>,
+    dataset: Option<Hash>,
 }
 
 /// The content of a jobs file.
@@ -44,13 +47,22 @@ impl ProgramOptions {
     /// Validates `elf`. `data` pins the read-only file that all jobs share.
     pub fn new(elf: Vec<u8>, data: Option<DataCommitment>) -> Result<Self, gerdt_vm::ElfError> {
         let commitment = gerdt_vm::Program::from_elf(&elf)?.get_commitment();
-        Ok(Self { hash: hash_program(&elf), commitment, elf, data })
+        Ok(Self { hash: hash_program(&elf), commitment, elf, data, dataset: None })
+    }
+
+    /// Gives every job the dataset with this root.
+    pub fn with_dataset(self, dataset: Option<Hash>) -> Self {
+        Self { dataset, ..self }
     }
 
     fn validate_limits(&self, row: &TableRow, job: &JobSpec) -> Result<(), TableError> {
         job.to_machine_config().validate_limits(&self.commitment).map_err(|error| {
-            let is_input = matches!(error, ConfigError::InputTooLarge(_));
-            row.create_cell_error(if is_input { "input" } else { "memory_bytes" }, error)
+            let name = match error {
+                ConfigError::InputTooLarge(_) => "input",
+                ConfigError::ArgumentsTooLarge(_) => "arguments",
+                _ => "memory_bytes",
+            };
+            row.create_cell_error(name, error)
         })
     }
 }
@@ -87,9 +99,10 @@ impl JobsFileOptions {
                 true => &["input", "expected_steps", "memory_bytes"],
                 false => &["steps", "seed", "kernel", "result_bytes"],
             },
-            supplementary: match has_program && self.step_limit.is_some() {
-                true => &["step_limit", "priority", "payer"],
-                false => &["priority", "payer"],
+            supplementary: match (has_program, self.step_limit) {
+                (true, Some(_)) => &["step_limit", "arguments", "priority", "payer"],
+                (true, None) => &["arguments", "priority", "payer"],
+                (false, _) => &["priority", "payer"],
             },
             aliases: &[],
             currency: self.currency.as_deref().and_then(iso_currency::Currency::from_code),
@@ -145,8 +158,8 @@ struct JobReader {
     payers: HashMap<String, (String, u64)>,
     totals: Totals,
     locale: Locale,
-    /// The line, column index and text of each input that depends on the locale.
-    text_inputs: Vec<(u64, usize, String)>,
+    /// The line, column index, column name and text of each cell that depends on the locale.
+    text_inputs: Vec<(u64, usize, &'static str, String)>,
 }
 
 impl JobReader {
@@ -190,8 +203,8 @@ impl JobReader {
                         .unwrap_or(program.commitment.get_default_memory_bytes()),
                     input: self.parse_input(row)?,
                     data: program.data,
-                    arguments: Vec::new(),
-                    dataset: None,
+                    arguments: self.parse_arguments(row)?,
+                    dataset: program.dataset,
                 };
                 program.validate_limits(row, &job).map(|()| job)?
             }
@@ -278,18 +291,46 @@ impl JobReader {
             validate_input_words(&text)?;
             if !cell.is_number() {
                 self.locale.record_input(&text);
-                self.text_inputs.push((row.record.line, index, text.to_string()));
+                self.text_inputs.push((row.record.line, index, "input", text.to_string()));
             }
             Ok(text.into_owned().into())
         };
         Ok(row.parse_cells("input", parse_cell)?.join(&b' '))
     }
 
+    /// Each of several joined cells is one argument.
+    fn parse_arguments(&mut self, row: &TableRow) -> Result<Vec<String>, TableError> {
+        let is_joined = row.list_cells("arguments").count() > 1;
+        let parse_cell = |index, cell: &Cell| -> Result<Vec<String>, Box<dyn Error>> {
+            let Arguments { words, unquoted_text } = cell.get_text().parse()?;
+            if is_joined && words.len() != 1 {
+                return Err(
+                    "a joined cell must be one argument, or it would shift the next ones".into()
+                );
+            }
+            validate_public_text(&words.join(" "))?;
+            validate_input_words(&unquoted_text)
+                .map_err(|error| format!("{error}{QUOTE_ADVICE}"))?;
+            if !cell.is_number() {
+                self.locale.record_input(&unquoted_text);
+                self.text_inputs.push((row.record.line, index, "arguments", unquoted_text));
+            }
+            Ok(words)
+        };
+        Ok(row.parse_cells("arguments", parse_cell)?.concat())
+    }
+
     /// Applies the rules that need the whole file.
     fn finish(self, options: &JobsFileOptions) -> Result<Vec<JobSpec>, TableError> {
-        for (line, index, text) in self.text_inputs {
+        for (line, index, name, text) in self.text_inputs {
             (self.locale.validate_input(&text)).map_err(|error| {
-                create_cell_error(line, index, "input", format_value_error(&text, error))
+                let advice = if name == "arguments" { QUOTE_ADVICE } else { "" };
+                create_cell_error(
+                    line,
+                    index,
+                    name,
+                    format_value_error(&text, format!("{error}{advice}")),
+                )
             })?;
         }
         if !options.allows_zeroed_ids {

@@ -1,5 +1,6 @@
 //! Jobs files and other tables that users save. See `docs/guides/batches.md`.
 
+mod arguments;
 mod delimited;
 mod header;
 mod jobs;
@@ -16,6 +17,7 @@ mod totals;
 mod values;
 mod workbook;
 
+pub use arguments::{Arguments, ArgumentsError};
 pub use delimited::write_csv;
 pub use header::{ColumnDeclarations, ColumnMapping, Schema};
 pub use jobs::{

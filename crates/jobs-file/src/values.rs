@@ -96,7 +96,7 @@ pub(crate) fn validate_input_words(text: &str) -> Result<(), ValueError> {
     marker.map_or(Ok(()), |word| Err(ValueError::Missing(format!("{word:.60}"))))
 }
 
-fn validate_public_text(text: &str) -> Result<(), ValueError> {
+pub(crate) fn validate_public_text(text: &str) -> Result<(), ValueError> {
     if text.contains('@') && EMAIL_ADDRESS.is_match(text) {
         Err(ValueError::PersonalData("an e-mail address"))
     } else if contains_iban(text) {

@@ -11,7 +11,7 @@ use gerdt_engine::{
 };
 use gerdt_jobs_file::JobList;
 use gerdt_types::{JobSpec, hash_program, settle_outcome};
-use gerdt_vm::{MachineVersion, SharedData};
+use gerdt_vm::{JobFiles, MachineVersion};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use std::{cmp::Reverse, collections::HashMap, sync::Arc, time::Duration};
@@ -33,10 +33,10 @@ pub fn execute_jobs(
     execute_jobs_with_data(list, None, MachineVersion::LATEST, engine, on_job_done)
 }
 
-/// Like [`execute_jobs`], for jobs that may name the data file `data`. RV64GC programs run on `version`.
+/// Like [`execute_jobs`], for jobs that may name `files`. RV64GC programs run on `version`.
 pub fn execute_jobs_with_data(
     list: &JobList,
-    data: Option<Arc<SharedData>>,
+    files: impl Into<JobFiles>,
     version: MachineVersion,
     engine: Engine,
     on_job_done: impl Fn() + Sync,
@@ -44,13 +44,14 @@ pub fn execute_jobs_with_data(
     let programs = (list.programs.iter())
         .map(|elf| Ok((hash_program(elf), LoadedProgram::load_for_version(elf, version, engine)?)))
         .collect::<Result<HashMap<_, _>>>()?;
+    let files = files.into();
     // Longest first, so that no core starts a long job while the others finish.
     let mut queue: Vec<_> = list.jobs.iter().enumerate().collect();
     queue.sort_by_key(|(_, job)| Reverse(job.expected_steps));
     let mut runs = (queue.into_iter().par_bridge())
         .map(|(index, job)| {
             let start_time = read_thread_cpu_time();
-            let row = execute_job(job, programs[&job.program].clone(), data.clone());
+            let row = execute_job(job, programs[&job.program].clone(), files.clone());
             let cpu_time = read_thread_cpu_time() - start_time;
             on_job_done();
             Ok((index, row.with_context(|| format!("job {:?}", job.name))?, cpu_time))
@@ -69,27 +70,24 @@ fn read_thread_cpu_time() -> Duration {
 pub fn compute_output(
     job: &JobSpec,
     program: Arc<LoadedProgram>,
-    data: Option<Arc<SharedData>>,
+    files: impl Into<JobFiles>,
     cancellation: &Cancellation,
 ) -> Result<JobOutput> {
+    let JobFiles { data, dataset } = files.into();
     // The outcome does not depend on the stride, and one segment needs no intermediate hashes.
     let definition = JobDefinition {
         program,
         config: job.to_machine_config(),
         data,
         stride: job.step_limit,
-        dataset: None,
+        dataset,
     };
     let execution = Execution::new(definition, SnapshotCache::new(0).into())?;
     Ok(execution.compute_trace(cancellation)?)
 }
 
-fn execute_job(
-    job: &JobSpec,
-    program: Arc<LoadedProgram>,
-    data: Option<Arc<SharedData>>,
-) -> Result<ReportRow> {
-    let trace = compute_output(job, program, data, &Cancellation::default())?.trace;
+fn execute_job(job: &JobSpec, program: Arc<LoadedProgram>, files: JobFiles) -> Result<ReportRow> {
+    let trace = compute_output(job, program, files, &Cancellation::default())?.trace;
     let outcome = trace.terminal_state.get_outcome()?;
     let (status, payout) = settle_outcome(&outcome, job.limit);
     let uncapped_payout = outcome.get_payout();

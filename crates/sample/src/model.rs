@@ -1,5 +1,6 @@
 //! Joins an ELF file and its owner's declarations.
 
+use gerdt_vm::dataset::TextDetector;
 use gerdt_vm::{DATA_PATH, Declarations, ElfError, MachineVersion, Program, SharedData};
 
 /// Returns the validated model that a new batch stores as its program. If `data` is a whole text,
@@ -12,6 +13,17 @@ pub fn build_model(
     if data.is_some_and(|data| is_whole_text(data.get_bytes())) {
         declarations.read_to_end_paths.insert(DATA_PATH.into());
     }
+    // A job's paths have no leading ./ and no trailing /, but users and their shells write both.
+    for paths in [
+        &mut declarations.optional_paths,
+        &mut declarations.read_to_end_paths,
+        &mut declarations.output_paths,
+    ] {
+        *paths = paths
+            .iter()
+            .map(|path| path.trim_start_matches("./").trim_end_matches('/').into())
+            .collect();
+    }
     let model = declarations.encode_model(elf);
     match Program::compute_commitment(&model, MachineVersion::LATEST)?.get_machine_version() {
         MachineVersion::LATEST => Ok(model),
@@ -19,8 +31,8 @@ pub fn build_model(
     }
 }
 
-/// The last line must be complete, because that of a truncated text rarely is. Nor is that of a grid
-/// whose bytes happen to be letters.
 fn is_whole_text(bytes: &[u8]) -> bool {
-    bytes.ends_with(b"\n") && bytes.iter().all(|byte| *byte >= b' ' || byte.is_ascii_whitespace())
+    let mut detector = TextDetector::default();
+    detector.append_bytes(bytes);
+    detector.is_whole_text()
 }

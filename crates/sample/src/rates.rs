@@ -2,11 +2,14 @@
 
 use cpu_time::ThreadTime;
 use gerdt_engine::{
-    Cancellation, Engine, EngineError, Execution, JobDefinition, LoadedProgram, SnapshotCache,
+    Cancellation, Engine, EngineError, Execution, JobDefinition, JobOutput, LoadedProgram,
+    SnapshotCache,
 };
 use gerdt_jobs_file::JobList;
 use gerdt_types::{Hash, JobSpec, Parameters, hash_program};
-use gerdt_vm::{DEFAULT_STRIDE, MachineConfig, SharedData, Status, TerminalState, compute_stride};
+use gerdt_vm::{
+    DEFAULT_STRIDE, FETCH_STEPS, JobFiles, MachineConfig, Status, TerminalState, compute_stride,
+};
 use rayon::prelude::*;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -37,13 +40,16 @@ pub struct ProgramSpeed {
 pub(crate) struct TimedRun {
     pub state: TerminalState,
     pub has_ended: bool,
+    pub standard_error: Vec<u8>,
     cpu_time: Duration,
+    /// The steps that have waited for the dataset, which took no time here.
+    fetch_steps: u64,
 }
 
 /// Executes a sample of each program's jobs for up to a few seconds.
 pub fn measure_programs(
     list: &JobList,
-    data: Option<&Arc<SharedData>>,
+    files: &JobFiles,
     parameters: &Parameters,
 ) -> Result<BTreeMap<Hash, ProgramSpeed>, EngineError> {
     let default_rate = parameters.compute_default_rate() as f64;
@@ -61,7 +67,7 @@ pub fn measure_programs(
                 execute_prefix(
                     &program,
                     job,
-                    data,
+                    files,
                     Duration::from_secs_f64(run_time_s),
                     MIN_RUN_COUNT,
                 )?,
@@ -77,14 +83,14 @@ pub fn measure_programs(
 /// It declares none from a host that can only interpret, which says nothing about the workers.
 pub fn choose_rates(
     list: &JobList,
-    data: Option<&Arc<SharedData>>,
+    files: &JobFiles,
     parameters: &Parameters,
     rate: Option<u64>,
 ) -> Result<BTreeMap<Hash, u64>, EngineError> {
     Ok(match rate {
         Some(rate) => list.programs.iter().map(|elf| (hash_program(elf), rate)).collect(),
         None if Engine::default() == Engine::Interpreter => BTreeMap::new(),
-        None => (measure_programs(list, data, parameters)?.into_iter())
+        None => (measure_programs(list, files, parameters)?.into_iter())
             .map(|(program, speed)| (program, speed.declared_rate))
             .collect(),
     })
@@ -94,7 +100,8 @@ pub fn choose_rates(
 fn summarize_runs(runs: &[(f64, TimedRun)], default_rate: f64) -> ProgramSpeed {
     let (mut total_steps, mut total_s, mut min_rate) = (0.0, 0.0, f64::MAX);
     for (run_steps, run) in runs {
-        let cpu_s = run.cpu_time.as_secs_f64().max(1e-6);
+        // A worker has to fetch the dataset, for which the protocol allows the default rate.
+        let cpu_s = run.cpu_time.as_secs_f64().max(1e-6) + run.fetch_steps as f64 / default_rate;
         let rate = run.state.step_count as f64 / cpu_s;
         let floor = match run.has_ended {
             true => default_rate.min(run_steps / (MAX_OVERSTATEMENT_FACTOR * cpu_s)),
@@ -125,7 +132,7 @@ pub(crate) fn select_sample<'a>(
 pub(crate) fn execute_prefix(
     program: &Arc<LoadedProgram>,
     job: &JobSpec,
-    data: Option<&Arc<SharedData>>,
+    files: &JobFiles,
     run_time: Duration,
     min_run_count: u32,
 ) -> Result<TimedRun, EngineError> {
@@ -135,25 +142,24 @@ pub(crate) fn execute_prefix(
     loop {
         let config = MachineConfig { step_limit, ..job.to_machine_config() };
         let stride = compute_stride(job.step_limit, DEFAULT_STRIDE);
-        let definition = JobDefinition {
-            program: program.clone(),
-            config,
-            data: data.cloned(),
-            stride,
-            dataset: None,
-        };
+        let JobFiles { data, dataset } = files.clone();
+        let definition = JobDefinition { program: program.clone(), config, data, dataset, stride };
         let execution = Execution::new(definition, SnapshotCache::new(0).into())?;
         let start_time = ThreadTime::now();
-        let state = execution.compute_trace(&Cancellation::default())?.trace.terminal_state;
+        let JobOutput { trace, standard_error, cpu, .. } =
+            execution.compute_trace(&Cancellation::default())?;
+        let (state, fetch_steps) = (trace.terminal_state, cpu.count_fetch_steps());
         let cpu_time = start_time.elapsed();
         let has_ended = state.status != Status::StepLimit || step_limit == job.step_limit;
         let growth_factor = run_time.div_duration_f64(cpu_time);
         run_count += 1;
         if run_count >= min_run_count && (has_ended || growth_factor < 2.0) {
-            return Ok(TimedRun { state, has_ended, cpu_time });
+            return Ok(TimedRun { state, has_ended, standard_error, cpu_time, fetch_steps });
         }
-        let next_limit = step_limit as f64 * growth_factor.clamp(1.0, MAX_GROWTH_FACTOR);
-        step_limit = job.step_limit.min(next_limit as u64);
+        let next_limit =
+            (step_limit - fetch_steps) as f64 * growth_factor.clamp(1.0, MAX_GROWTH_FACTOR);
+        let next_fetch_steps = 2 * fetch_steps.next_multiple_of(FETCH_STEPS);
+        step_limit = job.step_limit.min(next_limit as u64 + next_fetch_steps);
     }
 }
 
@@ -169,7 +175,18 @@ mod tests {
         let (status, payout, result_bytes) = (Status::Halted, 0, 0);
         let state =
             TerminalState { status, step_count, payout, result_root, result_bytes, machine_hash };
-        (run_steps, TimedRun { state, has_ended, cpu_time: Duration::from_secs_f64(cpu_s) })
+        let (cpu_time, fetch_steps) = (Duration::from_secs_f64(cpu_s), 0);
+        (
+            run_steps,
+            TimedRun { state, has_ended, standard_error: Vec::new(), cpu_time, fetch_steps },
+        )
+    }
+
+    #[test]
+    fn a_fetch_counts_at_the_default_rate() {
+        let mut run = create_run(1e9, 1_000_000_000, 0.001, true);
+        run.1.fetch_steps = 999_500_000;
+        assert_eq!(summarize_runs(&[run], DEFAULT_RATE).min_rate, 500_000_000);
     }
 
     #[test]

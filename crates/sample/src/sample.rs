@@ -8,8 +8,8 @@ use gerdt_engine::{Engine, EngineError, LoadedProgram};
 use gerdt_jobs_file::JobList;
 use gerdt_types::JobSpec;
 use gerdt_vm::{
-    AbsentBytes, DATA_PATH, Declarations, ElfError, Instruction, MAX_DATA_BYTES, Machine, Program,
-    SharedData, Status, Trap, Violation, decode_instruction,
+    AbsentBytes, DATA_PATH, Declarations, ElfError, FETCH_STEPS, InitialMemory, Instruction,
+    JobFiles, MAX_DATA_BYTES, Machine, Program, Status, Trap, Violation, decode_instruction,
     layout::{DATA_BASE, DATA_LENGTH_ADDRESS, PROGRAM_BASE},
     read_standard_error,
 };
@@ -23,8 +23,10 @@ const SAMPLE_JOB_COUNT: usize = 8;
 const OBSERVED_STEP_COUNT: u64 = 1 << 25;
 /// String functions read whole words, up to the zero after a text file.
 const OVERREAD_BYTES: u64 = 64;
-/// The runtime writes this to standard error before the path.
-const ABSENT_PATH_PREFIX: &str = "gerdt: a job has no file named ";
+/// The chunks of a dataset that a sampled job may fetch during those steps.
+const OBSERVED_CHUNK_COUNT: u64 = 256;
+/// When the runtime fails a job on a file, it starts the last line of standard error with this.
+const FILE_MESSAGE_PREFIX: &str = "gerdt: ";
 
 /// A sampled job shows that the batch has a wrong input.
 #[derive(Debug, thiserror::Error)]
@@ -36,7 +38,7 @@ pub enum SampleError {
     #[error("job {job_id:?} reads offset {offset} of its input, which has {length_bytes} bytes")]
     ShortInput { job_id: String, offset: u32, length_bytes: usize },
     #[error(
-        "the program uses a data file, but the batch has none or an empty one; pass --data FILE, or \
+        "the program uses a data file, but the batch has none, an empty one or a directory; pass --data FILE, or \
          --no-data if the program needs none (Python: data, no_data)"
     )]
     AbsentData,
@@ -46,6 +48,8 @@ pub enum SampleError {
          text, declare --read-to-end data (Python: read_to_end)"
     )]
     ShortData { job_id: String, offset: u64, length_bytes: u64 },
+    #[error("job {job_id:?} reads offset {offset} of a file that may be truncated ({})", message.escape_debug())]
+    ShortFile { job_id: String, offset: u32, message: String },
     #[error(
         "every sampled job fails; job {job_id:?}: {status}. Check its input and limits with \
          `gerdt batch run-local`, or pass --allow-failures (Python: allow_failures)"
@@ -54,9 +58,9 @@ pub enum SampleError {
     #[error(
         "job {job_id:?} fails: {violation}{}. Python has each declaration as an argument. To submit \
          jobs that fail, pass --allow-failures (Python: allow_failures)",
-        path.as_ref().map_or(String::new(), |path| format!(" {path:?}"))
+        message.as_ref().map_or(String::new(), |message| format!(" ({})", message.escape_debug()))
     )]
-    Undeclared { job_id: String, violation: Violation, path: Option<String> },
+    Undeclared { job_id: String, violation: Violation, message: Option<String> },
     #[error("cannot execute a sample of the jobs: {0}")]
     Engine(#[from] EngineError),
 }
@@ -74,8 +78,7 @@ struct Observation {
     max_data_offset: Option<u64>,
     /// `None` while the job runs.
     status: Option<Status>,
-    /// The file for which the runtime has failed the job.
-    absent_path: Option<String>,
+    standard_error: Vec<u8>,
 }
 
 impl Observation {
@@ -83,24 +86,30 @@ impl Observation {
         let Some(Status::Trapped(trap)) = self.status else { return None };
         Some(trap)
     }
+
+    /// Returns the runtime's message that names the file on which the job has failed.
+    fn find_file_message(&self) -> Option<String> {
+        let log = String::from_utf8_lossy(&self.standard_error);
+        Some(log.lines().last()?.rsplit_once(FILE_MESSAGE_PREFIX)?.1.into())
+    }
 }
 
 /// What every job of the sample shares.
 struct Sample<'a> {
     program: Arc<Program>,
-    data: Option<&'a Arc<SharedData>>,
+    files: &'a JobFiles,
     data_bytes: u64,
     declarations: Declarations,
     allows_failures: bool,
 }
 
-/// Checks a sample of `list`, whose jobs all run one model with `data`.
+/// Checks a sample of `list`, whose jobs all run one model with `files`.
 ///
 /// Unless the data file is declared optional, a model that refers to it needs one, or else must show
 /// that it has a fallback: it checks the length, reads no byte, and pays something.
 pub fn validate_sample(
     list: &JobList,
-    data: Option<&Arc<SharedData>>,
+    files: &JobFiles,
     allows_failures: bool,
 ) -> Result<(), SampleError> {
     let blank_job = list.jobs.iter().find(|job| job.input.is_empty());
@@ -108,8 +117,8 @@ pub fn validate_sample(
     let model = &list.programs[0];
     let program = Arc::new(Program::from_elf(model)?);
     let (declarations, _) = Declarations::decode_model(model).map_err(ElfError::from)?;
-    let data_bytes = data.map_or(0, |data| data.get_commitment().length_bytes);
-    let sample = Sample { program, data, data_bytes, declarations, allows_failures };
+    let data_bytes = files.get_data_commitment().map_or(0, |data| data.length_bytes);
+    let sample = Sample { program, files, data_bytes, declarations, allows_failures };
     let mut observations: Vec<_> =
         jobs.par_iter().map(|job| sample.observe_job(job)).collect::<Result<_, _>>()?;
     // The engine gets much further, perhaps to the exit. One job shows what the model lacks.
@@ -120,11 +129,12 @@ pub fn validate_sample(
         let run = execute_prefix(
             &LoadedProgram::load(model, Engine::default())?,
             job,
-            data,
+            files,
             MAX_RUN_TIME,
             1,
         )?;
         observation.status = run.has_ended.then_some(run.state.status);
+        observation.standard_error = run.standard_error;
     }
     for (job, observation) in jobs.iter().zip(&observations) {
         sample.validate_reads(job, observation)?;
@@ -132,7 +142,8 @@ pub fn validate_sample(
     }
     let lacks_data = match observations.iter().any(|observation| observation.has_data_length) {
         _ if !sample.lacks_declared_data() => false,
-        true => !has_payout(&LoadedProgram::load(model, Engine::default())?, &jobs, data)?,
+        has_data_length if files.dataset.is_some() => has_data_length,
+        true => !has_payout(&LoadedProgram::load(model, Engine::default())?, &jobs, files)?,
         // The read may follow the observed steps, or be in a job outside the sample.
         false => has_data_address(&sample.program),
     };
@@ -158,27 +169,35 @@ impl Sample<'_> {
 
     fn observe_job(&self, job: &JobSpec) -> Result<Observation, EngineError> {
         const DATA_END: u64 = DATA_BASE + MAX_DATA_BYTES;
-        let mut machine =
-            Machine::new(self.program.clone(), &job.to_machine_config(), self.data.cloned())?;
+        let JobFiles { data, dataset } = self.files.clone();
+        let mut machine = Machine::from(InitialMemory::new(
+            self.program.clone(),
+            &job.to_machine_config(),
+            data,
+            dataset,
+        )?);
         let mut observation = Observation::default();
         // The runtime loads the length once at its start.
         let mut has_started = false;
-        machine.observe_loads(OBSERVED_STEP_COUNT, |address| match address {
+        let mut on_load = |address| match address {
             DATA_LENGTH_ADDRESS => observation.has_data_length = replace(&mut has_started, true),
             DATA_BASE..DATA_END => {
                 observation.max_data_offset =
                     observation.max_data_offset.max(Some(address - DATA_BASE));
             }
             _ => {}
-        })?;
+        };
+        while let cpu = machine.get_cpu()
+            && let fetch_steps = cpu.count_fetch_steps().min(OBSERVED_CHUNK_COUNT * FETCH_STEPS)
+            && let step_count @ 1.. =
+                (OBSERVED_STEP_COUNT + fetch_steps).saturating_sub(cpu.step_count)
+            && cpu.status == Status::Running
+        {
+            machine.observe_loads(step_count, &mut on_load)?;
+        }
         observation.status =
             Some(machine.get_cpu().status).filter(|status| *status != Status::Running);
-        if observation.get_trap() == Some(Violation::AbsentPath.to_trap()) {
-            let log = read_standard_error(machine.get_cpu(), machine.get_memory());
-            let log = String::from_utf8_lossy(&log);
-            observation.absent_path =
-                log.rsplit_once(ABSENT_PATH_PREFIX).map(|(_, path)| path.trim_end().into());
-        }
+        observation.standard_error = read_standard_error(machine.get_cpu(), machine.get_memory());
         Ok(observation)
     }
 
@@ -198,7 +217,10 @@ impl Sample<'_> {
                     length_bytes: job.input.len(),
                 });
             }
-            Some(AbsentBytes::Data { offset }) => Some(offset.into()),
+            Some(AbsentBytes::Data { offset }) => match observation.find_file_message() {
+                Some(message) => return Err(SampleError::ShortFile { job_id, offset, message }),
+                None => Some(offset.into()),
+            },
             None if trap == Some(Violation::AbsentDataFile.to_trap()) => Some(0),
             None => observation.max_data_offset.filter(|offset| *offset >= first_absent_offset),
         };
@@ -221,8 +243,8 @@ impl Sample<'_> {
             None | Some(Violation::DivisionByZero | Violation::DivisionOverflow) => Ok(()),
             Some(_) if self.allows_failures => Ok(()),
             Some(violation) => {
-                let (job_id, path) = (job.name.clone(), observation.absent_path.clone());
-                Err(SampleError::Undeclared { job_id, violation, path })
+                let (job_id, message) = (job.name.clone(), observation.find_file_message());
+                Err(SampleError::Undeclared { job_id, violation, message })
             }
         }
     }
@@ -239,9 +261,9 @@ fn has_data_address(program: &Program) -> bool {
 fn has_payout(
     program: &Arc<LoadedProgram>,
     jobs: &[&JobSpec],
-    data: Option<&Arc<SharedData>>,
+    files: &JobFiles,
 ) -> Result<bool, EngineError> {
-    let runs = jobs.par_iter().map(|job| execute_prefix(program, job, data, MAX_RUN_TIME, 1));
+    let runs = jobs.par_iter().map(|job| execute_prefix(program, job, files, MAX_RUN_TIME, 1));
     let runs = runs.collect::<Result<Vec<_>, _>>()?;
     Ok(runs.iter().any(|run| run.state.status == Status::Halted && run.state.payout > 0))
 }

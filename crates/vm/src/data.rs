@@ -1,10 +1,11 @@
 //! The read-only data file that the jobs of a batch share.
 
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::dataset::Dataset;
 use crate::layout::{DATA_BASE, MAX_DATA_BYTES};
 use crate::merkle::{MemoryTree, NodeCache, Page, ZeroMemory, get_region_page, pad_to_pages};
 use crate::{ConfigError, Hash};
@@ -27,6 +28,29 @@ pub struct DataCommitment {
     /// Root of the zero-padded data region. Files that differ only in trailing zeros share it.
     pub root: Hash,
     pub length_bytes: u64,
+}
+
+/// What the jobs of a batch read besides their inputs: a data file, a dataset, or neither.
+#[derive(Clone, Debug, Default)]
+pub struct JobFiles {
+    pub data: Option<Arc<SharedData>>,
+    pub dataset: Option<Arc<Dataset>>,
+}
+
+impl JobFiles {
+    pub fn get_data_commitment(&self) -> Option<DataCommitment> {
+        self.data.as_deref().map(SharedData::get_commitment)
+    }
+
+    pub fn get_dataset_root(&self) -> Option<Hash> {
+        self.dataset.as_deref().map(Dataset::get_root)
+    }
+}
+
+impl From<Option<Arc<SharedData>>> for JobFiles {
+    fn from(data: Option<Arc<SharedData>>) -> Self {
+        Self { data, dataset: None }
+    }
 }
 
 /// A data file with its Merkle nodes, hashed once for all jobs.

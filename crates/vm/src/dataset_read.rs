@@ -16,7 +16,7 @@ use crate::instruction::register::{A0, A1, A2, A7};
 use crate::layout::{LEAF_BYTES, PROGRAM_BASE};
 use crate::merkle::Leaf;
 use crate::step::{Stop, fetch_encoding};
-use crate::{Cpu, Hash, Instruction, Memory, Status, Trap, execute_step};
+use crate::{Cpu, Hash, Instruction, Memory, Status, StepError, Trap, execute_step};
 
 /// The value of `a7` with which the runtime reads the dataset.
 pub const READ_DATASET_CALL: u64 = 0x4701;
@@ -114,7 +114,7 @@ pub(crate) fn read_dataset(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<bo
         return Ok(false);
     };
     let leaf = memory.load_dataset_leaf(slot, offset % DATASET_BYTES);
-    memory.store_leaf(address, &leaf.map_err(|error| Stop::Unavailable(error.into()))?);
+    memory.store_leaf(address, &leaf.map_err(StepError::from)?);
     cpu.registers[A0 as usize] = pointer.wrapping_add(LEAF_BYTES);
     cpu.registers[A1 as usize] = offset.wrapping_add(LEAF_BYTES);
     cpu.registers[A2 as usize] = leaf_count - 1;
@@ -128,7 +128,7 @@ pub fn continue_dataset_read(
     cpu: &mut Cpu,
     memory: &mut impl Memory,
     max_steps: u64,
-) -> Result<u64, ChunkError> {
+) -> Result<u64, StepError> {
     let is_read = cpu.has_dataset_call()
         && fetch_encoding(cpu, memory, cpu.pc).is_ok_and(|(bits, _)| {
             cpu.get_version().decode_instruction(bits) == Instruction::Ecall
@@ -137,7 +137,7 @@ pub fn continue_dataset_read(
 }
 
 #[inline(never)]
-fn repeat_read(cpu: &mut Cpu, memory: &mut impl Memory, max_steps: u64) -> Result<u64, ChunkError> {
+fn repeat_read(cpu: &mut Cpu, memory: &mut impl Memory, max_steps: u64) -> Result<u64, StepError> {
     let (pc, mut step_count) = (cpu.pc, 0);
     while step_count < max_steps && cpu.pc == pc && cpu.status == Status::Running {
         let waited_steps = cpu.get_dataset_mut().waited_steps;

@@ -23,9 +23,11 @@ const VERSION_2_EXTENSIONS: [&str; 8] = ["a", "zaamo", "zalrsc", "f", "d", "c", 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ElfError {
     #[error(
-        "program has {0} bytes, above the limit of {MAX_ELF_BYTES}; strip it, or move tables to the shared data file"
+        "program has {size_bytes} bytes, above the limit of {limit_bytes}; strip it, or move tables to a data file"
     )]
-    TooLarge(u64),
+    TooLarge { size_bytes: u64, limit_bytes: u64 },
+    #[error("payout routine: {0}")]
+    Routine(Box<Self>),
     #[error("not a valid little-endian ELF file: {0}")]
     Malformed(String),
     #[error(
@@ -61,7 +63,7 @@ pub enum ElfError {
     #[error(transparent)]
     Declarations(#[from] DeclarationError),
     #[error(
-        "program is RV64IM, which only machine version 1 runs; rebuild it with gerdt-cc, or with {COMPILER_FLAGS} for Linux"
+        "program is RV64IM, which only machine version 1 runs; rebuild it with gerdt cc, or with {COMPILER_FLAGS} for Linux"
     )]
     RetiredMachine,
 }
@@ -96,7 +98,6 @@ pub(crate) fn parse_executable(
     bytes: &[u8],
     max_version: MachineVersion,
 ) -> Result<Executable<'_>, ElfError> {
-    validate_size(bytes.len())?;
     let file = ElfFile::minimal_parse(bytes)?;
     validate_header(&file.ehdr)?;
     let flags_version = select_version(list_flag_extensions(&file.ehdr), max_version)?;
@@ -131,9 +132,9 @@ pub(crate) fn parse_executable(
     Ok(Executable { version, program_headers, segments, entry, code_end, image_end })
 }
 
-pub(crate) fn validate_size(byte_count: usize) -> Result<(), ElfError> {
-    if byte_count as u64 > MAX_ELF_BYTES {
-        Err(ElfError::TooLarge(byte_count as u64))
+pub(crate) fn validate_size(size_bytes: u64, limit_bytes: u64) -> Result<(), ElfError> {
+    if size_bytes > limit_bytes {
+        Err(ElfError::TooLarge { size_bytes, limit_bytes })
     } else {
         Ok(())
     }
@@ -226,8 +227,6 @@ fn parse_segments<'a>(file: &ElfFile<'a>) -> Result<Vec<Segment<'a>>, ElfError> 
     if let Some(pair) = segments.windows(2).find(|pair| pair[0].end > pair[1].address) {
         return Err(ElfError::OverlappingSegments(pair[1].address));
     }
-    // Segments may share file bytes, so the file's size does not bound their sum.
-    validate_size(segments.iter().map(|segment| segment.bytes.len()).sum())?;
     Ok(segments)
 }
 

@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use crate::config::InitialState;
 use crate::dataset::Dataset;
-use crate::layout::{DATA_BASE, INPUT_BASE, LEAF_BYTES, PAGE_BYTES, PARAMETERS_BASE};
-use crate::merkle::{MemoryTree, Page, get_region_page};
+use crate::layout::{
+    DATA_BASE, INPUT_BASE, LEAF_BYTES, MAX_IMAGE_END, PAGE_BYTES, PARAMETERS_BASE,
+};
+use crate::merkle::{MemoryTree, Page, get_level, get_region_page};
 use crate::{ConfigError, Cpu, DatasetReader, Hash, MachineConfig, Program, SharedData};
 
 /// The immutable base over which an engine keeps the pages that a job has written.
@@ -35,6 +37,16 @@ impl InitialMemory {
             return Err(ConfigError::DatasetMismatch { expected: config.dataset, actual });
         }
         Ok(Self { program, data, dataset, state })
+    }
+
+    /// Returns the base and the limits of the same job once its payout routine runs, if it has one.
+    pub fn enter_routine(&self) -> Option<Self> {
+        let (program, image) = self.program.get_routine()?;
+        let mut memory = Self { program: program.clone(), ..self.clone() };
+        let image_root = program.get_commitment().image_root;
+        memory.state.nodes.update_nodes(get_level(MAX_IMAGE_END), vec![0], vec![image_root], self);
+        memory.state.cpu.enter_routine(&image);
+        Some(memory)
     }
 
     pub fn open_dataset(&self) -> DatasetReader {

@@ -42,7 +42,7 @@ pub const ARGUMENTS_ADDRESS: u64 = PARAMETERS_BASE + PAGE_BYTES - MAX_ARGUMENT_B
 /// Start of the shared read-only data file.
 pub const DATA_BASE: u64 = 0x6000_0000;
 
-/// Maximum size of an ELF file, of the bytes that it loads, and of the code range.
+/// Maximum size of a model, and of the code range.
 pub const MAX_ELF_BYTES: u64 = 4 << 20;
 /// Maximum size of a job's input.
 pub const MAX_INPUT_BYTES: u64 = 64 << 10;
@@ -71,8 +71,6 @@ pub mod v1 {
 pub mod v2 {
     /// Start of the runtime's code, and the initial pc.
     pub const RUNTIME_BASE: u64 = 0xc000;
-    /// Where an `ecall` of the program continues.
-    pub const SYSTEM_CALL_ENTRY: u64 = RUNTIME_BASE + 4;
     /// Address of a copy of the ELF file's program headers, and end of the runtime's code.
     pub const PROGRAM_HEADERS_ADDRESS: u64 = 0xf7e0;
     /// Address of four `u64`: the ELF entry point, [`PROGRAM_HEADERS_ADDRESS`], the number of
@@ -98,10 +96,14 @@ pub mod v3 {
 
 /// The addresses in which machine version 4 differs from version 3.
 pub mod v4 {
+    /// Start of the runtime's code.
+    pub const RUNTIME_BASE: u64 = 0x8000;
     /// The initial pc.
-    pub const ENTRY: u64 = super::v2::RUNTIME_BASE + 12;
-    /// Address of the model's declarations, and end of the runtime's code.
-    pub const DECLARATIONS_ADDRESS: u64 = 0xf3e0;
+    pub const ENTRY: u64 = RUNTIME_BASE + 12;
+    /// Address of the [`crate::RoutineImage`], and end of the runtime's code.
+    pub const ROUTINE_ADDRESS: u64 = 0xe700;
+    /// Address of the model's declarations.
+    pub const DECLARATIONS_ADDRESS: u64 = ROUTINE_ADDRESS + 64;
     /// Address of the byte that is not zero if the model handles NaNs.
     pub const HANDLES_NANS_ADDRESS: u64 = DECLARATIONS_ADDRESS + 8;
 }

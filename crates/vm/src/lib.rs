@@ -42,6 +42,7 @@ mod payout;
 mod pointer;
 mod program;
 mod proof;
+mod routine;
 mod rules;
 mod runtime;
 mod state;
@@ -54,7 +55,7 @@ pub use config::{
     ConfigError, DEFAULT_STRIDE, MAX_SEGMENT_COUNT, MachineConfig, compute_initial_hash,
     compute_stride, count_argument_bytes,
 };
-pub use data::{DataCommitment, SharedData};
+pub use data::{DataCommitment, JobFiles, SharedData};
 pub use dataset_read::{
     DatasetReader, DatasetState, FETCH_STEPS, READ_DATASET_CALL, RESIDENT_CHUNK_COUNT,
     continue_dataset_read,
@@ -75,12 +76,14 @@ pub use payout::{Failure, MAX_PAYOUT};
 pub use pointer::{BOUNDED_FLAG, create_bounded_pointer};
 pub use program::{Program, ProgramCommitment};
 pub use proof::LeafProof;
+pub use routine::{RoutineImage, START_ROUTINE_CALL};
 pub use rules::raises_invalid_flag;
 pub use runtime::{AbsentBytes, Violation, read_standard_error};
 pub use state::{Cpu, Extension, FileEnds, Outcome, OutcomeError, Status, TerminalState, Trap};
-pub use step::{EXIT_SYSCALL, Memory, execute_step, execute_steps, split_access};
+pub use step::{EXIT_SYSCALL, Memory, StepError, execute_step, execute_steps, split_access};
 pub use transfer::{
-    ImportedState, StateError, compute_max_state_bytes, export_state, import_state, write_state,
+    ImportedState, StateError, compute_max_state_bytes, export_state, import_state,
+    is_routine_state, write_state,
 };
 pub use version::{MACHINE_VERSION, MachineVersion};
 pub use witness::{MAX_WITNESS_BYTES, Witness, WitnessError, create_witness, verify_step};

@@ -2,13 +2,13 @@
 
 use std::{fmt, sync::Arc};
 
-use crate::dataset::{ChunkError, Dataset};
+use crate::dataset::ChunkError;
 use crate::layout::PAGE_BYTES;
 use crate::memory::PagedMemory;
 use crate::merkle::{Leaf, MemoryTree, ZERO_PAGE};
 use crate::{
-    ConfigError, Cpu, Hash, InitialMemory, MachineConfig, Memory, Program, SharedData, StateError,
-    Status, TerminalState, Witness,
+    ConfigError, Cpu, Hash, InitialMemory, MachineConfig, Memory, Program, RoutineImage,
+    SharedData, StateError, Status, StepError, TerminalState, Witness,
 };
 
 const UNAVAILABLE_CHUNK: &str = "the reference machine's dataset is available";
@@ -21,6 +21,8 @@ pub struct Machine {
     cpu: Cpu,
     /// Its hashes are up to date between calls.
     memory: PagedMemory,
+    /// That of the model, also while its routine runs.
+    initial: InitialMemory,
 }
 
 impl Machine {
@@ -31,15 +33,6 @@ impl Machine {
         data: Option<Arc<SharedData>>,
     ) -> Result<Self, ConfigError> {
         InitialMemory::new(program, config, data, None).map(Self::from)
-    }
-
-    /// Like [`Self::new`], for a job whose `config` names `dataset`.
-    pub fn with_dataset(
-        program: Arc<Program>,
-        config: &MachineConfig,
-        dataset: Arc<Dataset>,
-    ) -> Result<Self, ConfigError> {
-        InitialMemory::new(program, config, None, Some(dataset)).map(Self::from)
     }
 
     /// Runs until exactly `step_count` steps have been executed in total, or the state is terminal.
@@ -58,7 +51,7 @@ impl Machine {
         &mut self,
         step_count: u64,
         on_load: impl FnMut(u64),
-    ) -> Result<(), ChunkError> {
+    ) -> Result<(), StepError> {
         let result = run_steps(
             &mut self.cpu,
             &mut ObservedMemory { memory: &mut self.memory, on_load },
@@ -108,7 +101,9 @@ impl Machine {
     ///
     /// Compare [`Self::compute_hash`] with the expected hash before running it.
     pub fn import_state(&mut self, bytes: &[u8]) -> Result<(), StateError> {
-        let initial = &self.memory.initial;
+        let routine =
+            crate::is_routine_state(bytes).then(|| self.initial.enter_routine()).flatten();
+        let initial = routine.as_ref().unwrap_or(&self.initial);
         let state = crate::import_state(bytes, initial.get_cpu())?;
         let mut memory = PagedMemory::new(initial.clone());
         // An omitted leaf is zero, even where the program has static data.
@@ -120,14 +115,14 @@ impl Machine {
             memory.write_bytes(address, leaf);
         }
         memory.update_hashes();
-        *self = Self { cpu: state.cpu, memory };
+        (self.cpu, self.memory) = (state.cpu, memory);
         Ok(())
     }
 }
 
 impl From<InitialMemory> for Machine {
     fn from(initial: InitialMemory) -> Self {
-        Self { cpu: initial.get_cpu().clone(), memory: PagedMemory::new(initial) }
+        Self { cpu: initial.get_cpu().clone(), memory: PagedMemory::new(initial.clone()), initial }
     }
 }
 
@@ -135,7 +130,7 @@ fn run_steps(
     cpu: &mut Cpu,
     memory: &mut impl Memory,
     mut step_count: u64,
-) -> Result<(), ChunkError> {
+) -> Result<(), StepError> {
     while step_count > 0 && cpu.status == Status::Running {
         step_count -= crate::execute_steps(cpu, memory, step_count)?;
     }
@@ -159,6 +154,10 @@ impl<F: FnMut(u64)> Memory for ObservedMemory<'_, F> {
 
     fn load_dataset_leaf(&mut self, slot: usize, offset: u64) -> Result<Leaf, ChunkError> {
         self.memory.load_dataset_leaf(slot, offset)
+    }
+
+    fn replace_image(&mut self, image: &RoutineImage) -> Result<(), StepError> {
+        self.memory.replace_image(image)
     }
 
     fn fetch_parcel(&mut self, address: u64) -> u32 {

@@ -4,7 +4,7 @@ use crate::dataset::ChunkError;
 use crate::layout::{ADDRESS_SPACE_BYTES, PAGE_BYTES};
 use crate::merkle::{Leaf, MemoryTree, NodeCache, Page};
 use crate::step::split_access;
-use crate::{DatasetReader, Hash, InitialMemory, Memory};
+use crate::{DatasetReader, Hash, InitialMemory, Memory, RoutineImage, StepError};
 
 const PAGES_PER_TABLE: usize = 1024;
 
@@ -108,6 +108,18 @@ impl Memory for PagedMemory {
 
     fn load_dataset_leaf(&mut self, slot: usize, offset: u64) -> Result<Leaf, ChunkError> {
         self.dataset.load_leaf(slot, offset)
+    }
+
+    fn replace_image(&mut self, image: &RoutineImage) -> Result<(), StepError> {
+        self.update_hashes();
+        self.initial = self.initial.enter_routine().ok_or(StepError::RoutineStart)?;
+        for index in 0..(image.size_bytes / PAGE_BYTES) as usize {
+            if let Some(table) = &mut self.tables[index / PAGES_PER_TABLE] {
+                table[index % PAGES_PER_TABLE] = None;
+            }
+        }
+        self.nodes.reset_first_subtree(image.get_level(), &self.initial);
+        Ok(())
     }
 
     #[inline(always)]

@@ -1,9 +1,9 @@
 //! A model: an ELF file with its owner's declarations. It is what the ledger stores as a program.
 //!
-//! Without declarations it is the bare ELF file. Otherwise [`MODEL_MAGIC`] and their borsh encoding precede
-//! the file. Either way a model has one encoding, and so one hash.
+//! Without declarations it is the bare ELF file. Otherwise [`MODEL_MAGIC`], their borsh encoding and that of
+//! the payout routine precede the file. Either way a model has one encoding, and so one hash.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -20,7 +20,9 @@ const NO_PAYOUT: u64 = 1 << 63 | 1;
 /// The path at which a job finds its batch's data file.
 pub const DATA_PATH: &str = "data";
 
-/// What the owner allows a model to do, although it would otherwise fail the job.
+/// How the owner runs a model, and what it may do although that would otherwise fail the job.
+///
+/// In a path, `*` matches any text. A directory's path matches everything in it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Declarations {
     /// The minor units that a job pays if it sets no payout.
@@ -31,6 +33,12 @@ pub struct Declarations {
     pub optional_paths: BTreeSet<String>,
     /// The files that the model reads until a read reports their end.
     pub read_to_end_paths: BTreeSet<String>,
+    /// The files that form the result, as a tar archive. Without any, the result is standard output.
+    pub output_paths: BTreeSet<String>,
+    pub environment: BTreeMap<String, String>,
+    /// The ELF file of the program that runs after the model, and sets the payout.
+    #[borsh(skip)]
+    pub payout_routine: Option<Vec<u8>>,
 }
 
 /// Why declarations cannot be part of a model.
@@ -40,10 +48,16 @@ pub enum DeclarationError {
     Malformed,
     #[error("the default payout is {0} minor units, above the limit of {MAX_PAYOUT}")]
     PayoutTooLarge(u64),
-    #[error("the declared paths need {0} bytes, above the limit of {MAX_IMAGE_BYTES}")]
+    #[error(
+        "the declared paths and the environment need {0} bytes, above the limit of {MAX_IMAGE_BYTES}"
+    )]
     TooLarge(usize),
-    #[error("the declared path {0:?} is empty, has a zero byte, or starts with / or ./")]
+    #[error(
+        "the declared path {0:?} has a zero byte, starts or ends with /, or has a component that is empty, . or .."
+    )]
     InvalidPath(String),
+    #[error("the environment variable {0:?} has an empty name, = in its name, or a zero byte")]
+    InvalidVariable(String),
 }
 
 impl Declarations {
@@ -52,7 +66,8 @@ impl Declarations {
         if *self == Self::default() {
             return elf.to_vec();
         }
-        [MODEL_MAGIC, &borsh::to_vec(self).expect("writing to a Vec cannot fail"), elf].concat()
+        let prefix = borsh::to_vec(&(self, &self.payout_routine));
+        [MODEL_MAGIC, &prefix.expect("writing to a Vec cannot fail"), elf].concat()
     }
 
     /// Splits an untrusted `model` into its declarations and its ELF file.
@@ -62,8 +77,12 @@ impl Declarations {
         };
         // The bound keeps the cost of a refusal independent of the model's size.
         let manifest = &body[..body.len().min(4 * MAX_IMAGE_BYTES)];
-        let declarations =
-            Self::deserialize(&mut &*manifest).map_err(|_| DeclarationError::Malformed)?;
+        let mut remainder = manifest;
+        let mut declarations =
+            Self::deserialize(&mut remainder).map_err(|_| DeclarationError::Malformed)?;
+        declarations.payout_routine =
+            BorshDeserialize::deserialize(&mut &body[manifest.len() - remainder.len()..])
+                .map_err(|_| DeclarationError::Malformed)?;
         let prefix = declarations.encode_model(&[]);
         match model.strip_prefix(prefix.as_slice()) {
             Some(elf) if !prefix.is_empty() => Ok((declarations, elf)),
@@ -78,11 +97,20 @@ impl Declarations {
         }
         let mut image = self.default_payout.unwrap_or(NO_PAYOUT).to_le_bytes().to_vec();
         image.push(self.handles_nans.into());
-        for (kind, paths) in [(1, &self.optional_paths), (2, &self.read_to_end_paths)] {
+        for (kind, paths) in
+            [(1, &self.optional_paths), (2, &self.read_to_end_paths), (3, &self.output_paths)]
+        {
             for path in paths {
                 validate_path(path)?;
                 image.extend([&[kind], path.as_bytes(), &[0]].concat());
             }
+        }
+        for (name, value) in &self.environment {
+            let variable = format!("{name}={value}");
+            if name.is_empty() || name.contains('=') || variable.contains('\0') {
+                return Err(DeclarationError::InvalidVariable(quote_text(name)));
+            }
+            image.extend([&[4], variable.as_bytes(), &[0]].concat());
         }
         image.push(0);
         match image.len() {
@@ -92,11 +120,16 @@ impl Declarations {
     }
 }
 
-/// The runtime compares a path without those prefixes, so a declaration with one would never match.
+/// The runtime compares normalized paths, so any other declaration would never match.
 fn validate_path(path: &str) -> Result<(), DeclarationError> {
-    const MAX_QUOTED_LENGTH: usize = 100;
-    if path.is_empty() || path.contains('\0') || path.starts_with('/') || path.starts_with("./") {
-        return Err(DeclarationError::InvalidPath(path.chars().take(MAX_QUOTED_LENGTH).collect()));
+    if path.contains('\0') || path.split('/').any(|component| matches!(component, "" | "." | ".."))
+    {
+        return Err(DeclarationError::InvalidPath(quote_text(path)));
     }
     Ok(())
+}
+
+fn quote_text(text: &str) -> String {
+    const MAX_QUOTED_LENGTH: usize = 100;
+    text.chars().take(MAX_QUOTED_LENGTH).collect()
 }

@@ -1,27 +1,27 @@
 //! A loaded program: its memory image and the commitment to it.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::elf::{
-    ElfError, MAX_PROGRAM_HEADER_COUNT, PROGRAM_HEADER_BYTES, parse_executable, validate_size,
+    ElfError, Executable, MAX_PROGRAM_HEADER_COUNT, PROGRAM_HEADER_BYTES, parse_executable,
+    validate_size,
 };
 use crate::layout::{
     MAX_ELF_BYTES, MAX_IMAGE_END, MAX_MEMORY_BYTES, PAGE_BYTES, PROGRAM_BASE, v2, v3, v4,
 };
 use crate::merkle::{MemoryTree, NodeCache, Page, ZERO_PAGE, ZeroMemory};
 use crate::step::split_access;
-use crate::{Declarations, Hash, MachineVersion};
+use crate::{Declarations, Hash, MachineVersion, RoutineImage};
 
 /// The code that starts a program and handles its system calls. Releases 0.4.0 and 0.5.0 have the
 /// sources of those of versions 2 and 3.
 const VERSION_2_RUNTIME: &[u8] = include_bytes!("runtime_v2.bin");
 const VERSION_3_RUNTIME: &[u8] = include_bytes!("runtime_v3.bin");
 const VERSION_4_RUNTIME: &[u8] = include_bytes!("runtime.bin");
-const _: () =
-    assert!(v2::RUNTIME_BASE + VERSION_4_RUNTIME.len() as u64 <= v4::DECLARATIONS_ADDRESS);
+const _: () = assert!(v4::RUNTIME_BASE + VERSION_4_RUNTIME.len() as u64 <= v4::ROUTINE_ADDRESS);
 
 /// What the ledger needs of a program to derive c_0 (C3).
 #[derive(
@@ -73,6 +73,12 @@ pub struct Program {
     code: Vec<u8>,
     pages: BTreeMap<u64, Box<Page>>,
     nodes: NodeCache,
+    routine: Option<(Arc<Self>, RoutineImage)>,
+}
+
+/// Returns the most bytes that the segments of a model of `model_bytes` may load.
+fn get_max_loaded_bytes(model_bytes: u64) -> u64 {
+    model_bytes.max(4 << 20)
 }
 
 impl Program {
@@ -84,13 +90,7 @@ impl Program {
     /// Loads an untrusted static ELF executable: for version 1 if it is RV64IM, otherwise for `max_version`.
     /// From version 4 on, [`Declarations`] may precede it.
     pub fn load_for_version(elf: &[u8], max_version: MachineVersion) -> Result<Self, ElfError> {
-        let mut program = Self::load_image(elf, max_version)?;
-        let code_start = program.commitment.get_machine_version().get_code_start();
-        program.code = (code_start / PAGE_BYTES..program.commitment.code_end / PAGE_BYTES)
-            .map(|index| *program.get_page(index))
-            .collect::<Vec<_>>()
-            .into_flattened();
-        Ok(program)
+        Self::load_model(elf, max_version, true)
     }
 
     /// Returns the commitment of an untrusted ELF file of at most `max_version`.
@@ -99,30 +99,69 @@ impl Program {
         elf: &[u8],
         max_version: MachineVersion,
     ) -> Result<ProgramCommitment, ElfError> {
-        Ok(Self::load_image(elf, max_version)?.commitment)
+        Ok(Self::load_model(elf, max_version, false)?.commitment)
     }
 
-    /// Returns the most pages that an ELF file of `elf_bytes` can initialize. Each segment may map
-    /// the whole file, and straddle a page boundary at both ends.
-    pub fn get_max_page_count(elf_bytes: u64) -> u64 {
-        let segment_count = (elf_bytes / PROGRAM_HEADER_BYTES).min(MAX_PROGRAM_HEADER_COUNT as u64);
-        let runtime_page_count = (PROGRAM_BASE - v2::RUNTIME_BASE) / PAGE_BYTES;
-        (segment_count * elf_bytes).min(MAX_ELF_BYTES) / PAGE_BYTES
-            + 2 * segment_count
-            + runtime_page_count
+    /// Returns the most pages that a model of `model_bytes` can initialize. Each segment of it and of its
+    /// routine may map the whole file, and straddle a page boundary at both ends.
+    pub fn get_max_page_count(model_bytes: u64) -> u64 {
+        let segment_count =
+            (model_bytes / PROGRAM_HEADER_BYTES).min(2 * MAX_PROGRAM_HEADER_COUNT as u64);
+        let runtime_page_count = (PROGRAM_BASE - v4::RUNTIME_BASE) / PAGE_BYTES;
+        (segment_count * model_bytes).min(get_max_loaded_bytes(model_bytes)) / PAGE_BYTES
+            + 2 * (segment_count + runtime_page_count)
     }
 
-    /// Returns the program without its `code`.
-    fn load_image(elf: &[u8], max_version: MachineVersion) -> Result<Self, ElfError> {
-        validate_size(elf.len())?;
+    /// Without `has_code` the program cannot run.
+    fn load_model(
+        model: &[u8],
+        max_version: MachineVersion,
+        has_code: bool,
+    ) -> Result<Self, ElfError> {
+        validate_size(model.len() as u64, MAX_ELF_BYTES)?;
         let (declarations, elf) = match max_version >= MachineVersion::V4 {
-            true => Declarations::decode_model(elf)?,
-            false => (Declarations::default(), elf),
+            true => Declarations::decode_model(model)?,
+            false => (Declarations::default(), model),
         };
         let executable = parse_executable(elf, max_version)?;
-        if executable.version == MachineVersion::V1 && declarations != Declarations::default() {
+        let routine =
+            declarations.payout_routine.as_deref().map(|elf| parse_executable(elf, max_version));
+        let routine = routine.transpose().map_err(|error| ElfError::Routine(error.into()))?;
+        let executables = || [&executable].into_iter().chain(&routine);
+        if executables().any(|file| file.version == MachineVersion::V1)
+            && declarations != Declarations::default()
+        {
             return Err(ElfError::RetiredMachine);
         }
+        let segments = || executables().flat_map(|file| &file.segments);
+        // Segments may share file bytes, so the file's size does not bound their sum.
+        let loaded_bytes = segments().map(|segment| segment.bytes.len() as u64).sum();
+        validate_size(loaded_bytes, get_max_loaded_bytes(model.len() as u64))?;
+        let declarations = declarations.encode_image()?;
+        let Some(routine) = &routine else {
+            return Ok(Self::load_image(&executable, &declarations, None, has_code));
+        };
+        let ends = segments().map(|segment| segment.address + segment.bytes.len() as u64);
+        let size_bytes = ends
+            .chain(executables().map(|file| file.code_end))
+            .fold(0, u64::max)
+            .next_power_of_two();
+        let ram_end = executable.image_end.max(routine.image_end).max(size_bytes);
+        let routine = Self::load_image(routine, &declarations, None, has_code);
+        let root = routine.nodes.get_region_root(0, size_bytes);
+        let image = RoutineImage { size_bytes, code_end: routine.commitment.code_end, root };
+        let mut program =
+            Self::load_image(&executable, &declarations, Some((routine.into(), image)), has_code);
+        program.commitment.static_bytes = ram_end - executable.code_end;
+        Ok(program)
+    }
+
+    fn load_image(
+        executable: &Executable,
+        declarations: &[u8],
+        routine: Option<(Arc<Self>, RoutineImage)>,
+        has_code: bool,
+    ) -> Self {
         let mut pages = BTreeMap::new();
         let mut write_bytes = |address, bytes: &[u8]| {
             for (page_index, offset, range) in split_access(address, bytes.len(), PAGE_BYTES) {
@@ -131,11 +170,14 @@ impl Program {
             }
         };
         executable.segments.iter().for_each(|segment| write_bytes(segment.address, segment.bytes));
-        let mut entry = executable.entry;
+        let (mut entry, code_start) = (executable.entry, executable.version.get_code_start());
         if executable.version > MachineVersion::V1 {
             let (runtime, runtime_entry) = match executable.version {
                 MachineVersion::V4 => {
-                    write_bytes(v4::DECLARATIONS_ADDRESS, &declarations.encode_image()?);
+                    write_bytes(v4::DECLARATIONS_ADDRESS, declarations);
+                    routine
+                        .iter()
+                        .for_each(|(_, image)| write_bytes(v4::ROUTINE_ADDRESS, &image.encode()));
                     (VERSION_4_RUNTIME, v4::ENTRY)
                 }
                 MachineVersion::V3 => (VERSION_3_RUNTIME, v3::ENTRY),
@@ -143,7 +185,7 @@ impl Program {
             };
             let header_count = executable.program_headers.len() as u64 / PROGRAM_HEADER_BYTES;
             let info = [entry, v2::PROGRAM_HEADERS_ADDRESS, header_count, executable.image_end];
-            write_bytes(v2::RUNTIME_BASE, runtime);
+            write_bytes(code_start, runtime);
             write_bytes(v2::PROGRAM_HEADERS_ADDRESS, executable.program_headers);
             write_bytes(v2::PROGRAM_INFO_ADDRESS, info.map(u64::to_le_bytes).as_flattened());
             entry = runtime_entry;
@@ -156,7 +198,18 @@ impl Program {
             code_end: executable.code_end,
             static_bytes: executable.image_end.saturating_sub(executable.code_end),
         };
-        Ok(Self { commitment, code: Vec::new(), pages, nodes })
+        let mut program = Self { commitment, code: Vec::new(), pages, nodes, routine };
+        if has_code {
+            let page_indices = code_start / PAGE_BYTES..executable.code_end / PAGE_BYTES;
+            program.code =
+                Vec::from_iter(page_indices.map(|index| *program.get_page(index))).into_flattened();
+        }
+        program
+    }
+
+    /// Returns the payout routine that runs after this model.
+    pub fn get_routine(&self) -> Option<(&Arc<Self>, RoutineImage)> {
+        self.routine.as_ref().map(|(program, image)| (program, *image))
     }
 
     /// Returns the commitment from which c_0 follows.

@@ -6,10 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::Hash;
+use crate::RoutineImage;
 use crate::dataset::ChunkError;
-use crate::layout::{ADDRESS_SPACE_BYTES, LEAF_BYTES};
+use crate::layout::{ADDRESS_SPACE_BYTES, LEAF_BYTES, v4};
 use crate::merkle::{Leaf, LeafTree, ROOT_LEVEL, hash_leaf, hash_with_sibling};
-use crate::step::{Memory, split_access};
+use crate::step::{Memory, StepError, split_access};
 
 /// A leaf and its Merkle path.
 #[derive(
@@ -118,6 +119,15 @@ impl<F: FnMut(u64) -> LeafProof> Memory for PartialMemory<F> {
     fn load_dataset_leaf(&mut self, _slot: usize, offset: u64) -> Result<Leaf, ChunkError> {
         self.dataset_index = Some(offset / LEAF_BYTES);
         Ok(self.dataset_leaf)
+    }
+
+    /// This is the last access of its step, so the proofs need no update.
+    fn replace_image(&mut self, image: &RoutineImage) -> Result<(), StepError> {
+        let siblings = self.get_proof(v4::ROUTINE_ADDRESS / LEAF_BYTES).siblings;
+        let ancestors = siblings[image.get_level() as usize..].iter();
+        self.root =
+            ancestors.fold(image.root, |node, sibling| hash_with_sibling(0, &node, sibling));
+        Ok(())
     }
 
     fn store(&mut self, address: u64, byte_count: usize, value: u64) {

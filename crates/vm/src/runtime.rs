@@ -17,11 +17,12 @@ const UNKNOWN_FILE: u64 = 2;
 const MISSING_DATA_FILE: u64 = 3;
 const NO_PAYOUT: u64 = 11;
 const END_OF_FILE: u64 = 12;
-/// Only the step function raises these.
+/// Only the step function raises these four.
 const DIVISION_BY_ZERO: u64 = 13;
 const DIVISION_OVERFLOW: u64 = 14;
 const NAN: u64 = 15;
 const END_OF_MAPPING: u64 = 16;
+const ABSENT_OUTPUT: u64 = 17;
 
 /// A broken rule of machine version 4. Its message names the declaration that lifts the rule, if any.
 ///
@@ -31,7 +32,7 @@ pub enum Violation {
     #[error("the model sets no payout; if that is right for some jobs, declare --default-payout")]
     NoPayout,
     #[error(
-        "the model looks for a file other than data and payout_minor_units; if it can do without, declare --optional-path"
+        "the model looks for a file that the job does not have; if it can do without, declare --optional-path"
     )]
     AbsentPath,
     #[error(
@@ -39,8 +40,8 @@ pub enum Violation {
     )]
     AbsentDataFile,
     #[error(
-        "the model reads or maps past the end of the data file at offset {offset}, so the file may be truncated; \
-         if it is whole and the model expects its end, declare --read-to-end data"
+        "the model reads or maps past the end of a file at offset {offset}, so the file may be truncated; \
+         if it is whole and the model expects its end, declare --read-to-end with its path"
     )]
     EndOfFile { offset: u32 },
     #[error(
@@ -48,6 +49,10 @@ pub enum Violation {
          if it is whole and the model expects zeros after it, declare --read-to-end with its path"
     )]
     EndOfMapping,
+    #[error(
+        "the job has not written a declared output file; if that is right for some jobs, also declare it with --optional-path"
+    )]
+    AbsentOutput,
     #[error("integer division by zero")]
     DivisionByZero,
     #[error("integer division of the smallest number by -1")]
@@ -69,6 +74,7 @@ impl Violation {
             DIVISION_BY_ZERO => Self::DivisionByZero,
             DIVISION_OVERFLOW => Self::DivisionOverflow,
             NAN => Self::Nan,
+            ABSENT_OUTPUT => Self::AbsentOutput,
             END_OF_MAPPING => Self::EndOfMapping,
             _ => return None,
         })
@@ -83,6 +89,7 @@ impl Violation {
             Self::DivisionByZero => DIVISION_BY_ZERO << 32,
             Self::DivisionOverflow => DIVISION_OVERFLOW << 32,
             Self::Nan => NAN << 32,
+            Self::AbsentOutput => ABSENT_OUTPUT << 32,
             Self::EndOfMapping => END_OF_MAPPING << 32,
         })
     }
@@ -141,7 +148,7 @@ pub(crate) fn describe_failure(code: u64) -> String {
     match (code >> 32, detail) {
         (0, _) => format!("unsupported system call {call_name}"),
         (1, _) => format!("unsupported arguments to system call {call_name}"),
-        (4, _) => "write to standard input or to the file data".into(),
+        (4, _) => "the model changes a read-only file: its input, or a file of --data".into(),
         (5, _) => format!("out of memory for a further {detail} MiB; raise memory_bytes"),
         (6, 6) => "aborted (signal 6)".into(),
         (6, _) => format!("signal {detail}"),
@@ -150,7 +157,7 @@ pub(crate) fn describe_failure(code: u64) -> String {
         (ABSENT_INPUT, 0) => "the program reads its input, which is empty".into(),
         (ABSENT_INPUT, _) => format!("read at offset {detail}, past the end of the input"),
         (ABSENT_DATA, _) => format!(
-            "read at offset {detail}, past the end of the data file, which is truncated or absent"
+            "read at offset {detail}, past the end of a data file, which is truncated or absent"
         ),
         _ => format!("runtime failure {code:#x}"),
     }

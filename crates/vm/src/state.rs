@@ -22,8 +22,6 @@ const TERMINAL_KEY: DomainKey = create_domain_key("gerdt machine 1 terminal");
 const VERSION_2_MARKER: u8 = 0x82;
 const VERSION_3_MARKER: u8 = 0x83;
 const VERSION_4_MARKER: u8 = 0x84;
-/// That of version 4 with a dataset.
-const DATASET_MARKER: u8 = 0x85;
 /// Ends the `machine_hash` of a terminal state of version 3.
 pub(crate) const VERSION_3_HASH_TAG: [u8; 4] = *b"GDT3";
 
@@ -139,6 +137,10 @@ pub struct Extension {
     pub is_version_4: bool,
     /// Ignored before version 4. [`Cpu`] encodes it.
     #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub runs_routine: bool,
+    /// Ignored before version 4. [`Cpu`] encodes it.
+    #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dataset: Option<Box<DatasetState>>,
 }
@@ -192,18 +194,14 @@ impl BorshSerialize for Cpu {
             Some(extension @ Extension { file_ends: None, .. }) => {
                 borsh::to_writer(writer, &(VERSION_2_MARKER, fields, extension))
             }
+            Some(extension @ Extension { file_ends: Some(file_ends), is_version_4: false, .. }) => {
+                borsh::to_writer(writer, &(VERSION_3_MARKER, fields, extension, file_ends))
+            }
             Some(
-                extension @ Extension {
-                    file_ends: Some(file_ends),
-                    is_version_4: true,
-                    dataset: Some(dataset),
-                    ..
-                },
-            ) => borsh::to_writer(writer, &(DATASET_MARKER, fields, extension, file_ends, dataset)),
-            Some(extension @ Extension { file_ends: Some(file_ends), .. }) => {
-                let marker =
-                    if extension.is_version_4 { VERSION_4_MARKER } else { VERSION_3_MARKER };
-                borsh::to_writer(writer, &(marker, fields, extension, file_ends))
+                extension @ Extension { file_ends: Some(file_ends), runs_routine, dataset, .. },
+            ) => {
+                let additions = (file_ends, runs_routine, dataset);
+                borsh::to_writer(writer, &(VERSION_4_MARKER, fields, extension, additions))
             }
         }
     }
@@ -212,19 +210,21 @@ impl BorshSerialize for Cpu {
 impl BorshDeserialize for Cpu {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let first_byte = [u8::deserialize_reader(reader)?];
-        let has_extension = matches!(first_byte, [VERSION_2_MARKER..=DATASET_MARKER]);
+        let has_extension = matches!(first_byte, [VERSION_2_MARKER..=VERSION_4_MARKER]);
         let reader = &mut first_byte[usize::from(has_extension)..].chain(reader);
         let (status, step_count, pc, registers, step_limit, code_end, ram_end) =
             BorshDeserialize::deserialize_reader(reader)?;
         let mut extension =
             has_extension.then(|| Extension::deserialize_reader(reader)).transpose()?;
-        if let (Some(extension), [marker @ VERSION_3_MARKER..=DATASET_MARKER]) =
+        if let (Some(extension), [marker @ VERSION_3_MARKER..=VERSION_4_MARKER]) =
             (&mut extension, first_byte)
         {
             extension.file_ends = Some(FileEnds::deserialize_reader(reader)?);
-            extension.is_version_4 = marker >= VERSION_4_MARKER;
-            extension.dataset =
-                (marker == DATASET_MARKER).then(|| Box::deserialize_reader(reader)).transpose()?;
+            extension.is_version_4 = marker == VERSION_4_MARKER;
+            if extension.is_version_4 {
+                (extension.runs_routine, extension.dataset) =
+                    BorshDeserialize::deserialize_reader(reader)?;
+            }
         }
         Ok(Self { status, step_count, pc, registers, step_limit, code_end, ram_end, extension })
     }

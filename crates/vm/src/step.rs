@@ -14,6 +14,7 @@ use crate::instruction::{
 };
 use crate::layout::{INPUT_BASE, PROGRAM_BASE, v2, v4};
 use crate::merkle::Leaf;
+use crate::routine::{RoutineImage, start_routine};
 use crate::rules::raises_invalid_flag;
 use crate::{AbsentBytes, BOUNDED_FLAG, Cpu, Extension, MachineVersion, Status, Trap, Violation};
 
@@ -47,12 +48,32 @@ pub trait Memory {
     fn load_dataset_leaf(&mut self, slot: usize, offset: u64) -> Result<Leaf, ChunkError> {
         DatasetReader::default().load_leaf(slot, offset)
     }
+
+    /// Replaces the start of the memory by the payout routine's `image`.
+    fn replace_image(&mut self, _image: &RoutineImage) -> Result<(), StepError> {
+        Err(StepError::RoutineStart)
+    }
+}
+
+/// Why a [`Memory`] cannot serve a step. It says nothing about the job, and the state is unchanged.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StepError {
+    #[error(transparent)]
+    Dataset(#[from] ChunkError),
+    #[error("the next step starts the payout routine")]
+    RoutineStart,
 }
 
 /// Why an instruction has not completed.
 pub(crate) enum Stop {
     Terminal(Status),
-    Unavailable(Box<ChunkError>),
+    Unavailable(Box<StepError>),
+}
+
+impl From<StepError> for Stop {
+    fn from(error: StepError) -> Self {
+        Self::Unavailable(error.into())
+    }
 }
 
 impl From<Status> for Stop {
@@ -83,10 +104,8 @@ pub fn split_access(
 ///
 /// An instruction that halts or traps counts as a step, and the step that reaches `step_limit`
 /// sets the status itself. So the first terminal state is always the one after `step_count` steps (C3).
-///
-/// If `memory` cannot get a leaf of the dataset, the state does not change.
 #[inline(always)]
-pub fn execute_step(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<(), ChunkError> {
+pub fn execute_step(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<(), StepError> {
     if cpu.status == Status::Running && cpu.step_count < cpu.step_limit {
         match execute_instruction(cpu, memory) {
             Ok(next_pc) => cpu.pc = next_pc,
@@ -107,7 +126,7 @@ pub fn execute_steps(
     cpu: &mut Cpu,
     memory: &mut impl Memory,
     max_steps: u64,
-) -> Result<u64, ChunkError> {
+) -> Result<u64, StepError> {
     match continue_dataset_read(cpu, memory, max_steps)? {
         0 => execute_step(cpu, memory).map(|()| 1),
         step_count => Ok(step_count),
@@ -202,12 +221,13 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
         Instruction::Fence => {}
         Instruction::Ecall if cpu.get_version() > MachineVersion::V1 && pc >= PROGRAM_BASE => {
             cpu.get_extension().return_pc = next_pc;
-            return Ok(v2::SYSTEM_CALL_ENTRY);
+            return Ok(version.get_system_call_entry());
         }
         Instruction::Mret => return Ok(cpu.get_extension().return_pc),
         Instruction::Ecall if cpu.has_dataset_call() => {
             return Ok(if read_dataset(cpu, memory)? { next_pc } else { pc });
         }
+        Instruction::Ecall if cpu.has_routine_call() => return start_routine(cpu, memory),
         Instruction::Ecall => {
             validate_exit(cpu, memory)?;
             return Err(Status::Halted.into());

@@ -7,7 +7,7 @@ use std::io::{self, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::layout::{LEAF_BYTES, PAGE_BYTES};
+use crate::layout::{LEAF_BYTES, MAX_ELF_BYTES, PAGE_BYTES};
 use crate::merkle::{Leaf, LeafTree, MemoryTree, PAGE_LEVEL, get_zero_hash};
 use crate::{Cpu, FileEnds, Hash, MachineVersion};
 
@@ -28,6 +28,8 @@ pub enum StateError {
     WrongFileEnds { expected: Option<FileEnds>, actual: Option<FileEnds> },
     #[error("state has the dataset {actual:?}, but the job has {expected:?}")]
     WrongDataset { expected: Option<Hash>, actual: Option<Hash> },
+    #[error("state runs a payout routine, but the job has none")]
+    WrongProgram,
     #[error("leaf at {0:#x} is read-only, all zero, repeated or out of order")]
     InvalidLeaf(u64),
 }
@@ -47,10 +49,13 @@ pub const fn compute_max_state_bytes(version: MachineVersion, memory_bytes: u64)
         MachineVersion::V1 => 306,
         MachineVersion::V2 => 580,
         MachineVersion::V3 => 596,
-        MachineVersion::V4 => 772,
+        MachineVersion::V4 => 774,
     };
     let fixed_range = version.get_fixed_writable_range();
-    let leaf_count = memory_bytes / LEAF_BYTES + (fixed_range.end - fixed_range.start) / LEAF_BYTES;
+    // A payout routine's RAM starts where its own code ends, which can be below the model's.
+    let code_bytes = if matches!(version, MachineVersion::V4) { MAX_ELF_BYTES } else { 0 };
+    let leaf_count =
+        memory_bytes / LEAF_BYTES + (code_bytes + fixed_range.end - fixed_range.start) / LEAF_BYTES;
     leaf_count.saturating_mul(4 + LEAF_BYTES).saturating_add(4 + max_cpu_bytes + 4)
 }
 
@@ -90,7 +95,13 @@ pub fn write_state(cpu: &Cpu, tree: &impl MemoryTree, output: &mut impl Write) -
     StateEncoder(cpu, tree).serialize(output)
 }
 
-/// Decodes untrusted `bytes` as a state of the job that starts at `initial_cpu`. Each state has one encoding.
+/// Whether the untrusted state in `bytes` claims to be one of the payout routine.
+pub fn is_routine_state(mut bytes: &[u8]) -> bool {
+    read_value::<(u32, Cpu)>(&mut bytes).is_ok_and(|(_, cpu)| cpu.runs_routine())
+}
+
+/// Decodes untrusted `bytes` as a state of the model or the routine that starts at `initial_cpu`.
+/// Each state has one encoding.
 pub fn import_state<'a>(
     mut bytes: &'a [u8],
     initial_cpu: &Cpu,
@@ -122,6 +133,9 @@ pub fn import_state<'a>(
     let [expected, actual] = [initial_cpu, &cpu].map(|cpu| Some(cpu.get_dataset()?.root));
     if actual != expected {
         return Err(StateError::WrongDataset { expected, actual });
+    }
+    if cpu.runs_routine() != initial_cpu.runs_routine() {
+        return Err(StateError::WrongProgram);
     }
     let leaves = read_leaves(bytes, &cpu)?;
     Ok(ImportedState { cpu, leaves })

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::layout::{PROGRAM_BASE, v1, v2};
+use crate::layout::{PROGRAM_BASE, v1, v2, v4};
 
 /// The latest machine version. A binary also runs every earlier one.
 pub const MACHINE_VERSION: u32 = MachineVersion::LATEST as u32;
@@ -42,8 +42,14 @@ impl MachineVersion {
     pub const fn get_code_start(self) -> u64 {
         match self {
             Self::V1 => PROGRAM_BASE,
-            _ => v2::RUNTIME_BASE,
+            Self::V2 | Self::V3 => v2::RUNTIME_BASE,
+            Self::V4 => v4::RUNTIME_BASE,
         }
+    }
+
+    /// Returns where an `ecall` of the program continues, from version 2 on.
+    pub const fn get_system_call_entry(self) -> u64 {
+        self.get_code_start() + 4
     }
 
     /// Returns the alignment of instructions in bytes.

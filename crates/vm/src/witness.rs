@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Maximum size of a valid witness in its borsh encoding.
-pub const MAX_WITNESS_BYTES: u64 = 5024;
+pub const MAX_WITNESS_BYTES: u64 = 5026;
 
 /// Returns the number of leaves of an instruction, plus the two of a straddling access or an exit.
 const fn get_max_proof_count(version: MachineVersion) -> usize {
@@ -214,6 +214,6 @@ fn compute_post_state(
     let mut cpu = cpu.clone();
     let mut memory = PartialMemory::new(memory_root, prove_leaf);
     memory.dataset_leaf = dataset_leaf;
-    execute_step(&mut cpu, &mut memory).expect("a partial memory has a leaf for every offset");
+    execute_step(&mut cpu, &mut memory).expect("a partial memory serves every step");
     (memory.compute_state_hash(&cpu), memory.dataset_index)
 }

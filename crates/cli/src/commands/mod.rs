@@ -21,6 +21,7 @@ mod monitor;
 mod payment;
 mod result;
 mod rules;
+mod sdk;
 mod settle;
 mod status;
 mod validator;
@@ -82,6 +83,15 @@ pub enum Command {
     /// Run guest programs without a network
     #[command(subcommand)]
     Vm(vm::Command),
+    /// Compile a model in C; needs Debian's gcc-riscv64-linux-gnu
+    Cc(sdk::CompilerArguments),
+    /// Compile a model in C++; needs Debian's g++-riscv64-linux-gnu
+    #[command(name = "c++")]
+    Cpp(sdk::CompilerArguments),
+    /// Compile a model in Fortran; needs Debian's gfortran-riscv64-linux-gnu
+    Fortran(sdk::CompilerArguments),
+    /// Write the SDK's headers and compiler scripts to a directory, for CMake, clang or a native build
+    Sdk(sdk::Arguments),
     /// Order blocks and serve proofs
     #[command(subcommand)]
     Validator(validator::Command),
@@ -164,6 +174,10 @@ impl Command {
             Self::Settle(arguments) => block_on(arguments.run(context)),
             Self::Batch(command) => command.run(context),
             Self::Vm(vm::Command::Run(arguments)) => arguments.run(context),
+            Self::Cc(arguments) => arguments.run("gcc"),
+            Self::Cpp(arguments) => arguments.run("g++"),
+            Self::Fortran(arguments) => arguments.run("gfortran"),
+            Self::Sdk(arguments) => arguments.run(),
             Self::Validator(command) => command.run(context),
             Self::Executor(command) => block_on(command.run(context, Role::Executor)),
             Self::Watcher(command) => block_on(command.run(context, Role::Watcher)),

@@ -1,13 +1,13 @@
-//! The arguments that go with a program: its data file, and its owner's declarations.
+//! The arguments that go with a program: its data file or directory, and its owner's declarations.
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use gerdt_client::files::read_file;
 use gerdt_dataset::{
     LISTING_NAME, MAX_LISTING_BYTES, Sha256Digest, find_listed_digest, validate_digest,
 };
 use gerdt_sample::build_model;
 use gerdt_types::Genesis;
-use gerdt_vm::{DATA_PATH, Declarations, MAX_DATA_BYTES, MAX_ELF_BYTES, SharedData};
+use gerdt_vm::{DATA_PATH, Declarations, JobFiles, MAX_DATA_BYTES, MAX_ELF_BYTES, SharedData};
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
@@ -16,10 +16,10 @@ use std::{
 /// The command must have an argument `program`.
 #[derive(clap::Args, Default)]
 pub struct ModelArguments {
-    /// A read-only file of up to 256 MiB that every job of the program can read as `data`
-    #[arg(long, value_name = "FILE", requires = "program")]
+    /// A directory that every job sees read-only as its working directory, or one file of up to 256 MiB that it reads as `data`
+    #[arg(long, value_name = "PATH", requires = "program")]
     data: Option<PathBuf>,
-    /// The provider's digest of --data [default: that in a SHA256SUMS beside it]
+    /// The provider's digest of a --data file [default: that in a SHA256SUMS beside it]
     #[arg(long, value_name = "HEX", requires = "data")]
     data_sha256: Option<Sha256Digest>,
     /// Submit --data to a production chain without its provider's digest
@@ -37,15 +37,33 @@ pub struct ModelArguments {
     /// Declare that the program may look for this file although it is absent; repeatable
     #[arg(long = "optional-path", value_name = "PATH", requires = "program")]
     optional_paths: Vec<String>,
-    /// Declare that the program expects to meet the end of this file, as is assumed for a text that ends with a line break
-    #[arg(long = "read-to-end", value_name = "PATH", requires = "program", value_parser = [DATA_PATH])]
+    /// Declare that the program expects to meet the end of this file, as is assumed for a text that ends with a line break; repeatable
+    #[arg(long = "read-to-end", value_name = "PATH", requires = "program")]
     read_to_end_paths: Vec<String>,
+    /// Put this file or directory, which the job writes, into its result instead of standard output; * matches any text; repeatable
+    #[arg(long = "output-file", value_name = "PATH", requires = "program")]
+    output_paths: Vec<String>,
+    /// Give every job this environment variable, which is public; repeatable
+    #[arg(long = "env", value_name = "NAME=VALUE", requires = "program", value_parser = parse_variable)]
+    environment: Vec<(String, String)>,
+    /// A second program that runs after the first, reads its files, and sets the payout
+    #[arg(long, value_name = "ELF", requires = "program")]
+    payout_routine: Option<PathBuf>,
 }
 
 impl ModelArguments {
-    /// Reads the data file and checks its digest. `genesis` is absent for a local run.
-    pub fn load_data(&self, genesis: Option<&Genesis>) -> Result<Option<Arc<SharedData>>> {
-        let Some(path) = &self.data else { return Ok(None) };
+    /// Reads --data and checks its digests. `genesis` is absent for a local run.
+    pub fn load_files(&self, genesis: Option<&Genesis>) -> Result<JobFiles> {
+        let Some(path) = &self.data else { return Ok(JobFiles::default()) };
+        if path.is_dir() {
+            ensure!(
+                self.data_sha256.is_none(),
+                "--data-sha256 is for one file; put a {LISTING_NAME} into the directory"
+            );
+            let directory = super::dataset::scan_directory(path)?;
+            directory.validate_coverage(self.no_data_digest, genesis)?;
+            return Ok(JobFiles { data: None, dataset: Some(directory.into_dataset().into()) });
+        }
         let data = load_data_file(path)?;
         let expected = match self.data_sha256 {
             None => read_listed_digest(path)?,
@@ -53,11 +71,11 @@ impl ModelArguments {
         };
         validate_digest(&data, expected, self.no_data_digest, genesis)
             .with_context(|| path.display().to_string())?;
-        Ok(Some(data))
+        Ok(Some(data).into())
     }
 
     /// Returns the model of the ELF file at `path`. The process must have its amount format by now.
-    pub fn load_model(&self, path: &Path, data: Option<&SharedData>) -> Result<Vec<u8>> {
+    pub fn load_model(&self, path: &Path, files: &JobFiles) -> Result<Vec<u8>> {
         let default_payout =
             self.default_payout.as_deref().map(gerdt_jobs_file::parse_amount).transpose();
         let optional_paths = self.optional_paths.iter().cloned();
@@ -66,10 +84,22 @@ impl ModelArguments {
             handles_nans: self.handles_nans,
             optional_paths: optional_paths.chain(self.no_data.then(|| DATA_PATH.into())).collect(),
             read_to_end_paths: self.read_to_end_paths.iter().cloned().collect(),
+            output_paths: self.output_paths.iter().cloned().collect(),
+            environment: self.environment.iter().cloned().collect(),
+            payout_routine: self
+                .payout_routine
+                .as_deref()
+                .map(|path| read_file(path, MAX_ELF_BYTES))
+                .transpose()?,
         };
-        build_model(&read_file(path, MAX_ELF_BYTES)?, declarations, data)
+        build_model(&read_file(path, MAX_ELF_BYTES)?, declarations, files.data.as_deref())
             .with_context(|| format!("cannot load {}", path.display()))
     }
+}
+
+fn parse_variable(text: &str) -> Result<(String, String)> {
+    let (name, value) = text.split_once('=').context("expected NAME=VALUE")?;
+    Ok((name.into(), value.into()))
 }
 
 /// Returns the digest of the file at `path` in the provider's list, if there is one that names it.

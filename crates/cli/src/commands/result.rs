@@ -1,13 +1,13 @@
 //! `gerdt result get`
 
 use super::batch::BatchArgument;
-use crate::{context::Context, output::print_message};
+use crate::{context::Context, output::print_message, output_files::OutputDirectory};
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{BatchError, Client, TransferError, files::AtomicFile};
 use gerdt_reference::execute_saved_jobs;
 use gerdt_types::tables::{JobSpecs, Jobs};
 use gerdt_types::{Hash, Height, JobId};
-use gerdt_vm::compute_result_root;
+use gerdt_vm::{Status, compute_result_root};
 use serde::Serialize;
 use std::{path::PathBuf, time::Duration};
 use tokio::time::sleep;
@@ -23,8 +23,11 @@ pub enum Command {
         /// The job_id of its row in the jobs file
         job_id: String,
         /// The file to write; it is replaced only by a complete, verified result
-        #[arg(long, value_name = "FILE")]
-        output: PathBuf,
+        #[arg(long, value_name = "FILE", required_unless_present = "output_dir")]
+        output: Option<PathBuf>,
+        /// Instead, unpack the files that --output-file chose into this new directory
+        #[arg(long, value_name = "DIRECTORY", conflicts_with = "output")]
+        output_dir: Option<PathBuf>,
         /// Fail if the validators cannot serve the result, instead of executing the job here
         #[arg(long)]
         no_recompute: bool,
@@ -43,8 +46,9 @@ struct ResultView {
 
 impl Command {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let Self::Get { batch, job_id, output, no_recompute } = self;
-        let file = AtomicFile::create(&output)?;
+        let Self::Get { batch, job_id, output, output_dir, no_recompute } = self;
+        let file = output.as_deref().map(AtomicFile::create).transpose()?;
+        let directory = output_dir.as_deref().map(OutputDirectory::create).transpose()?;
         let (client, number) = batch.open_batch(context).await?;
         let id = client.find_job(number, &job_id).await?;
         let (spec, job) =
@@ -77,7 +81,15 @@ impl Command {
             result_root == expected_root,
             "executing the job gives result_root {result_root}, but the final one is {expected_root}"
         );
-        file.commit(|file| file.write_all(&result))?;
+        if let Some(file) = file {
+            file.commit(|file| file.write_all(&result))?;
+        }
+        if let Some(directory) = directory {
+            let status = settlement.outcome.status;
+            ensure!(status == Status::Halted, "job {job_id:?} has no output files: {status}");
+            directory.unpack_result(&result)?;
+        }
+        let output = output.or(output_dir).expect("the parser requires one");
         let view =
             ResultView { output, result_bytes: result.len() as u64, result_root, source, height };
         context.print_data(&view, |stdout| {

@@ -162,8 +162,8 @@ impl SampleArguments {
             ignored_columns: vec!["*".into()],
             ..Default::default()
         };
-        let (list, data) = arguments.load_jobs(options, None, false)?;
-        let speeds = measure_programs(&list, data.as_ref(), parameters)?.into_iter();
+        let (list, files) = arguments.load_jobs(options, None, false)?;
+        let speeds = measure_programs(&list, &files, parameters)?.into_iter();
         Ok(speeds.map(|(program, speed)| (program, speed.min_rate)).collect())
     }
 }

@@ -1,7 +1,7 @@
 //! `gerdt vm run`
 
 use super::model::ModelArguments;
-use crate::{context::Context, currency::CurrencyArgument, output};
+use crate::{context::Context, currency::CurrencyArgument, output, output_files::OutputDirectory};
 use anyhow::Result;
 use gerdt_client::files::{AtomicFile, read_file};
 use gerdt_engine::{
@@ -31,6 +31,9 @@ pub struct Arguments {
     /// The job's input as a file
     #[arg(long, value_name = "FILE")]
     input_file: Option<PathBuf>,
+    /// The program's arguments, separated by spaces; quotes keep one together
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    arguments: Option<gerdt_jobs_file::Arguments>,
     #[command(flatten)]
     model: ModelArguments,
     /// Stop with status step_limit after this many steps
@@ -42,6 +45,9 @@ pub struct Arguments {
     /// Write the result's bytes to this file
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// Write the --output-file files into this new directory
+    #[arg(long, value_name = "DIRECTORY", requires = "output_paths")]
+    output_dir: Option<PathBuf>,
     #[command(flatten)]
     currency: CurrencyArgument,
 }
@@ -65,6 +71,7 @@ impl Arguments {
     pub fn run(self, context: &Context) -> Result<()> {
         self.currency.initialize_format(context)?;
         let file = self.output.as_deref().map(AtomicFile::create).transpose()?;
+        let directory = self.output_dir.as_deref().map(OutputDirectory::create).transpose()?;
         let execution = Execution::new(self.load_job()?, SnapshotCache::new(0).into())?;
         let JobOutput { trace, result, standard_error, cpu } =
             execution.compute_trace(&Cancellation::default())?;
@@ -72,6 +79,9 @@ impl Arguments {
         let state = trace.terminal_state;
         if let Some(file) = file {
             file.commit(|output| output.write_all(&result))?;
+        }
+        if let Some(directory) = directory.filter(|_| state.status == Status::Halted) {
+            directory.unpack_result(&result)?;
         }
         let status = match state.status {
             Status::Halted | Status::Trapped(Trap::ExitCode(_)) => "halted",
@@ -95,8 +105,8 @@ impl Arguments {
     }
 
     fn load_job(&self) -> Result<JobDefinition> {
-        let data = self.model.load_data(None)?;
-        let model = self.model.load_model(&self.program, data.as_deref())?;
+        let files = self.model.load_files(None)?;
+        let model = self.model.load_model(&self.program, &files)?;
         let program = LoadedProgram::load(&model, self.engine)?;
         let input = match &self.input_file {
             Some(path) => read_file(path, MAX_INPUT_BYTES)?,
@@ -106,16 +116,16 @@ impl Arguments {
             step_limit: self.step_limit,
             memory_bytes: self.memory_bytes.unwrap_or(program.get_default_memory_bytes()),
             input,
-            data: data.as_ref().map(|data| data.get_commitment()),
-            arguments: Vec::new(),
-            dataset: None,
+            data: files.get_data_commitment(),
+            dataset: files.get_dataset_root(),
+            arguments: self.arguments.clone().unwrap_or_default().words,
         };
         Ok(JobDefinition {
             program,
             config,
-            data,
+            data: files.data,
+            dataset: files.dataset,
             stride: compute_stride(self.step_limit, DEFAULT_STRIDE),
-            dataset: None,
         })
     }
 }

@@ -4,7 +4,7 @@ use crate::disputes::create_network;
 use gerdt_client::ReportRow;
 use gerdt_testkit::adversary::WorkerBehavior;
 use gerdt_types::{Amount, Parameters};
-use std::{fs, process::Command};
+use std::fs;
 
 const GUESTS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../guests");
 
@@ -19,11 +19,12 @@ async fn a_model_in_each_language_settles_beside_a_liar() {
     fs::write(network.get_file_path("jobs.csv"), jobs).unwrap();
     fs::copy(format!("{GUESTS_DIRECTORY}/examples/sites.txt"), network.get_file_path("sites.txt"))
         .unwrap();
-    let languages = [("c", "gerdt-cc"), ("cpp", "gerdt-c++"), ("f90", "gerdt-fortran")];
+    let languages = [("c", "cc"), ("cpp", "c++"), ("f90", "fortran")];
     for (language, compiler) in languages {
-        let mut compiler = Command::new(format!("{GUESTS_DIRECTORY}/sdk/{compiler}"));
-        compiler.arg(format!("{GUESTS_DIRECTORY}/examples/gauge.{language}")).arg("-o");
-        assert!(compiler.arg(network.get_file_path("gauge.elf")).status().unwrap().success());
+        let source = format!("gauge.{language}");
+        fs::copy(format!("{GUESTS_DIRECTORY}/examples/{source}"), network.get_file_path(&source))
+            .unwrap();
+        network.run_command(&format!("{compiler} -O1 {source} -o gauge.elf")).await;
         let local_run = "vm run gauge.elf --input 1,2,3 --data sites.txt";
         let output = network.create_command(local_run).output().await.unwrap();
         // Only Fortran accepts the commas.

@@ -233,18 +233,18 @@ impl Translator {
         let end_step = (cpu.step_count.saturating_add(SLICE_STEPS + MARGIN_STEPS))
             .min(end_step)
             .min(cpu.step_limit.saturating_sub(1));
-        let mut steps = Vec::new();
-        while cpu.status == Status::Running && cpu.step_count < end_step {
+        let (mut steps, mut result) = (Vec::new(), Ok(()));
+        while result.is_ok() && cpu.status == Status::Running && cpu.step_count < end_step {
             cancellation.ensure_active()?;
             let step_count = MAX_MISS_STEPS.min(end_step - cpu.step_count);
-            interpreter.observe_steps(cpu, memory, step_count, &mut steps, |_, _| false)?;
+            result = interpreter.observe_steps(cpu, memory, step_count, &mut steps, |_, _| false);
             let accesses = &mut self.tiering.lock().profile.bounded_accesses;
             steps
                 .iter()
                 .for_each(|step| accesses.record_step(&self.code.instructions[step.index], step));
         }
         self.tiering.lock().record_fault(cpu.step_count);
-        Ok(())
+        Ok(result?)
     }
 
     pub fn bound_all_accesses(&self) {

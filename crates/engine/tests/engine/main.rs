@@ -20,6 +20,7 @@
 
 mod absent_bytes;
 mod bounded_pointers;
+mod command_lines;
 mod dataset_reads;
 mod differential;
 mod execution;

@@ -1,5 +1,6 @@
 //! Jobs files as users save them.
 
+mod arguments;
 mod dialects;
 mod jobs;
 mod rules;

@@ -3,11 +3,12 @@
 use gerdt_jobs_file::{ProgramOptions, read_jobs};
 use gerdt_sample::{SampleError, build_model, validate_sample};
 use gerdt_vm::{
-    Declarations, ElfError, SharedData, Violation,
+    Declarations, ElfError, JobFiles, SharedData, Violation,
     assembler::{
         A0, A1, A2, A3, A4, A5, A7, ZERO, addi, beq, bne, build_elf, build_extended_elf, div,
         ecall, exit_program, get_data_address, lbu, ld, load_immediate, sd,
     },
+    dataset::Dataset,
     layout::{DATA_BASE, DATA_LENGTH_ADDRESS, INPUT_BASE, v2::PAYOUT_ADDRESS},
 };
 use std::sync::Arc;
@@ -27,7 +28,7 @@ fn validate_model(
     let model = build_model(elf, declarations, data.as_deref()).unwrap();
     let program = ProgramOptions::new(model, data.as_ref().map(|data| data.get_commitment()));
     let list = read_jobs(text.as_bytes(), Some(program.unwrap())).unwrap();
-    validate_sample(&list, data.as_ref(), false)
+    validate_sample(&list, &data.into(), false)
 }
 
 fn validate_jobs(
@@ -177,12 +178,12 @@ fn one_job_that_lacks_a_declaration_is_refused_with_its_name() {
         (
             build_system_call(56, &[-100i64 as u64, get_data_address(1) + 5, 0]),
             Declarations { optional_paths: ["other".into()].into(), ..empty() },
-            "--optional-path \"other\"",
+            "--optional-path (a job has no file named other)",
         ),
         (
             build_system_call(63, &[3, get_data_address(1) + 16, 8000]),
             Declarations { read_to_end_paths: ["data".into()].into(), ..empty() },
-            "--read-to-end data",
+            "--read-to-end",
         ),
     ] {
         let error =
@@ -224,4 +225,28 @@ fn only_a_text_with_a_whole_last_line_is_assumed_to_be_read_to_its_end() {
 fn a_program_of_machine_version_1_is_refused() {
     let result = build_model(&build_elf(&exit_program(0), &[]), Declarations::default(), None);
     assert_eq!(result, Err(ElfError::RetiredMachine));
+}
+
+#[test]
+fn the_sample_names_the_file_of_a_dataset_on_which_a_job_fails() {
+    let validate_files = |elf: &[u8], path: &str, bytes: &[u8]| {
+        let dataset = Dataset::from_files([(path, bytes)]).unwrap();
+        let files = JobFiles { data: None, dataset: Some(dataset.into()) };
+        let program =
+            ProgramOptions::new(elf.into(), None).unwrap().with_dataset(files.get_dataset_root());
+        let text = "job_id,beneficiary,limit,step_limit,input\na,b,9,1e10,3.2 250000 500";
+        let list = read_jobs(text.as_bytes(), Some(program)).unwrap();
+        validate_sample(&list, &files, false).map_err(|error| error.to_string())
+    };
+    let reader = build_system_call(63, &[3, get_data_address(1) + 16, 8000]);
+    assert_eq!(validate_files(&reader, "data", b"text\n"), Ok(()));
+    for (elf, path, expected) in [
+        (&reader[..], "data", "(the job meets the end of data)"),
+        (&reader, "other", "(a job has no file named data)"),
+        // It would take the directory for no data, and pay by its fallback.
+        (FLOOD_ELF, "data", "pass --data FILE"),
+    ] {
+        let error = validate_files(elf, path, b"cut").unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
 }

@@ -107,7 +107,8 @@ impl BenchNetwork {
         let core_count = thread_count.clamp(1, std::thread::available_parallelism()?.get());
         shape.parameters.watch_cores = scenario.rules.watch_cores.unwrap_or(core_count as u64);
         if options.network.is_none() {
-            let speeds = gerdt_sample::measure_programs(list, None, &Parameters::default())?;
+            let speeds =
+                gerdt_sample::measure_programs(list, &Default::default(), &Parameters::default())?;
             shape.program_caps =
                 speeds.into_iter().map(|(program, speed)| (program, speed.min_rate)).collect();
         }
@@ -123,7 +124,12 @@ impl BenchNetwork {
 
     /// Measures the programs of `list`, as a submission does.
     pub fn choose_rates(&self, list: &JobList) -> Result<BTreeMap<Hash, u64>> {
-        Ok(gerdt_sample::choose_rates(list, None, &self.client.get_genesis().parameters, None)?)
+        Ok(gerdt_sample::choose_rates(
+            list,
+            &Default::default(),
+            &self.client.get_genesis().parameters,
+            None,
+        )?)
     }
 
     /// Returns the request of a batch that the submitter's watchers verify.

@@ -244,6 +244,17 @@ impl NodeCache {
         self.get_node(get_level(byte_count), address / byte_count, &ZeroMemory)
     }
 
+    /// Makes the first subtree of `level` equal to that of `base`, which has replaced the earlier base.
+    /// The two may differ only there.
+    pub fn reset_first_subtree(&mut self, level: u32, base: &impl MemoryTree) {
+        for (&(node_level, group_index), group) in self.groups.range_mut(..(level, 0)) {
+            let count =
+                (1u64 << (level - node_level)).saturating_sub(group_index * GROUP_NODE_COUNT);
+            group.mask &= u16::MAX.unbounded_shl(count.min(GROUP_NODE_COUNT) as u32);
+        }
+        self.update_nodes(level, vec![0], vec![base.get_node(level, 0)], base);
+    }
+
     /// Rehashes `pages`, given with their distinct page indices, and their ancestors.
     pub fn update_pages<'a>(
         &mut self,

@@ -49,6 +49,7 @@ fn generate_cpu(rng: &mut ChaCha8Rng) -> Cpu {
     let (fcsr, file_ends) = (rng.random(), rng.random_bool(0.5).then_some(file_ends));
     let is_version_4 = file_ends.is_some() && rng.random();
     let extension = Extension {
+        runs_routine: false,
         float_registers,
         fcsr,
         reservation,

@@ -91,14 +91,20 @@ fn each_invalid_field_gets_its_error() {
 #[test]
 fn the_size_limit_applies_to_the_file_and_to_the_loaded_bytes() {
     let error = Program::from_elf(&vec![0; MAX_ELF_BYTES as usize + 1]).unwrap_err();
-    assert_eq!(error, ElfError::TooLarge(MAX_ELF_BYTES + 1));
+    assert_eq!(
+        error,
+        ElfError::TooLarge { size_bytes: MAX_ELF_BYTES + 1, limit_bytes: MAX_ELF_BYTES }
+    );
     let patches = [
         (DATA + FILE_OFFSET, 8, 4096),
         (DATA + FILE_SIZE, 8, 3 << 20),
         (DATA + MEMORY_SIZE, 8, 3 << 20),
     ];
     let elf = patch_elf(build_elf(&vec![0; 3 << 18], &[1]), &patches);
-    assert_eq!(Program::from_elf(&elf).unwrap_err(), ElfError::TooLarge(6 << 20));
+    assert_eq!(
+        Program::from_elf(&elf).unwrap_err(),
+        ElfError::TooLarge { size_bytes: 6 << 20, limit_bytes: 4 << 20 }
+    );
 }
 
 #[test]

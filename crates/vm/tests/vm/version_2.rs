@@ -2,9 +2,7 @@
 
 use gerdt_fuzz::riscv::{encode_csr, list_float_words};
 use gerdt_vm::assembler::*;
-use gerdt_vm::layout::v2::{
-    MAX_RESULT_BYTES, PAYOUT_ADDRESS, RESULT_BASE, STACK_BASE, SYSTEM_CALL_ENTRY,
-};
+use gerdt_vm::layout::v2::{MAX_RESULT_BYTES, PAYOUT_ADDRESS, RESULT_BASE, STACK_BASE};
 use gerdt_vm::layout::{PROGRAM_BASE, v1};
 use gerdt_vm::{
     Cpu, Machine, MachineVersion, StateError, Status, Trap, Witness, compute_max_state_bytes,
@@ -33,7 +31,8 @@ fn ecall_enters_the_runtime_and_mret_returns() {
     let mut machine = start_machine(&[ecall()]);
     let mut expected = machine.get_cpu().clone();
     check_step(&mut machine);
-    (expected.pc, expected.step_count) = (SYSTEM_CALL_ENTRY, expected.step_count + 1);
+    (expected.pc, expected.step_count) =
+        (expected.get_version().get_system_call_entry(), expected.step_count + 1);
     expected.get_extension().return_pc = PROGRAM_BASE + 4;
     assert_eq!(*machine.get_cpu(), expected);
 

@@ -239,16 +239,16 @@ fn invalid_declarations_are_refused() {
         ..Declarations::default()
     };
     let load_model = |declarations| Program::from_elf(&create_model(&[], &declarations)).map(drop);
-    for path in ["", "/a", "./a", "a\0b"] {
+    for path in ["", "/a", "./a", "a\0b", "a/", "a/../b"] {
         assert_eq!(
             load_model(with_path(path)),
             Err(DeclarationError::InvalidPath(path.into()).into())
         );
     }
-    assert_eq!(load_model(with_path(&"a".repeat(1012))), Ok(()));
+    assert_eq!(load_model(with_path(&"a".repeat(4244))), Ok(()));
     assert_eq!(
-        load_model(with_path(&"a".repeat(1013))),
-        Err(DeclarationError::TooLarge(1025).into())
+        load_model(with_path(&"a".repeat(4245))),
+        Err(DeclarationError::TooLarge(4257).into())
     );
     let declarations =
         Declarations { default_payout: Some(MAX_PAYOUT + 1), ..Declarations::default() };

@@ -24,11 +24,10 @@ use gerdt_jobs_file::{
 };
 use gerdt_sample::validate_sample;
 use gerdt_types::{BatchNumber, Genesis, limits::MAX_STEP_LIMIT};
-use gerdt_vm::SharedData;
+use gerdt_vm::JobFiles;
 use std::{
     fs,
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
 #[derive(clap::Subcommand)]
@@ -86,7 +85,7 @@ pub struct JobsFileArguments {
     /// The jobs, as CSV, .xlsx or Parquet: job_id,beneficiary,limit and optionally steps,seed,kernel,result_bytes
     #[arg(value_name = "JOBS_FILE")]
     pub jobs_file: PathBuf,
-    /// Run this RISC-V program; the columns are then job_id,beneficiary,limit,step_limit,input
+    /// Run this RISC-V program; the columns are then job_id,beneficiary,limit,step_limit,input,arguments
     #[arg(long, value_name = "ELF")]
     pub program: Option<PathBuf>,
     #[command(flatten)]
@@ -94,7 +93,7 @@ pub struct JobsFileArguments {
     /// Accept long numeric ids that end in zeros, as if a spreadsheet had rounded them
     #[arg(long)]
     pub allow_zeroed_ids: bool,
-    /// Read the column NAME from the file's column HEADING; repeat job_id or input to join columns
+    /// Read the column NAME from the file's column HEADING; repeat job_id, input or arguments to join columns
     #[arg(long = "column", value_name = "NAME=HEADING")]
     pub columns: Vec<ColumnMapping>,
     /// State that this column has no effect on a payout; '*' states it for all other columns
@@ -122,12 +121,14 @@ impl JobsFileArguments {
         options: JobsFileOptions,
         genesis: Option<&Genesis>,
         allows_failures: bool,
-    ) -> Result<(JobList, Option<Arc<SharedData>>)> {
-        let data = self.model.load_data(genesis)?;
-        let commitment = data.as_ref().map(|data| data.get_commitment());
+    ) -> Result<(JobList, JobFiles)> {
+        let files = self.model.load_files(genesis)?;
         let program = self.program.as_deref().map(|path| {
-            let elf = self.model.load_model(path, data.as_deref())?;
-            add_path_context(path, || Ok(ProgramOptions::new(elf, commitment)?))
+            let elf = self.model.load_model(path, &files)?;
+            add_path_context(path, || {
+                Ok(ProgramOptions::new(elf, files.get_data_commitment())?
+                    .with_dataset(files.get_dataset_root()))
+            })
         });
         let program = program.transpose()?;
         let options = self.complete_options(options)?;
@@ -138,10 +139,10 @@ impl JobsFileArguments {
             Ok(list)
         })?;
         match self.program {
-            Some(_) => validate_sample(&list, data.as_ref(), allows_failures)?,
+            Some(_) => validate_sample(&list, &files, allows_failures)?,
             None => print_message("no --program: these jobs run built-in test workloads"),
         }
-        Ok((list, data))
+        Ok((list, files))
     }
 
     fn complete_options(&self, options: JobsFileOptions) -> Result<JobsFileOptions> {

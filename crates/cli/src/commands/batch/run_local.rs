@@ -23,12 +23,13 @@ impl Arguments {
     pub fn run(self, context: &Context) -> Result<()> {
         let currency = self.currency.initialize_format(context)?;
         let options = JobsFileOptions { currency, ..JobsFileOptions::default() };
-        let (list, data) = self.input.load_jobs(options, None, true)?;
+        let (list, files) = self.input.load_jobs(options, None, true)?;
         let progress = Progress::new("jobs executed", list.jobs.len() as u64);
         let engine = self.engine.unwrap_or_default();
-        let run = execute_jobs_with_data(&list, data, MachineVersion::LATEST, engine, move || {
-            progress.increment_count()
-        })?;
+        let run =
+            execute_jobs_with_data(&list, files, MachineVersion::LATEST, engine, move || {
+                progress.increment_count()
+            })?;
         print_report(context, &run.rows)
     }
 }

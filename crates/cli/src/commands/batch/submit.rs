@@ -48,21 +48,22 @@ impl SubmissionArguments {
         client: &Client,
     ) -> Result<Submission> {
         let (signer, genesis) = (config.load_signer()?, client.get_genesis());
-        let (list, data) = self.input.load_jobs(
+        let (list, files) = self.input.load_jobs(
             JobsFileOptions::for_chain(genesis),
             Some(genesis),
             self.allow_failures,
         )?;
         genesis.validate_minor_unit()?;
         let parameters = client.fetch_parameters().await?;
-        let rates = choose_rates(&list, data.as_ref(), &parameters, self.rate)?;
+        let rates = choose_rates(&list, &files, &parameters, self.rate)?;
         let verifiers =
             if self.no_verifier { Vec::new() } else { config.resolve_verifiers(&signer) };
         let JobList { jobs, programs } = list;
         let event = self.event.into_declaration();
         let request = BatchRequest { name: self.batch_id, jobs, programs, verifiers, rates, event };
         let (has_stated_rate, allows_late_close) = (self.rate.is_some(), self.allow_late_close);
-        Ok(Submission { signer, request, data, dataset: None, has_stated_rate, allows_late_close })
+        let gerdt_vm::JobFiles { data, dataset } = files;
+        Ok(Submission { signer, request, data, dataset, has_stated_rate, allows_late_close })
     }
 }
 

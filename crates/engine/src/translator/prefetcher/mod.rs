@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use cpu_time::ThreadTime;
 use gerdt_vm::Cpu;
-use gerdt_vm::dataset::ChunkError;
+use gerdt_vm::StepError;
 use parking_lot::Mutex;
 
 use self::address_slice::AddressSlice;
@@ -108,7 +108,7 @@ impl Prefetcher {
         cpu: &mut Cpu,
         memory: &mut GuestMemory,
         step_count: u64,
-    ) -> Result<(), ChunkError> {
+    ) -> Result<(), StepError> {
         let loops = self.0.lock();
         let search_steps = if loops.is_empty() { 0 } else { step_count.min(SEARCH_STEPS) };
         drop(loops);

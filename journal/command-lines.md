@@ -1,0 +1,60 @@
+# A job as a command line
+
+## The problem
+
+None of six public flood and loss models ran: they take arguments, read several files and write others, and none sets a payout.
+
+## Reading a dataset
+
+The address space has 2 GiB, and a dataset 20 GB or more.
+
+| Option | Why not |
+|---|---|
+| Map a window of it | A table of windows in the state, and a fault handler that downloads |
+| Load by hash, with the file's root in registers | A guest can name a root whose bytes nobody has, so a step would have no successor |
+| Graft a whole page in one step | The undo log and partial snapshots record words. 16 leaf proofs would be needed otherwise |
+| **Copy one leaf per step, by its offset under the dataset's root** | Chosen. 5,026 bytes of witness at most. The instruction repeats itself, so the engine leaves translated code once per 4 KiB |
+
+Fetching must cost steps, or an owner could make a watcher download 20 GB within the window of 20,000 steps.
+
+| Option | Why not |
+|---|---|
+| The runtime spins on a first read | A program can jump past it, or change its table. It also burns 20 ms of CPU per chunk |
+| Add to `step_count` | A bisection needs a state for every step |
+| A bit per chunk in memory that the guest cannot write | A job could cycle over more chunks than a host keeps, and each cheap step would cost a download |
+| **32 resident chunks and a counter among the registers** | Chosen. 176 more bytes of state. A wait changes only two counters, so the engines skip it |
+
+The cost: random access to more than 32 MiB pays 2^26 steps for each miss. A measured rate counts those steps at the default rate, because they take no time on the owner's machine.
+
+## The payout routine
+
+Code is immutable, the engine translates one range, and every stock executable is linked at the same address.
+
+| Option | Why not |
+|---|---|
+| Link the routine into the model | It shares the model's heap, buffers and symbols, and needs a rebuild for each routine |
+| A second code range | The routine needs a linker script of ours, and its data a third writable range |
+| Run it outside the code range, on the reference | About 50 times slower than translated code, on grids of millions of cells |
+| **One step replaces the low subtree of memory by the routine's image** | Chosen. Any executable works, the witness is that of one leaf, and each program has its own translation |
+
+Scratch files are in the heap, above that subtree, so `memory_bytes` bounds them and no limit of a state or a worker changes, except for the difference of the two code sizes.
+A chain of more programs would need an index instead of the flag `runs_routine`, and arguments for each.
+
+## Absent paths
+
+gfortran calls `stat` on an output before it creates it, and creates an absent input unless the program says `status='old'`.
+
+| Option | Why not |
+|---|---|
+| Every absent `stat` needs a declaration | Users would declare `*` |
+| Declared outputs are optional | `--output-file '*'` would make every input optional |
+| Forgive a path that the job creates at any later time | A model that lacks its restart file starts cold, and writes one at its end |
+| **Forgive a `stat` only if the next system calls create the path; fail a read of a file that was never written** | Chosen |
+
+A model that tests its restart file with `stat`, then computes without any system call, and writes that file first, still passes.
+
+A write to a dataset's file fails the job. A private copy would be closer to Linux, but a stale output in the directory could then reach the routine.
+
+## Checks
+
+400 seeds of 400 random system calls agree with qemu line by line. They found four wrong error numbers: for a file used as a directory, twice for a trailing slash, and for renaming a file onto its own directory.
