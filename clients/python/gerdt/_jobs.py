@@ -225,7 +225,7 @@ def format_cell(index: int, name: str, value: object) -> str:
         case "input", _:
             expected = "bytes"
         case "arguments", [*words] if all(isinstance(word, str) for word in words):
-            return " ".join("'" + word.replace("'", "'\"'\"'") + "'" for word in words)
+            return " ".join("'" + str(word).replace("'", "'\"'\"'") + "'" for word in words)
         case "arguments", _:
             expected = "a sequence of str"
         case "limit", _:

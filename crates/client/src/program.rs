@@ -28,15 +28,22 @@ impl Client {
         }
         let stored = self.scan_rows::<ProgramChunks>(&(program, signer.get_account())).await?.value;
         let chunk_count = elf.len().div_ceil(CHUNK_BYTES) as u32;
+        let is_missing = |chunk_index| stored.iter().all(|(key, _)| key.2 != chunk_index);
         let actions = ((0..).zip(elf.chunks(CHUNK_BYTES)))
-            .filter(|(chunk_index, _)| stored.iter().all(|(key, _)| key.2 != *chunk_index))
+            .filter(|(chunk_index, _)| *chunk_index == chunk_count - 1 || is_missing(*chunk_index))
             .map(|(chunk_index, bytes)| Action::UploadProgram {
                 program,
                 chunk_index,
                 chunk_count,
                 bytes: bytes.to_vec(),
             });
-        let result = self.submit_chunks(signer, actions.collect(), |_| {}).await;
+        // The last chunk completes the program only after all others.
+        let mut actions = Vec::from_iter(actions);
+        let last_action = Vec::from_iter(actions.pop());
+        let mut result = self.submit_chunks(signer, actions, |_| {}).await;
+        if result.is_ok() {
+            result = self.submit_chunks(signer, last_action, |_| {}).await;
+        }
         // Another account may have completed the same program meanwhile.
         if self.get_row::<Programs>(&program).await?.value.is_none() {
             result?;

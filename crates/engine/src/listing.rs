@@ -2,9 +2,12 @@
 
 use gerdt_vm::{Instruction, Program};
 
+/// Bounds a program's memory and loading time. Linkers put constants after the instructions.
+const MAX_LISTED_BYTES: u64 = 8 << 20;
+
 /// The code range, decoded from its start. The next instruction has the next index.
 ///
-/// An instruction that overlaps these has no index, and only [`gerdt_vm::execute_step`] runs it.
+/// An instruction that overlaps or follows these has no index, and only [`gerdt_vm::execute_step`] runs it.
 pub(crate) struct Listing {
     /// The offset of a jump or a branch is 4 times the distance between the indices.
     /// One whose target has no index is [`Instruction::Illegal`] here, which leaves it to the reference too.
@@ -34,7 +37,7 @@ impl Listing {
             let length = version.get_instruction_length(program.read_code(pc, 2)? as u32);
             Some((program.read_code(pc, length as usize)? as u32, length))
         };
-        while program.read_code(pc, 2).is_some() {
+        while pc < MAX_LISTED_BYTES && program.read_code(pc, 2).is_some() {
             let (mut instruction, length) = match fetch_encoding(pc) {
                 Some((bits, length)) => (version.decode_instruction(bits), length),
                 None => (Instruction::Illegal, 2),

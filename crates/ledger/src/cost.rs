@@ -7,7 +7,7 @@ use crate::ledger::{Ledger, Result};
 use crate::scheduler::{Pool, Run};
 use crate::schema::JobStates;
 use crate::settlement::IMMEDIATE_CLAIM_COUNT;
-use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_SERVED_OWNER_COUNT};
+use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_PROGRAM_CHUNK_COUNT, MAX_SERVED_OWNER_COUNT};
 use gerdt_types::storage::{count_holder_bits, list_group_members};
 use gerdt_types::tables::{
     AcknowledgementGroups, Batches, EncodingChecks, JobSpecs, Jobs, KeyPolicies, Replays, Table,
@@ -78,10 +78,15 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
             20 + 80 * u64::from(*job_count.min(&MAX_ABORTED_JOB_COUNT))
         }
         Action::ApproveRules(_) => 400,
-        Action::UploadProgram { chunk_count, bytes, .. } => {
-            // Any chunk may be the one that completes the program.
-            let elf_bytes = gerdt_types::compute_max_program_bytes(*chunk_count, bytes.len());
-            30 + elf_bytes / BYTES_PER_US + PROGRAM_PAGE_US * Program::get_max_page_count(elf_bytes)
+        Action::UploadProgram { chunk_index, chunk_count, bytes, .. } => {
+            let elf_bytes =
+                gerdt_types::compute_max_program_bytes(*chunk_index, *chunk_count, bytes.len());
+            // The upload's row lists every chunk so far.
+            30 + u64::from(MAX_PROGRAM_CHUNK_COUNT) / 8
+                + elf_bytes.map_or(0, |elf_bytes| {
+                    elf_bytes / BYTES_PER_US
+                        + PROGRAM_PAGE_US * Program::get_max_page_count(elf_bytes)
+                })
         }
         Action::AddJobs { jobs, .. } => 40 + 12 * jobs.len() as u64,
         Action::ReleaseSlots { jobs } | Action::ReturnLeases { jobs, .. } => {

@@ -85,8 +85,8 @@ impl Ledger<'_> {
         let chunk_key = (program, uploader, chunk_index);
         let plan = Plan::new(move |ledger| {
             ledger.put_row::<ProgramChunks>(&chunk_key, bytes);
-            let is_complete =
-                upload.chunk_lengths.range(..chunk_count).count() == chunk_count as usize;
+            let is_complete = chunk_index == chunk_count - 1
+                && upload.chunk_lengths.range(..chunk_count).count() == chunk_count as usize;
             ledger.delete_row::<UploadTimers>(&(upload.deadline_height, program, uploader));
             upload.deadline_height = ledger.height + ledger.rules.retention_blocks;
             let timer = (upload.deadline_height, program, uploader);
@@ -99,7 +99,7 @@ impl Ledger<'_> {
             }
             Ok(())
         });
-        let work_bytes = compute_upload_work_bytes(chunk_count, bytes.len());
+        let work_bytes = compute_upload_work_bytes(chunk_index, chunk_count, bytes.len());
         Ok(Plan { work_bytes, conflict_key: Some(hash_value("chunk slot", &chunk_key)), ..plan })
     }
 

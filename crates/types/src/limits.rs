@@ -37,7 +37,7 @@ pub const RECEIPT_MARGIN_BLOCKS: u64 = 4;
 /// An extension adds this multiple of `base_window_blocks`.
 pub const EXTENSION_WINDOW_FACTOR: u64 = 2;
 /// Chunks in which one program is uploaded.
-pub const MAX_PROGRAM_CHUNK_COUNT: u32 = 256;
+pub const MAX_PROGRAM_CHUNK_COUNT: u32 = 512;
 /// Verifier accounts of one batch.
 pub const MAX_VERIFIER_COUNT: usize = 8;
 /// The first claims of a job, which have no row in [`crate::tables::AccountClaims`] .

@@ -75,16 +75,21 @@ impl Backlog {
     }
 }
 
-/// Returns the size of the largest program that a chunk of `chunk_bytes` can complete.
-pub fn compute_max_program_bytes(chunk_count: u32, chunk_bytes: usize) -> u64 {
-    let other_bytes = u64::from(chunk_count).saturating_sub(1) * MAX_TRANSACTION_BYTES as u64;
-    MAX_ELF_BYTES.min(chunk_bytes as u64 + other_bytes)
+/// Returns the size of the largest program that a chunk of `chunk_bytes` can complete. Only the last can.
+pub fn compute_max_program_bytes(
+    chunk_index: u32,
+    chunk_count: u32,
+    chunk_bytes: usize,
+) -> Option<u64> {
+    let other_bytes = u64::from(chunk_index) * MAX_TRANSACTION_BYTES as u64;
+    (chunk_count.checked_sub(1) == Some(chunk_index))
+        .then(|| MAX_ELF_BYTES.min(chunk_bytes as u64 + other_bytes))
 }
 
 /// Returns what a chunk pays for loading the largest program that it can complete (B3).
-pub fn compute_upload_work_bytes(chunk_count: u32, chunk_bytes: usize) -> u64 {
-    let elf_bytes = compute_max_program_bytes(chunk_count, chunk_bytes);
-    PROGRAM_PAGE_WORK_BYTES * gerdt_vm::Program::get_max_page_count(elf_bytes)
+pub fn compute_upload_work_bytes(chunk_index: u32, chunk_count: u32, chunk_bytes: usize) -> u64 {
+    let elf_bytes = compute_max_program_bytes(chunk_index, chunk_count, chunk_bytes);
+    PROGRAM_PAGE_WORK_BYTES * elf_bytes.map_or(0, gerdt_vm::Program::get_max_page_count)
 }
 
 impl JobTerms {

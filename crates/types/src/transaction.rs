@@ -36,7 +36,7 @@ wire_types! {
         Transfer { recipient: AccountId, amount: Amount } = 0,
         /// Grants or revokes the right of `worker` to register, claim and move for the account.
         AuthorizeWorker { worker: WorkerId, is_authorized: bool } = 1,
-        /// Stores one chunk of an ELF file. The last missing chunk completes the program.
+        /// Stores one chunk of an ELF file. The last chunk completes the program if all others are stored.
         UploadProgram {
             program: Hash,
             chunk_index: u32,

@@ -43,7 +43,7 @@ pub const ARGUMENTS_ADDRESS: u64 = PARAMETERS_BASE + PAGE_BYTES - MAX_ARGUMENT_B
 pub const DATA_BASE: u64 = 0x6000_0000;
 
 /// Maximum size of a model, and of the code range.
-pub const MAX_ELF_BYTES: u64 = 4 << 20;
+pub const MAX_ELF_BYTES: u64 = 32 << 20;
 /// Maximum size of a job's input.
 pub const MAX_INPUT_BYTES: u64 = 64 << 10;
 /// Maximum size of a job's arguments, counting one more byte for each.

@@ -61,7 +61,9 @@ fn create_job(dataset: &Dataset, tile: u8) -> JobSpec {
 fn find_read_step(dataset: &Arc<Dataset>) -> u64 {
     let program = Program::from_elf(&create_program()).unwrap().into();
     let config = create_job(dataset, 1).to_machine_config();
-    let mut machine = Machine::with_dataset(program, &config, dataset.clone()).unwrap();
+    let mut machine = Machine::from(
+        gerdt_vm::InitialMemory::new(program, &config, None, Some(dataset.clone())).unwrap(),
+    );
     let is_read = |step: &u64| {
         machine.run_until(*step);
         matches!(machine.create_witness(), Witness::DatasetRead { .. })

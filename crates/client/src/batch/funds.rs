@@ -141,8 +141,10 @@ impl Client {
             tokio::try_join!(self.fetch_account(account), self.get_rows::<Programs>(&hashes))?;
         for (elf, record) in programs.iter().zip(records.value) {
             let chunk_count = elf.len().div_ceil(CHUNK_BYTES) as u32;
-            for chunk in elf.chunks(CHUNK_BYTES).filter(|_| record.is_none()) {
-                let work_bytes = compute_upload_work_bytes(chunk_count, chunk.len());
+            for (chunk_index, chunk) in
+                (0..).zip(elf.chunks(CHUNK_BYTES)).filter(|_| record.is_none())
+            {
+                let work_bytes = compute_upload_work_bytes(chunk_index, chunk_count, chunk.len());
                 costs.add_fixed(pricing.parameters.compute_work_fee(work_bytes));
                 costs.transaction_sizes.push(chunk.len());
             }

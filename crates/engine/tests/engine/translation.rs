@@ -168,3 +168,20 @@ fn high_products_of_spilled_values_agree() {
         compare_traces(&build_elf(&code, &[]), 8, 200_001);
     });
 }
+
+/// The engines list only the first 8 MiB of code.
+#[test]
+fn a_loop_that_crosses_the_end_of_the_listing_agrees() {
+    let listed_count = ((8 << 20) - gerdt_vm::layout::PROGRAM_BASE as usize) / 4;
+    let mut code = vec![auipc(T0, (listed_count as u32 - 1024) / 1024), jalr(ZERO, T0, 0)];
+    code.resize(listed_count - 1024, 0);
+    code.extend((0..1030).map(|index| addi(A0 + (index % 3) as u8, A0, 1)));
+    code.push(jal(ZERO, -4 * 1030));
+    let elf = build_extended_elf(&code, &[]);
+    let [job, _] = crate::differential::create_jobs(&elf, 3_000_000);
+    let mut reference = crate::support::create_reference(&elf, &job);
+    reference.run_until(u64::MAX);
+    assert_eq!(reference.get_cpu().status, gerdt_vm::Status::StepLimit);
+    let actual = crate::differential::compute_output(job).trace.terminal_state;
+    assert_eq!(Some(actual), reference.get_terminal_state());
+}

@@ -150,12 +150,12 @@ fn fee_rises_to_its_cap_while_the_lane_is_full_and_then_falls() {
     let (mut chain, truth) = TestChain::with_default_job(&[]);
     let chunk = Action::UploadProgram {
         program: Hash([1; 32]),
-        chunk_index: 0,
+        chunk_index: 1,
         chunk_count: 2,
         bytes: vec![0; 100_000],
     };
     // The fee for loading the program does not rise.
-    let work_fee = Amount(68);
+    let work_fee = Amount(73);
     let get_fee = |chain: &mut TestChain| {
         let transaction = chain.create_transaction(SUBMITTER, SUBMITTER, chunk.clone());
         chain.check_transaction(&transaction).unwrap().reserved_funds - work_fee

@@ -16,7 +16,7 @@ fn create_addition(first_index: u32, jobs: &[JobSpec]) -> Action {
 }
 
 #[test]
-fn chunks_complete_a_program_in_any_order_despite_another_uploader() {
+fn the_last_chunk_completes_a_program_despite_another_uploader() {
     let (mut chain, elf) = (TestChain::new(create_genesis(1)), create_program(100));
     let program = hash_program(&elf);
     let create_chunk = |chunk_index, bytes: &[u8]| Action::UploadProgram {
@@ -29,6 +29,9 @@ fn chunks_complete_a_program_in_any_order_despite_another_uploader() {
     chain.apply_action(get_sybil(0), create_chunk(0, b"invalid"));
     assert_eq!(chain.find_row::<Programs>(&program), None);
     chain.apply_action(SUBMITTER, create_chunk(0, &elf[..200]));
+    assert_eq!(chain.find_row::<Programs>(&program), None);
+    chain.advance_blocks(1);
+    chain.apply_action(SUBMITTER, create_chunk(1, &elf[200..]));
 
     let record = chain.get_row::<Programs>(&program);
     assert_eq!((record.uploader, record.length_bytes as usize), (SUBMITTER, elf.len()));

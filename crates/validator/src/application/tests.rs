@@ -84,7 +84,8 @@ fn a_block_beyond_the_cost_limit_gets_no_vote() {
             let application = create_application(&context);
             let uploads = (0..upload_count).map(|salt| {
                 let (program, bytes) = (hash_value("program", &salt), vec![0]);
-                let action = Action::UploadProgram { program, chunk_index: 32, chunk_count, bytes };
+                let chunk_index = chunk_count - 1;
+                let action = Action::UploadProgram { program, chunk_index, chunk_count, bytes };
                 sign_action(application.node.get_genesis(), ACCOUNT_COUNT, salt, action)
             });
             let parent = Arc::new(Block::create_genesis(application.node.get_chain_id()));

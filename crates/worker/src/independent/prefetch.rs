@@ -7,7 +7,7 @@ use std::{
 };
 
 use gerdt_client::Client;
-use gerdt_types::{JobSpec, limits::MAX_ELF_BYTES, tables::Programs};
+use gerdt_types::{JobSpec, tables::Programs};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -16,7 +16,8 @@ use crate::downloads::{DownloadCache, JobFile};
 
 /// Limits the files that are downloading or whose first job has not started, and
 /// so the traffic that competes with the polls.
-const LOOKAHEAD_BYTES: u64 = 2 * MAX_ELF_BYTES;
+const LOOKAHEAD_BYTES: u64 = 2 * MAX_FILE_BYTES;
+const MAX_FILE_BYTES: u64 = 4 << 20;
 /// A smaller file counts as this size, which limits the concurrent requests to 64.
 const MIN_COUNTED_BYTES: u64 = LOOKAHEAD_BYTES / 64;
 /// The programs among this many files have their sizes read in one request.
@@ -83,7 +84,7 @@ async fn prefetch_files(
                 }
                 JobFile::Data(data) => Some(data.length_bytes),
             };
-            let Some(size_bytes @ ..=MAX_ELF_BYTES) = size_bytes else { continue };
+            let Some(size_bytes @ ..=MAX_FILE_BYTES) = size_bytes else { continue };
             let permit_count = size_bytes.max(MIN_COUNTED_BYTES) as u32;
             let permit = permits.clone().acquire_many_owned(permit_count).await;
             let (client, cache) = (client.clone(), cache.clone());
