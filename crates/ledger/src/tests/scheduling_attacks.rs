@@ -454,6 +454,24 @@ fn an_executor_finishes_a_job_that_takes_ten_times_its_declared_time() {
     assert_no_loss(&chain, get_sybil(1));
 }
 
+/// The jobs are declared as 15 ms and take 20 s. The executor's only core has prefetched them all,
+/// and the verifier's idle cores run each within the fixed part of its lease.
+#[test]
+fn the_verifier_settles_an_executors_backlog_of_jobs_that_overrun_at_no_cost_to_it() {
+    let (mut chain, program) = create_chain(1, 64);
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 12), &[WATCHER], Some(1 << 46));
+    run_executors(&mut chain, 1, 350);
+    assert_eq!(chain.get_job_state(JOB).schedule.runs[0].expiry_count, 1);
+    chain.apply_action(WATCHER, create_registration(Role::Watcher, 16, 16));
+    chain.advance_blocks(50);
+    for index in 0..12 {
+        chain.apply_action(WATCHER, create_claim(get_job_id(index), &create_night_trace(5)));
+    }
+    chain.advance_blocks(2 * JOB_BLOCKS);
+    assert_eq!(chain.get_row::<Batches>(&0).settled_count, 12);
+    assert_no_loss(&chain, get_sybil(1));
+}
+
 /// `executor` has paid for its first registration, and for nothing else.
 #[track_caller]
 fn assert_no_loss(chain: &TestChain, executor: AccountId) {

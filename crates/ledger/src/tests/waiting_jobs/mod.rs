@@ -5,6 +5,7 @@ mod equal_loads;
 mod fleet;
 mod simulation;
 mod understated_times;
+mod verifiers;
 
 use super::support::*;
 use crate::scheduler::queues::DEEP_SEARCH_LENGTH;
