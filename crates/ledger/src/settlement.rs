@@ -6,7 +6,7 @@ use crate::results::UnpaidFee;
 use crate::review::Review;
 use crate::schema::RivalExecutions;
 use crate::stage::StageEvent;
-use gerdt_types::tables::{Batches, ExecutionCounts, Replays, Table};
+use gerdt_types::tables::{Batches, ExecutionCounts, Replays, Table, Traces};
 use gerdt_types::{
     AccountId, Amount, ClaimIndex, Hash, ReplayTarget, Settlement, StateRead, settle_outcome,
 };
@@ -81,6 +81,10 @@ impl Ledger<'_> {
         self.settle_runs(job, &uploaders)?;
         if job.state.is_job_replay_requested {
             self.delete_row::<Replays>(&(job.id, ReplayTarget::Job));
+        }
+        // A trace has up to 32 KiB, and only the history of a dispute still shows it (T7).
+        if job.record.first_challenge_height.is_none() {
+            self.delete_row::<Traces>(&(job.id, trace_digest));
         }
         job.state.review = Some(Review::new(height));
         self.continue_review(job, IMMEDIATE_CLAIM_COUNT).map(drop)

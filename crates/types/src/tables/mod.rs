@@ -96,7 +96,7 @@ define_tables! {
     Claims = 14: (JobId, ClaimIndex) => Claim;
     /// The one claim of an account on a job (C4), from [`limits::UNINDEXED_CLAIM_COUNT`] on.
     AccountClaims = 15: (JobId, AccountId) => ClaimIndex;
-    /// Traces by digest.
+    /// Traces by digest. That of an unchallenged job is deleted at its settlement.
     Traces = 16: (JobId, Hash) => Trace;
     /// The timelines of challenged jobs.
     DisputeEvents = 17: (JobId, u32) => DisputeEvent;
