@@ -1,7 +1,7 @@
 //! Validation of a genesis, and the state at height 0.
 
 use crate::ledger::encode_row;
-use gerdt_types::limits::{MAX_SLOT_COUNT, MAX_STEP_LIMIT};
+use gerdt_types::limits::MAX_STEP_LIMIT;
 use gerdt_types::tables::{Accounts, ProgramCaps};
 use gerdt_types::{
     Account, Amount, Changes, CurrencyError, Genesis, Parameters, PublicKey, Refusal,
@@ -11,7 +11,7 @@ use gerdt_types::{
 
 /// With these maxima no sum of heights and no product of prices overflows.
 const MAX_DURATION_BLOCKS: u64 = 1 << 32;
-const MAX_PRICE: u64 = (1 << 50) / MAX_SLOT_COUNT as u64;
+const MAX_PRICE: u64 = 1 << 40;
 const MAX_PRICE_MULTIPLIER: u64 = 1000;
 /// A dissection of this arity is as large as the largest trace.
 const MAX_DISSECTION_ARITY: u64 = 1024;

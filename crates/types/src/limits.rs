@@ -49,7 +49,7 @@ pub const MAX_RULE_ENTRY_COUNT: usize = 64;
 /// Jobs that one transaction aborts.
 pub const MAX_ABORTED_JOB_COUNT: u32 = 512;
 /// Leases that one worker holds at a time.
-pub const MAX_SLOT_COUNT: u32 = 1024;
+pub const MAX_SLOT_COUNT: u32 = 4096;
 /// Jobs whose leases one transaction releases or returns.
 pub const MAX_LEASE_UPDATE_COUNT: usize = 64;
 /// Claims in one group (C11).

@@ -15,7 +15,7 @@ use crate::{Capacity, WorkerError, WorkerRuntime, core_queue::CoreQueue};
 
 /// Enough short jobs to keep a core busy during the blocks between a claim and the next lease.
 /// The ledger also bounds a worker's backlog in time, so long jobs do not fill these slots.
-const EXECUTOR_SLOTS_PER_THREAD: u32 = 16;
+const EXECUTOR_SLOTS_PER_THREAD: u32 = 64;
 /// A watcher's slot also stays occupied until the lease holder has claimed.
 const WATCHER_SLOTS_PER_THREAD: u32 = 128;
 const DEFAULT_DATASET_CACHE_MIB: u32 = 32 << 10;
@@ -41,7 +41,7 @@ pub struct WorkerConfig {
     pub validator_urls: Vec<String>,
     /// Jobs executed at a time. The default is the number of cores.
     pub thread_count: Option<NonZeroUsize>,
-    /// Leases held at a time. The default per thread is 16 for an executor and 128 for a watcher.
+    /// Leases held at a time. The default per thread is 64 for an executor and 128 for a watcher.
     pub slot_count: Option<u32>,
     /// Memory for the snapshots that shorten dispute moves. The default is 1,024.
     pub snapshot_cache_mib: Option<u32>,
@@ -163,11 +163,11 @@ mod tests {
 
     #[test]
     fn slot_count_stays_within_the_ledger_limits() {
-        assert_eq!(resolve_slot_count(2, None), Ok(32));
+        assert_eq!(resolve_slot_count(2, None), Ok(128));
         assert_eq!(resolve_slot_count(256, None), Ok(MAX_SLOT_COUNT));
         assert_eq!(
             resolve_slot_count(4, Some(3)).unwrap_err(),
-            "invalid worker configuration: slot_count is 3, expected 4 to 1024"
+            "invalid worker configuration: slot_count is 3, expected 4 to 4096"
         );
     }
 }

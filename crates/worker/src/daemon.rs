@@ -9,6 +9,7 @@ use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use gerdt_client::{ClientError, RangeWatch, Signer, Verified, decode_rows};
 use gerdt_types::tables::{GameTasks, Table, Tasks, Workers};
 use gerdt_types::{Action, Height, JobId, JobSpec, KeyRange, Refusal, Row, Task, TaskKey};
+use tokio::time::timeout_at;
 
 use crate::cpu_time::Corrections;
 use crate::plan::{Effect, WorkerPlan, is_holding_claims, plan_actions};
@@ -22,6 +23,9 @@ use crate::{Capacity, TaskContext, TaskOutput, WorkerError, WorkerHooks, WorkerR
 
 /// The time in which a barred key returns its leases.
 const BARRED_DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Each this many tasks delay planning by a millisecond, which is about 30 times what they add to it.
+const TASKS_PER_PLANNING_MS: u64 = 256;
 
 /// The completion of one of the daemon's futures.
 enum Event {
@@ -103,10 +107,16 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                         event = self.futures.next() => event,
                         () = tokio::time::sleep(interval), if has_tick => None,
                     };
-                    // Planning is linear in the tasks, so it runs once for all ready events.
+                    // Planning is linear in the tasks, so it runs once for all events of a proportional time.
+                    let delay =
+                        Duration::from_millis(self.view.tasks.len() as u64 / TASKS_PER_PLANNING_MS);
+                    let deadline = tokio::time::Instant::now() + delay;
                     while let Some(event) = next_event {
                         event.map(|event| self.handle_event(event)).transpose()?;
-                        next_event = self.futures.next().now_or_never().flatten();
+                        next_event = match tokio::time::Instant::now() < deadline {
+                            true => timeout_at(deadline, self.futures.next()).await.ok().flatten(),
+                            false => self.futures.next().now_or_never().flatten(),
+                        };
                     }
                     self.runtime.results.cache.retain_results(|job| self.view.needs_result(job));
                     self.runtime.pool.set_background_preference(self.view.has_overdue_execution());

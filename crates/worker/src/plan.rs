@@ -6,7 +6,7 @@
 
 mod claim_groups;
 
-use gerdt_types::limits::MAX_LEASE_UPDATE_COUNT;
+use gerdt_types::limits::{MAX_LEASE_UPDATE_COUNT, MAX_QUERY_ROW_COUNT};
 use gerdt_types::{Action, Height, JobId, Role, Task, TraceReference, Worker};
 
 use crate::task::get_lease_rank;
@@ -178,6 +178,8 @@ fn is_challenge(task: &Task, action: &Action) -> bool {
 /// Limits how far a watcher runs ahead of the executors. Each poll proves all of its tasks, so
 /// without a limit a batch's cost is quadratic in its size (journal/block-execution.md).
 const MAX_RELEASED_JOBS_PER_SLOT: u32 = 8;
+/// With its slots and uploads, all of its tasks then fit the reply to one query.
+const MAX_RELEASED_JOB_COUNT: u32 = MAX_QUERY_ROW_COUNT as u32 / 2;
 
 /// Frees the slots of executed jobs that may not be claimed yet, so that a slow lease holder does
 /// not idle the watcher. A claim frees its slot without this extra transaction, so the release
@@ -204,7 +206,8 @@ fn plan_slot_release(view: &View) -> Vec<Effect> {
     }
     let min_backlog_count = tasks.len().max(2 * capacity.core_count as usize);
     let needs_jobs = backlog_count <= min_backlog_count
-        && released_count < MAX_RELEASED_JOBS_PER_SLOT * capacity.slot_count;
+        && released_count
+            < MAX_RELEASED_JOB_COUNT.min(MAX_RELEASED_JOBS_PER_SLOT * capacity.slot_count);
     if !(needs_jobs || is_expiring) {
         return Vec::new();
     }

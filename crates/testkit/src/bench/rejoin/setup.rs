@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use gerdt_client::files;
 use gerdt_devnet::{Devnet, LOCAL_HOST, NodeRole};
 use gerdt_store::Store;
-use gerdt_types::{Changes, limits::MAX_SLOT_COUNT};
+use gerdt_types::Changes;
 use gerdt_validator::MIN_RETAINED_BLOCK_COUNT;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -73,9 +73,7 @@ pub(super) fn configure_validators(devnet: &mut Devnet, host: &str, history_mb: 
 pub(super) fn maximize_worker_slots(devnet: &Devnet) -> Result<()> {
     let mut workers =
         devnet.list_nodes(NodeRole::Executor).chain(devnet.list_nodes(NodeRole::Watcher));
-    workers.try_for_each(|node| {
-        set_config_value(&node.get_config_path(), "slot_count", MAX_SLOT_COUNT.into())
-    })
+    workers.try_for_each(|node| set_config_value(&node.get_config_path(), "slot_count", 1024))
 }
 
 fn set_config_value(path: &Path, key: &str, value: u64) -> Result<()> {
