@@ -3,6 +3,7 @@
 //! Leaders fill blocks by these estimates. No state depends on them. The ledger's tests compare them
 //! with the rows and bytes that every applied transaction touches (journal/transaction-costs.md).
 
+use crate::job_sets::is_same_page;
 use crate::ledger::{Ledger, Result};
 use crate::scheduler::{Pool, Run};
 use crate::schema::JobStates;
@@ -29,6 +30,8 @@ const PROGRAM_PAGE_US: u64 = 12;
 const VERIFIER_RUN_US: u64 = 4;
 /// Admitting a claim, with the lease that it ends and its job's settlement.
 const CLAIM_US: u64 = 70;
+/// The same in a group, after a member with which it shares the rows of its batch and bitmaps.
+const NEIGHBOR_CLAIM_US: u64 = 36;
 /// Each further lease that a claim ends.
 const ENDED_LEASE_US: u64 = 30;
 /// Starting a game, without the bytes of the job's traces and input.
@@ -88,12 +91,15 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
                         + PROGRAM_PAGE_US * Program::get_max_page_count(elf_bytes)
                 })
         }
-        Action::AddJobs { jobs, .. } => 40 + 12 * jobs.len() as u64,
+        Action::AddJobs { jobs, .. } => 40 + 14 * jobs.len() as u64,
         Action::ReleaseSlots { jobs } | Action::ReturnLeases { jobs, .. } => {
             10 + MAX_WORKER_US + 2 * jobs.len() as u64
         }
         Action::Claim { .. } | Action::ExtendWindow { .. } => CLAIM_US,
-        Action::ClaimJobs { members } => CLAIM_US * members.len() as u64,
+        Action::ClaimJobs { members } => {
+            let pages = members.chunk_by(|left, right| is_same_page(left.job, right.job));
+            pages.map(|members| CLAIM_US + NEIGHBOR_CLAIM_US * (members.len() as u64 - 1)).sum()
+        }
         Action::RegisterData(encodings) => 30 + ENCODING_US * encodings.len() as u64,
         // It reads the approval of every validator.
         Action::ApproveIssuance(_) => 30 + 2 * MAX_VALIDATOR_COUNT as u64,

@@ -5,6 +5,7 @@
 
 use crate::ledger::{Ledger, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::JobId;
 use gerdt_types::tables::{KeyPart, Table};
 
 /// The job indexes that one row covers.
@@ -21,6 +22,10 @@ pub struct JobBitmap([u8; PAGE_JOB_COUNT as usize / 8]);
 pub trait JobSetTable<K>: Table<Key = (K, PageIndex), Value = JobBitmap> {}
 
 impl<K, T: Table<Key = (K, PageIndex), Value = JobBitmap>> JobSetTable<K> for T {}
+
+pub fn is_same_page(left: JobId, right: JobId) -> bool {
+    (left.batch, left.index / PAGE_JOB_COUNT) == (right.batch, right.index / PAGE_JOB_COUNT)
+}
 
 /// Returns the byte offset and the mask of `job_index` in its page.
 fn locate_bit(job_index: u32) -> (usize, u8) {

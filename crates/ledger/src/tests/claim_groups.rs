@@ -106,3 +106,48 @@ fn a_mempool_holds_a_group_only_while_half_of_its_bytes_are_valid() {
     chain.submit_transaction(&group).unwrap();
     assert_eq!(list_claim_counts(&chain, 5), [1, 1, 1, 1, 0]);
 }
+
+/// Each job has its own length, so no two share a timer's row. The chain compares every estimate.
+#[test]
+fn the_estimate_of_a_group_covers_members_with_distinct_deadlines_and_results() {
+    let (mut chain, elf) = (TestChain::new(create_genesis(0)), create_program(10));
+    let jobs =
+        (0..16).map(|index| create_job_spec(index, hash_program(&elf), 1000 + 2000 * index as u64));
+    chain.apply_action(SUBMITTER, create_upload(&elf));
+    chain.submit_batch(&Vec::from_iter(jobs), &[WATCHER]);
+    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 16, 16));
+    chain.apply_action(WATCHER, create_registration(Role::Watcher, 16, 16));
+    chain.advance_blocks(8);
+    let mut trace = create_synthetic_trace(100, 64, 5);
+    trace.terminal_state.result_bytes = 100;
+    for (account, root_byte) in [(EXECUTOR, 0), (WATCHER, 1)] {
+        let claims =
+            (0..16).map(|index| create_shard_claim(get_job_id(index), &trace, 4, root_byte));
+        let group =
+            chain.create_transaction(account, account, create_group(&Vec::from_iter(claims)));
+        println!(
+            "{} of {} µs",
+            chain.meter_transaction(&group).2,
+            chain.estimate_cost_us(&group, Lane::Claim)
+        );
+        chain.submit_transaction(&group).unwrap();
+    }
+    assert_eq!(list_claim_counts(&chain, 16), [2; 16]);
+}
+
+#[test]
+fn a_settlement_deletes_the_trace_unless_its_job_was_challenged() {
+    let mut chain = create_chain();
+    chain.apply_action(EXECUTOR, create_claims(0..2, 5));
+    chain.apply_action(WATCHER, create_claims(0..2, 5));
+    chain.apply_action(get_sybil(0), create_job_claim(0, 7));
+    let trace = create_synthetic_trace(100, 64, 5);
+    while !chain.list_replay_targets().contains(&ReplayTarget::Job) {
+        chain.advance_blocks(1);
+    }
+    let (trace_digest, terminal_state) = (trace.compute_digest(), trace.terminal_state.into());
+    chain.certify_statement(&ReplayStatement::Job { job: JOB, trace_digest, terminal_state });
+    assert_eq!(chain.get_row::<Batches>(&0).settled_count, 2);
+    let keys = chain.list_rows::<Traces>(&()).into_iter().map(|((id, _), _)| id);
+    assert_eq!(Vec::from_iter(keys), [JOB; 2]);
+}

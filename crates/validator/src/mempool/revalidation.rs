@@ -20,7 +20,8 @@ use std::collections::BTreeMap;
 /// row changes in most blocks, and its pending `AddJobs` would otherwise all be checked each time.
 const MAX_DEFERRABLE_READ_COUNT: usize = 8192;
 /// Most transactions of the `general` lane are included within this many blocks, and a leader checks
-/// them anyway. No deadline waits for that lane (journal/submission-order.md).
+/// them anyway. No deadline waits for that lane (journal/submission-order.md). A group of claims waits
+/// too: its worker's row changes in every block, and the oldest entry of a lane is always checked.
 const GENERAL_CHECK_DELAY_BLOCKS: u64 = 8;
 
 impl Mempool {
@@ -130,8 +131,9 @@ impl TransactionPool {
                 expired_ids.push(item.id);
             } else if stale_height.is_some() || verdict.reads.intersects(writes) {
                 let rank = (*stale_height.get_or_insert(height), verdict.reads.get_read_count());
-                let may_wait =
-                    verdict.lane == Lane::General && transaction.body.action.get_job().is_none();
+                let action = &transaction.body.action;
+                let may_wait = (verdict.lane == Lane::General && action.get_job().is_none())
+                    || !action.get_members().is_empty();
                 if !may_wait || height >= rank.0 + GENERAL_CHECK_DELAY_BLOCKS {
                     stale_entries.push((rank, item.sequence, item.id));
                 }
