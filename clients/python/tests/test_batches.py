@@ -193,3 +193,12 @@ def test_declared_headings_and_control_totals_are_checked(client, tmp_path):
     for name, value in [("expect_job_count", 3), ("expect_total_limit", 4), ("ignore_columns", [])]:
         with pytest.raises(errors.InvalidInputError, match=name):
             client.plan_batch("locations", path, **{**options, name: value})
+
+
+def test_a_priority_is_between_0_and_9(client):
+    jobs = [create_job(priority=9), create_job(job_id="ordinary")]
+    assert client.plan_batch("urgent", jobs, priority=1).job_count == 2
+    with pytest.raises(errors.InvalidInputError, match="priority is 10"):
+        client.plan_batch("urgent", jobs, priority=10)
+    with pytest.raises(errors.InvalidInputError, match=r"jobs\[0\]\.priority"):
+        client.plan_batch("urgent", [create_job(priority=10)])
