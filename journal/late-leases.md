@@ -18,7 +18,7 @@ No rule about *granting* leases can fix that. An owner that arrives later finds 
 | Time-slice all owners' leases | Not built. Every lease would take up to twice as long, and be late |
 | **Late leases lend half of their cores, and are paused meanwhile (chosen)** | No work is lost, leases on time keep their deadlines, and the rule reads one worker's row |
 
-A single late lease cannot lend half a core. It lends all of it, and then keeps it for the declared time of the job that borrowed it.
+A worker with one core cannot lend half of it. It lends all of it, and its late lease then keeps it for the declared time of the job that borrowed it.
 
 The second owner's share of one worker in the 600 blocks after its arrival, beside eight endless jobs. Each cell is the range over both roles,
 1 and 4 cores, and jobs of 1 to 30 blocks (`endless_jobs.rs`).
@@ -26,11 +26,17 @@ The second owner's share of one worker in the 600 blocks after its arrival, besi
 | It arrives | Without loans | With | First execution |
 |---|--:|--:|--:|
 | With the endless jobs | | 45 to 68% | Within 22 blocks |
-| 3,000 blocks later | Under 20% | 49 to 87% | In the next block |
+| 3,000 blocks later | Under 20% | 49 to 74% | In the next block |
 
 **Wrong guess: the ledger's count of cores is enough.** At first the worker ran every lease that was on time before any late one. Prefetched
 leases then filled all cores: the second owner had 85% of four, and three of four honest jobs that overran never finished. The worker now keeps
 half of its late leases ahead of the others.
+
+**Wrong guess: a late lease can end all prefetching.** It did so in the first version, and one endless job left the other 63 cores of a worker idle
+between short jobs. The prefetch window now counts only the other cores and their leases.
+
+On real processes, without a verifier, the 20 jobs above take 7.9 s alone, 19.5 s if they arrive with the endless jobs, and 7.3 s a minute later
+(one run each, at a load average of 70).
 
 A job that declares a day keeps its core for that day. Its owner pays the execution fee for it.
 

@@ -88,8 +88,8 @@ wire_types! {
         /// The late leases in its used slots, and their part of `backlog_ms`.
         pub late_count: u32,
         pub late_backlog_ms: u64,
-        /// The height times the block interval at which its only late lease has had as much time as the
-        /// leases that have borrowed its core (L4).
+        /// The height times the block interval at which the late lease on its only core has had as much
+        /// time as the leases that have borrowed it (L4).
         pub loan_end_ms: u64,
         /// How far its prefetch window has grown beyond the minimum (S2).
         pub extra_prefetch_ms: u64,
@@ -136,6 +136,12 @@ wire_types! {
         /// Play this game through relays (D2). It is a row of [`crate::tables::GameTasks`].
         Play(crate::game::Pairing),
     }
+}
+
+/// Returns the cores that a worker's late leases keep: half of those that they use, and at most half of
+/// all (L4).
+pub fn count_kept_cores(late_count: u32, core_count: u32) -> u32 {
+    late_count.div_ceil(2).min(core_count / 2)
 }
 
 impl Registration {

@@ -132,7 +132,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
             |state: &&TaskState| state.progress == Progress::Running && view.lends_core(state);
         let late_count = view.tasks.values().filter(is_late).count() as u32;
         if let Some(capacity) = view.capacity.as_ref().filter(|_| late_count > 0) {
-            let kept_count = late_count.min(capacity.core_count) / 2;
+            let kept_count = gerdt_types::count_kept_cores(late_count, capacity.core_count);
             runtime.pool.change_background_ranks(create_late_rank_map(view.height, kept_count));
         }
     }

@@ -8,7 +8,7 @@ use super::leases::MIN_CHARGED_MS;
 use super::ranks::{BUSY_RANK, WorkerRank};
 use crate::ledger::{Ledger, is_planted};
 use crate::workers::WorkerEntry;
-use gerdt_types::{AccountId, Height};
+use gerdt_types::{AccountId, Height, count_kept_cores};
 
 /// Returns the rank of the workers that can lend a core from `height` on. It follows every ready
 /// worker's and precedes [`BUSY_RANK`].
@@ -17,15 +17,11 @@ pub const fn get_loan_rank(height: Height, on_time_count: u32) -> WorkerRank {
 }
 
 impl WorkerEntry {
-    fn count_late_cores(&self) -> u32 {
-        self.state.late_count.min(self.record.core_count)
-    }
-
     /// Returns the declared time that a lease on a borrowed core would wait for, if it gets one.
     pub(super) fn find_loan_wait_ms(&self) -> Option<u64> {
         let Self { record, state } = self;
         let on_time_count = record.used_slot_count - state.late_count;
-        let core_count = record.core_count - self.count_late_cores() / 2;
+        let core_count = record.core_count - count_kept_cores(state.late_count, record.core_count);
         if state.late_count == 0
             || on_time_count >= record.slot_count
             || record.used_slot_count >= 2 * record.slot_count
@@ -33,7 +29,7 @@ impl WorkerEntry {
         {
             return None;
         }
-        self.find_wait_ms(on_time_count, core_count, state.backlog_ms - state.late_backlog_ms)
+        self.find_wait_ms(core_count)
     }
 
     /// An owner must not pause its own late leases in order to start more jobs that overrun.
@@ -61,7 +57,7 @@ impl Ledger<'_> {
     /// Returns the rank of a worker that has no free core, if it can lend one.
     pub(super) fn find_loan_rank(&self, worker: &WorkerEntry) -> Option<WorkerRank> {
         worker.find_loan_wait_ms()?;
-        let start_ms = match worker.count_late_cores() {
+        let start_ms = match worker.record.core_count {
             1 => worker.state.loan_end_ms.saturating_sub(2 * worker.get_prefetch_ms()),
             _ => 0,
         };
@@ -71,7 +67,7 @@ impl Ledger<'_> {
 
     /// One core cannot be halved, so its late lease runs for as long as each job that has borrowed it.
     pub(super) fn record_loan(&self, worker: &mut WorkerEntry, declared_ms: u64) {
-        if worker.count_late_cores() == 1 {
+        if worker.record.core_count == 1 {
             let start_ms = worker.state.loan_end_ms.max(self.height * self.rules.block_interval_ms);
             worker.state.loan_end_ms = start_ms + 2 * declared_ms.max(MIN_CHARGED_MS);
         }

@@ -6,7 +6,7 @@ use crate::schema::{RankedWorkers, ShareLoads};
 use crate::workers::WorkerEntry;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::MAX_SLOT_COUNT;
-use gerdt_types::{AccountId, Height, OwnerLoad, Role, Worker, WorkerId};
+use gerdt_types::{AccountId, Height, OwnerLoad, Role, WorkerId};
 
 /// The backlog per core up to which every worker gets a further lease.
 const MIN_PREFETCH_MS: u64 = 250;
@@ -74,18 +74,14 @@ impl WorkerEntry {
         MIN_PREFETCH_MS + self.state.extra_prefetch_ms
     }
 
-    /// Returns how long a further lease waits for `lease_count` leases of `backlog_ms` on `core_count`
-    /// cores, unless that exceeds the prefetch window.
-    pub(super) fn find_wait_ms(
-        &self,
-        lease_count: u32,
-        core_count: u32,
-        backlog_ms: u64,
-    ) -> Option<u64> {
-        if lease_count < core_count {
+    /// Returns how long a further lease waits for those that are on time, if they have `core_count`
+    /// cores and that is within the prefetch window.
+    pub(super) fn find_wait_ms(&self, core_count: u32) -> Option<u64> {
+        if self.record.used_slot_count - self.state.late_count < core_count {
             return Some(0);
         }
-        let wait_ms = backlog_ms.div_ceil(core_count.into());
+        let backlog_ms = self.state.backlog_ms - self.state.late_backlog_ms;
+        let wait_ms = (core_count > 0).then(|| backlog_ms.div_ceil(core_count.into()))?;
         // After a failure its backlog may be far longer than declared, and would never leave a core idle.
         (wait_ms <= self.get_prefetch_ms() && !self.state.has_failed).then_some(wait_ms)
     }
@@ -122,12 +118,9 @@ impl Ledger<'_> {
         if record.is_suspended || record.slot_count == 0 {
             return None;
         }
-        let Worker { used_slot_count, slot_count, core_count, .. } = *record;
         // Nothing is prefetched behind a late lease, which may never end.
-        let has_capacity =
-            used_slot_count < slot_count && (used_slot_count < core_count || state.late_count == 0);
-        let wait_ms = entry.find_wait_ms(used_slot_count, core_count, state.backlog_ms);
-        let Some(wait_ms) = wait_ms.filter(|_| has_capacity) else {
+        let wait_ms = entry.find_wait_ms(record.core_count.saturating_sub(state.late_count));
+        let Some(wait_ms) = wait_ms.filter(|_| record.used_slot_count < record.slot_count) else {
             return Some(self.find_loan_rank(entry).unwrap_or(BUSY_RANK));
         };
         // Executors compete for fees, so all that have answered in one period rank equally.

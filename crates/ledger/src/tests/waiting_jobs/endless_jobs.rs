@@ -76,3 +76,22 @@ fn jobs_that_overrun_finish_beside_the_backlog_of_another_owner() {
         assert!(!heights.contains(&None), "{core_count} cores: {heights:?}");
     }
 }
+
+/// Without prefetched leases, each core would idle for the blocks between a claim and its next job.
+#[test]
+fn one_endless_job_leaves_the_other_cores_their_prefetched_leases() {
+    for owner_index in [0, 1] {
+        let mut chain = create_chain(&[(1, 100)]);
+        let mut worker = MeasuringWorker::new(EXECUTOR, Role::Executor, 8, [ENDLESS_BLOCKS, 1]);
+        while chain.height < 35 {
+            if chain.height == 20 {
+                submit_jobs(&mut chain, owner_index, 1500, 1000);
+            }
+            worker.run_block(&mut chain);
+            chain.advance_blocks(1);
+        }
+        assert_eq!(chain.get_row::<WorkerStates>(&EXECUTOR).late_count, 1);
+        let lease_count = chain.list_tasks(EXECUTOR).len();
+        assert!(lease_count > 4 * 7, "{lease_count} leases");
+    }
+}

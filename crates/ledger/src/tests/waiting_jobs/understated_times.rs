@@ -73,8 +73,9 @@ impl MeasuringWorker {
             chain.apply_action(self.account, create_return(&jobs));
         }
         let late_count = leases.iter().filter(|lease| is_yielding(lease.1)).count();
-        let kept_end = leases.len() - late_count + late_count.min(core_count) / 2;
-        leases[..kept_end].rotate_right(late_count.min(core_count) / 2);
+        let kept_count = count_kept_cores(late_count as u32, core_count as u32) as usize;
+        let kept_end = leases.len() - late_count + kept_count;
+        leases[..kept_end].rotate_right(kept_count);
         for (.., job, _) in leases.into_iter().take(core_count) {
             let (block_count, _) = self.progress.get_mut(&job).unwrap();
             *block_count += 1;
