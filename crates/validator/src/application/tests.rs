@@ -2,12 +2,21 @@ use super::*;
 use crate::{NodeConfig, fixture::*};
 use gerdt_consensus::runtime::run_on_tokio;
 use gerdt_consensus::{Consensus, ConsensusConfig, DEFAULT_RETAINED_BLOCK_COUNT};
+use gerdt_legacy::types as old;
 use gerdt_store::{MemoryDisk, Store, StoreConfig};
 use gerdt_types::{certificate::ConsensusKey, *};
 
 /// Creates the application of a validator whose consensus does not run.
 fn create_application<E: Runtime>(context: &E) -> LedgerApplication<E> {
-    let genesis = create_genesis(&[[1, 2]]);
+    create_versioned_application(context, PROTOCOL_VERSION)
+}
+
+fn create_versioned_application<E: Runtime>(
+    context: &E,
+    protocol_version: u32,
+) -> LedgerApplication<E> {
+    let mut genesis = Genesis { protocol_version, ..create_genesis(&[[1, 2]]) };
+    genesis.parameters.watch_cores *= u64::from(protocol_version >= 4);
     let consensus = ConsensusConfig {
         genesis: genesis.into(),
         operator_key: SecretKey::from_seed(get_validator_seed(0)),
@@ -94,4 +103,67 @@ fn a_block_beyond_the_cost_limit_gets_no_vote() {
         })
         .unwrap();
     }
+}
+
+/// Returns a child of `parent` as consensus decodes it, with transactions of the frozen types.
+fn create_old_child(node: &Node, parent: &Block, actions: &[old::Action]) -> Arc<Block> {
+    let (chain_id, key) = (old::Hash(node.get_chain_id().0), old::SecretKey::from_seed([9; 32]));
+    let sign_action =
+        |action: &old::Action| old::Transaction::sign(&chain_id, &key, None, None, action.clone());
+    let transactions = Vec::from_iter(actions.iter().map(sign_action));
+    let mut header = create_child(parent, parent.header.state, Vec::new()).header.clone();
+    header.transactions_hash = Hash(old::compute_transactions_hash(&transactions).0);
+    Block::decode_verified(&encode(&(header, transactions))).unwrap().into()
+}
+
+#[test]
+fn an_old_block_gets_a_vote_only_if_its_release_would_vote_and_only_before_the_activation() {
+    let directory = tempfile::tempdir().unwrap();
+    run_on_tokio(directory.path(), async |context| {
+        let application = create_versioned_application(&context, 3);
+        let (node, first) =
+            (&application.node, Arc::new(Block::create_genesis(application.node.get_chain_id())));
+        let activate = |version| old::Action::ActivateProtocol { version };
+        let retired = old::Action::AcknowledgeShards { groups: vec![(0, 1)] };
+        let abort = old::Action::AbortJobs { batch: 0, first_index: 0, job_count: 1 };
+        for (parent_actions, actions, expected) in [
+            (vec![], vec![retired.clone()], true),
+            (vec![], vec![abort.clone()], false),
+            (vec![activate(4), retired.clone()], vec![abort.clone()], true),
+            (vec![], vec![activate(PROTOCOL_VERSION)], true),
+            (vec![], vec![activate(PROTOCOL_VERSION), retired.clone()], false),
+            (vec![], vec![activate(PROTOCOL_VERSION + 1), retired.clone()], false),
+            (vec![activate(PROTOCOL_VERSION)], vec![retired.clone()], false),
+        ] {
+            let parent = create_old_child(node, &first, &parent_actions);
+            let block = create_old_child(node, &parent, &actions);
+            assert_eq!(application.verify(block, vec![parent]).await, expected, "{actions:?}");
+        }
+
+        let mut forged = Block::clone(&create_old_child(node, &first, &[retired]));
+        *forged.undecoded_transactions.as_mut().unwrap().last_mut().unwrap() ^= 1;
+        assert!(!application.verify(forged.into(), vec![first]).await, "its signature is invalid");
+    })
+    .unwrap();
+}
+
+#[test]
+fn before_the_migration_has_ended_a_proposal_has_no_drained_bit_and_at_most_the_activation() {
+    let directory = tempfile::tempdir().unwrap();
+    run_on_tokio(directory.path(), async |context| {
+        let application = create_versioned_application(&context, 3);
+        let parent = Arc::new(Block::create_genesis(application.node.get_chain_id()));
+        let mut activation_count = 0;
+        for _ in 0..64 {
+            let payload = application.propose(vec![parent.clone()]).await.unwrap();
+            let block = create_child(&parent, payload.state, payload.transactions);
+            let is_activation = gerdt_migration::is_activation_block(&block);
+            assert!(
+                payload.drained == [false; 4] && (is_activation || block.transactions.is_empty())
+            );
+            activation_count += usize::from(is_activation);
+        }
+        assert_eq!(activation_count, 3);
+    })
+    .unwrap();
 }

@@ -20,6 +20,7 @@ mod schedule;
 mod second_owner;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 mod writes;
 
 pub use checker::{Check, Failure};
@@ -82,6 +83,9 @@ pub struct ChaosOptions {
     /// Let windows wait this many blocks for verifiers, and name one that checks nothing
     #[arg(long, value_name = "N", conflicts_with = "network")]
     pub verification_blocks: Option<u64>,
+    /// Start the chain with this `gerdt` executable of an earlier release, and upgrade it during a batch
+    #[arg(long, value_name = "FILE", conflicts_with = "network")]
+    pub upgrade_from: Option<PathBuf>,
     /// Write every request, reply and fault to this file, as one JSON object per line
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
@@ -129,7 +133,8 @@ pub async fn run_chaos(options: ChaosOptions) -> Result<BenchReport<ChaosFigures
         File::create(path).with_context(|| format!("cannot create {}", path.display()))
     };
     let history_file = options.history.as_deref().map(create_file).transpose()?;
-    let (mut network, proxies) = start_network(&options).await?;
+    let directory = tempfile::TempDir::with_prefix("gerdt-")?;
+    let (mut network, proxies, old_batch) = start_network(&options, directory.path()).await?;
     let (start_time, load) = (Instant::now(), Load::new(&network, &options)?);
     let recovery_timeout = Duration::from_secs(options.network.timeout.into());
     let nodes = network.devnet.get_manifest().nodes.clone();
@@ -179,6 +184,9 @@ pub async fn run_chaos(options: ChaosOptions) -> Result<BenchReport<ChaosFigures
     if proxies.is_some() {
         load.record_exits(network.devnet.get_manifest().nodes.iter());
     }
+    if let Some(batch) = old_batch {
+        batch.validate_outcomes(&network.client, network.submitter.get_account()).await?;
+    }
 
     let events = load.history.take_events();
     history_file.map(|file| write_history(file, &events)).transpose()?;
@@ -215,8 +223,12 @@ fn create_rules(load: &Load, options: &ChaosOptions) -> checker::Rules {
     }
 }
 
-/// Returns the network and, unless it was started elsewhere, its proxies.
-async fn start_network(options: &ChaosOptions) -> Result<(BenchNetwork, Option<Proxies>)> {
+/// Returns the network and, unless it was started elsewhere, its proxies. An earlier release's
+/// network is in `upgrade_directory`, unless the options name another.
+async fn start_network(
+    options: &ChaosOptions,
+    upgrade_directory: &Path,
+) -> Result<(BenchNetwork, Option<Proxies>, Option<upgrade::OldBatch>)> {
     let NetworkOptions { validators, seed, .. } = options.network;
     let max_faulty_count = validators.saturating_sub(1) / 3;
     let byzantine_count = options.byzantine_validators.unwrap_or(max_faulty_count / 2);
@@ -244,7 +256,7 @@ async fn start_network(options: &ChaosOptions) -> Result<(BenchNetwork, Option<P
         ..DevnetOptions::default()
     };
     let (mut proxies, mut rng) = (None, ChaCha8Rng::seed_from_u64(seed));
-    let configure_nodes = |devnet: &mut Devnet| {
+    let mut configure_nodes = |devnet: &mut Devnet| {
         for (index, strategy) in LIAR_STRATEGIES.into_iter().enumerate() {
             let behavior = WorkerBehavior { strategy, ..WorkerBehavior::create_liar(rng.random()) };
             devnet.set_behavior(&format!("executor-{index}"), &behavior)?;
@@ -267,8 +279,20 @@ async fn start_network(options: &ChaosOptions) -> Result<(BenchNetwork, Option<P
         Ok(())
     };
     let validators = validators + usize::from(!has_spare_validator(validators));
-    let network_options = NetworkOptions { validators, ..options.network.clone() };
-    Ok((BenchNetwork::start(&network_options, shape, configure_nodes).await?, proxies))
+    let (mut network_options, mut old_batch) =
+        (NetworkOptions { validators, ..options.network.clone() }, None);
+    if let Some(binary) = &options.upgrade_from {
+        let directory = options.network.dir.as_deref().unwrap_or(upgrade_directory);
+        let shape = DevnetOptions { validator_count: validators, ..shape.clone() };
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        old_batch = Some(upgrade::OldBatch::start_upgrade(binary, directory, &shape, rng).await?);
+        let mut devnet = Devnet::open(binary, directory)?;
+        configure_nodes(&mut devnet)?;
+        devnet.save_manifest()?;
+        network_options.network = Some(directory.to_owned());
+    }
+    let network = BenchNetwork::start(&network_options, shape, configure_nodes).await?;
+    Ok((network, proxies, old_batch))
 }
 
 /// Returns whether one validator can leave without lowering f.
