@@ -16,7 +16,7 @@ use gerdt_types::{
 };
 
 /// The jobs that one block converts or restarts.
-pub(crate) const JOB_BUDGET: usize = 2048;
+pub(crate) const JOB_BUDGET: usize = 4096;
 /// The same for rows that need few others.
 const ROW_BUDGET: usize = 8192;
 const DELETION_BUDGET: usize = 32_768;
