@@ -12,12 +12,22 @@ not executed, a dispute in progress, a half-checked payment run, and a challenge
 | Convert a row when it is first read | No pause, but every live read needs both layouts for good | Rejected: those are the 116 version branches again |
 | Convert everything in the activation block | One block of 14.6 million jobs | Rejected: minutes without a block, and its writes in memory |
 | One migration per old version | Three sets of steps | Rejected: the frozen rules already take versions 3 and 4 to 5, so the activation block runs that first |
-| A page of one table per block, with the cursor in the state | 20 blocks, and one per 2,048 jobs | Chosen: a restart and a state sync need no code |
+| A page of one table per block, with the cursor in the state | 19 blocks, and the pages below | Chosen: a restart and a state sync need no code |
 
 Steps read old rows from the state before their block, and write through the live ledger's own functions. Live rows changed in at least five commits while
 this was built. Struct literals broke the build each time, and a test decodes every row of the tables that have no step.
 
 Reviews and checks of payment runs in progress have no live form. Empty blocks under version 5 finish them before the first step.
+
+| State, in a store on disk | Rows | Jobs per block | Blocks | Time in them | Mean and slowest page of jobs |
+|---|--:|--:|--:|--:|--:|
+| Version 5, 11 nights of 40,000 jobs | 3.4 million | 2,048 | 351 | 21 s | 53 ms, 94 ms |
+| Version 5, 26 nights | 8.2 million | 4,096 | 465 | 46 s | 115 ms, 247 ms |
+| Version 3, 11 nights | 2.3 million | 4,096 | 173 | 14 s | 95 ms, 191 ms |
+
+Each is one run of `measure_the_migration_of_many_nights` in a release build, at a load of 50 to 90 on 32 cores. The jobs have no results. A page of 4,096 fits
+a block of 400 ms, so the blocks and not the work set the duration. A third of them delete version 5's index of paid jobs. The slowest block, 1.5 s, was version 5's own
+check of a pending run.
 
 ## Bonds
 
@@ -53,7 +63,14 @@ The live types cannot decode an old block. Consensus now checks a block's hash o
 No single row is decoded by every old poll: a daemon polls only rows under its own key. So each worker's row stays, in a layout that no release decodes. An old
 `gerdt watch` fails at its next batch or job.
 
-## What the notes had wrong
+## Trials with the released binaries
+
+| Trial | Result |
+|---|---|
+| `rolling_upgrade.sh` from each release: 300 jobs, two liars | Every payout equals the release's own, and none is paid twice. Old daemons, `gerdt watch` and clients exit with `upgrade gerdt` |
+| Jobs that settled in 10 s with two of four validators upgraded | None under version 4. 41 under version 3, whose two old leaders still set `drained` |
+
+## Wrong guesses
 
 - Subtracting a cancelled debt from old penalties would rewrite statements that were right. It is `unrecorded_in`.
 - Deleting `Workers` would have left old daemons retrying for ever.
