@@ -183,8 +183,9 @@ async fn assert_backlog_leaves_reserve(is_last_job_readable: bool) {
         range.start[0] == Programs::ID || (!is_last_job_readable && range.contains(&last_key))
     });
     let _watcher = fixture.start_watcher(&[]).await;
-    fixture.include_next(|action| action.get_job() == Some(JOB)).await;
-    fixture.network.chain.lock().produce_block();
+    for _ in 8..limits::MAX_EXTENSION_COUNT {
+        fixture.include_extension().await;
+    }
     let balance = fixture.network.get_balance(create_signer(WATCHER).get_account());
     assert!(balance >= chain.lock().genesis.parameters.min_bond, "the balance is {balance}");
 }
