@@ -11,6 +11,8 @@ pub enum WorkerError {
     InvalidConfig(Refusal),
     #[error("the ledger refuses this worker's registration: {0}")]
     RegistrationRefused(Refusal),
+    #[error("this key cannot claim or extend, so it protects no job: {0}")]
+    Unauthorized(Refusal),
     #[error("cannot install a signal handler: {0}")]
     Signal(std::io::Error),
     #[error(transparent)]

@@ -5,6 +5,7 @@
 //! own. If it is late or posts no bond, it extends the window (C10). The ordinary daemon runs beside
 //! it and plays the games of its claims on idle cores.
 
+mod authorization;
 mod challenges;
 mod discovery;
 mod executions;
@@ -32,6 +33,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::requests::skip_outage;
 use crate::{HonestHooks, WorkerConfig, WorkerError, run_daemon};
+use authorization::poll_authorization;
 use discovery::{Discovery, JobFinder, UnreadBatches};
 use executions::ExecutionQueue;
 use job::WatchedJob;
@@ -118,9 +120,10 @@ pub async fn run_independent_watcher(
         resume_file: selection.batch_ids.is_empty().then_some(resume_file),
     };
     let (sender, discoveries) = mpsc::unbounded_channel();
-    let finder = JobFinder::new(client, selection, store, traces, resume_state);
+    let finder = JobFinder::new(client.clone(), selection, store, traces, resume_state);
     let finder = tokio::spawn(finder.run_polls(sender, closing_job_sender));
     tokio::select! {
+        Err(error) = poll_authorization(client, signer.clone()) => Err(error),
         Err(error) = run_daemon(runtime, signer, None, HonestHooks, std::future::pending()) => Err(error),
         result = AbortOnDropHandle::new(finder) => {
             let Err(error) = result.expect("the discovery task panicked");

@@ -5,6 +5,7 @@
 mod mock;
 
 mod archive;
+mod authorization;
 mod decoys;
 mod downloads;
 mod inputs;
@@ -221,21 +222,25 @@ impl Fixture {
         self.start_watcher_with_threads(batch_ids, 1).await
     }
 
-    async fn start_watcher_with_threads(
-        &self,
-        batch_ids: &[&str],
-        thread_count: usize,
-    ) -> RunningWatcher {
+    fn create_config(&self, thread_count: usize) -> WorkerConfig {
         let [genesis, key_file, data_dir] =
             ["genesis.json", "key", "data"].map(|name| self.directory.path().join(name));
-        let config = WorkerConfig {
+        WorkerConfig {
             genesis,
             key_file,
             data_dir,
             validator_urls: self.network.urls.clone(),
             thread_count: std::num::NonZeroUsize::new(thread_count),
             ..WorkerConfig::default()
-        };
+        }
+    }
+
+    async fn start_watcher_with_threads(
+        &self,
+        batch_ids: &[&str],
+        thread_count: usize,
+    ) -> RunningWatcher {
+        let config = self.create_config(thread_count);
         let selection = JobSelection {
             owner: create_signer(OWNER).get_account(),
             batch_ids: batch_ids.iter().map(|id| id.to_string()).collect(),
