@@ -3,7 +3,7 @@
 use gerdt_client::{Client, ClientError, JobDetails};
 use gerdt_types::{
     Amount, Batch, Claim, ClaimIndex, DisputeEventKind, Evidence, JobStatus, Trace, settle_outcome,
-    tables::{Penalties, Traces},
+    tables::Traces,
 };
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -76,7 +76,7 @@ async fn fetch_slashed_amount(
         return Ok(None);
     }
     let keys = Vec::from_iter(BTreeSet::from_iter(keys));
-    let penalties = client.get_rows::<Penalties>(&keys).await?.value;
+    let penalties = client.fetch_penalties(&keys).await?;
     Ok(penalties.into_iter().map(|penalty| Some(penalty?.slashed_bond)).sum())
 }
 

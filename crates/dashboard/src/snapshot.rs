@@ -3,12 +3,11 @@
 use crate::routes::ApiError;
 use axum::http::StatusCode;
 use gerdt_client::{
-    Client, ClientError, Payment, PaymentState, SubmissionState, Verified, WaitReason, decode_rows,
+    Client, ClientError, Payment, PaymentState, SubmissionState, Verified, WaitReason,
 };
 use gerdt_payments::{EventHistory, JobFacts, JobOutcome, has_later_correction};
 use gerdt_types::{
-    Amount, Batch, BatchNumber, Height, Job, JobId, JobSpec, JobStatus, KeyRange, TableRow,
-    tables::{Batches, BlockTimes, JobSpecs, Jobs, Table},
+    Amount, Batch, BatchNumber, Height, Job, JobId, JobSpec, JobStatus, tables::Batches,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -60,7 +59,7 @@ pub struct BatchSnapshot {
     /// The workers and funds that unsettled jobs lack.
     pub shortages: Vec<WaitReason>,
     specs: Arc<HashMap<JobId, JobSpec>>,
-    jobs: Arc<Vec<TableRow<Jobs>>>,
+    jobs: Arc<Vec<(JobId, Job)>>,
     history: Option<Arc<EventHistory>>,
     /// By job index. It is empty until the lookup has ended.
     payments: Arc<HashMap<u32, Payment>>,
@@ -155,15 +154,12 @@ impl BatchSnapshot {
         let settled_snapshot = previous.filter(|snapshot| snapshot.is_settled());
         let jobs = match settled_snapshot {
             Some(snapshot) => snapshot.jobs.clone(),
-            None => Arc::new(client.scan_job_rows::<Jobs>(number, batch.end_index).await?.value),
+            None => Arc::new(client.fetch_job_records(number, &batch).await?),
         };
         // Specifications never change, and their inputs can be far larger than the other rows.
         let specs = match previous.filter(|snapshot| snapshot.specs.len() >= jobs.len()) {
             Some(snapshot) => snapshot.specs.clone(),
-            None => {
-                let specs = client.scan_job_rows::<JobSpecs>(number, batch.end_index).await?;
-                Arc::new(HashMap::from_iter(specs.value))
-            }
+            None => Arc::new(HashMap::from_iter(client.fetch_job_specs(number, &batch).await?)),
         };
         let (submission, shortages) = match settled_snapshot {
             Some(snapshot) => (snapshot.submission, Vec::new()),
@@ -199,9 +195,7 @@ impl BatchSnapshot {
         let end_height = heights.fold(created_height, Height::max) + 1;
         let start_height = self.block_times.keys().last().map_or(created_height, |last| last + 1);
         if start_height < end_height {
-            let [start, end] = [start_height, end_height].map(|key| BlockTimes::encode_key(&key));
-            let rows = client.read_ranges(vec![KeyRange { start, end: Some(end) }]).await?.value;
-            self.block_times.extend(decode_rows::<BlockTimes>(&rows[0])?);
+            self.block_times.extend(client.fetch_block_times(start_height..end_height).await?);
         }
         Ok(())
     }
@@ -250,7 +244,7 @@ async fn fetch_first_attempt(
         return Ok(None);
     }
     let batch = client.fetch_batch(first_number).await?;
-    let time_ms = client.get_row::<BlockTimes>(&batch.created_height).await?.value;
+    let time_ms = client.fetch_creation_time(&batch).await?;
     Ok(time_ms.map(|time_ms| (batch.spec.name, time_ms)))
 }
 

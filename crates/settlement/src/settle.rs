@@ -9,7 +9,7 @@ use gerdt_client::{
     files::{AtomicFile, FileError},
 };
 use gerdt_evidence::{EvidenceError, export_evidence, read_bundle, verify_evidence};
-use gerdt_types::{AccountId, Batch, BatchNumber, tables::BlockTimes, validate_csv_name};
+use gerdt_types::{AccountId, Batch, BatchNumber, validate_csv_name};
 use jiff::{Timestamp, ZonedDateTime, tz::TimeZone};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -156,8 +156,7 @@ async fn wait_until_cutoff(
 ) -> Result<(), ClientError> {
     let mut timeout = Duration::MAX;
     if let Some(cutoff) = cutoff {
-        let height = client.fetch_batch(number).await?.created_height;
-        let created_ms = client.get_row::<BlockTimes>(&height).await?.value;
+        let created_ms = client.fetch_creation_time(&client.fetch_batch(number).await?).await?;
         let created = created_ms.and_then(|time| Timestamp::from_millisecond(time as i64).ok());
         let (now, zone) = (Timestamp::now(), TimeZone::system());
         let time = cutoff.resolve_time(&created.unwrap_or(now).to_zoned_datetime(zone.clone()));

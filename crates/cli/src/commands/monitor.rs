@@ -3,7 +3,7 @@
 use crate::{context::Context, metrics_server::MetricsServer};
 use anyhow::Result;
 use gerdt_client::{Client, ClientError, NetworkStatus};
-use gerdt_types::tables::{BatchNames, Batches, Claims, Jobs};
+use gerdt_types::tables::{BatchNames, Batches};
 use gerdt_types::{AccountId, Batch, BatchNumber, BatchSpec, Height, Job, JobStatus};
 use gerdt_validator::Metrics;
 use std::{
@@ -136,7 +136,7 @@ impl Monitor {
             let may_be_recent = self.batches.contains_key(&number)
                 || batch.settled_count < batch.spec.job_count
                 || batch.created_height >= min_height
-                || !self.client.scan_rows::<Claims>(&number).await?.value.is_empty();
+                || self.client.has_live_claims(number).await?;
             if may_be_recent {
                 self.batches.insert(number, fetch_gauges(&self.client, number, batch).await?);
             } else {
@@ -156,7 +156,7 @@ async fn fetch_gauges(
     number: BatchNumber,
     batch: Batch,
 ) -> Result<BatchGauges, ClientError> {
-    let jobs = client.scan_rows::<Jobs>(&number).await?.value;
+    let jobs = client.fetch_job_records(number, &batch).await?;
     let unsettled_count = batch.spec.job_count - batch.settled_count;
     // Before settlement, every job that is still running would count as a missing result.
     let results = match unsettled_count {

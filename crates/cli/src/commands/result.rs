@@ -3,9 +3,8 @@
 use super::batch::BatchArgument;
 use crate::{context::Context, output::print_message, output_files::OutputDirectory};
 use anyhow::{Context as _, Result, ensure};
-use gerdt_client::{BatchError, Client, TransferError, files::AtomicFile};
+use gerdt_client::{Client, TransferError, Verified, files::AtomicFile};
 use gerdt_reference::execute_saved_jobs;
-use gerdt_types::tables::{JobSpecs, Jobs};
 use gerdt_types::{Hash, Height, JobId};
 use gerdt_vm::{Status, compute_result_root};
 use serde::Serialize;
@@ -51,11 +50,7 @@ impl Command {
         let directory = output_dir.as_deref().map(OutputDirectory::create).transpose()?;
         let (client, number) = batch.open_batch(context).await?;
         let id = client.find_job(number, &job_id).await?;
-        let (spec, job) =
-            tokio::try_join!(client.get_row::<JobSpecs>(&id), client.get_row::<Jobs>(&id))?;
-        let height = job.height;
-        let (spec, job) =
-            spec.value.zip(job.value).ok_or_else(|| BatchError::UnknownJob(job_id.clone()))?;
+        let Verified { height, value: (spec, job) } = client.fetch_job(id).await?;
         let status = job.status;
         let settlement = job
             .settlement

@@ -11,6 +11,7 @@ mod outcomes;
 mod plan;
 mod pricing;
 mod report;
+mod rows;
 mod state;
 mod submit;
 mod timeline;

@@ -1,19 +1,13 @@
 //! The report of a batch: one row per job.
 
 use super::{BatchError, validate_complete};
-use crate::{Client, ClientError, Verified, read::read_concurrently};
+use crate::{Client, ClientError, Verified};
 use gerdt_types::{
-    Amount, Batch, BatchNumber, Hash, Height, Job, JobId, JobSpec, JobStatus, KeyRange, Settlement,
-    TableRow,
-    tables::{ExecutionCounts, JobSpecs, Jobs, Table},
+    Amount, Batch, BatchNumber, Hash, Height, Job, JobSpec, JobStatus, Settlement, TableRow,
+    tables::{ExecutionCounts, JobSpecs, Jobs},
 };
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
-
-/// A large batch is read in pages of this many jobs, several at a time, because a page costs a
-/// round trip and a proof.
-const PAGE_JOB_COUNT: u32 = 8192;
-const CONCURRENT_PAGE_COUNT: usize = 5;
 
 /// One job of a report. The optional fields are absent until the job is settled.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,20 +111,6 @@ impl Client {
         let rows =
             specs.value.into_iter().zip(jobs.value).map(|((id, spec), (_, job))| (id, (spec, job)));
         Ok(Verified { height: jobs.height, value: rows.collect() })
-    }
-
-    /// Returns the rows of the jobs of `batch` below `end_index`, with the lowest of their heights.
-    pub async fn scan_job_rows<T: Table<Key = JobId>>(
-        &self,
-        batch: BatchNumber,
-        end_index: u32,
-    ) -> Result<Verified<Vec<TableRow<T>>>, ClientError> {
-        let ranges = (0..end_index.max(1)).step_by(PAGE_JOB_COUNT as usize).map(|index| KeyRange {
-            start: T::encode_key(&JobId { batch, index }),
-            end: Some(T::encode_key(&JobId { batch, index: index + PAGE_JOB_COUNT })),
-        });
-        let reads = ranges.map(|range| self.scan_range::<T>(range));
-        read_concurrently(reads.collect(), CONCURRENT_PAGE_COUNT).await
     }
 
     /// Returns the report of a batch in submission order. Range proofs show that it is complete.

@@ -4,7 +4,7 @@ use super::BatchArgument;
 use crate::{context::Context, output::print_message, progress::Progress};
 use anyhow::{Result, bail};
 use gerdt_client::{BatchError, Client, ClientError, OutcomeCounts};
-use gerdt_types::{AccountId, Batch, tables::Jobs};
+use gerdt_types::{AccountId, Batch};
 use serde_json::json;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -101,7 +101,7 @@ async fn describe_delay(client: &Client, owner: AccountId, batch_id: &str) -> Re
     } else if batch.settled_count == job_count {
         let stored_count = client.count_stored_results(number).await?.stored_count;
         cause += &format!("; {stored_count} results are stored");
-    } else if let Some((id, _)) = (client.scan_rows::<Jobs>(&number).await?.value.into_iter())
+    } else if let Some((id, _)) = (client.fetch_job_records(number, &batch).await?.into_iter())
         .find(|(_, job)| !job.has_ended())
     {
         let details = client.fetch_job_details(id).await?;

@@ -1,0 +1,86 @@
+//! Typed queries of the rows that the ledger archives. Their answers do not depend on where a row is.
+
+use super::BatchError;
+use crate::{Client, ClientError, Verified, read::read_concurrently};
+use gerdt_types::tables::{BlockTimes, Claims, JobSpecs, Jobs, Penalties, Table};
+use gerdt_types::{
+    AccountId, Batch, BatchNumber, Height, Job, JobId, JobSpec, KeyRange, Penalty, TableRow,
+};
+use std::ops::Range;
+
+/// A large batch is read in pages of this many jobs, several at a time, because a page costs a
+/// round trip and a proof.
+const PAGE_JOB_COUNT: u32 = 8192;
+const CONCURRENT_PAGE_COUNT: usize = 5;
+
+impl Client {
+    /// Returns the specification and the progress of the job `id`.
+    pub async fn fetch_job(&self, id: JobId) -> Result<Verified<(JobSpec, Job)>, BatchError> {
+        let (spec, job) =
+            tokio::try_join!(self.get_row::<JobSpecs>(&id), self.get_row::<Jobs>(&id))?;
+        let value =
+            spec.value.zip(job.value).ok_or_else(|| BatchError::UnknownJob(id.to_string()))?;
+        Ok(Verified { height: job.height, value })
+    }
+
+    /// Returns the specification of each job that the batch `number` has, in order.
+    pub async fn fetch_job_specs(
+        &self,
+        number: BatchNumber,
+        batch: &Batch,
+    ) -> Result<Vec<(JobId, JobSpec)>, ClientError> {
+        Ok(self.scan_job_rows::<JobSpecs>(number, batch.end_index).await?.value)
+    }
+
+    /// Returns the progress of each job that the batch `number` has, in order.
+    pub async fn fetch_job_records(
+        &self,
+        number: BatchNumber,
+        batch: &Batch,
+    ) -> Result<Vec<(JobId, Job)>, ClientError> {
+        Ok(self.scan_job_rows::<Jobs>(number, batch.end_index).await?.value)
+    }
+
+    /// Returns whether a job of the batch `number` has a claim that is neither pruned nor archived.
+    pub async fn has_live_claims(&self, number: BatchNumber) -> Result<bool, ClientError> {
+        let rows = self.read_live_ranges(vec![Claims::get_prefix_range(&number)]).await?;
+        Ok(!rows.value[0].is_empty())
+    }
+
+    /// Returns the `timestamp_ms` of those blocks in `heights` that created a batch or settled a job.
+    pub async fn fetch_block_times(
+        &self,
+        heights: Range<Height>,
+    ) -> Result<Vec<(Height, u64)>, ClientError> {
+        let [start, end] =
+            [heights.start, heights.end].map(|height| BlockTimes::encode_key(&height));
+        Ok(self.scan_range::<BlockTimes>(KeyRange { start, end: Some(end) }).await?.value)
+    }
+
+    /// Returns the `timestamp_ms` of the block that created `batch`. Release 0.3.0 did not record it.
+    pub async fn fetch_creation_time(&self, batch: &Batch) -> Result<Option<u64>, ClientError> {
+        Ok(self.get_row::<BlockTimes>(&batch.created_height).await?.value)
+    }
+
+    /// Returns what each account has lost at a height on a job.
+    pub async fn fetch_penalties(
+        &self,
+        keys: &[(AccountId, Height, JobId)],
+    ) -> Result<Vec<Option<Penalty>>, ClientError> {
+        Ok(self.get_rows::<Penalties>(keys).await?.value)
+    }
+
+    /// Returns the rows of the jobs of `batch` below `end_index`, with the lowest of their heights.
+    pub(super) async fn scan_job_rows<T: Table<Key = JobId>>(
+        &self,
+        batch: BatchNumber,
+        end_index: u32,
+    ) -> Result<Verified<Vec<TableRow<T>>>, ClientError> {
+        let ranges = (0..end_index.max(1)).step_by(PAGE_JOB_COUNT as usize).map(|index| KeyRange {
+            start: T::encode_key(&JobId { batch, index }),
+            end: Some(T::encode_key(&JobId { batch, index: index + PAGE_JOB_COUNT })),
+        });
+        let reads = ranges.map(|range| self.scan_range::<T>(range));
+        read_concurrently(reads.collect(), CONCURRENT_PAGE_COUNT).await
+    }
+}
