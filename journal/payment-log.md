@@ -67,7 +67,7 @@ ledger writes without reading. Reused ids cost no write. Events match jobs by th
 only cause a needless question.
 
 Random keys kept one path of the state tree each in a validator's memory. So a key starts with four bytes that related jobs share: the
-id without its last three characters, or the program and data file. The exporter sends keys in order.
+id without its last five characters, or the program, data file and dataset. The exporter sends keys in order.
 
 ## Checks
 
@@ -100,5 +100,4 @@ With a planted bug that made a correction ignore earlier batches' payments, each
 | Approvals | Entries that sign `PaymentRun::compute_digest` and the run's accounts |
 | Payers, limits of banks | Several runs of one batch: a run is any list |
 | Aggregate limits | The sequence number already orders all of an owner's runs. A policy needs its own key in `PaidKeys` |
-| The archive | Jobs are read only through `RowSource::read_jobs` |
 | Runs of version 5 | One entry per declaration, decision and run, in order of height. Payment and message ids are derived as before |

@@ -5,7 +5,7 @@ use gerdt_types::{
 };
 
 /// Ids that differ only in this many last characters have adjacent keys.
-const ID_SUFFIX_LENGTH: usize = 3;
+const ID_SUFFIX_LENGTH: usize = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct JobFacts {
@@ -78,7 +78,7 @@ impl JobFacts {
                 hash_value("paid id", &normalized_id),
             ),
             content_key: create_key(
-                hash_value("paid model", &(program, data)),
+                hash_value("paid model", &(program, data, dataset)),
                 hash_value("paid content", &(&normalized_id, beneficiary, reading, program)),
             ),
             normalized_id,

@@ -123,10 +123,11 @@ impl ArchiveReader {
 
 /// Returns the disjoint and ordered `ranges` from the first one that ends after `key`.
 fn skip_ranges_before<'a>(ranges: &'a [KeyRange], key: &[u8]) -> &'a [KeyRange] {
-    match ranges.first() {
-        Some(first) if has_end_before(first, key) => {
-            &ranges[ranges.partition_point(|range| has_end_before(range, key))..]
-        }
-        _ => ranges,
+    // The keys of a page skip few ranges each, so a binary search over all of them would dominate a read.
+    let (mut start, mut length) = (0, 1);
+    while ranges.get(start + length - 1).is_some_and(|range| has_end_before(range, key)) {
+        (start, length) = (start + length, 2 * length);
     }
+    let candidates = &ranges[start..ranges.len().min(start + length - 1)];
+    &ranges[start + candidates.partition_point(|range| has_end_before(range, key))..]
 }
