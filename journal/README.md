@@ -26,6 +26,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [One rule set, and a frozen copy of the others](one-rule-set.md)
 - [Migrating a released chain to one rule set](migration.md)
 - [The schemas of jobs, payments and the archive](schemas.md)
+- [The archive](archive.md)
 - [Watermarks instead of drained bits](watermarks.md)
 - [Groups of claims](claim-groups.md)
 - [Priorities](priorities.md)

@@ -38,6 +38,8 @@ A transaction that names many jobs applies one function per member, and a refuse
 
 ## The archive
 
+This proposal was not built. [The archive](archive.md) holds raw rows instead, and answers the open question below.
+
 A batch's jobs have dense indexes, which gives completeness for free: a root and a job count prove that no job was omitted.
 
 | Part | Content |

@@ -205,7 +205,7 @@ async fn damaged_state_stops_the_validator_and_is_restored_from_peers() {
 #[tokio::test]
 async fn rejoin_benchmark_fetches_the_history_under_load_despite_a_liar() {
     let mut network = TestNetwork::create(create_options()).await;
-    let setup_arguments = "bench prepare-rejoin --network . --history-mb 20";
+    let setup_arguments = "bench prepare-rejoin --network . --history-mb 20 --history-nights 45 --history-job-count 50";
     network.run_command(setup_arguments).await;
     assert!(network.run_failing_command(setup_arguments).await.contains("expected a new devnet"));
     let directory = network.get_file_path(".");
@@ -224,6 +224,20 @@ async fn rejoin_benchmark_fetches_the_history_under_load_despite_a_liar() {
     assert!(fetched_mb >= 20, "{report}");
     assert!(report["shards_complete_s"].as_f64() >= Some(report["rejoin_s"].as_f64().unwrap()));
     assert!(report["block_rate_loss_percent"].is_f64(), "{report}");
+
+    // The archive has an index page, and the validator has repaired what lies below it.
+    assert!(report["archive_complete_s"].is_f64(), "{report}");
+    let count_pages = |name| {
+        fs::read_dir(network.devnet.get_node(name).unwrap().data_dir.join("archive"))
+            .unwrap()
+            .count()
+    };
+    assert_eq!(count_pages(REJOINING), count_pages(HONEST));
+    let summary: Value = network.run_json("evidence export past-3 --output past.bin").await;
+    assert_eq!(
+        (&summary["job_count"], &summary["runs"][0]["payment_count"]),
+        (&50.into(), &50.into())
+    );
 }
 
 /// An offer needs f+1 peers and only two are running, so the download has to ask the liar.

@@ -101,10 +101,11 @@ impl Load {
     }
 
     async fn run_batch(&self) -> Result<()> {
+        let name = format!("load-{:016x}", rand::random::<u64>());
         let request = BatchRequest {
             rates: Default::default(),
-            event: None,
-            name: format!("load-{:016x}", rand::random::<u64>()),
+            event: Some(gerdt_client::EventDeclaration::Event(name.clone())),
+            name,
             jobs: self.list.jobs.clone(),
             programs: self.list.programs.clone(),
             verifiers: vec![self.signer.get_account()],

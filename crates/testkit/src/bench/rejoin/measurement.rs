@@ -19,6 +19,8 @@ pub struct RejoinFigures {
     pub rejoin_s: f64,
     /// From the start of the process until it also holds all its result shards.
     pub shards_complete_s: Option<f64>,
+    /// The same for the pages of the archive.
+    pub archive_complete_s: Option<f64>,
     pub missed_block_count: u64,
     /// The validator's own account of its state sync.
     pub state_sync: Option<String>,
@@ -95,22 +97,25 @@ pub(super) async fn measure_rejoin(
     let rejoin_s = (rejoined.time - started.time).as_secs_f64();
     info!(rejoin_s, rejoined.height, "the validator votes");
 
-    let time_repair = async {
-        let has_shards = |status: &NodeStatus| status.get_states().has_all_shards;
+    let time_repair = async |is_complete: fn(&NodeStatus) -> bool| {
         let time_limit = Duration::from_secs(options.shard_timeout.into());
-        let status = timeout(time_limit, wait_for_status(devnet, has_shards)).await;
+        let status = timeout(time_limit, wait_for_status(devnet, is_complete)).await;
         Ok(status.ok().transpose()?.map(|_| started.time.elapsed().as_secs_f64()))
     };
-    let (shards_complete_s, last) = tokio::try_join!(time_repair, async {
-        sleep(reference_duration).await;
-        take_sample().await
-    })?;
+    let shard_repair = time_repair(|status| status.get_states().has_all_shards);
+    let archive_repair = time_repair(|status| status.get_states().archive_height.is_some());
+    let (shards_complete_s, archive_complete_s, last) =
+        tokio::try_join!(shard_repair, archive_repair, async {
+            sleep(reference_duration).await;
+            take_sample().await
+        })?;
 
     let before = PeriodFigures::new(&clock, &first, &started);
     let during = PeriodFigures::new(&clock, &started, &rejoined);
     Ok(RejoinFigures {
         rejoin_s,
         shards_complete_s,
+        archive_complete_s,
         missed_block_count: started.height - missed_heights.start,
         state_sync: status.components.remove("state_sync"),
         cpu_s: usage.map(|usage| usage.cpu_s),

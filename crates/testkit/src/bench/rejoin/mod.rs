@@ -2,10 +2,11 @@
 
 mod load;
 mod measurement;
+mod past_nights;
 mod setup;
 
 pub use measurement::{PeriodFigures, RejoinFigures};
-pub use setup::{SetupOptions, prepare_host};
+pub use setup::{HistoryOptions, SetupOptions, prepare_host};
 
 use super::{BenchNetwork, BenchReport, JobOptions, NetworkOptions, Violations};
 use anyhow::{Context, Result, ensure};
@@ -33,9 +34,8 @@ pub struct RejoinOptions {
     /// The batch that settles while the validator is down, and that it must then report.
     #[command(flatten)]
     pub jobs: JobOptions,
-    /// Rows of past jobs that the peers start with and the validator must fetch; implies --wipe
-    #[arg(long, value_name = "MB", conflicts_with = "network")]
-    pub history_mb: Option<u32>,
+    #[command(flatten)]
+    pub history: HistoryOptions,
     /// The load: short jobs that are added, claimed, checked and settled at this rate
     #[arg(long, value_name = "N", default_value_t = 600, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     pub jobs_per_second: u32,
@@ -48,24 +48,28 @@ pub struct RejoinOptions {
     /// The least number of blocks that the validator misses
     #[arg(long, value_name = "N", default_value_t = 2 * MIN_RETAINED_BLOCK_COUNT)]
     pub missed_blocks: u64,
-    /// Delete the validator's data directory before it returns
+    /// Delete the validator's data directory before it returns. A history implies this
     #[arg(long)]
     pub wipe: bool,
     /// How long the block rate is measured before the return, and again once the validator votes
     #[arg(long, value_name = "SECONDS", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     pub reference_duration: u32,
-    /// Report no `shards_complete_s` if the validator still lacks shards this long after it votes
+    /// Report no `shards_complete_s` or `archive_complete_s` if that repair lasts this long after the validator votes
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     pub shard_timeout: u32,
 }
 
 /// Times the return of a validator, and checks the batches that it missed through it alone.
 pub async fn run_rejoin(options: RejoinOptions) -> Result<BenchReport<RejoinFigures>> {
+    ensure!(
+        options.network.network.is_none() || !options.history.has_rows(),
+        "with --network, pass --history-mb and --history-nights to `bench prepare-rejoin`"
+    );
     let list = options.jobs.load_jobs(options.network.seed)?;
     let expected_rows = compute_expected_rows(list.clone()).await?;
     let configure_nodes = |devnet: &mut Devnet| {
         setup::maximize_worker_slots(devnet)?;
-        setup::configure_validators(devnet, LOCAL_HOST, options.history_mb.unwrap_or(0))
+        setup::configure_validators(devnet, LOCAL_HOST, options.history)
     };
     let mut network =
         BenchNetwork::start(&options.network, DevnetOptions::default(), configure_nodes).await?;
@@ -75,7 +79,7 @@ pub async fn run_rejoin(options: RejoinOptions) -> Result<BenchReport<RejoinFigu
     let node = network.devnet.get_node(REJOINING_VALIDATOR)?.clone();
     ensure!(node.is_running(), "{REJOINING_VALIDATOR} must run on this machine");
     network.devnet.kill_nodes(|node| node.name == REJOINING_VALIDATOR)?;
-    if options.wipe || options.history_mb.is_some() {
+    if options.wipe || options.history.has_rows() {
         std::fs::remove_dir_all(&node.data_dir)?;
     }
 

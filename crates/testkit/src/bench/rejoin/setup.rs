@@ -1,14 +1,15 @@
 //! Prepares a devnet that has not started: lying peers, pruned blocks and a large state.
 //!
 //! Settling an hour of peak traffic takes an hour. The validators therefore start with a *history*:
-//! pseudorandom rows with the sizes of settled jobs' rows, in tables that the ledger does not use.
+//! past nights, or pseudorandom rows in tables that the ledger does not use.
 
+use super::past_nights::write_past_nights;
 use crate::adversary::{SyncPolicy, ValidatorBehavior};
 use anyhow::{Result, ensure};
 use gerdt_client::files;
 use gerdt_devnet::{Devnet, LOCAL_HOST, NodeRole};
 use gerdt_store::Store;
-use gerdt_types::Changes;
+use gerdt_types::{Changes, Hash};
 use gerdt_validator::MIN_RETAINED_BLOCK_COUNT;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -33,25 +34,48 @@ pub struct SetupOptions {
     /// The name of this machine in `devnet create`
     #[arg(long, default_value = LOCAL_HOST)]
     pub host: String,
-    /// Rows of past jobs to add to the initial state. Every machine needs the same value
-    #[arg(long, value_name = "MB")]
+    #[command(flatten)]
+    pub history: HistoryOptions,
+}
+
+/// What the validators start with. Every machine needs the same values.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct HistoryOptions {
+    /// Pseudorandom rows to add to the initial live state
+    #[arg(long, value_name = "MB", default_value_t = 0)]
     pub history_mb: u32,
+    /// Settled and paid nights of the submitter, of which all but seven are archived
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub history_nights: u32,
+    /// The jobs of each of those nights
+    #[arg(long, value_name = "N", default_value_t = 40_000, requires = "history_nights")]
+    pub history_job_count: u32,
+}
+
+impl HistoryOptions {
+    pub fn has_rows(&self) -> bool {
+        self.history_mb > 0 || self.history_nights > 0
+    }
 }
 
 /// Prepares the validators of one machine for `bench rejoin --network DIR --wipe`.
 pub fn prepare_host(options: &SetupOptions) -> Result<()> {
     let mut devnet = Devnet::open(&std::env::current_exe()?, &options.network)?;
-    configure_validators(&mut devnet, &options.host, options.history_mb)
+    configure_validators(&mut devnet, &options.host, options.history)
 }
 
-pub(super) fn configure_validators(devnet: &mut Devnet, host: &str, history_mb: u32) -> Result<()> {
+pub(super) fn configure_validators(
+    devnet: &mut Devnet,
+    host: &str,
+    history: HistoryOptions,
+) -> Result<()> {
     let validator_count = devnet.list_nodes(NodeRole::Validator).count();
     ensure!(validator_count >= 4, "--validators is {validator_count}, expected at least 4");
     let nodes =
         Vec::from_iter(devnet.list_nodes(NodeRole::Validator).filter(|node| node.host == host));
     ensure!(!nodes.is_empty(), "the devnet has no validator on --host {host:?}");
-    let directories = Vec::from_iter(nodes.iter().map(|node| node.data_dir.join("state")));
-    for directory in &directories {
+    let directories = Vec::from_iter(nodes.iter().map(|node| node.data_dir.clone()));
+    for directory in directories.iter().map(|directory| directory.join("state")) {
         ensure!(!directory.exists(), "{} exists, expected a new devnet", directory.display());
     }
     for node in nodes {
@@ -62,9 +86,18 @@ pub(super) fn configure_validators(devnet: &mut Devnet, host: &str, history_mb: 
             MIN_RETAINED_BLOCK_COUNT,
         )?;
     }
-    write_history(&directories[0], u64::from(history_mb) * 1_000_000)?;
-    for directory in &directories[1..] {
-        clone_store(&directories[0], directory)?;
+    let mut names = vec!["state"];
+    if history.history_nights > 0 {
+        let genesis = devnet.create_client()?.get_genesis().clone();
+        let size = (history.history_nights, history.history_job_count);
+        write_past_nights(&directories[0], genesis, devnet.load_submitter()?.get_account(), size)?;
+        names.push("archive");
+    }
+    write_history(&directories[0].join("state"), u64::from(history.history_mb) * 1_000_000)?;
+    for (directory, name) in
+        directories[1..].iter().flat_map(|path| names.iter().map(move |name| (path, name)))
+    {
+        clone_directory(&directories[0].join(name), &directory.join(name))?;
     }
     configure_liars(devnet, (validator_count - 1) / 3)
 }
@@ -115,13 +148,17 @@ fn write_history(directory: &Path, size_bytes: u64) -> Result<()> {
     Ok(())
 }
 
-/// Copies a store. Only its log and newest segment are ever written, so the others are hard links.
-fn clone_store(source: &Path, target: &Path) -> Result<()> {
+/// Copies a store or an archive. Only a store's log and newest segment are ever written, so the other
+/// files are hard links.
+fn clone_directory(source: &Path, target: &Path) -> Result<()> {
     fs::create_dir_all(target)?;
     let names = fs::read_dir(source)?.map(|entry| Ok(entry?.file_name()));
     let names = names.collect::<Result<Vec<_>>>()?;
     for name in &names {
-        if name.to_string_lossy().starts_with("pages-") && Some(name) != names.iter().max() {
+        let text = name.to_string_lossy();
+        if text.parse::<Hash>().is_ok()
+            || (text.starts_with("pages-") && Some(name) != names.iter().max())
+        {
             fs::hard_link(source.join(name), target.join(name))?;
         } else {
             fs::copy(source.join(name), target.join(name))?;
