@@ -17,6 +17,7 @@ from gerdt._records import (
     BatchPlan,
     BatchRow,
     CancelledBatch,
+    Dataset,
     DecisionSummary,
     Evidence,
     ExportSummary,
@@ -100,7 +101,12 @@ def create_run(record_type: type[Record], run: dict[str, Any]) -> Record:
 
 def create_models(models: list[dict[str, Any]]) -> list[Model]:
     return [
-        Model(model["program"], model["data"] and model["data"]["root"], model["job_count"])
+        Model(
+            model["program"],
+            model["data"] and model["data"]["root"],
+            model["job_count"],
+            model.get("dataset"),
+        )
         for model in models
     ]
 
@@ -219,6 +225,16 @@ class Client:
     def fetch_result(self, batch_id: str, job_id: str) -> bytes:
         """Download a settled job's result, checked against its `result_root`."""
         return self._native.fetch_result(batch_id, job_id)
+
+    def upload_dataset(self, directory: FilePath, *, no_data_digest: bool = False) -> str:
+        """Store `directory` on the validators and return its root. A repetition resumes."""
+        return self._native.upload_dataset(Path(directory), no_data_digest)
+
+    def download_dataset(
+        self, root: str, output_directory: FilePath, *, paths: Sequence[FilePath] = ()
+    ) -> int:
+        """Create `output_directory` with a dataset's files, or those in `paths`, and count them."""
+        return self._native.download_dataset(root, Path(output_directory), paths)
 
     def fetch_payments(self, batch_id: str) -> Rows[Payment]:
         """Return every job's payment state and run, in submission order."""
@@ -473,22 +489,33 @@ def verify_evidence(
     debtor: str | None = None,
     program: bytes | None = None,
     data: bytes | None = None,
+    data_directory: FilePath | None = None,
 ) -> Evidence:
     """Verify `bundle` offline against the genesis, or raise `VerificationError`.
 
     Any account's batch on the chain has a valid bundle, so check the `owner` and `batch_id`.
     Each of `payment_paths` must be the file of a different run, with the accounts that the run
     has recorded, and with those of `bank_details_path` and its row `debtor` if they are given.
-    Every job must have run `program` and had `data`, if they are given.
+    Every job must have run `program` and had `data` or `data_directory`, if they are given.
     """
     if debtor is not None and bank_details_path is None:
         raise InvalidInputError("debtor requires bank_details_path")
+    if data is not None and data_directory is not None:
+        raise InvalidInputError("data_directory excludes data")
     reply = _native.verify_evidence(
-        bundle, Path(genesis_path), payment_paths, (bank_details_path, debtor), program, data
+        bundle,
+        Path(genesis_path),
+        payment_paths,
+        (bank_details_path, debtor),
+        program,
+        (data, data_directory),
     )
-    summary, reconciliation, rows, statements = decode_json(reply)
+    summary, reconciliation, rows, statements, digests = decode_json(reply)
     summary |= reconciliation
     summary["models"] = create_models(summary["models"])
+    summary["datasets"] = [
+        Dataset(**row, digests=dict(digests[row["root"]])) for row in summary.get("datasets", [])
+    ]
     summary["runs"] = [create_run(PaymentRun, run) for run in summary["runs"]]
     summary["statements"] = [create_record(PayerStatement, row) for row in statements]
     summary["rows"] = [create_record(ReportRow, row) for row in rows]

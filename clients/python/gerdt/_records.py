@@ -310,11 +310,23 @@ class PaymentRun:
 
 @dataclass(frozen=True, slots=True)
 class Model:
-    """The hashes of a program and of its data file, and the number of jobs that ran them."""
+    """The hashes of a program and of its data file or dataset, and the number of their jobs."""
 
     program: str
     data: str | None
     job_count: int
+    dataset: str | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Dataset:
+    """A dataset's files, and by path the SHA-256 digests that its providers have published."""
+
+    root: str
+    file_count: int
+    size_bytes: int
+    unlisted_count: int
+    digests: dict[str, str]
 
 
 @dataclass(frozen=True, slots=True)
@@ -369,6 +381,7 @@ class Evidence:
     runs: list[PaymentRun]
     rows: list[ReportRow]
     models: list[Model]
+    datasets: list[Dataset]
     reconciled_run_ids: list[str]
     unchecked_account_run_ids: list[str]
     aborted_count: int

@@ -401,6 +401,50 @@ impl NativeClient {
         })
     }
 
+    fn upload_dataset(
+        &self,
+        py: Python<'_>,
+        path: PathBuf,
+        waives_digests: bool,
+    ) -> PyResult<String> {
+        let context = self.context.clone();
+        self.runtime.run_future(py, async move {
+            let (client, signer) = (context.client.clone(), context.config.load_signer()?);
+            let scan_directory = move || {
+                let directory = gerdt_dataset::Directory::scan(&path).and_then(|directory| {
+                    directory.validate_coverage(waives_digests, Some(client.get_genesis()))?;
+                    Ok(Arc::new(directory.into_dataset()))
+                });
+                directory.map_err(Error::new::<InvalidInputError>)
+            };
+            let dataset = run_computation(scan_directory).await?;
+            gerdt_settlement::upload_dataset(&context.client, &signer, &dataset, drop).await?;
+            Ok(dataset.get_root().to_string())
+        })
+    }
+
+    fn download_dataset(
+        &self,
+        py: Python<'_>,
+        root: String,
+        directory: PathBuf,
+        paths: Vec<PathBuf>,
+    ) -> PyResult<usize> {
+        let context = self.context.clone();
+        self.runtime.run_future(py, async move {
+            let reason = format!("root is {root:?}, expected 64 hexadecimal digits");
+            let root = root.parse().map_err(|_| Error::new::<InvalidInputError>(reason))?;
+            Ok(gerdt_settlement::download_dataset(
+                &context.client,
+                root,
+                &directory,
+                paths,
+                |_, _| {},
+            )
+            .await?)
+        })
+    }
+
     fn fetch_result(&self, py: Python<'_>, batch_id: String, job_id: String) -> PyResult<Vec<u8>> {
         let context = self.context.clone();
         self.runtime.run_future(py, async move {

@@ -4,14 +4,16 @@ use crate::client::encode_json;
 use crate::error::{ConfigError, Error, InvalidInputError, VerificationError};
 use crate::runtime::{Runtime, load_amount_format};
 use gerdt_client::files::{load_bank_details, load_genesis};
+use gerdt_dataset::Directory;
 use gerdt_evidence::PaymentChecks;
 use gerdt_payments::PayerStatement;
-use gerdt_types::hash_program;
+use gerdt_types::{data::DataName, hash_program};
 use gerdt_vm::SharedData;
 use pyo3::prelude::*;
-use std::path::PathBuf;
+use std::{collections::BTreeMap, path::PathBuf};
 
-/// Returns the summary, the reconciled runs, the report rows and the payers' statements that `bundle` proves.
+/// Returns the summary, the reconciled runs, the report rows, the payers' statements and the
+/// providers' digests that `bundle` proves.
 #[pyfunction]
 pub fn verify_evidence(
     py: Python<'_>,
@@ -20,9 +22,9 @@ pub fn verify_evidence(
     payment_paths: Vec<PathBuf>,
     accounts: (Option<PathBuf>, Option<String>),
     program: Option<Vec<u8>>,
-    data: Option<Vec<u8>>,
+    data: (Option<Vec<u8>>, Option<PathBuf>),
 ) -> PyResult<String> {
-    let (bank_details_path, debtor) = accounts;
+    let ((bank_details_path, debtor), (data, data_directory)) = (accounts, data);
     let format = load_amount_format(&genesis_path).map_err(Error::new::<ConfigError>)?;
     Runtime::new(format)?.run_future(py, async move {
         let genesis = load_genesis(&genesis_path).map_err(Error::new::<ConfigError>)?;
@@ -40,10 +42,17 @@ pub fn verify_evidence(
             evidence.reconcile_files(&checks).map_err(Error::new::<VerificationError>)?;
         let data =
             data.map(SharedData::new).transpose().map_err(Error::new::<InvalidInputError>)?;
-        let data = data.map(|data| gerdt_types::data::DataName::File(data.get_commitment()));
+        let directory = data_directory.as_deref().map(Directory::scan).transpose();
+        let directory = directory.map_err(Error::new::<InvalidInputError>)?;
+        let dataset =
+            directory.map(|directory| DataName::Dataset(directory.into_dataset().get_root()));
+        let data = data.map(|data| DataName::File(data.get_commitment())).or(dataset);
         (evidence.validate_model(program.as_deref().map(hash_program), data))
             .map_err(Error::new::<VerificationError>)?;
         let statements = PayerStatement::list_statements(&evidence.payments);
-        Ok(encode_json(&(evidence.summary, reconciliation, evidence.report, statements)))
+        // As the key of an object, a path could be taken for the name of an amount.
+        let digests = evidence.list_digests().into_iter();
+        let digests = BTreeMap::from_iter(digests.map(|(root, map)| (root, Vec::from_iter(map))));
+        Ok(encode_json(&(&evidence.summary, reconciliation, &evidence.report, statements, digests)))
     })
 }

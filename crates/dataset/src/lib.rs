@@ -4,6 +4,7 @@ mod cache;
 mod digest;
 mod directory;
 mod excerpt;
+mod extraction;
 mod index;
 mod pack;
 
@@ -14,6 +15,7 @@ pub use digest::{
 };
 pub use directory::{Directory, DirectoryError};
 pub use excerpt::DatasetContents;
+pub use extraction::{Extraction, ExtractionError};
 pub use index::{DataIndex, PackEntry, encode_index};
 pub use pack::{
     ChunkSummary, compute_pack_bytes, compute_pack_root, decode_pack, encode_pack, plan_packs,

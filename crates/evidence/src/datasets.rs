@@ -5,7 +5,8 @@ use gerdt_client::{Client, TransferError};
 use gerdt_dataset::DatasetContents;
 use gerdt_types::Hash;
 use serde::Serialize;
-use std::{collections::HashSet, fmt};
+use std::collections::{BTreeMap, HashSet};
+use std::fmt;
 
 /// The files of a dataset, without its `SHA256SUMS` files.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -36,6 +37,15 @@ impl BatchEvidence {
         let (mut seen, roots) =
             (HashSet::new(), self.jobs.iter().filter_map(|job| job.spec.dataset));
         roots.filter(|root| seen.insert(*root)).collect()
+    }
+
+    /// Returns the providers' digests in hexadecimal, by dataset and path.
+    pub fn list_digests(&self) -> BTreeMap<Hash, BTreeMap<&str, String>> {
+        let datasets = self.datasets.iter().map(|(root, contents)| {
+            let digests = contents.digests.iter();
+            (*root, digests.map(|(path, digest)| (&**path, digest.to_string())).collect())
+        });
+        datasets.collect()
     }
 
     pub(crate) fn add_dataset(&mut self, root: Hash, excerpt: &[u8]) -> Result<(), EvidenceError> {

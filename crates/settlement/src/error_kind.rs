@@ -146,6 +146,16 @@ impl HasErrorKind for ExportError {
     }
 }
 
+impl HasErrorKind for crate::DatasetDownloadError {
+    fn get_kind(&self) -> ErrorKind {
+        match self {
+            Self::Transfer(error) => error.get_kind(),
+            Self::Extraction(gerdt_dataset::ExtractionError::Read(_)) => ErrorKind::Unavailable,
+            Self::Extraction(_) => ErrorKind::InvalidInput,
+        }
+    }
+}
+
 impl HasErrorKind for SubmissionError {
     fn get_kind(&self) -> ErrorKind {
         match self {

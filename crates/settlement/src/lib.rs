@@ -2,6 +2,7 @@
 //! both call it. See `docs/guides/payments.md`.
 
 mod cutoff;
+mod datasets;
 mod error_kind;
 mod export;
 mod export_request;
@@ -14,6 +15,7 @@ mod summary;
 mod votes;
 
 pub use cutoff::{Cutoff, InvalidCutoff};
+pub use datasets::{DatasetDownloadError, download_dataset, upload_dataset};
 pub use error_kind::{ErrorKind, HasErrorKind};
 pub use export::{export_payments, export_with_signer};
 pub use export_request::{ExportError, ExportRequest};

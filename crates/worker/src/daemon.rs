@@ -290,10 +290,13 @@ pub(crate) async fn run_task(
     task: Task,
 ) -> TaskOutput {
     // The semaphore is fair, so it preserves the order of the leases.
-    let is_data_lease =
-        matches!(task, Task::Execute { .. }) && spec.list_data_names().next().is_some();
+    // Leases that share an open dataset need no permit, or one owner's would exclude another's (L4).
+    let loads_data =
+        spec.data.is_some() || spec.dataset.is_some_and(|root| !runtime.has_dataset(root));
+    let is_data_lease = matches!(task, Task::Execute { .. }) && loads_data;
     let _permit =
         OptionFuture::from(is_data_lease.then(|| runtime.data_lease_permits.acquire())).await;
+    let _dataset = spec.dataset.map(|root| runtime.get_dataset_cell(root));
     loop {
         let (runtime, signer) = (runtime.clone(), signer.clone());
         let (spec, task) = (spec.clone(), task.clone());

@@ -188,10 +188,18 @@ impl WorkerRuntime {
         cell.get_or_try_init(initialize_cell).await.cloned()
     }
 
+    pub(crate) fn has_dataset(&self, root: Hash) -> bool {
+        self.datasets.lock().contains(&root)
+    }
+
+    pub(crate) fn get_dataset_cell(&self, root: Hash) -> Arc<OnceCell<Arc<Dataset>>> {
+        get_cell_and_evict_unused(&self.datasets, root, MAX_CACHED_DATASET_COUNT)
+    }
+
     /// Reads the index of a dataset once. A run downloads the chunks that it reads, and fails without an
     /// outcome if one is unavailable.
     async fn open_dataset(&self, root: Hash) -> Result<Arc<Dataset>, WorkerError> {
-        let cell = get_cell_and_evict_unused(&self.datasets, root, MAX_CACHED_DATASET_COUNT);
+        let cell = self.get_dataset_cell(root);
         let initialize_cell = || async {
             Ok(Box::pin(self.client.open_dataset(root, self.dataset_cache.clone())).await?.into())
         };

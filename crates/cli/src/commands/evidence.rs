@@ -89,6 +89,9 @@ pub struct RerunArguments {
     /// Write the job's result to this file
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// The files of the job's dataset, at least those that it reads
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
     /// The execution engine, such as `interpreter`; the default is the fastest available
     #[arg(long)]
     engine: Option<Engine>,
@@ -155,14 +158,9 @@ fn compute_data_name(path: &Path) -> Result<DataName> {
 }
 
 fn print_digests(context: &Context, evidence: &BatchEvidence) -> Result<()> {
-    let digests = evidence.datasets.iter().flat_map(|(root, contents)| {
-        contents.digests.iter().map(move |(path, digest)| (root, path, digest.to_string()))
-    });
-    let view = Vec::from_iter(digests.clone().map(|(root, path, sha256)| {
-        serde_json::json!({ "dataset": root, "path": path, "sha256": sha256 })
-    }));
-    context.print_data(&view, |stdout| {
-        digests.clone().try_for_each(|(_, path, digest)| {
+    let digests = evidence.list_digests();
+    context.print_data(&digests, |stdout| {
+        digests.values().flatten().try_for_each(|(path, digest)| {
             // `sha256sum` marks the line of an escaped name with a backslash.
             match path.contains(|character: char| character == '\\' || character.is_control()) {
                 true => writeln!(stdout, "\\{digest}  {}", path.escape_debug()),
@@ -194,7 +192,21 @@ impl RerunArguments {
             self.engine.unwrap_or_default(),
         )?;
         let data = spec.data.map(|commitment| evidence.data_files[&commitment].clone());
-        let output = compute_output(spec, program, data, &Cancellation::default())?;
+        let open_dataset = |root| {
+            let path = self.data.with_context(|| {
+                format!("the job reads dataset {root}; pass its files with --data, which `gerdt dataset get` downloads")
+            })?;
+            evidence.datasets[&root]
+                .open_directory(path)
+                .context("the dataset has no valid manifest")
+        };
+        let dataset = spec.dataset.map(open_dataset).transpose()?.map(Into::into);
+        let output = compute_output(
+            spec,
+            program,
+            gerdt_vm::JobFiles { data, dataset },
+            &Cancellation::default(),
+        )?;
         let (outcome, expected) = (output.trace.terminal_state.get_outcome()?, &settlement.outcome);
         ensure!(outcome == *expected, "the job gives {outcome:?}, but settled as {expected:?}");
         if let Some(file) = file {

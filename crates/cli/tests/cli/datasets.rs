@@ -5,6 +5,7 @@ use crate::support::{TestNetwork, wait_until};
 use gerdt_client::{BatchRequest, ReportRow};
 use gerdt_dataset::Directory;
 use gerdt_devnet::{DevnetOptions, NodeRole};
+use gerdt_reference::execute_saved_jobs;
 use gerdt_testkit::adversary::{ClaimPolicy, LiePosition, Strategy, WorkerBehavior};
 use gerdt_types::tables::ActiveValidators;
 use gerdt_types::{Amount, Evidence, JobSpec, Parameters, hash_program};
@@ -171,6 +172,10 @@ async fn tiles_are_paid_beside_a_liar_with_wiped_validators_and_across_a_validat
     let digests = network.run_command(&format!("evidence digests {bundle}")).await;
     assert_eq!(digests, format!("{DIGEST}  licence\n"));
     fs::write(network.get_file_path("copy/tiles/1"), "truncated").unwrap();
+    network.run_command(&format!("evidence rerun {bundle} tile-11 --data copy")).await;
+    fs::write(network.get_file_path("copy/tiles/12"), vec![1; TILE_BYTES]).unwrap();
+    let rerun = format!("evidence rerun {bundle} tile-12 --data copy");
+    assert!(network.run_failing_command(&rerun).await.contains("tiles/12\" has changed"));
     let message =
         network.run_failing_command(&format!("evidence verify {bundle} --data copy")).await;
     assert!(message.contains(&format!("ran with dataset {}", dataset.get_root())), "{message}");
@@ -203,4 +208,9 @@ async fn validators_replay_a_job_whose_dataset_was_unavailable_at_first() {
     network.assert_tiles_paid("night", &[5]).await;
     let rows: Vec<ReportRow> = network.run_json("batch report night").await;
     assert_eq!(rows[0].eliminated_claims, 1);
+    let client = network.devnet.create_client().unwrap();
+    let jobs = vec![create_job(&dataset, 6)];
+    let payouts =
+        execute_saved_jobs(&client, 0, jobs, |output| Ok(output.trace.terminal_state.payout));
+    assert_eq!(payouts.await.unwrap(), [6]);
 }

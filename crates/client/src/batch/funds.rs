@@ -89,12 +89,12 @@ impl Costs {
 }
 
 impl Client {
-    /// Checks that `account` can pay for all of `upload`, and spends nothing.
+    /// Checks that `account` can pay for all of `upload`, and returns its fees.
     pub async fn validate_upload_funds(
         &self,
         account: AccountId,
         upload: &UploadPlan,
-    ) -> Result<(), BatchError> {
+    ) -> Result<Amount, BatchError> {
         let (pricing, mut costs) =
             (self.fetch_pricing(Default::default()).await?, Costs::default());
         costs.add_upload(upload, &pricing);
@@ -103,7 +103,7 @@ impl Client {
         if available < required {
             return Err(BatchError::InsufficientFunds { required, available });
         }
-        Ok(())
+        Ok(required)
     }
 
     /// Sums the limits and every fee of a new batch, with its missing programs and data file.

@@ -107,6 +107,18 @@ async fn only_two_leases_per_thread_load_their_data_files() {
 }
 
 #[tokio::test]
+async fn the_leases_of_one_dataset_do_not_keep_a_second_from_opening_but_a_third_waits() {
+    let (runtime, _listener) = create_runtime();
+    let roots = [1, 1, 1, 2, 3].map(|byte| Hash([byte; 32]));
+    let mut leases = futures::future::join_all((0..).zip(roots).map(|(index, root)| {
+        let spec = JobSpec { dataset: Some(root), ..create_spec(ENDLESS_STEPS) };
+        run_job(&runtime, index, spec, create_lease(5))
+    }));
+    assert!((&mut leases).now_or_never().is_none());
+    assert_eq!(roots.map(|root| runtime.has_dataset(root)), [true, true, true, true, false]);
+}
+
+#[tokio::test]
 async fn a_recomputed_result_outlives_its_cache_entry() {
     let (runtime, _listener) = create_runtime();
     let (job, spec) = (JobId { batch: 0, index: 0 }, create_spec(1000));
