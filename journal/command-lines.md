@@ -58,3 +58,24 @@ A write to a dataset's file fails the job. A private copy would be closer to Lin
 ## Checks
 
 400 seeds of 400 random system calls agree with qemu line by line. They found four wrong error numbers: for a file used as a directory, twice for a trailing slash, and for renaming a file onto its own directory.
+
+## Programs of 32 MiB
+
+Any chunk could complete a program, so each was charged for loading it: 512 chunks at 360 ms of a block's budget. Now only the last one completes it, which costs an upload one more round trip.
+
+The engines' tables take up to 64 bytes per byte of code. A file of nothing but instructions took 258 MB at 4 MiB. Listing only the first 8 MiB bounds that: 537 MB at 30 MiB, and 731 MB for a model
+and a routine of 14 MiB each.
+
+## Real models
+
+Each was built from unchanged sources with the SDK, and with `gcc -O2 -ffp-contract=off` for x86-64. None needed a declaration but its outputs.
+
+| Model | Inputs | Compared with the native build |
+|---|---|---|
+| EPA SWMM | 31 of its regression suite | 29 give the same binary output, and the same report except for the clock. One needs more than the default memory. One names a file with a backslash, which is absent on Linux too |
+| LISFLOOD-FP 5.9 | A synthetic valley of 14,400 cells, with three solvers | All 32 files are equal |
+| SFINCS, with netCDF but without HDF5 | The same valley under a surge, with binary output | The maxima are equal. Two water levels are 0 instead of -0, as under qemu |
+
+On a devnet with two lying executors among three, ten such jobs with a routine each settled as verified, and seven lies were eliminated. The seven whose files we fetched had their native outputs and payouts.
+A first job, translation included, took 2.2 to 6.8 times the native CPU time on a busy machine.
+SFINCS's text output fails natively too. LISFLOOD-FP runs `mkdir` through a shell if its output directory is absent.

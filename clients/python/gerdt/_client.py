@@ -488,6 +488,7 @@ def verify_evidence(
     bank_details_path: FilePath | None = None,
     debtor: str | None = None,
     program: bytes | None = None,
+    payout_routine: bytes | None = None,
     data: bytes | None = None,
     data_directory: FilePath | None = None,
 ) -> Evidence:
@@ -497,7 +498,10 @@ def verify_evidence(
     Each of `payment_paths` must be the file of a different run, with the accounts that the run
     has recorded, and with those of `bank_details_path` and its row `debtor` if they are given.
     Every job must have run `program` and had `data` or `data_directory`, if they are given.
+    With `program`, it must have run `payout_routine` too, or no routine.
     """
+    if payout_routine is not None and program is None:
+        raise InvalidInputError("payout_routine requires program")
     if debtor is not None and bank_details_path is None:
         raise InvalidInputError("debtor requires bank_details_path")
     if data is not None and data_directory is not None:
@@ -507,7 +511,7 @@ def verify_evidence(
         Path(genesis_path),
         payment_paths,
         (bank_details_path, debtor),
-        program,
+        (program, payout_routine),
         (data, data_directory),
     )
     summary, reconciliation, rows, statements, digests = decode_json(reply)

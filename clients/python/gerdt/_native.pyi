@@ -43,6 +43,6 @@ def verify_evidence(
     genesis_path: Path,
     payment_paths: Sequence[FilePath],
     accounts: tuple[FilePath | None, str | None],
-    program: bytes | None,
+    programs: tuple[bytes | None, bytes | None],
     data: tuple[bytes | None, FilePath | None],
 ) -> str: ...

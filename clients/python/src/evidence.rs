@@ -21,10 +21,11 @@ pub fn verify_evidence(
     genesis_path: PathBuf,
     payment_paths: Vec<PathBuf>,
     accounts: (Option<PathBuf>, Option<String>),
-    program: Option<Vec<u8>>,
+    programs: (Option<Vec<u8>>, Option<Vec<u8>>),
     data: (Option<Vec<u8>>, Option<PathBuf>),
 ) -> PyResult<String> {
     let ((bank_details_path, debtor), (data, data_directory)) = (accounts, data);
+    let [program, routine] = <[_; 2]>::from(programs).map(|elf| elf.as_deref().map(hash_program));
     let format = load_amount_format(&genesis_path).map_err(Error::new::<ConfigError>)?;
     Runtime::new(format)?.run_future(py, async move {
         let genesis = load_genesis(&genesis_path).map_err(Error::new::<ConfigError>)?;
@@ -47,7 +48,7 @@ pub fn verify_evidence(
         let dataset =
             directory.map(|directory| DataName::Dataset(directory.into_dataset().get_root()));
         let data = data.map(|data| DataName::File(data.get_commitment())).or(dataset);
-        (evidence.validate_model(program.as_deref().map(hash_program), data))
+        (evidence.validate_model(program, routine, data))
             .map_err(Error::new::<VerificationError>)?;
         let statements = PayerStatement::list_statements(&evidence.payments);
         // As the key of an object, a path could be taken for the name of an amount.

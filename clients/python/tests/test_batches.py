@@ -57,6 +57,31 @@ def test_program_reads_its_input_and_data(client):
     assert outcomes == [("final", 1234), ("final", 0), ("failed", 0)]
 
 
+def test_job_has_arguments_a_directory_outputs_and_a_routine(client):
+    program = (REPOSITORY / "guests/elf/flood.elf").read_bytes()
+    job = ProgramJob(
+        job_id="a",
+        beneficiary="policy",
+        limit=5000,
+        step_limit=10**9,
+        input=b"9000 1234 10",
+        arguments=["it's", "", "nan", "3,75", "$a > b"],
+    )
+    options = {
+        "program": program,
+        "payout_routine": program,
+        "data_directory": REPOSITORY / "guests/examples/river",
+        "environment": {"TZ": "UTC"},
+        "output_files": ["*.asc"],
+    }
+    with pytest.raises(errors.InvalidInputError, match="no file named"):
+        client.submit_batch("command", [job], no_data=True, **options)
+    client.submit_batch("command", [job], no_data=True, optional_paths=["*.asc"], **options)
+    client.wait_for_batch("command", timeout_s=TIMEOUT_S, include_results=True)
+    assert [(row.status, row.payout) for row in client.fetch_report("command")] == [("final", 1234)]
+    assert client.fetch_result("command", "a") == bytes(1024)
+
+
 def test_forgotten_data_and_rounded_ids_are_refused(client):
     program = (REPOSITORY / "guests/elf/terrain.elf").read_bytes()
     job = ProgramJob(job_id="a", beneficiary="policy", limit=5, step_limit=10**6, input=b"9 10")

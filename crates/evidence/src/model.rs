@@ -49,23 +49,32 @@ impl fmt::Display for ModelSummary {
 
 impl crate::BatchEvidence {
     /// Checks that every job ran the ELF file with the hash `program`, under any declarations, and had
-    /// `data`, as far as they are given.
+    /// `data`, as far as they are given. With `program`, its payout routine must be `routine`, or absent like that.
     pub fn validate_model(
         &self,
         program: Option<Hash>,
+        routine: Option<Hash>,
         data: Option<DataName>,
     ) -> Result<(), ModelMismatch> {
-        let hash_elf = |model: &Vec<u8>| {
-            hash_program(Declarations::decode_model(model).map_or(model, |(_, elf)| elf))
+        let hash_elf = |model: &Vec<u8>| match Declarations::decode_model(model) {
+            Ok((declarations, elf)) => {
+                (hash_program(elf), declarations.payout_routine.as_deref().map(hash_program))
+            }
+            Err(_) => (hash_program(model), None),
         };
         let elf_hashes: HashMap<_, _> =
             self.programs.iter().map(|(hash, model)| (*hash, hash_elf(model))).collect();
         for job in self.jobs.iter().filter(|job| !job.is_placeholder).map(|job| &job.spec) {
+            let (elf_hash, routine_hash) =
+                *elf_hashes.get(&job.program).unwrap_or(&(job.program, None));
             let (actual, expected) = match program {
-                Some(hash)
-                    if hash != job.program && elf_hashes.get(&job.program) != Some(&hash) =>
-                {
+                Some(hash) if hash != job.program && hash != elf_hash => {
                     (format!("program {}", job.program), format!("program {hash}"))
+                }
+                Some(hash)
+                    if routine != routine_hash && (hash != job.program || routine.is_some()) =>
+                {
+                    (format_routine(routine_hash), format_routine(routine))
                 }
                 _ if data.is_some() && data != job.list_data_names().next() => {
                     (format_data(job.list_data_names().next()), format_data(data))
@@ -76,6 +85,12 @@ impl crate::BatchEvidence {
         }
         Ok(())
     }
+}
+
+fn format_routine(hash: Option<Hash>) -> String {
+    hash.map_or("no payout routine (--payout-routine)".into(), |hash| {
+        format!("payout routine {hash}")
+    })
 }
 
 fn format_data(data: Option<DataName>) -> String {

@@ -54,6 +54,9 @@ pub enum Command {
         /// Require every job to have run this program
         #[arg(long, value_name = "ELF")]
         program: Option<PathBuf>,
+        /// With --program, the payout routine of every job [default: none]
+        #[arg(long, value_name = "ELF", requires = "program")]
+        payout_routine: Option<PathBuf>,
         /// Require every job to have had this data file or directory
         #[arg(long, value_name = "PATH")]
         data: Option<PathBuf>,
@@ -120,7 +123,16 @@ impl Command {
             Self::Export { batch, output } => {
                 block_on(export_bundle(context, &batch.batch_id, &output))
             }
-            Self::Verify { bundle, payments, bank_details, debtor, payout_unit, program, data } => {
+            Self::Verify {
+                bundle,
+                payments,
+                bank_details,
+                debtor,
+                payout_unit,
+                program,
+                payout_routine,
+                data,
+            } => {
                 let (evidence, genesis) = (bundle.load_evidence()?, load_genesis(&bundle.genesis)?);
                 let conversion = payout_unit
                     .map(|unit| UnitConversion::new(&genesis, Some(unit)))
@@ -132,13 +144,19 @@ impl Command {
                     conversion,
                 };
                 let elf = program.map(|path| read_file(&path, MAX_ELF_BYTES)).transpose()?;
+                let routine =
+                    payout_routine.map(|path| read_file(&path, MAX_ELF_BYTES)).transpose()?;
                 let data = data.as_deref().map(compute_data_name).transpose()?;
                 let checks = Checks {
                     reconciliation: evidence.reconcile_files(&files)?,
                     is_program_checked: elf.is_some(),
                     is_data_checked: data.is_some(),
                 };
-                evidence.validate_model(elf.as_deref().map(hash_program), data)?;
+                evidence.validate_model(
+                    elf.as_deref().map(hash_program),
+                    routine.as_deref().map(hash_program),
+                    data,
+                )?;
                 print_summary(context, evidence.summary, checks)
             }
             Self::Report(bundle) => print_report(context, &bundle.load_evidence()?.report),

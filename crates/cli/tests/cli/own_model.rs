@@ -47,3 +47,58 @@ async fn a_model_in_each_language_settles_beside_a_liar() {
     }
     assert!(eliminated_count > 0);
 }
+
+/// The steps of docs/guides/existing-model.md.
+#[tokio::test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+async fn an_existing_model_and_its_routine_settle_beside_a_liar() {
+    let mut network =
+        create_network(Parameters::for_devnet(), &[WorkerBehavior::create_liar(1)]).await;
+    network.devnet.start_network().await.unwrap();
+    for name in ["ponding.c", "depth_payout.c", "river"] {
+        std::os::unix::fs::symlink(
+            format!("{GUESTS_DIRECTORY}/examples/{name}"),
+            network.get_file_path(name),
+        )
+        .unwrap();
+    }
+    // The table makes the model larger than the 4 MiB of earlier releases.
+    fs::write(network.get_file_path("table.c"), "const char table[5 << 20] = {1};").unwrap();
+    network.run_command("cc ponding.c table.c -Wl,-u,table -o ponding.elf").await;
+    assert!(fs::metadata(network.get_file_path("ponding.elf")).unwrap().len() > 5 << 20);
+    network.run_command("cc depth_payout.c -o pay.elf").await;
+    let rows = (0..8).map(|index| match index % 2 {
+        0 => format!(
+            "farm-{index},a,10000,1e9,tiles/west.asc 3.4 depths.asc,depths.asc 25 15 1000000\n"
+        ),
+        _ => format!(
+            "mill-{index},b,50000,1e9,tiles/east.asc 3.4 depths.asc,depths.asc 55 25 5000000\n"
+        ),
+    });
+    let jobs =
+        format!("job_id,beneficiary,limit,step_limit,arguments,input\n{}", String::from_iter(rows));
+    fs::write(network.get_file_path("jobs.csv"), jobs).unwrap();
+    let model = "--program ponding.elf --data river --payout-routine pay.elf";
+    let submission = format!("batch submit jobs.csv --batch-id river {model} --output-file");
+    let error = network.run_failing_command(&format!("{submission} levels.asc")).await;
+    assert!(error.contains("has written no file named levels.asc"), "{error}");
+    network.run_command(&format!("{submission} ./depths.asc")).await;
+    network.run_command("batch wait river").await;
+    let rows: Vec<ReportRow> = network.run_json("batch report river").await;
+    let payouts = Vec::from_iter(rows.iter().map(|row| row.payout.unwrap().0));
+    assert_eq!(payouts, [750_000, 2_000_000].repeat(4));
+    assert!(rows.iter().any(|row| row.eliminated_claims > 0));
+    network.run_command("result get river farm-0 --output-dir farm").await;
+    let depths = fs::read_to_string(network.get_file_path("farm/depths.asc")).unwrap();
+    assert!(depths.ends_with("0.000 0.400 1.500 -9999.000\n"), "{depths}");
+
+    network.run_command("evidence export river --output river.evidence").await;
+    let verification = "evidence verify river.evidence --genesis genesis.json";
+    network.run_command(&format!("{verification} {model}")).await;
+    for options in ["", " --payout-routine ponding.elf"] {
+        let error = network
+            .run_failing_command(&format!("{verification} --program ponding.elf{options}"))
+            .await;
+        assert!(error.contains("payout routine"), "{error}");
+    }
+}

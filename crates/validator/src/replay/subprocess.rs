@@ -25,7 +25,9 @@ use tokio_util::task::AbortOnDropHandle;
 const BASE_CPU_TIME_MS: u64 = 30_000;
 /// A fifth of the rate of the slowest program that was measured.
 const MIN_STEPS_PER_MS: u64 = 1000;
-/// Covers the engine with the largest program.
+/// The engine's tables for a program, per byte of it.
+const PROGRAM_MEMORY_FACTOR: u64 = 32;
+/// Covers the engine and its translations.
 const BASE_MEMORY_BYTES: u64 = (512 << 20) + SNAPSHOT_CACHE_BYTES;
 /// Covers a dataset's tree, its cached chunks, and the resident chunks of two machines.
 const DATASET_MEMORY_BYTES: u64 = 128 << 20;
@@ -186,6 +188,7 @@ fn compute_limits(request: &ReplayRequest) -> Limits {
         cpu_time_ms: BASE_CPU_TIME_MS + (max_steps + hashing_steps) / MIN_STEPS_PER_MS,
         memory_bytes: BASE_MEMORY_BYTES
             + machine_bytes
+            + PROGRAM_MEMORY_FACTOR * request.elf.len() as u64
             + config.dataset.map_or(0, |_| DATASET_MEMORY_BYTES)
             + request.start_state.get_size_bytes() as u64,
     }
