@@ -64,6 +64,8 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [Absent and rewritten inputs](absent-inputs.md)
 - [Rules for jobs files](jobs-file-rules.md)
 - [The payment log](payment-log.md)
+- [The bank's replies](bank-replies.md)
+- [Aggregate limits and the statement of a policy](policies.md)
 - [The nightly command, and the files of a run](nightly-command.md)
 - [Account keys and approvals](account-keys.md)
 - [Payment files that a bank executes](bank-files.md)

@@ -91,13 +91,3 @@ With a planted bug that made a correction ignore earlier batches' payments, each
 - A lock with a timeout. A hold must not wait for an export. Exporters only yield to a run whose chunks are still arriving.
 - A salt for the digests of accounts. An auditor has no secret to share with the exporter. Someone who can guess every name and account
   of a run can therefore confirm the guess.
-
-## Room for later
-
-| Feature | Where it goes |
-|---|---|
-| Bank replies, cancellations | New entries that name a run's sequence number, and subtract from what is instructed. A job's second payment already has its own id |
-| Approvals | Entries that sign `PaymentRun::compute_digest` and the run's accounts |
-| Payers, limits of banks | Several runs of one batch: a run is any list |
-| Aggregate limits | The sequence number already orders all of an owner's runs. A policy needs its own key in `PaidKeys` |
-| Runs of version 5 | One entry per declaration, decision and run, in order of height. Payment and message ids are derived as before |

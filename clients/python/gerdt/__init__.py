@@ -1,7 +1,7 @@
 """The verifying client of the Gerdt ledger. All proofs are checked by the Rust client."""
 
 from gerdt import errors
-from gerdt._client import Client, verify_evidence
+from gerdt._client import Client, verify_evidence, verify_policy_evidence
 from gerdt._jobs import ProgramJob, WorkloadJob
 from gerdt._records import (
     AbortedBatch,
@@ -29,6 +29,14 @@ from gerdt._records import (
     Settlement,
     SubmittedBatch,
 )
+from gerdt._statements import (
+    InstructedPayment,
+    LimitUsage,
+    PolicyJob,
+    PolicyStatement,
+    ReconcileSummary,
+    UnmatchedEntry,
+)
 
 __all__ = [
     "AbortedBatch",
@@ -41,7 +49,9 @@ __all__ = [
     "Evidence",
     "ExportSummary",
     "FileTotals",
+    "InstructedPayment",
     "JobStatus",
+    "LimitUsage",
     "Model",
     "NetworkStatus",
     "Overpayment",
@@ -50,14 +60,19 @@ __all__ = [
     "PaymentFile",
     "PaymentRun",
     "PaymentState",
+    "PolicyJob",
+    "PolicyStatement",
     "ProgramJob",
+    "ReconcileSummary",
     "ReportRow",
     "Rows",
     "RunReview",
     "SettledBatch",
     "Settlement",
     "SubmittedBatch",
+    "UnmatchedEntry",
     "WorkloadJob",
     "errors",
     "verify_evidence",
+    "verify_policy_evidence",
 ]

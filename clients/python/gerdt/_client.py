@@ -39,6 +39,12 @@ from gerdt._records import (
     create_record,
     create_rows,
 )
+from gerdt._statements import (
+    PolicyStatement,
+    ReconcileSummary,
+    create_policy_statement,
+    create_reconcile_summary,
+)
 from gerdt.errors import InvalidInputError
 
 AMOUNT_FIELDS = (
@@ -57,6 +63,15 @@ AMOUNT_FIELDS = (
     "min_required",
     "available",
     "escrow",
+    "over_limit",
+    "over_limit_total",
+    "amount",
+    "aggregate_limit",
+    "owed",
+    "paid",
+    "unconfirmed",
+    "rejected",
+    "returned",
 )
 
 
@@ -385,6 +400,34 @@ class Client:
         review["models"] = create_models(review["models"])
         return create_run(RunReview, review)
 
+    def reconcile_payments(
+        self, *paths: FilePath, confirm_rejections: bool = False, dry_run: bool = False
+    ) -> ReconcileSummary:
+        """Record the bank's replies. Rejected and returned payments become payable again.
+
+        Args:
+            paths: Files in pain.002, camt.052, camt.053 or camt.054, or tables of `payment_id`,
+                `status` and optionally `reason`. Their order and repetition do not matter.
+            confirm_rejections: Also record those that may concern a second copy of a payment.
+            dry_run: Record nothing.
+        """
+        request = {"paths": paths, "confirms_rejections": confirm_rejections, "is_dry_run": dry_run}
+        reply = self._native.reconcile_payments(encode_json(request))
+        return create_reconcile_summary(decode_json(reply))
+
+    def fetch_policy(self, reference: str, *, from_batch: str | None = None) -> PolicyStatement:
+        """Return what a beneficiary or `policy_id` is owed and was sent, in all batches.
+
+        It reads every job of the owner, apart from those submitted before the batch `from_batch`.
+        """
+        return create_policy_statement(
+            decode_json(self._native.fetch_policy(reference, from_batch))
+        )
+
+    def export_policy_evidence(self, reference: str, *, from_batch: str | None = None) -> bytes:
+        """Return the proofs of `fetch_policy`, for `verify_policy_evidence`."""
+        return self._native.export_policy_evidence(reference, from_batch)
+
     def fetch_statements(self, batch_id: str) -> Rows[PayerStatement]:
         """Return what each payer owes for the batch."""
         return create_rows(PayerStatement, *decode_json(self._native.fetch_statements(batch_id)))
@@ -524,3 +567,9 @@ def verify_evidence(
     summary["statements"] = [create_record(PayerStatement, row) for row in statements]
     summary["rows"] = [create_record(ReportRow, row) for row in rows]
     return create_record(Evidence, summary)
+
+
+def verify_policy_evidence(bundle: bytes, genesis_path: FilePath) -> PolicyStatement:
+    """Verify `bundle` offline, or raise `VerificationError`. Check its `owner` and `reference`."""
+    reply = _native.verify_policy_evidence(bundle, Path(genesis_path))
+    return create_policy_statement(decode_json(reply))

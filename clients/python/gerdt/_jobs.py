@@ -37,6 +37,9 @@ class WorkloadJob:
     result_bytes: int | None = None
     priority: int | None = None
     payer: str | None = None
+    policy_id: str | None = None
+    period: str | None = None
+    aggregate_limit: Decimal | int | None = None
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -53,6 +56,9 @@ class ProgramJob:
     priority: int | None = None
     payer: str | None = None
     arguments: Sequence[str] = ()
+    policy_id: str | None = None
+    period: str | None = None
+    aggregate_limit: Decimal | int | None = None
 
 
 Jobs = FilePath | Iterable[WorkloadJob] | Iterable[ProgramJob]
@@ -213,12 +219,12 @@ def format_cell(index: int, name: str, value: object) -> str:
     match name, value:
         case _, None:
             return ""
-        case "job_id" | "beneficiary" | "kernel" | "payer", str(text):
+        case "job_id" | "beneficiary" | "kernel" | "payer" | "policy_id" | "period", str(text):
             # The parser would strip it, and the job could not be found by the caller's id.
             if text != text.strip():
                 raise InvalidInputError(f"jobs[{index}].{name}: {text!r} has outer whitespace")
             return text
-        case "job_id" | "beneficiary" | "kernel" | "payer", _:
+        case "job_id" | "beneficiary" | "kernel" | "payer" | "policy_id" | "period", _:
             expected = "str"
         case "input", bytes(content):
             return f"hex:{content.hex()}"
@@ -228,8 +234,8 @@ def format_cell(index: int, name: str, value: object) -> str:
             return " ".join("'" + str(word).replace("'", "'\"'\"'") + "'" for word in words)
         case "arguments", _:
             expected = "a sequence of str"
-        case "limit", _:
-            return format_amount(f"jobs[{index}].limit", value)
+        case "limit" | "aggregate_limit", _:
+            return format_amount(f"jobs[{index}].{name}", value)
         case _, int(number) if not isinstance(number, bool):
             return f"{number:d}"
         case _:

@@ -4,7 +4,7 @@ from typing import Self, final
 
 from gerdt._jobs import FilePath, JobTable
 
-__all__ = ["NativeClient", "verify_evidence"]
+__all__ = ["NativeClient", "verify_evidence", "verify_policy_evidence"]
 
 @final
 class NativeClient:
@@ -36,6 +36,9 @@ class NativeClient:
         corrects: str | None,
         distinct_from: Sequence[str],
     ) -> int: ...
+    def reconcile_payments(self, request_json: str) -> str: ...
+    def fetch_policy(self, reference: str, from_batch: str | None) -> str: ...
+    def export_policy_evidence(self, reference: str, from_batch: str | None) -> bytes: ...
     def export_evidence(self, batch_id: str) -> bytes: ...
 
 def verify_evidence(
@@ -46,3 +49,4 @@ def verify_evidence(
     programs: tuple[bytes | None, bytes | None],
     data: tuple[bytes | None, FilePath | None],
 ) -> str: ...
+def verify_policy_evidence(bundle: bytes, genesis_path: Path) -> str: ...

@@ -19,7 +19,9 @@ PaymentState = Literal[
     "aborted",
     "superseded",
     "overpaid",
+    "over_limit",
 ]
+BankStatus = Literal["unanswered", "cancelled", "accepted", "rejected", "paid", "returned"]
 RunState = Literal["recorded", "needs_approval", "approved", "cancelled"]
 Record = TypeVar("Record")
 
@@ -125,6 +127,9 @@ class ReportRow:
     capped: bool
     failure: str | None
     executions: int | None
+    bank_status: BankStatus | None
+    bank_reason: str | None
+    over_limit: Decimal
 
 
 @dataclass(frozen=True, slots=True)
@@ -280,6 +285,8 @@ class ExportSummary:
     abort_held_count: int
     inherited_hold_count: int
     unresolved_count: int
+    over_limit_count: int
+    over_limit_total: Decimal
     files: list[PaymentFile]
     executed_count: int
     differing_job_ids: list[str]

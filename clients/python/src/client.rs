@@ -10,7 +10,9 @@ use gerdt_jobs_file::{
 };
 use gerdt_payments::PayerStatement;
 use gerdt_sample::{build_model, choose_rates, validate_sample};
-use gerdt_settlement::{SettleRequest, Submission, export_payments, settle_batch, vote_on_run};
+use gerdt_settlement::{
+    SettleRequest, Submission, export_payments, reconcile_payments, settle_batch, vote_on_run,
+};
 use gerdt_types::{AmountFormat, BatchNumber, Genesis};
 use gerdt_vm::{DATA_PATH, Declarations, JobFiles, SharedData};
 use pyo3::prelude::*;
@@ -344,6 +346,47 @@ impl NativeClient {
         let (context, request) = (self.context.clone(), decode_argument(request_json)?);
         self.runtime.run_future(py, async move {
             Ok(encode_json(&vote_on_run(&context.client, &context.config, &request).await?))
+        })
+    }
+
+    fn reconcile_payments(&self, py: Python<'_>, request_json: &str) -> PyResult<String> {
+        let (context, request) = (self.context.clone(), decode_argument(request_json)?);
+        self.runtime.run_future(py, async move {
+            Ok(encode_json(&reconcile_payments(&context.client, &context.config, &request).await?))
+        })
+    }
+
+    fn fetch_policy(
+        &self,
+        py: Python<'_>,
+        reference: String,
+        from_batch: Option<String>,
+    ) -> PyResult<String> {
+        let context = self.context.clone();
+        self.runtime.run_future(py, async move {
+            let (client, owner) = (&context.client, context.config.resolve_batch_owner()?);
+            Ok(encode_json(
+                &client.fetch_policy_statement(owner, &reference, from_batch.as_deref()).await?,
+            ))
+        })
+    }
+
+    fn export_policy_evidence(
+        &self,
+        py: Python<'_>,
+        reference: String,
+        from_batch: Option<String>,
+    ) -> PyResult<Vec<u8>> {
+        let context = self.context.clone();
+        self.runtime.run_future(py, async move {
+            let (client, owner) = (&context.client, context.config.resolve_batch_owner()?);
+            Ok(gerdt_evidence::export_policy_evidence(
+                client,
+                owner,
+                &reference,
+                from_batch.as_deref(),
+            )
+            .await?)
         })
     }
 

@@ -57,3 +57,18 @@ pub fn verify_evidence(
         Ok(encode_json(&(&evidence.summary, reconciliation, &evidence.report, statements, digests)))
     })
 }
+
+/// Returns the statement that `bundle` proves.
+#[pyfunction]
+pub fn verify_policy_evidence(
+    py: Python<'_>,
+    bundle: Vec<u8>,
+    genesis_path: PathBuf,
+) -> PyResult<String> {
+    let format = load_amount_format(&genesis_path).map_err(Error::new::<ConfigError>)?;
+    Runtime::new(format)?.run_future(py, async move {
+        let genesis = load_genesis(&genesis_path).map_err(Error::new::<ConfigError>)?;
+        let statement = gerdt_evidence::verify_policy_evidence(&bundle, &genesis);
+        Ok(encode_json(&statement.map_err(Error::new::<VerificationError>)?))
+    })
+}

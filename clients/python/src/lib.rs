@@ -13,5 +13,8 @@ mod runtime;
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
-    use crate::{client::NativeClient, evidence::verify_evidence};
+    use crate::{
+        client::NativeClient,
+        evidence::{verify_evidence, verify_policy_evidence},
+    };
 }

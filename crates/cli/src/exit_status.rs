@@ -13,6 +13,10 @@ pub struct StatusError {
 }
 
 impl StatusError {
+    pub fn new(status: u8, message: String) -> Self {
+        Self { status, message }
+    }
+
     /// The files are written, but jobs that may be owed something are in no run.
     pub fn create_partial(summary: &ExportSummary) -> Self {
         let omissions = summary.describe_omissions().unwrap_or_default();

@@ -31,6 +31,7 @@ const PAYMENT_STATES = [
   "duplicate",
   "ambiguous",
   "superseded",
+  "over_limit",
   "overpaid",
   "failed",
   "no_payout",

@@ -8,12 +8,14 @@ mod datasets;
 mod legacy;
 mod model;
 mod payment_files;
+mod policy;
 mod records;
 mod transcript;
 
 pub use datasets::DatasetSummary;
 pub use model::{ModelMismatch, ModelSummary};
 pub use payment_files::{PaymentChecks, Reconciliation};
+pub use policy::{export_policy_evidence, verify_policy_evidence};
 pub use records::{BatchEvidence, EvidenceSummary, JobEvidence, RunEvidence, RunSummary};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -22,8 +24,7 @@ use gerdt_client::{BatchError, Client, ClientError, TransferError};
 use gerdt_types::{
     AccountId, ChainId, DecodeError, Genesis,
     api::QueryReply,
-    archive::hash_page,
-    certificate::{FinalityError, FinalityProof, FinalityVerifier},
+    certificate::{FinalityError, FinalityProof},
     decode, encode,
     limits::MAX_BUNDLE_BYTES,
     proof::ProofError,
@@ -40,6 +41,8 @@ use transcript::{Recorder, Replayer};
 const MAGIC: &[u8; 15] = b"gerdt evidence\n";
 /// The module `legacy` reads the earlier versions, which hold the tables of protocol versions up to 5.
 const FORMAT_VERSION: u32 = 4;
+/// That of the bundles of [`export_policy_evidence`].
+const POLICY_FORMAT_VERSION: u32 = 1001;
 
 /// A bundle could not be exported, or is invalid.
 #[derive(Debug, thiserror::Error)]
@@ -54,6 +57,8 @@ pub enum EvidenceError {
     Unsettled { settled_count: u32, job_count: u32 },
     #[error("the file is not an evidence bundle")]
     UnknownFormat,
+    #[error("the bundle is about {0}")]
+    OtherSubject(&'static str),
     #[error("the bundle has format version {0}; this binary reads versions 1 to {FORMAT_VERSION}")]
     UnsupportedVersion(u32),
     #[error("the bundle is from chain {actual}, but the genesis is of chain {expected}")]
@@ -74,7 +79,8 @@ pub enum EvidenceError {
 struct Bundle {
     chain_id: ChainId,
     owner: AccountId,
-    batch_id: String,
+    /// The id of the batch, or the reference of the policy.
+    subject: String,
     validator_changes: Vec<FinalityProof>,
     replies: Vec<QueryReply>,
     /// The data files and then the excerpts of the datasets, each in order of first use by a job.
@@ -87,7 +93,7 @@ pub async fn export_evidence(
     owner: AccountId,
     batch_id: &str,
 ) -> Result<Vec<u8>, EvidenceError> {
-    let mut recorder = Recorder { client, replies: Vec::new(), archive_pages: Default::default() };
+    let mut recorder = Recorder::new(client);
     let evidence = read_records(&mut recorder, client.get_genesis(), owner, batch_id).await?;
     let mut data_files = Vec::new();
     for commitment in evidence.list_data_commitments() {
@@ -96,15 +102,7 @@ pub async fn export_evidence(
     for root in evidence.list_dataset_roots() {
         data_files.push(datasets::fetch_excerpt(client, root).await?);
     }
-    let bundle = Bundle {
-        chain_id: client.get_chain_id(),
-        owner,
-        batch_id: batch_id.to_owned(),
-        validator_changes: client.get_validator_changes(),
-        replies: recorder.replies,
-        data_files,
-    };
-    let archive_pages = Vec::from_iter(recorder.archive_pages.into_values());
+    let (bundle, archive_pages) = recorder.into_bundle(owner, batch_id, data_files);
     Ok(encode(&(MAGIC, FORMAT_VERSION, bundle, archive_pages)))
 }
 
@@ -124,26 +122,16 @@ pub fn read_bundle(path: &Path) -> io::Result<Vec<u8>> {
 
 /// Verifies the bundle in `bytes` against `genesis` alone, and returns its records.
 pub fn verify_evidence(bytes: &[u8], genesis: &Genesis) -> Result<BatchEvidence, EvidenceError> {
-    let (version, bundle, pages) = decode_bundle(bytes)?;
-    let (expected, actual) = (genesis.compute_chain_id(), bundle.chain_id);
-    if actual != expected {
-        return Err(EvidenceError::WrongChain { expected, actual });
-    }
-    let mut verifier = FinalityVerifier::new(genesis).map_err(FinalityError::from)?;
-    bundle.validator_changes.into_iter().try_for_each(|change| verifier.add_change(change))?;
-    let (page_count, replies) = (pages.len(), bundle.replies.into_iter());
-    let pages = pages.into_iter().map(|bytes| (hash_page(&bytes), (bytes, false)));
-    let archive_pages = (version == FORMAT_VERSION).then(|| pages.collect());
-    let mut replayer = Replayer { verifier, replies, min_height: 0, archive_pages };
-    let (source, owner, batch_id) = (&mut replayer, bundle.owner, &bundle.batch_id);
+    let (version, mut bundle, pages) = decode_bundle(bytes)?;
+    let mut replayer =
+        Replayer::new(genesis, &mut bundle, (version == FORMAT_VERSION).then_some(pages))?;
+    let (source, owner, batch_id) = (&mut replayer, bundle.owner, &bundle.subject);
     let evidence = match version {
         FORMAT_VERSION => read_records(source, genesis, owner, batch_id).now_or_never(),
         _ => legacy::read_records(source, genesis, owner, batch_id, version).now_or_never(),
     };
     let mut evidence = evidence.expect("a Replayer performs no I/O")?;
-    validate_equal("the number of unused replies", replayer.replies.len(), 0)?;
-    let read_pages = replayer.archive_pages.iter().flatten().filter(|(_, (_, is_read))| *is_read);
-    validate_equal("the number of archive pages", page_count, read_pages.count())?;
+    replayer.validate_exhausted()?;
 
     let (commitments, roots) = (evidence.list_data_commitments(), evidence.list_dataset_roots());
     validate_equal(
@@ -164,10 +152,17 @@ pub fn verify_evidence(bytes: &[u8], genesis: &Genesis) -> Result<BatchEvidence,
     Ok(evidence)
 }
 
-fn decode_bundle(bytes: &[u8]) -> Result<(u32, Bundle, Vec<Vec<u8>>), EvidenceError> {
+/// Returns the format version of the bundle in `bytes`, and what follows it.
+fn split_version(bytes: &[u8]) -> Result<(u32, &[u8]), EvidenceError> {
     let content = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
     let (version, body) = content.ok_or(EvidenceError::UnknownFormat)?;
-    match u32::from_le_bytes(*version) {
+    Ok((u32::from_le_bytes(*version), body))
+}
+
+fn decode_bundle(bytes: &[u8]) -> Result<(u32, Bundle, Vec<Vec<u8>>), EvidenceError> {
+    let (version, body) = split_version(bytes)?;
+    match version {
+        POLICY_FORMAT_VERSION => Err(EvidenceError::OtherSubject("a policy; use `policy verify`")),
         version @ 1..FORMAT_VERSION => Ok((version, decode(body)?, Vec::new())),
         FORMAT_VERSION => Ok(decode(&bytes[MAGIC.len()..])?),
         version => Err(EvidenceError::UnsupportedVersion(version)),

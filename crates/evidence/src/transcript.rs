@@ -1,27 +1,83 @@
 //! Range reads that are recorded from validators, or replayed from a bundle.
 
-use crate::{EvidenceError, validate_equal};
+use crate::{Bundle, EvidenceError, validate_equal};
 use gerdt_client::{Client, RowSource, Verified};
 use gerdt_types::{
-    Hash, Height, KeyRange, api::QueryReply, archive::PageReference, certificate::FinalityVerifier,
+    AccountId, Genesis, Hash, Height, KeyRange,
+    api::QueryReply,
+    archive::{PageReference, hash_page},
+    certificate::{FinalityError, FinalityVerifier},
     proof::VerifiedRange,
 };
 use std::collections::BTreeMap;
 
 /// Reads from validators and keeps their replies.
 pub(crate) struct Recorder<'a> {
-    pub client: &'a Client,
-    pub replies: Vec<QueryReply>,
-    pub archive_pages: BTreeMap<Hash, Vec<u8>>,
+    client: &'a Client,
+    replies: Vec<QueryReply>,
+    archive_pages: BTreeMap<Hash, Vec<u8>>,
 }
 
 /// Verifies the replies that a [`Recorder`] kept, in order.
 pub(crate) struct Replayer {
-    pub verifier: FinalityVerifier,
-    pub replies: std::vec::IntoIter<QueryReply>,
-    pub min_height: Height,
+    verifier: FinalityVerifier,
+    replies: std::vec::IntoIter<QueryReply>,
+    min_height: Height,
     /// By hash, each with whether it has been read. The formats of earlier releases have none.
-    pub archive_pages: Option<BTreeMap<Hash, (Vec<u8>, bool)>>,
+    archive_pages: Option<BTreeMap<Hash, (Vec<u8>, bool)>>,
+    page_count: usize,
+}
+
+impl<'a> Recorder<'a> {
+    pub fn new(client: &'a Client) -> Self {
+        Self { client, replies: Vec::new(), archive_pages: BTreeMap::new() }
+    }
+
+    /// Also returns the pages of the archive.
+    pub fn into_bundle(
+        self,
+        owner: AccountId,
+        subject: &str,
+        data_files: Vec<Vec<u8>>,
+    ) -> (Bundle, Vec<Vec<u8>>) {
+        let bundle = Bundle {
+            chain_id: self.client.get_chain_id(),
+            owner,
+            subject: subject.to_owned(),
+            validator_changes: self.client.get_validator_changes(),
+            replies: self.replies,
+            data_files,
+        };
+        (bundle, self.archive_pages.into_values().collect())
+    }
+}
+
+impl Replayer {
+    /// Takes the replies of `bundle`, which must be of the chain of `genesis`.
+    pub fn new(
+        genesis: &Genesis,
+        bundle: &mut Bundle,
+        pages: Option<Vec<Vec<u8>>>,
+    ) -> Result<Self, EvidenceError> {
+        let (expected, actual) = (genesis.compute_chain_id(), bundle.chain_id);
+        if actual != expected {
+            return Err(EvidenceError::WrongChain { expected, actual });
+        }
+        let mut verifier = FinalityVerifier::new(genesis).map_err(FinalityError::from)?;
+        bundle.validator_changes.drain(..).try_for_each(|change| verifier.add_change(change))?;
+        let page_count = pages.as_ref().map_or(0, Vec::len);
+        let index_page = |bytes: Vec<u8>| (hash_page(&bytes), (bytes, false));
+        let archive_pages = pages.map(|pages| pages.into_iter().map(index_page).collect());
+        let replies = std::mem::take(&mut bundle.replies).into_iter();
+        Ok(Self { verifier, replies, min_height: 0, archive_pages, page_count })
+    }
+
+    /// Checks that the reads have used every reply and every page.
+    pub fn validate_exhausted(&self) -> Result<(), EvidenceError> {
+        validate_equal("the number of unused replies", self.replies.len(), 0)?;
+        let read_pages = self.archive_pages.iter().flatten().filter(|(_, (_, is_read))| *is_read);
+        validate_equal("the number of archive pages", self.page_count, read_pages.count())
+    }
 }
 
 impl RowSource for Recorder<'_> {

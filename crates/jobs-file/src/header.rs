@@ -2,6 +2,7 @@
 
 use crate::{
     number::resembles_number,
+    policies::POLICY_NAME_COLUMNS,
     record::{Record, TableError, create_cell_error, format_value_error},
     values::define_pattern,
 };
@@ -9,8 +10,16 @@ use iso_currency::Currency;
 use std::str::FromStr;
 
 /// The columns that hold numbers, which a scale in the heading would change.
-pub(crate) const NUMBER_COLUMNS: [&str; 7] =
-    ["limit", "step_limit", "expected_steps", "memory_bytes", "steps", "seed", "result_bytes"];
+pub(crate) const NUMBER_COLUMNS: [&str; 8] = [
+    "limit",
+    "aggregate_limit",
+    "step_limit",
+    "expected_steps",
+    "memory_bytes",
+    "steps",
+    "seed",
+    "result_bytes",
+];
 const JOINABLE_COLUMNS: [&str; 3] = ["job_id", "input", "arguments"];
 const IGNORE_ADVICE: &str = "name it with --column NAME=HEADING, or if it has no effect on a \
     payout with --ignore-column HEADING (Python: columns, ignore_columns)";
@@ -143,22 +152,20 @@ impl Schema {
     /// Refuses a heading that states a scale or another currency, such as `limit (千円)`.
     fn validate_unit(&self, name: &str, heading: &[u8]) -> Result<(), String> {
         let is_mapped = !self.list_mapped_headings(name).is_empty();
+        let is_amount = matches!(name, "limit" | "aggregate_limit");
         let has_scale = |text: &str| {
             let is_other_script = |letter: char| !letter.is_ascii() && letter.is_alphanumeric();
             SCALE.is_match(text) || (!is_mapped && text.contains(is_other_script))
         };
         let is_foreign = |text: &str| {
-            name == "limit"
-                && self.currency.is_some_and(|currency| names_other_currency(text, currency))
+            is_amount && self.currency.is_some_and(|currency| names_other_currency(text, currency))
         };
         let readings = decode_heading(heading);
         if readings.iter().any(|text| !has_scale(text) && !is_foreign(text)) {
             return Ok(());
         }
-        let unit = self
-            .currency
-            .filter(|_| name == "limit")
-            .map_or("whole units", |currency| currency.code());
+        let unit =
+            self.currency.filter(|_| is_amount).map_or("whole units", |currency| currency.code());
         Err(format!(
             "the heading {:?} states a scale or another currency, or is not UTF-8; expected {name} in {unit}",
             String::from_utf8_lossy(heading)
@@ -229,7 +236,16 @@ impl<'a> Header<'a> {
         let mut columns = Vec::new();
         for name in schema.list_names() {
             let mapped_headings = schema.list_mapped_headings(name);
-            let is_required = schema.required.contains(&name) || !mapped_headings.is_empty();
+            let has_aggregate_limit = columns.iter().any(|&(name, _)| name == "aggregate_limit");
+            if POLICY_NAME_COLUMNS.contains(&name) && !has_aggregate_limit {
+                if mapped_headings.is_empty() {
+                    continue;
+                }
+                return Err(format!("--column {name} needs a column aggregate_limit"));
+            }
+            let is_required = schema.required.contains(&name)
+                || POLICY_NAME_COLUMNS.contains(&name)
+                || !mapped_headings.is_empty();
             let searches = mapped_headings
                 .iter()
                 .copied()

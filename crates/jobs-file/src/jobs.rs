@@ -4,6 +4,7 @@ use crate::{
     arguments::Arguments,
     header::{ColumnDeclarations, NUMBER_COLUMNS, Schema},
     locale::Locale,
+    policies::PolicyLimits,
     reader::read_table,
     record::{Cell, TableError, create_cell_error, format_value_error},
     rounded_ids::{RoundedIds, find_rounded_ids},
@@ -92,6 +93,15 @@ impl JobsFileOptions {
 
     fn create_schema(&self, has_program: bool) -> Schema {
         const COLUMNS: &[&str] = &["job_id", "beneficiary", "limit", "step_limit"];
+        const SUPPLEMENTARY: &[&str] = &[
+            "step_limit",
+            "arguments",
+            "priority",
+            "payer",
+            "aggregate_limit",
+            "policy_id",
+            "period",
+        ];
         let step_limit_index = if has_program && self.step_limit.is_none() { 4 } else { 3 };
         Schema {
             required: &COLUMNS[..step_limit_index],
@@ -100,11 +110,11 @@ impl JobsFileOptions {
                 false => &["steps", "seed", "kernel", "result_bytes"],
             },
             supplementary: match (has_program, self.step_limit) {
-                (true, Some(_)) => &["step_limit", "arguments", "priority", "payer"],
-                (true, None) => &["arguments", "priority", "payer"],
-                (false, _) => &["priority", "payer"],
+                (true, Some(_)) => SUPPLEMENTARY,
+                (true, None) => &SUPPLEMENTARY[1..],
+                (false, _) => &SUPPLEMENTARY[2..],
             },
-            aliases: &[],
+            aliases: &[("period", "policy_period"), ("period", "policy_year")],
             currency: self.currency.as_deref().and_then(iso_currency::Currency::from_code),
             declarations: self.declarations.clone(),
         }
@@ -156,6 +166,7 @@ struct JobReader {
     indices_by_id: [HashMap<String, usize>; 2],
     /// The first spelling of each payer, with its line.
     payers: HashMap<String, (String, u64)>,
+    policies: PolicyLimits,
     totals: Totals,
     locale: Locale,
     /// The line, column index, column name and text of each cell that depends on the locale.
@@ -211,8 +222,8 @@ impl JobReader {
         };
         let priority = parse_in_range(row, "priority", 0..=MAX_PRIORITY.into())?;
         let priority = priority.map_or(options.priority, |priority| priority as u8);
-        let payer = self.parse_payer(row)?;
-        self.jobs.push(JobSpec { priority, payer, ..job });
+        let (payer, policy) = (self.parse_payer(row)?, self.policies.parse_policy(row)?);
+        self.jobs.push(JobSpec { priority, payer, policy, ..job });
         self.lines.push(row.record.line);
         Ok(())
     }
@@ -353,7 +364,7 @@ pub fn parse_name(text: &str) -> Result<String, gerdt_types::Refusal> {
 }
 
 /// Joins the cells of the column `name` with slashes.
-fn parse_id(row: &TableRow, name: &str) -> Result<String, TableError> {
+pub(crate) fn parse_id(row: &TableRow, name: &str) -> Result<String, TableError> {
     let parts =
         row.parse_exact_cells(name, |text, _| validate_id(text).map(|()| text.to_owned()))?;
     let id = row.require_value(name, (!parts.is_empty()).then(|| parts.join("/")))?;

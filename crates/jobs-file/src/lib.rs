@@ -7,6 +7,7 @@ mod jobs;
 mod locale;
 mod number;
 mod parquet_file;
+mod policies;
 mod reader;
 mod record;
 mod rounded_ids;

@@ -122,7 +122,7 @@ fn classify_pair(row: &TableRow, name: &str, index: usize) -> Option<Split> {
     let is_next_ignored = row.header.roles.get(index + 1) != Some(&Role::Read);
     let is_grouped = GROUPED_NUMBER.is_match(&pair);
     let is_quantity = match name {
-        "limit" => is_split_amount(&pair, is_next_ignored),
+        "limit" | "aggregate_limit" => is_split_amount(&pair, is_next_ignored),
         "input" if is_next_ignored => {
             is_grouped
                 || next_text.len() <= 2

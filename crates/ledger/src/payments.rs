@@ -133,8 +133,8 @@ impl Ledger<'_> {
         for key in &chunk.new_keys {
             self.put_row::<PaidKeys>(&(owner, *key), &(batch, run_sequence));
         }
-        for (key, job_index, amount) in &chunk.policy_payments {
-            let payment = (batch, run_sequence, *job_index);
+        for (key, position, amount) in &chunk.policy_payments {
+            let payment = (batch, run_sequence, *position);
             self.put_row::<PolicyPayments>(&(owner, *key, payment), amount);
         }
         pending.missing_chunk_count -= 1;

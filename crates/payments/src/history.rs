@@ -1,6 +1,6 @@
 //! The proven rows from which the payments of one batch follow.
 
-use crate::{JobFacts, JobOutcome, PaymentError};
+use crate::{BankState, JobFacts, JobOutcome, PaymentError};
 use gerdt_types::{
     AccountDigests, Amount, BankReply, BatchEvent, BatchNumber, ChainId, Height, PaidKey,
     PaymentDecision, PaymentEntry, PaymentRun, PaymentSequence, PublicKey, RunPayment,
@@ -66,6 +66,8 @@ pub struct EventHistory {
     pub payer_names: HashMap<BatchNumber, String>,
     /// Those of them whose event has no name, and that are newer than this event's first batch.
     pub unnamed_payers: BTreeSet<BatchNumber>,
+    /// By [`Self::list_policy_keys`], what the owner's runs of any event have instructed.
+    pub policy_totals: HashMap<PaidKey, Amount>,
 }
 
 impl BatchHistory {
@@ -153,19 +155,23 @@ impl BatchHistory {
     /// together they pay no job more than its payout.
     pub fn validate_runs(&self) -> Result<(), PaymentError> {
         let (mut totals, mut run_ids) = (HashMap::<u32, u128>::new(), BTreeSet::new());
-        for RecordedRun { header, payments, .. } in &self.runs {
-            let is_covered = |payment: &RunPayment| {
-                let total = totals.entry(payment.job_index).or_default();
-                *total += u128::from(payment.amount.0);
+        for run @ RecordedRun { header, payments, .. } in &self.runs {
+            let is_covered = |(payment, state): (&RunPayment, BankState)| {
+                let standing_total = totals.entry(payment.job_index).or_default();
+                let total = *standing_total + u128::from(payment.amount.0);
+                // A later run may have repeated it before a booking contradicted its rejection.
+                if !state.status.is_released() && !state.has_conflict {
+                    *standing_total = total;
+                }
                 let payout = self.find_job(payment.job_index).map(|job| job.settled_payout);
                 payment.amount > Amount::ZERO
-                    && payout.is_some_and(|payout| *total <= payout.0.into())
+                    && payout.is_some_and(|payout| total <= payout.0.into())
             };
             if hash_run_payments(payments) != header.payments_digest
                 || header.files.iter().map(|file| file.payment_count as usize).sum::<usize>()
                     != payments.len()
                 || !run_ids.insert(&header.name)
-                || !payments.iter().all(is_covered)
+                || !payments.iter().zip(run.list_bank_states()).all(is_covered)
             {
                 let (batch_id, run_id) = (self.name.clone(), header.name.clone());
                 return Err(PaymentError::InvalidRun { batch_id, run_id });

@@ -21,6 +21,8 @@ pub struct JobFacts {
     pub id_key: PaidKey,
     /// Equal for the same id, beneficiary, reading and program.
     pub content_key: PaidKey,
+    /// The key of the policy and period, and their aggregate limit.
+    pub policy: Option<(PaidKey, Amount)>,
     pub outcome: JobOutcome,
     /// The most that runs can have paid. Protocol version 3 settled a negative payout at the limit.
     pub settled_payout: Amount,
@@ -48,7 +50,7 @@ impl JobFacts {
             beneficiary,
             limit,
             payer,
-            policy: _,
+            policy,
             program,
             input,
             data,
@@ -81,6 +83,11 @@ impl JobFacts {
                 hash_value("paid model", &(program, data, dataset)),
                 hash_value("paid content", &(&normalized_id, beneficiary, reading, program)),
             ),
+            policy: policy.as_ref().map(|policy| {
+                let (id, period) = (normalize_id(&policy.policy_id), normalize_id(&policy.period));
+                let group = hash_value("policy period", &period);
+                (create_key(group, hash_value("policy", &(id, period))), policy.aggregate_limit)
+            }),
             normalized_id,
             outcome: job.map_or(JobOutcome::Unsettled, JobOutcome::new),
             settled_payout: job.map_or(Amount::ZERO, Job::get_payout),

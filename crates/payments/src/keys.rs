@@ -1,16 +1,18 @@
 //! The attempts at one key: what the key is owed, and what runs have instructed.
 
 use crate::{
-    EventHistory, JobFacts, JobOutcome, Question, RecordedRun, event::find_correction,
+    BankState, EventHistory, JobFacts, JobOutcome, Question, RecordedRun, event::find_correction,
     history::JobDecision,
 };
-use gerdt_types::{Amount, BatchNumber, Hash, RunPayment};
+use gerdt_types::{Amount, BatchNumber, Hash, PaidKey, RunPayment};
 use std::collections::HashMap;
 
 /// The jobs of one event that have the same normalized id, in order of batch.
 #[derive(Default)]
 pub(crate) struct Key<'a> {
     pub attempts: Vec<Attempt<'a>>,
+    /// What is left of its policy's aggregate limit, while a run is planned.
+    pub remaining_limit: Option<Amount>,
 }
 
 /// One job of a key.
@@ -32,6 +34,7 @@ pub(crate) struct Instruction<'a> {
     /// Absent in the run that is being planned.
     pub run: Option<&'a RecordedRun>,
     pub payment: RunPayment,
+    pub state: BankState<'a>,
 }
 
 /// Returns the keys of the jobs of the batch in question, by normalized id.
@@ -58,10 +61,10 @@ pub(crate) fn collect_keys(history: &EventHistory) -> HashMap<&str, Key<'_>> {
     }
     runs.sort_by_key(|(_, _, run)| run.sequence);
     for (number, batch, run) in runs {
-        for &payment in &run.payments {
+        for (&payment, state) in run.payments.iter().zip(run.list_bank_states()) {
             let job = batch.find_job(payment.job_index);
             if let Some(key) = job.and_then(|job| keys.get_mut(&*job.normalized_id)) {
-                key.add_instruction(number, Instruction { run: Some(run), payment });
+                key.add_instruction(number, Instruction { run: Some(run), payment, state });
             }
         }
     }
@@ -69,9 +72,10 @@ pub(crate) fn collect_keys(history: &EventHistory) -> HashMap<&str, Key<'_>> {
 }
 
 impl Attempt<'_> {
+    /// Omits what is rejected, returned or cancelled.
     pub fn sum_instructed(&self) -> Amount {
-        let amounts = self.instructions.iter().map(|row| row.payment.amount.0);
-        Amount(amounts.fold(0, u64::saturating_add))
+        let rows = self.instructions.iter().filter(|row| !row.state.status.is_released());
+        Amount(rows.map(|row| row.payment.amount.0).fold(0, u64::saturating_add))
     }
 
     pub fn is_paid(&self) -> bool {
@@ -91,7 +95,7 @@ impl Attempt<'_> {
     /// An unchecked failure or zero may be a lie, like any other outcome.
     pub fn is_accepted(&self) -> bool {
         matches!(self.job.outcome, JobOutcome::Settled { is_verified, .. }
-            if is_verified || self.decision.allows_unverified || !self.instructions.is_empty())
+            if is_verified || self.decision.allows_unverified || self.is_paid())
     }
 
     /// Whether its payout, which may be zero, states what its key is owed.
@@ -115,7 +119,8 @@ impl<'a> Key<'a> {
 
     pub fn add_instruction(&mut self, batch: BatchNumber, mut instruction: Instruction<'a>) {
         // A declaration may have moved the payment that this one was added to.
-        instruction.payment.is_additional &= self.has_instruction();
+        instruction.payment.is_additional &=
+            self.attempts.iter().any(|row| !row.instructions.is_empty());
         let id = (batch, instruction.payment.job_index);
         for attempt in self.attempts.iter_mut().filter(|row| (row.batch, row.job.index) == id) {
             attempt.instructions.reserve_exact(1);
@@ -123,8 +128,10 @@ impl<'a> Key<'a> {
         }
     }
 
-    pub fn has_instruction(&self) -> bool {
-        self.attempts.iter().any(|row| !row.instructions.is_empty())
+    /// Returns the newest statement of its policy. A retry or correction without one inherits it.
+    pub fn find_policy(&self) -> Option<(PaidKey, Amount)> {
+        let attempts = self.attempts.iter().filter(|row| row.job.policy.is_some());
+        attempts.max_by_key(|row| (!row.is_withdrawn(), row.version))?.job.policy
     }
 
     /// Returns the newest correction that has the key. Only its attempts can be paid.
@@ -166,8 +173,13 @@ impl<'a> Key<'a> {
                 && self.attempts.iter().any(is_paid_copy))
     }
 
-    /// Returns the payout of `attempt`, less what has been instructed.
+    /// Returns what a run can pay for `attempt`.
     pub fn compute_due(&self, attempt: &Attempt) -> Amount {
+        self.compute_shortfall(attempt).min(self.remaining_limit.unwrap_or(Amount(u64::MAX)))
+    }
+
+    /// Returns the payout of `attempt`, less what has been instructed.
+    pub fn compute_shortfall(&self, attempt: &Attempt) -> Amount {
         let instructed = match self.is_additional(attempt) {
             true => attempt.sum_instructed(),
             false => self.sum_instructed(&attempt.job.beneficiary),

@@ -12,8 +12,11 @@ mod iban;
 mod job;
 mod keys;
 mod pain001;
+mod policy;
+mod policy_statement;
 mod reconciliation;
 mod recorded_run;
+mod replies;
 mod review;
 mod run;
 mod scheme;
@@ -33,8 +36,14 @@ pub use file::{Notice, PaymentFile, PaymentFormat};
 pub use history::{BatchHistory, EventHistory, RecordedRun};
 pub use iban::{Iban, IbanError};
 pub use job::{JobFacts, JobOutcome, get_uncapped_payout};
+pub use policy_statement::{
+    InstructedPayment, LimitUsage, PolicyJob, PolicyStatement, PolicyTotals,
+};
 pub use reconciliation::{Mismatch, ProvenRun, Reconciler, RunOrigin};
 pub use recorded_run::RunState;
+pub use replies::{
+    BankFile, BankFileError, BankState, BankStatus, Matcher, PaymentLocation, UnmatchedEntry,
+};
 pub use review::RunFindings;
 pub use run::{PaymentExport, derive_message_id, derive_payment_id};
 pub use scheme::{SchemeViolation, validate_party};

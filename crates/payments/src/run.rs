@@ -1,14 +1,14 @@
 //! New runs, and the content of a run's file.
 
 use crate::{
-    EventHistory, JobFacts, Payment, PaymentError, PaymentState, UnitConversion,
+    BatchHistory, EventHistory, JobFacts, Payment, PaymentError, PaymentState, UnitConversion,
     validate_unambiguous,
 };
 use gerdt_types::{
     Amount, BatchNumber, ChainId, JobId, MAX_CHUNK_KEY_COUNT, MAX_CHUNK_PAYMENT_COUNT, PaidKey,
     PaymentSequence, RunChunk, RunPayment, hash_value,
 };
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 /// ISO 20022 identifiers have at most 35 characters, so they hold this much of a hash.
 const IDENTIFIER_BYTES: usize = 16;
@@ -46,8 +46,11 @@ impl EventHistory {
 
     /// Returns the jobs of the batch that none of its runs has paid. Only their keys need a lookup.
     pub fn list_unpaid_jobs(&self) -> Vec<&JobFacts> {
-        let paid_counts = self.count_payments_before(PaymentSequence::MAX);
-        self.get_batch().jobs.iter().filter(|job| !paid_counts.contains_key(&job.index)).collect()
+        let runs = self.get_batch().runs.iter();
+        let payments = runs.flat_map(|run| run.payments.iter().zip(run.list_bank_states()));
+        let payments = payments.filter(|(_, state)| !state.status.is_released());
+        let indexes = HashSet::<_>::from_iter(payments.map(|(payment, _)| payment.job_index));
+        self.get_batch().jobs.iter().filter(|job| !indexes.contains(&job.index)).collect()
     }
 
     /// Splits the result of [`Self::plan_run`] into at least one chunk. They omit the keys that are
@@ -58,11 +61,12 @@ impl EventHistory {
         let keys = jobs.flat_map(|job| [job.id_key, job.content_key]);
         let keys =
             BTreeSet::<PaidKey>::from_iter(keys.filter(|key| !self.first_payers.contains_key(key)));
+        let mut policy_payments = self.list_policy_payments(payments).into_iter();
         let (mut keys, mut payments) = (keys.into_iter(), payments.chunks(MAX_CHUNK_PAYMENT_COUNT));
         let chunks = (0..payments.len().max(1)).map(|_| RunChunk {
-            policy_payments: Vec::new(),
             payments: payments.next().unwrap_or_default().to_vec(),
             new_keys: keys.by_ref().take(MAX_CHUNK_KEY_COUNT).collect(),
+            policy_payments: policy_payments.by_ref().take(MAX_CHUNK_PAYMENT_COUNT).collect(),
         });
         chunks.collect()
     }
@@ -84,6 +88,9 @@ impl EventHistory {
                 let payout = conversion.convert_amount(job, amount);
                 let earlier_count = earlier_counts.get(&index).copied().unwrap_or_default();
                 (payout > Amount::ZERO).then(|| Payment {
+                    bank_reason: None,
+                    bank_status: None,
+                    over_limit: Amount::ZERO,
                     job_id: job.job_id.clone(),
                     beneficiary: job.beneficiary.clone(),
                     payout,
@@ -122,6 +129,29 @@ impl EventHistory {
         }
         counts
     }
+}
+
+impl BatchHistory {
+    /// Returns the payment ids of each run of this batch, which has `number`.
+    pub fn list_payment_ids(
+        &self,
+        chain_id: ChainId,
+        number: BatchNumber,
+    ) -> impl Iterator<Item = Vec<String>> {
+        let mut counts = HashMap::<u32, usize>::new();
+        self.runs.iter().map(move |run| {
+            Vec::from_iter(run.payments.iter().map(|&RunPayment { job_index: index, .. }| {
+                let count = counts.entry(index).or_default();
+                *count += 1;
+                derive_payment_id(chain_id, JobId { batch: number, index }, *count - 1)
+            }))
+        })
+    }
+}
+
+/// Returns whether `text` has the form of a message id or a payment id.
+pub(crate) fn is_identifier(text: &str) -> bool {
+    text.len() == 2 * IDENTIFIER_BYTES && text.bytes().all(|byte| byte.is_ascii_hexdigit())
 }
 
 pub fn derive_message_id(

@@ -1,7 +1,8 @@
 //! The state of each job of a batch, which follows from the attempts at its key.
 
 use crate::{
-    EventHistory, JobFacts, JobOutcome, PaymentError, Question, has_event_name,
+    BankState, BankStatus, EventHistory, JobFacts, JobOutcome, PaymentError, Question,
+    has_event_name,
     keys::{Attempt, Instruction, Key, collect_keys},
     run::derive_payment_id,
 };
@@ -33,8 +34,16 @@ pub enum PaymentState {
     Superseded,
     /// The job corrects its payout to less than has been paid.
     Overpaid,
+    /// Other payments have used up its policy's aggregate limit.
+    OverLimit,
     /// Not known: the dashboard is still reading the log, or a bundle of an earlier release cannot prove it.
     Unexported,
+}
+
+impl std::fmt::Display for PaymentState {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
 }
 
 /// The payment of one job.
@@ -51,7 +60,7 @@ pub struct Payment {
     pub payment_id: String,
     /// The other batch whose payment or correction is the reason for the state.
     pub paid_in_batch: Option<String>,
-    /// What runs of this batch have paid.
+    /// What runs of this batch have instructed, less what is rejected, returned or cancelled.
     pub instructed: Amount,
     /// What the next run pays.
     pub due: Amount,
@@ -61,6 +70,12 @@ pub struct Payment {
     pub payer: Option<String>,
     /// How many of the executors and verifiers have computed the settled outcome themselves.
     pub executions: Option<u8>,
+    /// What has become of the job's payment in `run_id`.
+    pub bank_status: Option<BankStatus>,
+    /// The bank's reason code.
+    pub bank_reason: Option<String>,
+    /// The part of the payout that its policy's aggregate limit leaves unpaid.
+    pub over_limit: Amount,
     #[serde(skip)]
     pub question: Option<Question>,
     /// The job's key may be owed something that no run has, and the job has no hold of its own.
@@ -85,7 +100,7 @@ impl Overpayment {
 
 impl Payment {
     /// The names of the fields, in order.
-    pub const COLUMNS: [&str; 12] = [
+    pub const COLUMNS: [&str; 15] = [
         "job_id",
         "beneficiary",
         "payout",
@@ -98,6 +113,9 @@ impl Payment {
         "recoverable",
         "payer",
         "executions",
+        "bank_status",
+        "bank_reason",
+        "over_limit",
     ];
 }
 
@@ -126,8 +144,13 @@ impl EventHistory {
     pub(crate) fn plan_payments(&self) -> (Vec<Payment>, Vec<RunPayment>) {
         let (judge, mut keys, mut run_payments) =
             (Judge::new(self), collect_keys(self), Vec::new());
+        let mut policy_totals = self.policy_totals.clone();
         let payments = self.get_batch().jobs.iter().map(|job| {
             let key = keys.get_mut(&*job.normalized_id).expect("each job has a key");
+            let policy =
+                key.find_policy().map(|(id, limit)| (policy_totals.entry(id).or_default(), limit));
+            key.remaining_limit =
+                policy.as_ref().map(|(total, limit)| Amount(limit.0.saturating_sub(total.0)));
             let attempt = key.get_attempt(self.number, job.index);
             let row = judge.describe_job(key, attempt);
             if row.state == PaymentState::Payable {
@@ -135,7 +158,11 @@ impl EventHistory {
                 let payment = RunPayment { job_index: job.index, amount: row.due, is_additional };
                 run_payments.push(payment);
                 // The ledger admits two ids in one batch that only look the same.
-                key.add_instruction(self.number, Instruction { run: None, payment });
+                key.add_instruction(
+                    self.number,
+                    Instruction { run: None, payment, state: BankState::default() },
+                );
+                policy.into_iter().for_each(|(total, _)| *total += row.due);
             }
             row
         });
@@ -169,7 +196,7 @@ impl EventHistory {
         let (judge, keys) = (Judge::new(self), collect_keys(self));
         let jobs = self.get_batch().jobs.iter();
         let questions =
-            jobs.filter(|job| !keys[&*job.normalized_id].has_instruction()).filter_map(|job| {
+            jobs.filter(|job| keys[&*job.normalized_id].find_payer().is_none()).filter_map(|job| {
                 let (question, payer) = judge.find_foreign_payer(job)?;
                 (question == Question::UndeclaredEvent)
                     .then(|| (question, &job.job_id, self.get_name(payer)))
@@ -228,8 +255,8 @@ impl<'a> Judge<'a> {
     /// The first rule that applies decides.
     fn judge_job(&self, key: &Key, attempt: &Attempt) -> Verdict {
         use PaymentState::{
-            Aborted, Duplicate, Exported, Failed, Held, NoPayout, Overpaid, Payable, Superseded,
-            Unsettled, Unverified,
+            Aborted, Duplicate, Exported, Failed, Held, NoPayout, OverLimit, Overpaid, Payable,
+            Superseded, Unsettled, Unverified,
         };
         let Attempt { job, decision, .. } = *attempt;
         let (payout, due) = (job.get_payout(), key.compute_due(attempt));
@@ -265,7 +292,7 @@ impl<'a> Judge<'a> {
             _ => {}
         }
         if !attempt.is_paid() && !decision.allows_duplicate {
-            let is_first_payment = payout > Amount::ZERO && !key.has_instruction();
+            let is_first_payment = payout > Amount::ZERO && key.find_payer().is_none();
             let foreign_payer = self.find_foreign_payer(job).filter(|_| is_first_payment);
             if let Some(question) = key.find_contradiction(attempt).or(foreign_payer) {
                 return Verdict::create_ambiguous(question);
@@ -274,6 +301,7 @@ impl<'a> Judge<'a> {
         let payer = key.find_payer().map(|row| row.batch);
         match due {
             Amount(1..) => explain(Payable, payer),
+            _ if key.compute_shortfall(attempt) > Amount::ZERO => explain(OverLimit, payer),
             _ if !key.is_additional(attempt) && key.sum_instructed(&job.beneficiary) > payout => {
                 explain(Overpaid, payer)
             }
@@ -284,7 +312,9 @@ impl<'a> Judge<'a> {
 
     /// Returns the question that another event's payment raises about `job`, whose key has none.
     fn find_foreign_payer(&self, job: &JobFacts) -> Option<(Question, BatchNumber)> {
-        let get_payer = |key| self.history.first_payers.get(key).copied();
+        // This event's own payment may have been rejected, returned or cancelled.
+        let is_foreign = |payer: &BatchNumber| !self.history.batches.contains_key(payer);
+        let get_payer = |key| self.history.first_payers.get(key).copied().filter(is_foreign);
         let content_payer = get_payer(&job.content_key);
         if !self.has_event_name {
             return Some((Question::UndeclaredEvent, content_payer.or(get_payer(&job.id_key))?));
@@ -303,12 +333,14 @@ impl<'a> Judge<'a> {
 
     fn describe_job(&self, key: &Key, attempt: &Attempt) -> Payment {
         use PaymentState::{
-            Ambiguous, Exported, Failed, Held, Payable, Superseded, Unsettled, Unverified,
+            Ambiguous, Exported, Failed, Held, OverLimit, Payable, Superseded, Unsettled,
+            Unverified,
         };
         let (Attempt { job, instructions, .. }, Verdict { state, other_batch, question }) =
             (attempt, self.judge_job(key, attempt));
         let id = JobId { batch: attempt.batch, index: job.index };
         let earlier_count = instructions.len() - usize::from(state == Exported);
+        let bank_state = instructions.last().map(|row| row.state);
         // The rows of the newest result show its beneficiary's overpayment, and no older row repeats it.
         let shows_recoverable = key.find_owed().is_some_and(|owed| {
             owed.job.beneficiary != job.beneficiary
@@ -330,6 +362,14 @@ impl<'a> Judge<'a> {
             },
             payer: job.payer.clone(),
             executions: self.history.get_batch().count_executions(job),
+            bank_status: bank_state.map(|row| row.status),
+            bank_reason: bank_state.and_then(|row| row.reason).map(str::to_owned),
+            over_limit: match state {
+                Payable | Exported | OverLimit if attempt.version == key.get_version() => {
+                    key.compute_shortfall(attempt) - key.compute_due(attempt)
+                }
+                _ => Amount::ZERO,
+            },
             question,
             is_open: match state {
                 _ if attempt.decision.is_held => false,

@@ -138,9 +138,11 @@ impl HasErrorKind for ExportError {
             OtherAccounts(_) => ErrorKind::Verification,
             Execution(_) => ErrorKind::Unavailable,
             NoPayableJob => ErrorKind::NotReady,
-            EmptyRun(_) | Cancelled(_) | Unconfirmed(BatchError::Write(WriteError::Refused(_))) => {
-                ErrorKind::Refused
-            }
+            EmptyRun(_)
+            | Cancelled(_)
+            | Released(_)
+            | AtBank(_)
+            | Unconfirmed(BatchError::Write(WriteError::Refused(_))) => ErrorKind::Refused,
             Unconfirmed(_) | Unwritten(_) => ErrorKind::UnknownOutcome,
         }
     }

@@ -200,6 +200,9 @@ impl<'a> Exporter<'a> {
         if run.is_cancelled() && !request.is_preview() {
             return Err(ExportError::Cancelled(name.clone()));
         }
+        if run.has_released_file(history.chain_id, history.number) && !request.is_preview() {
+            return Err(ExportError::Released(name.clone()));
+        }
         let files = self.renderer.render_files(history, run).map_err(|error| match error {
             ExportError::EmptyRun(_) => error,
             error => create_unwritten_error(error),

@@ -76,6 +76,16 @@ pub enum ExportError {
     NeedsApproval { batch_id: String, run_id: String, payment_count: usize, total: String },
     #[error("run {0:?} is cancelled, and is never exported again; a new run id pays its jobs")]
     Cancelled(String),
+    #[error(
+        "the bank has rejected or returned a whole file of run {0:?}, which must not be sent again; a new \
+         run id pays its jobs"
+    )]
+    Released(String),
+    #[error(
+        "the bank has answered run {0:?}, so it cannot be cancelled; record the \
+         bank's rejection with `payment reconcile` instead"
+    )]
+    AtBank(String),
     #[error("the batch has no run {0:?}")]
     UnknownRun(String),
     #[error("run {0:?} names other accounts than your bank details and debtor; do not approve it")]

@@ -7,6 +7,7 @@ mod error_kind;
 mod export;
 mod export_request;
 mod output;
+mod reconcile;
 mod run_files;
 mod second_opinion;
 mod settle;
@@ -19,6 +20,7 @@ pub use datasets::{DatasetDownloadError, download_dataset, upload_dataset};
 pub use error_kind::{ErrorKind, HasErrorKind};
 pub use export::{export_payments, export_with_signer};
 pub use export_request::{ExportError, ExportRequest};
+pub use reconcile::{ReconcileError, ReconcileRequest, ReconcileSummary, reconcile_payments};
 pub use settle::{
     SettleError, SettleEvent, SettleOutcome, SettleRequest, SettleSummary, settle_batch,
 };

@@ -58,6 +58,9 @@ pub struct ExportSummary {
     /// The overpayments under the keys of the batch's jobs, and their sum.
     pub recoverable_count: usize,
     pub recoverable_total: Amount,
+    /// The jobs that aggregate limits leave partly or wholly unpaid, and the sum of those parts.
+    pub over_limit_count: usize,
+    pub over_limit_total: Amount,
     pub submission_state: SubmissionState,
     /// The batch's other runs that have a payment.
     pub other_run_ids: BTreeSet<String>,
@@ -146,6 +149,8 @@ impl ExportSummary {
             superseded_count: count_jobs(PaymentState::Superseded),
             recoverable_count: overpayments.len(),
             recoverable_total: overpayments.iter().map(|row| row.recoverable).sum(),
+            over_limit_count: payments.iter().filter(|row| row.over_limit > Amount::ZERO).count(),
+            over_limit_total: payments.iter().map(|row| row.over_limit).sum(),
             submission_state,
             other_run_ids: other_runs.map(|run| run.header.name.clone()).collect(),
             run_id,

@@ -93,6 +93,7 @@ pub async fn vote_on_run(
             let facts = history.get_batch().jobs.clone();
             reader.read_history(number, facts).await?.validate_planned_run(run)?;
         }
+        RunVerdict::Cancel if run.is_at_bank() => Err(ExportError::AtBank(request.run_id.clone()))?,
         RunVerdict::Cancel => {}
     }
     if let Some(signer) = signer.filter(|_| review.state.awaits_verdict(verdict)) {

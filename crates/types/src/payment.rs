@@ -44,7 +44,7 @@ pub(crate) mod tables {
         DeclaredBatches = 183: (AccountId, Hash, BatchNumber) => ();
         /// The first run that has paid a job with this key. It counts only if that entry is a run.
         PaidKeys = 184: (AccountId, PaidKey) => (BatchNumber, PaymentSequence);
-        /// By the key of a policy and period, the amount of each payment with its run and job index.
+        /// By the key of a policy and period, the amount of each payment with its run and its position there.
         /// It counts only if that entry is a run.
         PolicyPayments = 105: (AccountId, PaidKey, (BatchNumber, PaymentSequence, u32)) => Amount;
         /// The runs that an earlier release has recorded, each with whether that was 0.3.0 or older.
@@ -120,6 +120,12 @@ wire_types! {
         Returned,
         /// One booking has this sum of those payments that the bank has not rejected, or of all.
         BookedTotal(Amount),
+        /// The bank has rejected the whole file. If it has also accepted it, this may be a second copy.
+        FileRejected,
+        /// The bank has paid the file, apart from what it has rejected singly.
+        FilePaid,
+        /// The bank has taken back the return, or debited the payment once more.
+        Reinstated,
     }
 
     /// The owner's statement of what a batch is.
@@ -196,8 +202,8 @@ wire_types! {
         pub payments: Vec<RunPayment>,
         /// Some of the run's keys that no earlier run has.
         pub new_keys: Vec<PaidKey>,
-        /// Some of the run's payments that have an aggregate limit: the policy's key, the job's
-        /// index and the amount.
+        /// Some of the run's payments that have an aggregate limit: the policy's key, the position
+        /// in the run and the amount.
         pub policy_payments: Vec<(PaidKey, u32, Amount)>,
     }
 

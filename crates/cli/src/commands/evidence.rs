@@ -12,12 +12,12 @@ use gerdt_client::{
 };
 use gerdt_engine::{Cancellation, Engine, LoadedProgram};
 use gerdt_evidence::{
-    BatchEvidence, EvidenceSummary, JobEvidence, ModelSummary, PaymentChecks, Reconciliation,
-    RunSummary, export_evidence, read_bundle, verify_evidence,
+    BatchEvidence, EvidenceError, EvidenceSummary, JobEvidence, ModelSummary, PaymentChecks,
+    Reconciliation, RunSummary, export_evidence, read_bundle, verify_evidence,
 };
 use gerdt_payments::{RunState, UnitConversion};
 use gerdt_reference::compute_output;
-use gerdt_types::{PayoutUnit, data::DataName, hash_program};
+use gerdt_types::{Genesis, PayoutUnit, data::DataName, hash_program};
 use gerdt_vm::MAX_ELF_BYTES;
 use serde::Serialize;
 use std::{
@@ -75,7 +75,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct BundleArguments {
-    /// The bundle of `evidence export`
+    /// The evidence bundle
     #[arg(value_name = "FILE")]
     file: PathBuf,
     /// The chain's genesis, from a source that you trust
@@ -190,8 +190,15 @@ fn print_digests(context: &Context, evidence: &BatchEvidence) -> Result<()> {
 
 impl BundleArguments {
     fn load_evidence(&self) -> Result<BatchEvidence> {
+        self.verify_with(verify_evidence)
+    }
+
+    pub fn verify_with<T>(
+        &self,
+        verify_bundle: fn(&[u8], &Genesis) -> Result<T, EvidenceError>,
+    ) -> Result<T> {
         let genesis = load_genesis(&self.genesis)?;
-        add_path_context(&self.file, || Ok(verify_evidence(&read_bundle(&self.file)?, &genesis)?))
+        add_path_context(&self.file, || Ok(verify_bundle(&read_bundle(&self.file)?, &genesis)?))
     }
 }
 

@@ -19,6 +19,7 @@ mod key;
 mod model;
 mod monitor;
 mod payment;
+mod policy;
 mod result;
 mod rules;
 mod sdk;
@@ -74,6 +75,9 @@ pub enum Command {
     /// Export, approve, hold and release payments
     #[command(subcommand)]
     Payment(payment::Command),
+    /// Show and prove what one beneficiary is owed and has been paid
+    #[command(subcommand)]
+    Policy(policy::Command),
     /// Export the proofs of a settled batch, and verify them offline
     #[command(subcommand)]
     Evidence(evidence::Command),
@@ -198,6 +202,7 @@ impl Command {
             Self::Result(command) => block_on(command.run(context)),
             Self::Dataset(command) => block_on(command.run(context)),
             Self::Payment(command) => block_on(command.run(context)),
+            Self::Policy(command) => command.run(context),
             Self::Evidence(command) => command.run(context),
             Self::HelpMarkdown => help_markdown::print_reference(),
             Self::Job(command) => block_on(command.run(context)),

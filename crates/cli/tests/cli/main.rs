@@ -4,6 +4,9 @@ mod abort;
 mod accounts;
 mod acknowledgements;
 mod archive;
+#[path = "../../../payments/tests/payments/bank_messages.rs"]
+mod bank_messages;
+mod bank_replies;
 mod batches;
 mod browser;
 mod byzantine;

@@ -3,9 +3,12 @@
 //! Entries never change. So those up to one sequence number are a snapshot, however many pages it takes.
 
 use super::source::{RowSource, SavedJob};
-use gerdt_payments::{BatchHistory, EventBatches, EventHistory, JobFacts, has_event_name};
+use gerdt_payments::{
+    BatchHistory, EventBatches, EventHistory, JobFacts, RecordedRun, has_event_name,
+};
 use gerdt_types::{
-    AccountId, BatchEvent, BatchNumber, ChainId, PaidKey, PaymentEntry, PaymentSequence,
+    AccountId, Batch, BatchEvent, BatchNumber, ChainId, PaidKey, PaymentEntry, PaymentSequence,
+    TableRow,
     tables::{
         Batches, DeclaredBatches, ExecutionCounts, PaidKeys, PaymentEntries, PaymentLogs,
         RunPayments,
@@ -15,9 +18,9 @@ use std::collections::{BTreeSet, HashMap};
 
 /// Reads an owner's payment log as of one sequence number.
 pub struct LogReader<'a, S> {
-    source: &'a mut S,
+    pub(super) source: &'a mut S,
     chain_id: ChainId,
-    owner: AccountId,
+    pub(super) owner: AccountId,
     pub sequence: PaymentSequence,
 }
 
@@ -98,8 +101,28 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         number: BatchNumber,
     ) -> Result<BatchHistory, S::Error> {
         let batch = self.source.get_required_row::<Batches>(&number).await?;
-        let rows = self.source.scan_rows::<PaymentEntries>(&number).await?.value.into_iter();
-        let entries = rows.map(|((_, sequence), (height, entry))| (sequence, height, entry));
+        let rows = self.source.scan_rows::<PaymentEntries>(&number).await?.value;
+        Ok(self.create_history(batch, rows))
+    }
+
+    /// Like [`Self::read_entries`] for each of the ascending `numbers`, in few requests.
+    pub async fn read_all_entries(
+        &mut self,
+        numbers: &[BatchNumber],
+    ) -> Result<EventBatches, S::Error> {
+        let batches = self.source.get_rows::<Batches>(numbers).await?;
+        let mut rows =
+            self.source.scan_prefixes::<PaymentEntries>(numbers).await?.into_iter().peekable();
+        let histories = numbers.iter().zip(batches).filter_map(|(&number, batch)| {
+            let rows = Vec::from_iter(std::iter::from_fn(|| rows.next_if(|row| row.0.0 == number)));
+            Some((number, self.create_history(batch?, rows)))
+        });
+        Ok(histories.collect())
+    }
+
+    fn create_history(&self, batch: Batch, rows: Vec<TableRow<PaymentEntries>>) -> BatchHistory {
+        let entries =
+            rows.into_iter().map(|((_, sequence), (height, entry))| (sequence, height, entry));
         let entries = entries.take_while(|entry| entry.0 <= self.sequence);
         let mut history = BatchHistory::new(
             batch.spec.name.clone(),
@@ -108,7 +131,18 @@ impl<'a, S: RowSource> LogReader<'a, S> {
             entries,
         );
         history.usual_execution_count = 1 + batch.spec.verifiers.len() as u8;
-        Ok(history)
+        history
+    }
+
+    /// Adds its payments to `run`, which is of batch `number`.
+    pub async fn read_payments(
+        &mut self,
+        number: BatchNumber,
+        run: &mut RecordedRun,
+    ) -> Result<(), S::Error> {
+        let chunks = self.source.scan_rows::<RunPayments>(&(number, run.sequence)).await?.value;
+        run.payments = chunks.into_iter().flat_map(|(_, payments)| payments).collect();
+        Ok(())
     }
 
     pub async fn read_jobs(&mut self, number: BatchNumber) -> Result<Vec<SavedJob>, S::Error> {
@@ -126,9 +160,7 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         for other in Vec::from_iter(batches.keys().copied()) {
             let batch = batches.get_mut(&other).expect("the key is from the map");
             for run in &mut batch.runs {
-                let chunks =
-                    self.source.scan_rows::<RunPayments>(&(other, run.sequence)).await?.value;
-                run.payments = chunks.into_iter().flat_map(|(_, payments)| payments).collect();
+                self.read_payments(other, run).await?;
             }
             if other != number {
                 batch.jobs = create_job_facts(&self.read_jobs(other).await?);
@@ -137,6 +169,7 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         let (chain_id, sequence) = (self.chain_id, self.sequence);
         let (first_payers, payer_names, unnamed_payers) = Default::default();
         let mut history = EventHistory {
+            policy_totals: HashMap::new(),
             chain_id,
             sequence,
             number,
@@ -166,6 +199,7 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         history.payer_names =
             numbers.into_iter().zip(batches.map(|batch| batch.spec.name)).collect();
         history.first_payers = payers;
+        history.policy_totals = self.read_policy_totals(history.list_policy_keys()).await?;
         Ok(history)
     }
 

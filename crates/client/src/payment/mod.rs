@@ -4,12 +4,14 @@ mod decisions;
 mod declarations;
 mod history;
 mod log;
+mod policies;
 mod source;
 
 pub use decisions::{DecisionSummary, JobSelection};
 pub use declarations::EventDeclaration;
 pub use history::{LogReader, create_job_facts};
 pub use log::Attempts;
+pub use policies::read_policy_statement;
 pub use source::{LiveSource, RowSource, SavedJob};
 
 use crate::{BatchError, Client, ClientError, batch::validate_complete, query::WaitCondition};

@@ -7,7 +7,10 @@ use gerdt_client::{
 };
 use gerdt_evidence::{export_evidence, verify_evidence};
 use gerdt_payments::PaymentFormat;
-use gerdt_settlement::{ExportError, ExportRequest, ExportSummary, export_payments};
+use gerdt_settlement::{
+    ExportError, ExportRequest, ExportSummary, ReconcileRequest, ReconcileSummary, RunReview,
+    VoteRequest, export_payments, reconcile_payments, vote_on_run,
+};
 use gerdt_types::{tables::*, *};
 use gerdt_vm::{Outcome, Status};
 use std::{fs, path::PathBuf};
@@ -146,10 +149,17 @@ impl Exchange {
         }
     }
 
+    pub fn create_config(&self) -> ClientConfig {
+        ClientConfig { key_file: Some(self.get_path("owner.key")), ..Default::default() }
+    }
+
     pub async fn export_run(&self, request: &ExportRequest) -> Result<ExportSummary, ExportError> {
-        let config =
-            ClientConfig { key_file: Some(self.get_path("owner.key")), ..Default::default() };
-        run_with_timeout(export_payments(&self.network.create_client(), &config, request)).await
+        run_with_timeout(export_payments(
+            &self.network.create_client(),
+            &self.create_config(),
+            request,
+        ))
+        .await
     }
 
     /// Returns the cells of each payment in the run's CSV file.
@@ -162,6 +172,41 @@ impl Exchange {
         self.export_run(&request).await?;
         let text = fs::read_to_string(&request.output_path).unwrap();
         Ok(text.lines().skip(1).map(|line| line.split(',').map(String::from).collect()).collect())
+    }
+
+    pub async fn export_payment_ids(&self, batch_id: &str, run_id: &str) -> Vec<String> {
+        self.export_rows(batch_id, run_id)
+            .await
+            .unwrap()
+            .into_iter()
+            .map(|row| row[5].clone())
+            .collect()
+    }
+
+    /// Saves `texts` as the bank's files, and imports them at once.
+    pub async fn import_replies(&self, texts: &[&str]) -> ReconcileSummary {
+        let paths = Vec::from_iter(texts.iter().map(|text| {
+            let path = self.get_path(&hash_value("reply", text).to_string());
+            fs::write(&path, text).map(|()| path).unwrap()
+        }));
+        let (client, request) =
+            (self.network.create_client(), ReconcileRequest { paths, ..Default::default() });
+        run_with_timeout(reconcile_payments(&client, &self.create_config(), &request))
+            .await
+            .unwrap()
+    }
+
+    pub async fn cancel_run(&self, batch_id: &str, run_id: &str) -> Result<RunReview, ExportError> {
+        let request = VoteRequest {
+            batch_id: batch_id.into(),
+            run_id: run_id.into(),
+            verdict: RunVerdict::Cancel,
+            bank_details_path: None,
+            debtor: None,
+            expected_total: None,
+            is_dry_run: false,
+        };
+        vote_on_run(&self.client, &self.create_config(), &request).await
     }
 
     /// Returns the amounts in the run's file, in minor units.

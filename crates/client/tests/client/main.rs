@@ -2,6 +2,9 @@
 
 mod approvals;
 mod archive;
+#[path = "../../../payments/tests/payments/bank_messages.rs"]
+mod bank_messages;
+mod bank_replies;
 mod batches;
 mod declarations;
 mod downloads;
@@ -15,8 +18,12 @@ mod height_file;
 mod heights;
 mod late_close;
 mod mock;
+mod model_bank;
 mod payment_nights;
+mod payout_units;
+mod policies;
 mod proofs;
+mod random_declarations;
 mod saved_writes;
 mod settle;
 mod slow_links;

@@ -163,6 +163,9 @@ impl PaymentRecords {
                 (Amount(job.get_payout().0), state == PaymentState::Exported);
             let select_payout = |selected| if state == selected { payout } else { Amount::ZERO };
             Payment {
+                bank_reason: None,
+                bank_status: None,
+                over_limit: Amount::ZERO,
                 job_id: spec.name.clone(),
                 beneficiary: spec.beneficiary.clone(),
                 payout,

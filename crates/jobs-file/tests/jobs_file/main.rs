@@ -3,5 +3,6 @@
 mod arguments;
 mod dialects;
 mod jobs;
+mod policies;
 mod rules;
 mod typed_files;

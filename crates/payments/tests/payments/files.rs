@@ -14,6 +14,9 @@ b;Acme;GB82WEST12345698765432;
 fn create_export(timestamp_s: u64) -> PaymentExport {
     let rows = [("j1".to_owned(), "a", 123_450), ("j".repeat(MAX_NAME_BYTES), "b", 7)];
     let payments = rows.map(|(job_id, beneficiary, payout)| Payment {
+        bank_reason: None,
+        bank_status: None,
+        over_limit: Amount::ZERO,
         job_id,
         beneficiary: beneficiary.into(),
         payout: Amount(payout),

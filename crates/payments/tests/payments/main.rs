@@ -1,3 +1,5 @@
-//! Payment files as banks read them.
+//! Payment files as banks read them, and the banks' replies.
 
+mod bank_messages;
 mod files;
+mod replies;

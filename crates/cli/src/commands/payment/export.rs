@@ -161,6 +161,10 @@ pub fn write_export_summary(output: &mut dyn Write, summary: &ExportSummary) -> 
             "recoverable: {total} {currency} overpaid on {count} job(s); `gerdt payment recoverable` names them"
         )?;
     }
+    if summary.over_limit_count > 0 {
+        let ExportSummary { over_limit_count: count, over_limit_total: total, .. } = summary;
+        writeln!(output, "aggregate limits leave {total} {currency} of {count} job(s) unpaid")?;
+    }
     match summary.submission_state {
         SubmissionState::Partial => writeln!(output, "the batch is only partly submitted")?,
         SubmissionState::Cancelled => {

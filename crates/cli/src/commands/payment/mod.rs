@@ -3,10 +3,12 @@
 mod control;
 mod declare;
 mod export;
+mod reconcile;
 mod vote;
 
 pub use declare::EventArguments;
 pub use export::{FileArguments, create_unit_parser, write_export_summary};
+pub use reconcile::format_payment;
 
 use super::batch::BatchArgument;
 use crate::{
@@ -26,6 +28,8 @@ pub enum Command {
     Approve(vote::ApproveArguments),
     /// Vote to cancel a run that was never sent to the bank; its jobs then become payable again
     Cancel(vote::RunArguments),
+    /// Record the bank's replies; rejected and returned payments become payable again. Exit status 3: an entry is unmatched or in conflict
+    Reconcile(reconcile::Arguments),
     /// Print as CSV what each payer owes for the batch
     Statement(BatchArgument),
     /// Print each job's payment state and run as CSV
@@ -46,6 +50,7 @@ impl Command {
             Self::Export(arguments) => arguments.run(context).await,
             Self::Approve(arguments) => arguments.run(context).await,
             Self::Cancel(arguments) => arguments.cancel_run(context).await,
+            Self::Reconcile(arguments) => arguments.run(context).await,
             Self::Statement(batch) => list_payments(&batch, context, print_statements).await,
             Self::List(batch) => list_payments(&batch, context, print_payments).await,
             Self::Recoverable(batch) => list_overpayments(&batch, context).await,

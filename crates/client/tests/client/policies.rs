@@ -1,0 +1,150 @@
+//! Aggregate limits across events, and the statement of one beneficiary.
+
+use crate::{
+    bank_messages::{Booking::*, *},
+    exchange::*,
+    mock::*,
+};
+use gerdt_client::{BatchRequest, JobSelection, PaymentState::*};
+use gerdt_evidence::{export_policy_evidence, verify_evidence, verify_policy_evidence};
+use gerdt_payments::PolicyTotals;
+use gerdt_types::*;
+
+/// Returns a batch of its own event, whose jobs all have the policy `P-1`.
+fn create_limited_night(name: &str, payouts: &[u64], period: &str, limit: u64) -> BatchRequest {
+    let mut request = create_night(name, name.as_bytes()[0], payouts, create_event(name));
+    let policy = PolicyLimit {
+        policy_id: "P-1".into(),
+        period: period.into(),
+        aggregate_limit: Amount(limit),
+    };
+    request.jobs.iter_mut().for_each(|job| job.policy = Some(policy.clone().into()));
+    request
+}
+
+#[tokio::test]
+async fn no_runs_together_pay_more_than_the_limit_of_a_period() {
+    let exchange = Exchange::start(create_genesis()).await;
+    for (name, payouts, period, limit, expected) in [
+        ("january", &[30, 20][..], "2027", 100, vec![30, 20]),
+        ("march", &[40, 25, 5], "2027", 100, vec![40, 10]),
+        ("next", &[90], "2028", 100, vec![90]),
+        ("lowered", &[5], "2027", 60, vec![]),
+        ("raised", &[50], "2027", 120, vec![20]),
+    ] {
+        exchange.settle_batch(&create_limited_night(name, payouts, period, limit)).await.unwrap();
+        assert_eq!(exchange.export_amounts(name, "run").await, expected, "{name}");
+    }
+    let rows = exchange.fetch_payments(1).await;
+    let rows = Vec::from_iter(rows.iter().map(|row| (row.state, row.over_limit.0)));
+    assert_eq!(rows, [(Exported, 0), (Exported, 15), (OverLimit, 5)]);
+    let summary = exchange.export_run(&exchange.create_export("march", "run")).await.unwrap();
+    assert_eq!(
+        (summary.is_complete, summary.over_limit_count, summary.over_limit_total),
+        (true, 2, Amount(20))
+    );
+}
+
+#[tokio::test]
+async fn concurrent_exports_of_two_events_share_one_limit() {
+    let exchange = Exchange::start(create_genesis()).await;
+    for name in ["flood", "storm"] {
+        exchange.settle_batch(&create_limited_night(name, &[1; 600], "2027", 1000)).await.unwrap();
+    }
+    let (first, second) = tokio::join!(
+        exchange.export_amounts("flood", "run"),
+        exchange.export_amounts("storm", "run")
+    );
+    assert_eq!(first.len() + second.len(), 1000);
+}
+
+#[tokio::test]
+async fn only_a_refused_or_cancelled_payment_frees_its_part_of_the_limit() {
+    let exchange = Exchange::start(create_genesis()).await;
+    for (name, payouts) in [("flood", &[0, 60, 30][..]), ("storm", &[100])] {
+        exchange.settle_batch(&create_limited_night(name, payouts, "2027", 100)).await.unwrap();
+    }
+    let ids = exchange.export_payment_ids("flood", "run").await;
+    assert_eq!(exchange.export_amounts("storm", "first").await, [10]);
+    // It has no policy columns of its own.
+    exchange
+        .settle_batch(&create_night("fixed", 1, &[50, 20], create_correction("flood")))
+        .await
+        .unwrap();
+    assert!(exchange.export_amounts("fixed", "run").await.is_empty());
+    assert_eq!(exchange.fetch_states(2).await, [OverLimit, Overpaid]);
+    exchange.import_replies(&[&create_statement(true, &[Return(&ids[1], 30, "AC04")])]).await;
+    assert_eq!(exchange.export_amounts("storm", "second").await, [30]);
+    exchange.cancel_run("storm", "second").await.unwrap();
+    assert_eq!(exchange.export_amounts("fixed", "later").await, [30]);
+    assert!(exchange.export_amounts("flood", "later").await.is_empty());
+}
+
+#[tokio::test]
+async fn a_statement_has_every_job_and_transfer_of_its_beneficiary_and_evidence_proves_it() {
+    let (exchange, owner) =
+        (Exchange::start(create_genesis()).await, create_signer(0).get_account());
+    let mut flood = create_limited_night("flood", &[40, 30, 20], "2027", 100);
+    flood.jobs[2].beneficiary = "tenant".into();
+    let mut fixed = create_night("fixed", 1, &[35, 30], create_correction("flood"));
+    fixed.jobs[1].beneficiary = "heir".into();
+    exchange.settle_batch(&flood).await.unwrap();
+    let ids = exchange.export_payment_ids("flood", "run").await;
+    exchange.settle_batch(&fixed).await.unwrap();
+    exchange
+        .decide_payments(1, JobSelection::State(Ambiguous), PaymentDecision::ReleaseDuplicate)
+        .await
+        .unwrap();
+    exchange.settle_batch(&create_limited_night("storm", &[50], "2027", 100)).await.unwrap();
+    exchange.settle_batch(&create_night("rain", 2, &[7], create_event("rain"))).await.unwrap();
+    exchange.settle_batch(&create_night("retry", 2, &[7], create_retry("rain"))).await.unwrap();
+    let rain_ids = exchange.export_payment_ids("rain", "run").await;
+    exchange.submit_batch(&create_night("hail", 3, &[9], create_event("hail"))).await.unwrap();
+    let bookings = [Debit(&ids[0], 40), Return(&rain_ids[0], 7, "AC04")];
+    exchange.import_replies(&[&create_statement(false, &bookings)]).await;
+
+    let client = &exchange.client;
+    let statement = client.fetch_policy_statement(owner, "payee", None).await.unwrap();
+    let expected = PolicyTotals {
+        owed: Amount(35 + 50 + 7),
+        paid: Amount(40),
+        unconfirmed: Amount(30),
+        due: Amount(10 + 7),
+        over_limit: Amount(40),
+        recoverable: Amount(5 + 30),
+        rejected: Amount::ZERO,
+        returned: Amount(7),
+        pending_count: 1,
+    };
+    assert_eq!(statement.totals, expected);
+    assert_eq!((statement.jobs.len(), statement.transfers.len()), (7, 3));
+    assert_eq!(Vec::from_iter(statement.limits.iter().map(|row| row.instructed.0)), [90]);
+    for (reference, first_batch_id, owed) in [
+        ("heir", None, 30),
+        ("P-1", None, 35 + 30 + 20 + 50),
+        ("payee", Some("rain"), 7),
+        ("nobody", None, 0),
+    ] {
+        let statement =
+            client.fetch_policy_statement(owner, reference, first_batch_id).await.unwrap();
+        assert_eq!(statement.totals.owed.0, owed, "{reference}");
+    }
+
+    let bundle = export_policy_evidence(client, owner, "payee", None).await.unwrap();
+    let proven = verify_policy_evidence(&bundle, client.get_genesis()).unwrap();
+    assert_eq!(
+        (&proven.totals, &proven.jobs, &proven.transfers),
+        (&expected, &statement.jobs, &statement.transfers)
+    );
+    let error = verify_evidence(&bundle, client.get_genesis()).err().unwrap();
+    assert!(error.to_string().contains("policy verify"), "{error}");
+    // It cannot claim another scope, and no changed byte gives another statement.
+    let narrowed = [&bundle[..bundle.len() - 1], &encode(&Some("rain"))].concat();
+    verify_policy_evidence(&narrowed, client.get_genesis()).unwrap_err();
+    for offset in (0..bundle.len()).step_by(bundle.len() / 50) {
+        let mut bytes = bundle.clone();
+        bytes[offset] ^= 1;
+        let result = verify_policy_evidence(&bytes, client.get_genesis());
+        assert!(result.is_err() || result.is_ok_and(|other| other == proven), "byte {offset}");
+    }
+}

@@ -1,0 +1,174 @@
+//! What one beneficiary or policy is owed and has been sent, across an owner's batches.
+
+use crate::{
+    BankStatus, EventHistory, JobFacts, PaymentState, derive_payment_id, keys::collect_keys,
+};
+use gerdt_types::{AccountId, Amount, Height, JobId, PaidKey, PolicyLimit};
+use serde::Serialize;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct PolicyStatement {
+    pub owner: AccountId,
+    pub reference: String,
+    /// If present, the statement omits the batches that were submitted before this one.
+    pub first_batch_id: Option<String>,
+    /// It covers every batch that existed at this height.
+    pub height: Height,
+    #[serde(flatten)]
+    pub totals: PolicyTotals,
+    pub limits: Vec<LimitUsage>,
+    /// In order of submission.
+    pub jobs: Vec<PolicyJob>,
+    pub transfers: Vec<InstructedPayment>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct PolicyTotals {
+    /// The newest result of each key, and each released duplicate, before any aggregate limit.
+    pub owed: Amount,
+    /// The transfers that the bank has confirmed.
+    pub paid: Amount,
+    /// The transfers that it has neither confirmed nor refused.
+    pub unconfirmed: Amount,
+    /// What the next runs pay.
+    pub due: Amount,
+    pub over_limit: Amount,
+    pub recoverable: Amount,
+    pub rejected: Amount,
+    pub returned: Amount,
+    /// The jobs that may change these amounts, such as unsettled, held or ambiguous ones.
+    pub pending_count: usize,
+}
+
+/// The newest limit of a policy and period, and what all runs have instructed under it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct LimitUsage {
+    #[serde(flatten)]
+    pub policy: PolicyLimit,
+    pub instructed: Amount,
+}
+
+/// Of the attempts at one key, only one has each of `owed`, `due`, `over_limit` and `recoverable`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct PolicyJob {
+    pub batch_id: String,
+    pub job_id: String,
+    pub beneficiary: String,
+    pub state: PaymentState,
+    pub payout: Amount,
+    pub owed: Amount,
+    pub due: Amount,
+    pub over_limit: Amount,
+    pub recoverable: Amount,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct InstructedPayment {
+    pub batch_id: String,
+    pub run_id: String,
+    pub job_id: String,
+    pub beneficiary: String,
+    pub payment_id: String,
+    pub amount: Amount,
+    pub bank_status: BankStatus,
+    pub bank_reason: Option<String>,
+}
+
+impl PolicyStatement {
+    pub fn new(
+        owner: AccountId,
+        reference: &str,
+        first_batch_id: Option<&str>,
+        height: Height,
+    ) -> Self {
+        let (reference, first_batch_id) = (reference.to_owned(), first_batch_id.map(str::to_owned));
+        let (totals, limits, jobs, transfers) = Default::default();
+        Self { owner, reference, first_batch_id, height, totals, limits, jobs, transfers }
+    }
+
+    /// Adds those jobs of the batch of `history` that are selected, given the key of their policy.
+    pub fn add_jobs(
+        &mut self,
+        history: &EventHistory,
+        is_selected: impl Fn(&JobFacts, Option<PaidKey>) -> bool,
+    ) {
+        let (batch, keys) = (history.get_batch(), collect_keys(history));
+        for (job, payment) in batch.jobs.iter().zip(history.list_payments()) {
+            let key = &keys[&*job.normalized_id];
+            if !is_selected(job, key.find_policy().map(|policy| policy.0)) {
+                continue;
+            }
+            let attempt = key.get_attempt(history.number, job.index);
+            let is_owed = key.find_owed().is_some_and(|owed| std::ptr::eq(owed, attempt))
+                || key.is_additional(attempt);
+            let select_amount = |amount| if is_owed { amount } else { Amount::ZERO };
+            let is_last_payer = key
+                .attempts
+                .iter()
+                .rfind(|row| row.is_paid() && row.job.beneficiary == job.beneficiary)
+                .is_some_and(|payer| std::ptr::eq(payer, attempt));
+            let row = PolicyJob {
+                batch_id: batch.name.clone(),
+                job_id: payment.job_id,
+                beneficiary: payment.beneficiary,
+                state: payment.state,
+                payout: payment.payout,
+                owed: select_amount(payment.payout),
+                due: select_amount(payment.due),
+                over_limit: select_amount(payment.over_limit),
+                recoverable: match is_last_payer {
+                    true => key.compute_recoverable(&job.beneficiary),
+                    false => Amount::ZERO,
+                },
+            };
+            let totals = &mut self.totals;
+            add_amount(&mut totals.owed, row.owed);
+            add_amount(&mut totals.due, row.due);
+            add_amount(&mut totals.over_limit, row.over_limit);
+            add_amount(&mut totals.recoverable, row.recoverable);
+            totals.pending_count += usize::from(match row.state {
+                PaymentState::Payable | PaymentState::Superseded => false,
+                state => payment.is_open || state == PaymentState::Held,
+            });
+            let id = JobId { batch: history.number, index: job.index };
+            for (earlier_count, instruction) in attempt.instructions.iter().enumerate() {
+                self.add_transfer(InstructedPayment {
+                    batch_id: batch.name.clone(),
+                    run_id: instruction.run.map(|run| run.header.name.clone()).unwrap_or_default(),
+                    job_id: job.job_id.clone(),
+                    beneficiary: job.beneficiary.clone(),
+                    payment_id: derive_payment_id(history.chain_id, id, earlier_count),
+                    amount: instruction.payment.amount,
+                    bank_status: instruction.state.status,
+                    bank_reason: instruction.state.reason.map(str::to_owned),
+                });
+            }
+            self.jobs.push(row);
+        }
+    }
+
+    fn add_transfer(&mut self, transfer: InstructedPayment) {
+        let PolicyTotals { paid, unconfirmed, rejected, returned, .. } = &mut self.totals;
+        match transfer.bank_status {
+            BankStatus::Paid => add_amount(paid, transfer.amount),
+            BankStatus::Unanswered | BankStatus::Accepted => {
+                add_amount(unconfirmed, transfer.amount)
+            }
+            BankStatus::Rejected => add_amount(rejected, transfer.amount),
+            BankStatus::Returned => add_amount(returned, transfer.amount),
+            BankStatus::Cancelled => {}
+        }
+        self.transfers.push(transfer);
+    }
+
+    pub fn add_limits(&mut self, limits: impl Iterator<Item = (PolicyLimit, Amount)>) {
+        self.limits.extend(limits.map(|(policy, instructed)| LimitUsage { policy, instructed }));
+        self.limits
+            .sort_by_cached_key(|row| (row.policy.policy_id.clone(), row.policy.period.clone()));
+    }
+}
+
+/// The escrow bounds the payouts of one batch, but nothing bounds the sum over all batches.
+fn add_amount(total: &mut Amount, amount: Amount) {
+    total.0 = total.0.saturating_add(amount.0);
+}

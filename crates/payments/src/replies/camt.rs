@@ -1,0 +1,163 @@
+//! The entries of ISO 20022 account reports, statements and notifications (camt.052, 053 and 054),
+//! from version 2 on.
+
+use super::entry::{BankEntry, Code, Money, ReasonInformation, normalize_reference};
+use gerdt_types::BankAnswer;
+use serde::Deserialize;
+
+/// The sub-families of a returned credit transfer.
+const RETURN_CODES: [&str; 2] = ["RRTN", "ARET"];
+/// That of a transfer that the bank has cancelled.
+const REVERSAL_CODES: [&str; 1] = ["RPCR"];
+/// Those of a bank's fees, which may have the reference of a payment.
+const CHARGE_CODES: [&str; 5] = ["CHRG", "FEES", "COMM", "COME", "COMT"];
+
+/// An entry, or one of its transactions.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Booking {
+    #[serde(rename = "Refs")]
+    references: References,
+    #[serde(rename = "Amt")]
+    amount: Option<Money>,
+    #[serde(rename = "CdtDbtInd")]
+    direction: Option<String>,
+    #[serde(rename = "RvslInd")]
+    is_reversal: bool,
+    #[serde(rename = "Sts")]
+    status: Code,
+    #[serde(rename = "BkTxCd")]
+    transaction_code: TransactionCode,
+    #[serde(rename = "AmtDtls")]
+    amounts: AmountDetails,
+    #[serde(rename = "NtryDtls")]
+    details: Vec<Details>,
+    #[serde(rename = "RtrInf")]
+    return_information: Option<ReasonInformation>,
+    #[serde(rename = "AddtlNtryInf", alias = "AddtlTxInf")]
+    text: Option<String>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Details {
+    #[serde(rename = "Btch")]
+    batch: References,
+    #[serde(rename = "TxDtls")]
+    transactions: Vec<Booking>,
+}
+
+/// Those of a transaction or of a batch.
+#[derive(Default, Deserialize)]
+struct References {
+    #[serde(rename = "MsgId")]
+    message_id: Option<String>,
+    #[serde(rename = "PmtInfId")]
+    instruction_id: Option<String>,
+    #[serde(rename = "EndToEndId")]
+    payment_id: Option<String>,
+    #[serde(rename = "TtlAmt")]
+    total: Option<Money>,
+}
+
+/// `BkTxCd`, or the domain or family in it.
+#[derive(Default, Deserialize)]
+struct TransactionCode {
+    #[serde(rename = "Domn", alias = "Fmly")]
+    child: Option<Box<TransactionCode>>,
+    #[serde(rename = "SubFmlyCd")]
+    sub_family: Option<String>,
+}
+
+#[derive(Default, Deserialize)]
+struct AmountDetails {
+    #[serde(rename = "InstdAmt")]
+    instructed: Option<DetailedAmount>,
+    #[serde(rename = "TxAmt")]
+    transacted: Option<DetailedAmount>,
+}
+
+#[derive(Deserialize)]
+struct DetailedAmount {
+    #[serde(rename = "Amt")]
+    amount: Money,
+}
+
+/// `text` is an `Ntry` element.
+pub(super) fn add_entries(
+    text: &str,
+    entries: &mut Vec<BankEntry>,
+) -> Result<(), quick_xml::DeError> {
+    let mut entry: Booking = quick_xml::de::from_str(text)?;
+    let (mut details, no_transaction) = (std::mem::take(&mut entry.details), [Booking::default()]);
+    if details.is_empty() {
+        details.push(Details::default());
+    }
+    for Details { batch, transactions } in &details {
+        let transactions =
+            if transactions.is_empty() { &no_transaction } else { &transactions[..] };
+        for transaction in transactions {
+            let mut row = create_entry(&entry, batch, transaction);
+            row.amounts.extend(transaction.list_amounts());
+            if transactions.len() == 1 {
+                row.amounts.extend(entry.list_amounts().filter(|_| details.len() == 1));
+                row.amounts.extend(batch.total.clone());
+            }
+            entries.push(row);
+        }
+    }
+    Ok(())
+}
+
+fn create_entry(entry: &Booking, batch: &References, transaction: &Booking) -> BankEntry {
+    let levels = [transaction, entry];
+    let direction = levels.iter().find_map(|level| level.direction.as_deref()).map(str::trim);
+    let is_booked = entry.status.standard.as_deref().map(str::trim) == Some("BOOK");
+    let has_code = |codes: &[&str]| levels.iter().any(|level| level.has_sub_family(codes));
+    let is_return = transaction.return_information.is_some() || has_code(&RETURN_CODES);
+    let is_reversal = levels.iter().any(|level| level.is_reversal) || has_code(&REVERSAL_CODES);
+    let (answer, doubt) = match (direction, is_return || is_reversal, is_booked) {
+        _ if has_code(&CHARGE_CODES) => (None, Some("it is a charge")),
+        (Some("DBIT"), false, true) => (Some(BankAnswer::Paid), None),
+        (Some("DBIT"), true, true) => (Some(BankAnswer::Reinstated), None),
+        (Some("DBIT"), _, false) => (Some(BankAnswer::Accepted), None),
+        (Some("CRDT"), true, true) => {
+            let doubt = "it reverses a booking without a return, so the bank may book it again";
+            (Some(BankAnswer::Returned), (!is_return).then_some(doubt))
+        }
+        (Some("CRDT"), true, false) => (None, Some("the return is not booked yet")),
+        (Some("CRDT"), false, _) => (None, Some("the credit is not marked as a return")),
+        _ => (None, Some("it is neither a debit nor a credit")),
+    };
+    let references = [&transaction.references, batch].into_iter();
+    let message_ids = references.flat_map(|row| [&row.instruction_id, &row.message_id]);
+    let mut row = BankEntry {
+        payment_id: normalize_reference(transaction.references.payment_id.clone()),
+        message_ids: message_ids.filter_map(|id| normalize_reference(id.clone())).collect(),
+        answer,
+        doubt,
+        is_debit: answer == Some(BankAnswer::Paid),
+        text: levels.iter().find_map(|level| level.text.clone()).unwrap_or_default(),
+        ..BankEntry::default()
+    };
+    if let Some(reason) = &transaction.return_information {
+        row.add_reasons(&[reason]);
+    }
+    row
+}
+
+impl Booking {
+    fn has_sub_family(&self, sub_families: &[&str]) -> bool {
+        let codes =
+            std::iter::successors(Some(&self.transaction_code), |code| code.child.as_deref());
+        codes
+            .filter_map(|code| code.sub_family.as_deref())
+            .any(|code| sub_families.contains(&code.trim()))
+    }
+
+    /// `Amt` may include charges, or be in the account's currency.
+    fn list_amounts(&self) -> impl Iterator<Item = Money> {
+        let details = [&self.amounts.transacted, &self.amounts.instructed].into_iter().flatten();
+        details.map(|row| &row.amount).chain(&self.amount).cloned()
+    }
+}

@@ -1,0 +1,244 @@
+//! The entries of a bank's file, whatever its format.
+
+use super::{camt, pain002};
+use gerdt_jobs_file::{Schema, TableError, read_table};
+use gerdt_types::{Amount, BankAnswer, Hash, MAX_REASON_BYTES, escape_text, hash_value};
+use quick_xml::{Reader, events::Event};
+use serde::{Deserialize, Serialize};
+
+/// ISO 20022's reasons for refusing a second copy of a message, an instruction or a payment.
+const DUPLICATE_CODES: [&str; 8] = ["AM05", "DUPL", "DU01", "DU02", "DU03", "DU04", "DU05", "RF01"];
+/// The codes that state no reason.
+const UNSPECIFIED_CODES: [&str; 4] = ["NARR", "MS01", "MS02", "MS03"];
+const MAX_TEXT_LENGTH: usize = 200;
+
+#[derive(Debug, thiserror::Error)]
+pub enum BankFileError {
+    #[error("invalid XML: {}", format_text(&.0.to_string()))]
+    Xml(#[from] quick_xml::Error),
+    #[error("the XML ends before its elements do; get the file again")]
+    Truncated,
+    #[error("invalid {element} at byte {offset}: {}", format_text(&cause.to_string()))]
+    Element { element: String, offset: usize, cause: quick_xml::DeError },
+    #[error("expected a pain.002, camt.052, camt.053 or camt.054 message")]
+    UnknownMessage,
+    #[error("expected ISO 20022 XML, or a table of payment_id and status: {0}")]
+    Table(#[from] TableError),
+}
+
+/// A parsed file of a bank.
+#[derive(Debug)]
+pub struct BankFile {
+    pub name: String,
+    pub digest: Hash,
+    pub(super) entries: Vec<BankEntry>,
+}
+
+/// One statement of a bank about a payment, or else about a whole file.
+#[derive(Clone, Debug, Default)]
+pub(super) struct BankEntry {
+    pub payment_id: Option<String>,
+    /// Each may be the id of the payment's file.
+    pub message_ids: Vec<String>,
+    /// Absent if the entry says nothing that can be recorded.
+    pub answer: Option<BankAnswer>,
+    /// Why the answer is absent, or needs the owner's confirmation.
+    pub doubt: Option<&'static str>,
+    /// Whether `amounts` are those of a booked debit.
+    pub is_debit: bool,
+    /// The ways in which the bank states the amount, the most exact one first.
+    pub amounts: Vec<Money>,
+    pub reason: Option<String>,
+    /// The bank's own words.
+    pub text: String,
+}
+
+/// An entry that has changed nothing, or less than it seems to say.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct UnmatchedEntry {
+    pub file: String,
+    /// The entry's payment id, or else its message id.
+    pub reference: Option<String>,
+    /// As the bank has written it, with the currency.
+    pub stated_amount: Option<String>,
+    pub problem: String,
+    pub text: String,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub(super) struct Money {
+    #[serde(rename = "@Ccy", default)]
+    currency: String,
+    #[serde(rename = "$text", default)]
+    value: String,
+}
+
+/// `StsRsnInf` or `RtrInf`.
+#[derive(Default, Deserialize)]
+pub(super) struct ReasonInformation {
+    #[serde(rename = "Rsn", default)]
+    reason: Code,
+    #[serde(rename = "AddtlInf", default)]
+    texts: Vec<String>,
+}
+
+#[derive(Default, Deserialize)]
+pub(super) struct Code {
+    /// Older versions have some codes without an element.
+    #[serde(rename = "Cd", alias = "$text")]
+    pub standard: Option<String>,
+    #[serde(rename = "Prtry")]
+    proprietary: Option<String>,
+}
+
+impl BankFile {
+    pub fn parse(name: String, bytes: &[u8]) -> Result<Self, BankFileError> {
+        // Ids, codes and amounts are ASCII, so another 8-bit encoding damages only the bank's remarks.
+        let text = &encoding_rs::UTF_8.decode(bytes).0;
+        let entries = match text.trim_start().starts_with('<') {
+            true => parse_messages(text)?,
+            false => parse_table(bytes)?,
+        };
+        Ok(Self { name, digest: hash_value("bank file", &bytes), entries })
+    }
+
+    pub fn count_entries(&self) -> usize {
+        self.entries.len()
+    }
+}
+
+/// Finds the messages at any depth, because banks wrap them in envelopes of their own.
+fn parse_messages(text: &str) -> Result<Vec<BankEntry>, BankFileError> {
+    let (mut reader, mut entries) = (Reader::from_str(text), Vec::new());
+    let (mut depth, mut has_message) = (0usize, false);
+    loop {
+        let offset = reader.buffer_position() as usize;
+        match reader.read_event()? {
+            Event::Start(start) => {
+                let element = start.local_name().into_inner();
+                has_message |= element == "CstmrPmtStsRpt" || element.starts_with("BkToCstmr");
+                let add_entries = match element {
+                    "CstmrPmtStsRpt" => pain002::add_entries,
+                    "Ntry" => camt::add_entries,
+                    _ => {
+                        depth += 1;
+                        continue;
+                    }
+                };
+                reader.read_to_end(start.name())?;
+                add_entries(&text[offset..reader.buffer_position() as usize], &mut entries)
+                    .map_err(|cause| BankFileError::Element {
+                        element: element.into(),
+                        offset,
+                        cause,
+                    })?;
+            }
+            Event::End(_) => depth = depth.saturating_sub(1),
+            Event::Eof if depth > 0 => return Err(BankFileError::Truncated),
+            Event::Eof if has_message => return Ok(entries),
+            Event::Eof => return Err(BankFileError::UnknownMessage),
+            _ => {}
+        }
+    }
+}
+
+/// Reads the answers of a bank that writes no ISO 20022. Its author has confirmed each one.
+fn parse_table(bytes: &[u8]) -> Result<Vec<BankEntry>, TableError> {
+    let (required, supplementary) = (&["payment_id", "status"], &["reason"]);
+    let (schema, mut entries) =
+        (Schema { required, supplementary, ..Schema::default() }, Vec::new());
+    read_table(bytes, &schema, |row| {
+        let answer = row.parse_required("status", |text| match &*text.to_ascii_lowercase() {
+            "paid" => Ok(BankAnswer::Paid),
+            "rejected" => Ok(BankAnswer::Rejected),
+            "returned" => Ok(BankAnswer::Returned),
+            "reinstated" => Ok(BankAnswer::Reinstated),
+            _ => Err("expected paid, rejected, returned or reinstated"),
+        })?;
+        let payment_id = normalize_reference(Some(row.parse_required("payment_id", str::parse)?));
+        let reason = row.parse_optional("reason", str::parse::<String>)?;
+        let reason = Code { standard: reason, proprietary: None };
+        let mut entry = BankEntry { payment_id, answer: Some(answer), ..BankEntry::default() };
+        entry.add_reasons(&[&ReasonInformation { reason, texts: Vec::new() }]);
+        entry.doubt = entry.doubt.filter(|_| answer == BankAnswer::Returned);
+        entries.push(entry);
+        Ok(())
+    })?;
+    Ok(entries)
+}
+
+/// Some banks change the letter case of a reference, and all have placeholders for a missing one.
+pub(super) fn normalize_reference(text: Option<String>) -> Option<String> {
+    let text = text?.trim().to_ascii_lowercase();
+    (!matches!(&*text, "" | "notprovided" | "nonref")).then_some(text)
+}
+
+/// Makes a part of a bank's file safe for a terminal.
+fn format_text(text: &str) -> String {
+    escape_text(&format!("{:.MAX_TEXT_LENGTH$}", text.trim()))
+}
+
+impl Money {
+    /// Returns the amount if it is in `currency`. The schemas allow five decimals in any currency.
+    pub fn parse_amount(&self, currency: &str) -> Option<Amount> {
+        let (units, fraction) =
+            self.value.trim().split_once('.').unwrap_or((self.value.trim(), ""));
+        let amount =
+            format!("0{}.{}", units.trim_start_matches('+'), fraction.trim_end_matches('0'));
+        amount.parse().ok().filter(|_| self.currency.trim() == currency)
+    }
+}
+
+impl BankEntry {
+    /// Records why the bank has refused or returned the payment. `reasons` start with its own.
+    ///
+    /// The first copy of a duplicate is paid. Banks also report one in their own words, so a rejection
+    /// counts only if it has a standard code.
+    pub fn add_reasons(&mut self, reasons: &[&ReasonInformation]) {
+        let standard_codes = reasons.iter().filter_map(|row| row.reason.standard.as_deref());
+        let proprietary_codes = reasons.iter().filter_map(|row| row.reason.proprietary.as_deref());
+        let mut standard_codes = standard_codes.map(str::trim);
+        let mut codes = standard_codes.clone().chain(proprietary_codes.map(str::trim));
+        let is_duplicate = |code: &&str| DUPLICATE_CODES.contains(&&*code.to_ascii_uppercase());
+        let duplicate_code = codes.clone().find(is_duplicate);
+        // The code is stored on the ledger, where a bank's free text could publish a name.
+        let is_code = |code: &&str| {
+            (1..=MAX_REASON_BYTES).contains(&code.len())
+                && code.bytes().all(|byte| byte.is_ascii_alphanumeric())
+        };
+        self.reason = duplicate_code.or(codes.find(is_code)).map(str::to_owned);
+        let texts =
+            Vec::from_iter(reasons.iter().flat_map(|row| &row.texts).map(|text| text.trim()));
+        if !texts.is_empty() {
+            self.text = texts.join(" ");
+        }
+        let is_suspect = duplicate_code.is_some() || self.text.to_lowercase().contains("dupli");
+        match self.answer {
+            Some(BankAnswer::Rejected) if duplicate_code.is_some() => {
+                self.answer = Some(BankAnswer::Accepted);
+            }
+            Some(BankAnswer::Rejected)
+                if is_suspect || standard_codes.all(|code| UNSPECIFIED_CODES.contains(&code)) =>
+            {
+                self.doubt = Some("no specific reason code excludes that it rejects a second copy");
+            }
+            Some(BankAnswer::Returned) if is_suspect => {
+                self.doubt = Some("it returns a duplicate, so another copy may be paid");
+            }
+            _ => {}
+        }
+    }
+
+    pub fn describe_problem(&self, file: &BankFile, problem: String) -> UnmatchedEntry {
+        let reference = self.payment_id.as_ref().or(self.message_ids.first());
+        let amount = self.amounts.first();
+        UnmatchedEntry {
+            file: file.name.clone(),
+            reference: reference.map(|text| format_text(text)),
+            stated_amount: amount
+                .map(|row| format_text(&format!("{} {}", row.value.trim(), row.currency))),
+            problem,
+            text: format_text(&Vec::from_iter(self.text.split_whitespace()).join(" ")),
+        }
+    }
+}

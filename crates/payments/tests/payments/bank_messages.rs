@@ -1,0 +1,96 @@
+//! Writes a bank's messages, as pain.002.001.10 and as camt.053 or camt.054 in version 2 or 8.
+
+// The tests of three crates each use a part.
+#![allow(dead_code)]
+
+use gerdt_types::Amount;
+
+const HEADER: &str = "<GrpHdr><MsgId>1</MsgId><CreDtTm>2027-03-01T08:00:00</CreDtTm></GrpHdr>";
+
+/// Returns the element `name` with `status`, which is a code and optionally a reason, such as `RJCT AC04`.
+fn format_status(name: &str, status: &str) -> String {
+    match status.split_once(' ') {
+        Some((code, reason)) => {
+            let (reason, text) = reason.split_once(' ').unwrap_or((reason, "none"));
+            format!(
+                "<{name}>{code}</{name}><StsRsnInf><Rsn><Cd>{reason}</Cd></Rsn><AddtlInf>{text}</AddtlInf></StsRsnInf>"
+            )
+        }
+        None => format!("<{name}>{status}</{name}>"),
+    }
+}
+
+/// Each of `transactions` is a payment id and its status.
+pub fn create_status_report(
+    message_id: &str,
+    status: &str,
+    transactions: &[(&str, &str)],
+) -> String {
+    let rows = String::from_iter(transactions.iter().map(|(id, status)| {
+        let status = format_status("TxSts", status);
+        format!("<TxInfAndSts><OrgnlEndToEndId>{id}</OrgnlEndToEndId>{status}</TxInfAndSts>\n")
+    }));
+    let instruction = match transactions {
+        [] => String::new(),
+        _ => format!(
+            "<OrgnlPmtInfAndSts><OrgnlPmtInfId>{message_id}</OrgnlPmtInfId>{rows}</OrgnlPmtInfAndSts>"
+        ),
+    };
+    format!(
+        r#"<?xml version="1.0" encoding="UTF-8"?>
+<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.002.001.10"><CstmrPmtStsRpt>{HEADER}
+<OrgnlGrpInfAndSts><OrgnlMsgId>{message_id}</OrgnlMsgId><OrgnlMsgNmId>pain.001.001.09</OrgnlMsgNmId>{}</OrgnlGrpInfAndSts>
+{instruction}</CstmrPmtStsRpt></Document>"#,
+        format_status("GrpSts", status)
+    )
+}
+
+/// A booking, with a payment id or a message id and an amount in minor units.
+#[derive(Clone, Copy, Debug)]
+pub enum Booking<'a> {
+    Debit(&'a str, u64),
+    BatchDebit(&'a str, u64),
+    /// The last field is the reason.
+    Return(&'a str, u64, &'a str),
+}
+
+/// Returns a camt.053.001.02 statement, or a camt.054.001.08 notification.
+pub fn create_statement(is_notification: bool, bookings: &[Booking]) -> String {
+    let entries = String::from_iter(bookings.iter().map(|booking| {
+        let (Booking::Debit(id, amount) | Booking::BatchDebit(id, amount) | Booking::Return(id, amount, _)) =
+            *booking;
+        let amount = format!(r#"<Amt Ccy="EUR">{}</Amt>"#, Amount(amount));
+        let references = format!("<Refs><EndToEndId>{id}</EndToEndId></Refs>");
+        let amounts = match is_notification {
+            true => amount.clone(),
+            false => format!("<AmtDtls><TxAmt>{amount}</TxAmt></AmtDtls>"),
+        };
+        let (direction, details) = match booking {
+            Booking::Debit(..) => ("DBIT", format!("<TxDtls>{references}{amounts}</TxDtls>")),
+            Booking::BatchDebit(..) => ("DBIT", format!("<Btch><PmtInfId>{id}</PmtInfId></Btch>")),
+            Booking::Return(_, _, reason) => (
+                "CRDT",
+                format!("<TxDtls>{references}{amounts}<RtrInf><Rsn><Cd>{reason}</Cd></Rsn></RtrInf></TxDtls>"),
+            ),
+        };
+        let status = if is_notification { "<Cd>BOOK</Cd>" } else { "BOOK" };
+        format!(
+            "<Ntry>{amount}<CdtDbtInd>{direction}</CdtDbtInd><Sts>{status}</Sts><BkTxCd/><NtryDtls>{details}</NtryDtls></Ntry>\n"
+        )
+    }));
+    let (version, message, report, balance) = match is_notification {
+        true => ("054.001.08", "BkToCstmrDbtCdtNtfctn", "Ntfctn", ""),
+        false => (
+            "053.001.02",
+            "BkToCstmrStmt",
+            "Stmt",
+            r#"<Bal><Tp><CdOrPrtry><Cd>CLBD</Cd></CdOrPrtry></Tp><Amt Ccy="EUR">0</Amt><CdtDbtInd>CRDT</CdtDbtInd><Dt><Dt>2027-03-01</Dt></Dt></Bal>"#,
+        ),
+    };
+    format!(
+        r#"<?xml version="1.0" encoding="UTF-8"?>
+<Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.{version}"><{message}>{HEADER}
+<{report}><Id>1</Id><CreDtTm>2027-03-01T08:00:00</CreDtTm><Acct><Id><IBAN>DE89370400440532013000</IBAN></Id></Acct>{balance}
+{entries}</{report}></{message}></Document>"#
+    )
+}

@@ -1,0 +1,58 @@
+# The bank's replies
+
+## Problem
+
+The ledger knew only what was exported. One closed account forced a manual payment outside the audit trail. A reply makes a payment
+payable again, so a wrong one pays twice. Banks send several replies about one payment, late, twice and in any order.
+
+## What is stored
+
+| Option | Size for 400,000 payments with 1% rejected | Verdict |
+|---|---|---|
+| A status row per payment | 400,000 rows, each rewritten | A later import overwrites an earlier one, so the order matters |
+| A list of (payment, status) in chunks | 782 transactions for each file | The same as a run, for information that is nearly constant |
+| Ranges of positions per answer, in entries of the log | 4,000 ranges (32 kB) for the rejections, and one for a batch booking | Chosen |
+
+Only the last was built, and the others' sizes are calculated. The log collects answers, and a status is a function of their set.
+So imports commute, a booking overrides a rejection, and a run that was cancelled
+but sent counts as paid. An import of several entries records releases last, so a crash cannot leave one without the booking that contradicts it.
+
+A batch booking has only a total, often net of the rejections. Turning it into "paid" at the import would depend on whether the status report came first.
+So the total itself is the answer, and each reader compares it with the rejections.
+
+## Finding the payment
+
+Ids are hashes, and no index leads back from one. An id that contains its batch would need no search, but the files of earlier releases have the
+old ids, so the search would have to exist anyway. It runs from the newest batch back until each id of the right form is found.
+
+## Checks against real files
+
+The parser read 70 public sample files: those in the repositories genkgo/camt, svapnil/iso20022.js, dvbern/iso20022 and hbci4j/hbci4java, with
+examples of ABN AMRO, Cross River, Goldman Sachs, ING, Nordea, PostFinance and Rabobank. It refused none, and found the same end-to-end ids as Python's
+ElementTree. The elements that it reads once are single in 34 schema files, from camt version 2 and pain.002 version 10 on. The messages of the tests
+are valid by the schemas of pain.002.001.10, camt.053.001.02 and camt.054.001.08. None of those files is in this repository.
+
+## Wrong guesses
+
+- A list of duplicate codes was to identify the rejection of a second copy. One sample reports a duplicate as `NARR` with the text "already exist",
+  which would have paid a whole file twice. Of the eight rejections in the samples that have no duplicate code, one has a standard reason.
+  So a rejection counts by itself only with such a code, and the owner confirms the others.
+- `RJCT` for a file was to reject all of it. The schema does not say whether a list of transactions under it is complete, so the unlisted ones need that confirmation too.
+- A reference to a file was to mean a booking of all of it. One bank gives each single debit the file's id and no end-to-end id. Those of one statement are summed.
+
+- The greatest of five answers was to be the status. An independent test on real processes found four ways to pay twice with that, and two to pay never:
+
+| Replies | Gave | Now |
+|---|---|---|
+| One return, then `payment cancel` | The rest of the file paid again | Any answer proves that its file was sent |
+| A debit, its reversal, and the debit again | Paid again | A reversal needs a confirmation, and a reversed return counts as paid |
+| A return of 10.00 that quotes the original 300.00 | 300.00 paid again | It needs a confirmation |
+| A file accepted, then rejected with `MS03` | All paid again | The rejection of a whole file is an answer of its own, which an acceptance disputes |
+| A rejection, and its fee under the same id | Never repaid | A charge is no booking of the payment |
+| A single rejection, then `ACSC` for the file | Counted as paid | That status omits single rejections |
+
+## Limits
+
+- A second copy that the bank rejects for another standard reason, such as a date in the past, releases its payments until another answer about the first copy is imported.
+  If they are repaid by then, they are listed as recoverable.
+- The same booking appears in a notification and in a statement, so a payment that the bank has really executed twice is noticed only within one file.
