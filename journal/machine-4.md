@@ -43,7 +43,7 @@ that raises flags: both sides must have executed it. Its first version rejected 
 
 Failing only a read that gets nothing would have let a discarded short `read` pay, which failed before. Failing every short read fails `fread`, whose buffer
 is longer than most files' ends. So a short read fails unless it has one of the four sizes of library buffers. That is a guess, but only in the lenient direction
-of the simpler rule. A mapping that is longer than the file fails at once, which covers writable ones.
+of the simpler rule. At first a mapping that was longer than the file failed at once. Bounded pointers made that rule unnecessary, and it had failed jobs that read only bytes which were there.
 
 A text is assumed to be read to its end only if it ends with a line break. Without that, the grid of the bytes 100 to 124 that paid 130,000.00 for 6,000.00
 counted as a text, and so did nearly every truncated text.
@@ -95,6 +95,8 @@ The noise in the first two rows exceeds any difference.
 | The order of arguments, `ilogb` of 0, the draws of `ranlux` | The languages leave them open. Right now means RISC-V Linux, not x86-64 |
 | A finite number beyond its integer type | It failed SWMM. A saturated payout still fails |
 | `signbit` of a NaN from a file | It is integer code |
+| The extension of a narrow value between Fortran and C | The rewriter repeated it at each call. A `character` of 200 reaches a C `char` as 200, as with the stock compilers, and on x86-64 as -56 |
+| A NaN that only a speculated or masked operation meets | The machine cannot tell. It fails the job, and `--handles-nans` lifts that |
 | The sample's second run with negative NaNs | No NaN is computed unless it is declared |
 
 `-fsigned-char` breaks calls into libstdc++, which the rewriter fixed at each call. The linker's `--wrap` now does it for the same functions.

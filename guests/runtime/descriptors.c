@@ -314,9 +314,6 @@ const uint8_t *prepare_mapping(unsigned descriptor, size_t offset, size_t byte_c
     size_t length = get_size(file), page_end = (length + PAGE_BYTES - 1) & -PAGE_BYTES;
     if (end > page_end && (is_writable || file->kind != DATA || end > GERDT_MAX_DATA_BYTES))
         fail_read(file, page_end);
-    /* Failing here lets any sampled job reveal the file. A program that rounds its length up to a page expects no more. */
-    if (end > length && end != page_end && file->has_exact_end)
-        fail_on_data(END_OF_FILE, length, file);
     if (file->kind == SCRATCH_FILE)
         file->node->is_mapped = true;
     if (is_writable || (file->kind != DATA && file->kind != STANDARD_INPUT))

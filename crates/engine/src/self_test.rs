@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// The digest of the correct traces.
-const EXPECTED_DIGEST: &str = "bbd907b107801f23406db7bc1ea2de0e33633ee6057e5e7fd846d53467bdee53";
+const EXPECTED_DIGEST: &str = "e2e9c910239aa05d75bbf51e6d453148cb7d07e9e93df8e59febbe728ad61902";
 
 /// Runs known jobs on `engine` and compares their traces with the recorded ones.
 ///

@@ -40,7 +40,7 @@ pub enum Violation {
     )]
     AbsentDataFile,
     #[error(
-        "the model reads or maps past the end of a file at offset {offset}, so the file may be truncated; \
+        "the model reads past the end of a file at offset {offset}, so the file may be truncated; \
          if it is whole and the model expects its end, declare --read-to-end with its path"
     )]
     EndOfFile { offset: u32 },

@@ -180,9 +180,7 @@ fn read_to_end(elf: &[u8], method: &str, index: usize, data: &[u8]) -> Result<St
 fn a_read_that_the_end_of_the_data_file_cuts_short_fails_the_job() {
     let expected = |offset| Err(Status::Trapped(Violation::EndOfFile { offset }.to_trap()));
     for elf in compile_readers() {
-        for method in
-            "fread unused read pread writable records mixed_records unions untyped".split(' ')
-        {
+        for method in "fread unused read pread records mixed_records unions untyped".split(' ') {
             // These bytes could be a text in Latin-1.
             assert!(read_element(&elf, method, 499, &[200; 4000]).is_ok(), "{method}");
             assert_eq!(read_element(&elf, method, 500, &[200; 4000]), expected(4000), "{method}");
@@ -199,9 +197,6 @@ fn a_read_that_the_end_of_the_data_file_cuts_short_fails_the_job() {
             );
         }
         assert_eq!(read_element(&elf, "fscanf", 500, "3\n".repeat(500).as_bytes()), expected(1000));
-        let doubles = 3f64.to_le_bytes().repeat(1000);
-        assert_eq!(read_element(&elf, "mmap", 999, &doubles).as_deref(), Ok("3"));
-        assert_eq!(read_element(&elf, "mmap", 999, &doubles[..7992]), expected(7992));
     }
 }
 
@@ -210,7 +205,9 @@ fn a_read_that_the_end_of_the_data_file_cuts_short_fails_the_job() {
 fn a_load_past_the_end_of_the_data_file_fails_the_job() {
     let doubles = 3f64.to_le_bytes().repeat(500);
     for elf in compile_readers() {
-        for method in ["load", "struct", "loop", "memcpy", "exact_mmap"] {
+        assert_eq!(read_element(&elf, "writable", 499, &doubles).as_deref(), Ok("3"));
+        assert_eq!(read_element(&elf, "writable", 500, &doubles), END_OF_MAPPING);
+        for method in ["load", "struct", "loop", "memcpy", "mmap", "exact_mmap"] {
             assert_eq!(read_element(&elf, method, 499, &doubles).as_deref(), Ok("3"), "{method}");
             for (index, length) in [(499, 3999), (500, 4000), (512, 4000)] {
                 let actual = read_element(&elf, method, index, &doubles[..length]);
@@ -244,6 +241,16 @@ fn a_model_may_read_a_declared_file_to_its_end() {
             );
         }
     }
+}
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu"]
+fn a_fortran_model_fails_only_past_the_end_of_a_mapping_that_is_longer_than_its_file() {
+    let elf = compile_guest("gerdt-fortran", &["tests/get_element.c", "tests/mapped_data.f90"]);
+    let read_index = |index| {
+        run_declared_model(&elf, Declarations::default(), index, &3f64.to_le_bytes().repeat(500))
+    };
+    assert_eq!([read_index("499"), read_index("500")], [Ok("3.0\\n".into()), END_OF_MAPPING]);
 }
 
 fn compile_writable_reader() -> Vec<u8> {

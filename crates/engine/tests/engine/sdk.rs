@@ -137,3 +137,10 @@ fn a_fortran_model_with_openmp_runs_on_one_processor() {
     let elf = compile_guest("gerdt-fortran", &[&["-fopenmp"], &FORTRAN_SOURCES[..]].concat());
     assert_eq!(run_model(&elf, "openmp 0 100").as_deref(), Ok("5050\\n"));
 }
+
+#[test]
+#[ignore = "needs g++ and g++-riscv64-linux-gnu"]
+fn standard_engines_give_the_streams_of_x86_64() {
+    let expected = run_native("g++", "tests/random.cpp", &[""]).remove(0);
+    assert_eq!(run_model(&compile_guest("gerdt-c++", &["tests/random.cpp"]), ""), Ok(expected));
+}

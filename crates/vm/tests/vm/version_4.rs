@@ -105,8 +105,9 @@ fn meeting_the_end_of_the_data_file_fails_the_job_unless_it_is_declared() {
         Declarations { read_to_end_paths: ["data".into()].into(), ..Declarations::default() };
     let read = |byte_count| encode_call(63, &[3, BUFFER, byte_count]);
     let read_at = |byte_count, offset| encode_call(67, &[3, BUFFER, byte_count, offset]);
-    let map = |byte_count, protection| {
-        [encode_call(222, &[0, byte_count, protection, 2, 3, 0]), vec![lbu(A0, A0, 0)]].concat()
+    let map = |byte_count, protection, offset| {
+        [encode_call(222, &[0, byte_count, protection, 2, 3, 0]), vec![lbu(A0, A0, offset)]]
+            .concat()
     };
     let read_vectors = |second_bytes| {
         let vectors = [BUFFER, 60, BUFFER, second_bytes].into_iter().zip(0..);
@@ -127,17 +128,20 @@ fn meeting_the_end_of_the_data_file_fails_the_job_unless_it_is_declared() {
         (read_at(4096, 100), 0, true),
         (read_vectors(40), 100, false),
         (read_vectors(41), 100, true),
-        (map(100, 1), 1, false),
-        (map(4096, 1), 1, false),
-        (map(101, 1), 1, true),
-        (map(101, 3), 1, true),
-        (map(9000, 1), 1, true),
     ] {
         let code = pay_result(&[open_path(0), code].concat());
         assert_eq!(run_model(&code, &declarations, 100), Ok(expected));
         let expected =
             if meets_end { Err(Violation::EndOfFile { offset: 100 }) } else { Ok(expected) };
         assert_eq!(run_model(&code, &Declarations::default(), 100), expected);
+    }
+    for (byte_count, protection) in [(100, 1), (101, 1), (4096, 1), (9000, 1), (100, 3), (101, 3)] {
+        let [last, beyond] = [99, 100].map(|offset| {
+            pay_result(&[open_path(0), map(byte_count, protection, offset)].concat())
+        });
+        assert_eq!(run_model(&last, &Declarations::default(), 100), Ok(1));
+        assert_eq!(run_model(&beyond, &Declarations::default(), 100), Err(Violation::EndOfMapping));
+        assert_eq!(run_model(&beyond, &declarations, 100), Ok(0));
     }
 }
 
