@@ -438,6 +438,36 @@ fn only_the_earliest_run_pays_a_resubmitted_job() {
 }
 
 #[test]
+fn a_hold_covers_the_copy_of_its_job_until_that_is_released() {
+    let decide = |batch, decision, height| Decision {
+        batch,
+        job_index: 0,
+        decision,
+        saved_height: Some(height),
+    };
+    for (decisions, is_payable) in [
+        (vec![decide(1, Hold, 11)], false),
+        (vec![decide(2, Release, 11), decide(1, Hold, 12)], false),
+        (vec![decide(1, Hold, 11), decide(2, Release, 12)], true),
+        (vec![decide(1, Hold, 11), decide(1, Release, 12)], true),
+    ] {
+        for payout in [None, Some(5)] {
+            let mut planted = vec![
+                create_submission(1),
+                create_submission(2),
+                Resubmission { batch: 2, original_batch: 1 },
+                create_report(1, 10, 5, Some(10)),
+                create_report(2, 10, 5, Some(10)),
+            ];
+            planted.extend(decisions.clone());
+            planted.push(create_run(2, "late", 13, payout));
+            let expected = (payout.is_some() != is_payable).then_some(Check::PaymentRuns);
+            assert_eq!(list_failed_checks(&planted), expected.as_slice(), "{planted:?}");
+        }
+    }
+}
+
+#[test]
 fn a_run_may_omit_only_a_job_that_settled_after_its_export_began() {
     for (observed_height, call_height, expected) in
         [(9, 9, None), (10, 9, Some(Check::PaymentRuns)), (9, 10, Some(Check::PaymentRuns))]

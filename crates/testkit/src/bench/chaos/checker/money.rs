@@ -64,17 +64,40 @@ impl Checker<'_> {
         }
         let (mut runs, mut paid_jobs) = (Vec::from_iter(runs.into_values()), BTreeSet::new());
         runs.sort_by_key(|(run, _)| *run);
+        let get_original = |batch: usize| *original_batches.get(&batch).unwrap_or(&batch);
+        // Returns another batch of the event whose hold covers a job in the block at `height`.
+        let find_holder = |checker: &Self, batch: usize, job_id: &str, height: Height| {
+            let rows = decisions.iter().filter(|((other, index), _)| {
+                get_original(*other) == get_original(batch)
+                    && checker.expected_rows[other][*index].job_id == job_id
+            });
+            let latest = rows.filter_map(|((other, _), saved)| {
+                Some((*other, *saved.iter().rfind(|row| row.1 < height)?))
+            });
+            // The job's own decision counts if it is later than every hold.
+            let latest =
+                latest.filter(|(other, row)| *other == batch || row.0 == PaymentDecision::Hold);
+            latest.max_by_key(|(_, row)| row.1).map(|row| row.0).filter(|&other| other != batch)
+        };
+        let mut exported_batches = BTreeSet::new();
         for ((end_height, batch, observed_height, payouts), event) in runs {
-            let original_batch = *original_batches.get(&batch).unwrap_or(&batch);
+            let original_batch = get_original(batch);
+            exported_batches.insert(batch);
             let (mut payouts, mut is_exact) = (payouts.iter().peekable(), true);
             for (job_index, job_id) in
                 self.expected_rows[&batch].iter().map(|row| row.job_id.as_str()).enumerate()
             {
                 let decisions = decisions.get(&(batch, job_index)).map_or(&[][..], Vec::as_slice);
+                // A copy joins the event at an unknown height before its first run.
+                let holder = find_holder(self, batch, job_id, end_height);
+                let is_held = holder.is_some_and(|other| {
+                    other == original_batch || exported_batches.contains(&other)
+                });
                 let payable_row = self.final_rows.get(&(batch, job_id)).filter(|row| {
                     row.status == JobStatus::Final
                         && row.payout > Some(Amount::ZERO)
                         && row.final_height < Some(end_height)
+                        && !is_held
                         && is_released(decisions, row.verified, end_height)
                         && (!aborted_batches.contains(&batch)
                             || decisions.iter().any(|row| row.1 < end_height))
@@ -87,7 +110,11 @@ impl Checker<'_> {
                         payable_row.is_some_and(|row| row.payout == Some(payout))
                             && decisions.last().is_none_or(|(_, height)| *height <= end_height)
                     }
-                    None => payable_row.is_none_or(|row| row.final_height > Some(observed_height)),
+                    None => {
+                        holder.is_some()
+                            || payable_row
+                                .is_none_or(|row| row.final_height > Some(observed_height))
+                    }
                 };
             }
             self.require_condition(Check::PaymentRuns, event, is_exact && payouts.next().is_none());
