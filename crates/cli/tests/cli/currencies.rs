@@ -69,7 +69,7 @@ async fn yen_chain_of_version_3_keeps_its_chain_id_and_takes_no_batch() {
     network.run_command(&verification).await;
     fs::write(network.get_file_path("jobs.csv"), JOBS.replace("LIMIT", "45")).unwrap();
     let error = network.run_failing_command("batch submit jobs.csv --batch-id night").await;
-    assert!(error.contains("cannot migrate it to version 6"), "{error}");
+    assert!(error.contains("JPY has 0 decimals, but this chain stores hundredths"), "{error}");
     let error = network.run_failing_command("devnet create --dir other --currency YEN").await;
     assert!(error.contains("ISO 4217"), "{error}");
 }

@@ -201,3 +201,23 @@ fn the_placeholders_of_a_cancelled_batch_are_deleted() {
     assert_eq!(record.termination, Some(Termination::Cancelled));
     chain.assert_states(batch, &[Payable]);
 }
+
+#[test]
+fn a_run_of_a_yen_chain_of_version_3_keeps_its_latest_unit() {
+    let mut chain = TestChain::start_old_chain(3);
+    chain.genesis.currency = "JPY".into();
+    let batch = chain.settle_batch(&create_specs(&[10]));
+    for run_id in ["morning", "noon"] {
+        chain.record_run(batch, run_id);
+    }
+    let suffix = hex::encode(&old::hash_name("morning").0[..8]);
+    for (revision, code) in [(0, 1), (1, 2)] {
+        let (name, amount) =
+            (format!("payout-unit-{batch}-{revision}-{suffix}"), old::Amount(code));
+        chain.send_action(OWNER, old::Action::NamedTransfer { name, recipient: OWNER, amount });
+    }
+    chain.migrate_chain();
+    let history = chain.read_history(batch);
+    let units = Vec::from_iter(history.get_batch().runs.iter().map(|run| run.header.unit));
+    assert_eq!(units, [Some(gerdt_types::PayoutUnit::Minor), None]);
+}
