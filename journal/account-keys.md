@@ -11,7 +11,7 @@ already has a `signer` and a `principal`.
 | Table | Key | Value |
 |---|---|---|
 | `KeyPolicies` | account | Up to 32 keys with their roles, the approval count and the daily fee limit. Absent until the first change, so the migration writes nothing |
-| `KeyProposals` | account, approver | The one policy that it approves |
+| `KeyProposals` | account, approver | The one proposal that it approves |
 | `RunTallies` | batch, sequence | Each key's latest vote, and the latest verdict |
 | `KeyFees` | account, key | The fees of its current day |
 
@@ -28,7 +28,8 @@ already has a `signer` and a `principal`.
 | Record a run that says it needs no approval | The ledger compares each chunk with the current policy |
 | Add its own accounts to an approved run, or to one from before the policy | The ledger refuses later accounts in both cases |
 | Record other accounts | The approver computes the digests from its own bank details |
-| Record payments that the rules do not give | The approver plans the run again at the run's sequence number |
+| Record payments that the rules do not give | The approver plans the run again at the run's sequence number, and compares its rows in the index of policies |
+| Record an invalid run, which stops its batch's exports and evidence | A cancellation, after which nobody validates it |
 | Fill the mempool's queue in which its revocation waits | Each such key has a queue of its own |
 | Submit jobs that pay an accomplice | Nothing on the ledger. The approver sees the model and the verifiers, and can compare its own jobs file |
 | Write a file by hand | Nothing on the ledger. `evidence verify` refuses the file |
@@ -49,7 +50,7 @@ A forged run can also omit or replace rows of `PaidKeys`, which no approver read
 | Always the approvers | k people | No | Rejected: too slow at night |
 | One admin, unless the approvers or their count change | 1 person | No | Chosen |
 
-A proposal names no previous policy, and an admin's change keeps it. Otherwise a stolen admin key could invalidate each proposal to revoke it.
+A proposal names the policy that it changes, unless it is made with `--overwrite`. Otherwise a stolen admin key could invalidate each proposal to revoke it.
 For the same reason the fee limit, which an admin sets, does not apply to a key that only approves.
 
 | The fee limit | State per key | Most that a key can spend in 24 hours | Verdict |
@@ -64,11 +65,12 @@ It does not sign credentials: those are created inside a request's timeout, once
 ## Checks
 
 The adversary signs 500 random actions with random keys in each of 40 seeds. Its checker sees only the accepted transactions, and keeps its own tallies.
-It finds each of five planted faults: a revoked original key that still works, an admin that changes the approvers, a revoked approver's vote, accounts
+It finds each of six planted faults: a stale proposal that applies, a revoked original key that still works, an admin that changes the approvers, a revoked approver's vote, accounts
 added to an old run, and a fee limit without execution fees.
 
 ## Wrong guesses
 
 - Without transfers, the nightly key seemed unable to take ledger money. But an execution fee follows the declared steps, so a batch is a transfer to executors.
+- No proposal was to name its previous policy, because of that stolen admin key. An old proposal then restored a key that an admin had revoked meanwhile.
 - The digest of the accounts seemed to bind a run. A run could get its accounts later, though, and so could every old CSV run.
 - Repeating an export needed no transaction. Once a run can be cancelled, a lagging validator could have it written again, so an export with a key now proves that its state is current.

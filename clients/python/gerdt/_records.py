@@ -290,6 +290,7 @@ class ExportSummary:
     files: list[PaymentFile]
     executed_count: int
     differing_job_ids: list[str]
+    unapproved_count: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -340,7 +341,7 @@ class Dataset:
 class RunReview:
     """What a run pays, and the keys that have voted for the call's verdict.
 
-    The last five fields count the payments that rest on more than a verified result.
+    The last six fields count the payments that rest on more than a verified result.
     """
 
     run_id: str
@@ -361,6 +362,7 @@ class RunReview:
     additional_count: int
     repeated_count: int
     corrected_count: int
+    aborted_count: int
 
 
 @dataclass(frozen=True, slots=True)

@@ -12,6 +12,7 @@ use gerdt_payments::PayerStatement;
 use gerdt_sample::{build_model, choose_rates, validate_sample};
 use gerdt_settlement::{
     SettleRequest, Submission, export_payments, reconcile_payments, settle_batch, vote_on_run,
+    wait_for_validators,
 };
 use gerdt_types::{AmountFormat, BatchNumber, Genesis};
 use gerdt_vm::{DATA_PATH, Declarations, JobFiles, SharedData};
@@ -336,6 +337,7 @@ impl NativeClient {
         let (context, request) =
             (self.context.clone(), decode_argument::<SettleRequest>(request_json)?);
         self.runtime.run_future(py, async move {
+            wait_for_validators(&context.client, request.cutoff, |_| {}).await?;
             let submission =
                 context.prepare_submission(request.export.batch_id.clone(), table).await?;
             Ok(encode_json(&settle_batch(&context.client, &submission, &request, |_| {}).await?))

@@ -62,7 +62,7 @@ def test_pain001_equals_that_of_the_command_and_reconciles(client, devnet, tmp_p
 
     arguments = client.export_evidence("paid"), devnet.directory / "genesis.json"
     verify_evidence(*arguments, payment_paths=[output_path], bank_details_path=bank_path)
-    with pytest.raises(errors.VerificationError, match="in two files"):
+    with pytest.raises(errors.VerificationError, match="given twice"):
         verify_evidence(*arguments, payment_paths=[output_path, copy_path])
 
 

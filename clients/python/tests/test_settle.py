@@ -44,6 +44,7 @@ def test_a_night_gives_each_payer_its_files_and_a_proven_statement(client, devne
     assert (evidence.reconciled_run_ids, evidence.statements) == (["settle"], statements)
 
     assert client.settle_batch(*arguments).export.is_repeat
+    arguments = (*arguments[:2], tmp_path / "again.csv")
     assert client.settle_batch(*arguments, run_id="again").outcome == "nothing_to_pay"
     with pytest.raises(errors.NeedsDecisionError):
         client.settle_batch("copy-of-payers", *arguments[1:])

@@ -125,7 +125,7 @@ impl RunSummary {
         Self {
             run_id: files[0].run.export.run_id.clone(),
             payment_count: exports.clone().map(|export| export.payments.len()).sum(),
-            total: exports.clone().map(PaymentExport::compute_total).sum(),
+            total: PaymentExport::sum_totals(exports.clone()),
             state: RunState::Recorded,
             digest: None,
             approvers: Vec::new(),

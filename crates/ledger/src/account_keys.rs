@@ -5,9 +5,9 @@ use gerdt_types::tables::{
     Authorizations, KeyFees, KeyPolicies, KeyProposals, PaymentEntries, PaymentLogs, RunTallies,
 };
 use gerdt_types::{
-    AccountId, Action, Amount, Authority, DailyFees, Hash, KeyPolicy, KeyRefusal, KeyRole,
-    LogChange, PaymentEntry, PaymentRefusal, PublicKey, Refusal, RunTally, RunVerdict, RunVote,
-    TableRead, TransactionBody,
+    AccountId, Action, Amount, Authority, DailyFees, Hash, KeyPolicy, KeyProposal, KeyRefusal,
+    KeyRole, LogChange, PaymentEntry, PaymentRefusal, PublicKey, Refusal, RunTally, RunVerdict,
+    RunVote, TableRead, TransactionBody,
 };
 
 impl Ledger<'_> {
@@ -28,13 +28,7 @@ impl Ledger<'_> {
                 require_condition(account == signer, Refusal::AccountKeyRequired)?;
                 return Ok(None);
             }
-            Authority::Worker if account != signer => {
-                let is_authorized = self.has_row::<Authorizations>(&(account, signer))?;
-                require_condition(is_authorized, Refusal::UnauthorizedWorker { account, signer })?;
-                return Ok(None);
-            }
-            Authority::Worker if is_planted!(RevokedKeyWorks) => return Ok(None),
-            Authority::Worker => Some(&[KeyRole::Admin][..]),
+            Authority::Worker => return self.validate_worker(account, signer).map(|()| None),
             Authority::Roles(_) if self.overrides_declaration(&body.action)? => {
                 Some(&[KeyRole::Reviewer][..])
             }
@@ -47,6 +41,18 @@ impl Ledger<'_> {
             None => policy.validate_voter(signer)?,
         }
         Ok(policy.limits_fees(&signer).then_some(policy))
+    }
+
+    /// The account's own key is a worker while it is an admin.
+    pub fn validate_worker(&self, account: AccountId, signer: PublicKey) -> Result<(), PlanError> {
+        let is_authorized = match account == signer {
+            true => {
+                self.get_key_policy(account)?.has_role(&signer, KeyRole::Admin)
+                    || is_planted!(RevokedKeyWorks)
+            }
+            false => self.has_row::<Authorizations>(&(account, signer))?,
+        };
+        Ok(require_condition(is_authorized, Refusal::UnauthorizedWorker { account, signer })?)
     }
 
     /// Returns what `body` adds to the fees of its signer, if that is within the limit of `policy`.
@@ -114,18 +120,20 @@ impl Ledger<'_> {
         &self,
         account: AccountId,
         signer: PublicKey,
-        policy: &'t KeyPolicy,
+        proposal: &'t KeyProposal,
     ) -> PlanResult<'t> {
-        policy.validate()?;
+        proposal.policy.validate()?;
         let current = self.get_key_policy(account)?;
+        let is_stale = proposal.is_stale(&current) && !is_planted!(StaleProposalApplies);
+        require_condition(!is_stale, KeyRefusal::StalePolicy.into())?;
         Ok(Plan::new(move |ledger| {
             // Approving the current policy withdraws the signer's proposal.
-            let proposal = (*policy != current).then_some(policy);
-            ledger.set_row::<KeyProposals>(&(account, signer), proposal);
+            let row = (proposal.policy != current).then_some(proposal);
+            ledger.set_row::<KeyProposals>(&(account, signer), row);
             let rows = ledger.state.scan_rows::<KeyProposals>(&account, usize::MAX)?;
-            let approval_count = rows.iter().filter(|row| Some(&row.1) == proposal).count();
+            let approval_count = rows.iter().filter(|other| Some(&other.1) == row).count();
             if approval_count >= current.get_quorum_count() {
-                ledger.put_row::<KeyPolicies>(&account, policy);
+                ledger.put_row::<KeyPolicies>(&account, &proposal.policy);
                 rows.iter().for_each(|(key, _)| ledger.delete_row::<KeyProposals>(key));
             }
             Ok(())

@@ -235,7 +235,9 @@ impl Ledger<'_> {
             Action::SetKeys { previous_digest, ref policy } => {
                 self.plan_key_change(account, previous_digest, policy)
             }
-            Action::ApproveKeys(ref policy) => self.plan_key_approval(account, body.signer, policy),
+            Action::ApproveKeys(ref proposal) => {
+                self.plan_key_approval(account, body.signer, proposal)
+            }
             Action::VoteOnRun(vote) => self.plan_run_vote(account, body.signer, vote),
             Action::ReleaseSlots { ref jobs } => {
                 self.plan_lease_update(body.signer, jobs, LeaseUpdate::Release)

@@ -4,7 +4,7 @@ use crate::job::JobEntry;
 use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
 use crate::traces::TraceHashes;
 use gerdt_types::game::{Move, Pairing, Refutation, SignedMove};
-use gerdt_types::tables::{Authorizations, GameTasks};
+use gerdt_types::tables::GameTasks;
 use gerdt_types::{
     Claim, ClaimIndex, DisputeEventKind, Evidence, Game, Hash, Interval, JobId, Lane, Refusal,
     Task, TaskKey, Trace, WorkerId, hash_value,
@@ -75,9 +75,7 @@ impl Ledger<'_> {
             Refusal::GameEnded,
         )?;
         // A stolen key can no longer lose the account's bonds once it is revoked.
-        let is_authorized =
-            worker == account || self.has_row::<Authorizations>(&(account, worker))?;
-        require_condition(is_authorized, Refusal::UnauthorizedWorker { account, signer: worker })?;
+        self.validate_worker(account, worker)?;
 
         let end_hash = gerdt_vm::verify_step(&assertion.start_hash, witness)
             .map_err(|error| Refusal::InvalidWitness { reason: error.to_string() })?;

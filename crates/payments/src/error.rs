@@ -94,12 +94,13 @@ pub enum PaymentError {
     )]
     ChangedAccounts(String),
     #[error(
-        "run {run_id:?} of batch {batch_id:?} contradicts its digest or the payouts of its jobs"
+        "run {run_id:?} of batch {batch_id:?} contradicts its digest or the payouts of its jobs, or repeats \
+         a run id. Another program has recorded it: revoke that key, and run `payment cancel`"
     )]
     InvalidRun { batch_id: String, run_id: String },
     #[error(
-        "the ledger's rows do not give the payments of run {0:?}; do not approve it. Unless its batch or \
-         a correction has been aborted or extended since, another program has recorded it: revoke that key"
+        "the ledger's rows do not give the payments of run {0:?}, so cancel it and export a new run. Unless \
+         a retry or correction of its batch has changed since, another program has recorded it: revoke that key"
     )]
     UnplannedRun(String),
     #[error(

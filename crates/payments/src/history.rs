@@ -152,10 +152,12 @@ impl BatchHistory {
     }
 
     /// Checks what the ledger does not: that each run has the payments of its digest, and that
-    /// together they pay no job more than its payout.
+    /// together they pay no job more than its payout. A cancellation is the remedy for a run that fails this.
     pub fn validate_runs(&self) -> Result<(), PaymentError> {
         let (mut totals, mut run_ids) = (HashMap::<u32, u128>::new(), BTreeSet::new());
-        for run @ RecordedRun { header, payments, .. } in &self.runs {
+        for run @ RecordedRun { header, payments, .. } in
+            self.runs.iter().filter(|run| !run.is_cancelled())
+        {
             let is_covered = |(payment, state): (&RunPayment, BankState)| {
                 let standing_total = totals.entry(payment.job_index).or_default();
                 let total = *standing_total + u128::from(payment.amount.0);

@@ -2,9 +2,9 @@
 
 use crate::{
     BatchHistory, EventHistory, JobFacts, JobOutcome, PaymentError, PaymentState, RecordedRun,
-    keys::collect_keys,
+    RunState, keys::collect_keys,
 };
-use gerdt_types::RunPayment;
+use gerdt_types::{Amount, PaidKey, RunPayment};
 use serde::Serialize;
 use std::collections::{BTreeSet, HashSet};
 
@@ -21,13 +21,21 @@ pub struct RunFindings {
     pub repeated_count: usize,
     /// A correction after the run has replaced them.
     pub corrected_count: usize,
+    /// Their batch was aborted after the run.
+    pub aborted_count: usize,
 }
 
 impl EventHistory {
     /// Checks that the rules give exactly the payments of `run`, and one payer to each of its files.
-    /// This history is that of [`RecordedRun::get_planned_sequence`].
-    pub fn validate_planned_run(mut self, run: &RecordedRun) -> Result<(), PaymentError> {
+    /// This history is that of [`RecordedRun::get_planned_sequence`]. Returns the rows that the run
+    /// must have added to the index of policies, in order.
+    pub fn validate_planned_run(
+        mut self,
+        run: &RecordedRun,
+    ) -> Result<Vec<(PaidKey, u32, Amount)>, PaymentError> {
         let indexes = HashSet::<_>::from_iter(run.payments.iter().map(|payment| payment.job_index));
+        // The ledger has checked that the header knew of any earlier abort.
+        self.get_batch_mut().is_aborted = run.header.is_batch_aborted;
         // The others may have settled since.
         for job in self.get_batch_mut().jobs.iter_mut().filter(|job| !indexes.contains(&job.index))
         {
@@ -46,7 +54,7 @@ impl EventHistory {
         if has_mixed_file || payments != self.plan_payments().1 {
             return Err(PaymentError::UnplannedRun(run.header.name.clone()));
         }
-        Ok(())
+        Ok(self.list_policy_payments(&run.payments))
     }
 
     pub fn list_findings(&self, run: &RecordedRun) -> RunFindings {
@@ -56,6 +64,9 @@ impl EventHistory {
             earlier_runs.flat_map(|other| &other.payments).map(|payment| payment.job_index);
         let earlier_indexes = HashSet::<_>::from_iter(earlier);
         let mut findings = RunFindings::default();
+        if batch.is_aborted && !run.header.is_batch_aborted {
+            findings.aborted_count = run.payments.len();
+        }
         for payment in &run.payments {
             let Some(job) = batch.find_job(payment.job_index) else { continue };
             let is_verified = matches!(job.outcome, JobOutcome::Settled { is_verified: true, .. });
@@ -68,6 +79,18 @@ impl EventHistory {
             findings.corrected_count += usize::from(key.get_version() > version);
         }
         findings
+    }
+
+    /// Returns the number of the batch's jobs whose keys are in a run of the event that lacks approvals.
+    pub fn count_unapproved_jobs(&self) -> usize {
+        let mut ids = HashSet::new();
+        for batch in self.batches.values() {
+            let runs = batch.runs.iter().filter(|run| run.get_state() == RunState::NeedsApproval);
+            let jobs =
+                runs.flat_map(|run| &run.payments).filter_map(|row| batch.find_job(row.job_index));
+            ids.extend(jobs.map(|job| &job.normalized_id));
+        }
+        self.get_batch().jobs.iter().filter(|job| ids.contains(&job.normalized_id)).count()
     }
 
     /// Returns the indexes of the settled jobs that fewer than `min_count` parties have executed, and

@@ -26,7 +26,13 @@ pub struct PaymentExport {
 
 impl PaymentExport {
     pub fn compute_total(&self) -> Amount {
-        self.payments.iter().map(|payment| payment.payout).sum()
+        Self::sum_totals([self])
+    }
+
+    /// It saturates, because a forged run can have any amounts, and must be shown to be cancelled.
+    pub fn sum_totals<'a>(exports: impl IntoIterator<Item = &'a Self>) -> Amount {
+        let payments = exports.into_iter().flat_map(|export| &export.payments);
+        Amount(payments.map(|payment| payment.payout.0).fold(0, u64::saturating_add))
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::{
     ExportError, ExportRequest, ExportSummary, FileSummary,
     output::PaymentOutput,
-    run_files::{RenderedFile, RunRenderer},
+    run_files::{CheckedFile, RunRenderer},
     second_opinion::SecondOpinion,
     summary::ExportOutcome,
 };
@@ -115,7 +115,7 @@ impl<'a> Exporter<'a> {
                 continue;
             }
             let files = match history.get_batch().find_run(&request.run_id) {
-                Some(run) => self.render_recorded_run(&history, run).await?,
+                Some(run) => self.check_recorded_run(&history, run).await?,
                 None => self.record_new_run(&history, observed_height).await?,
             };
             match files {
@@ -188,11 +188,11 @@ impl<'a> Exporter<'a> {
     }
 
     /// Returns the files, unless it first has to record their accounts.
-    async fn render_recorded_run(
+    async fn check_recorded_run(
         &self,
         history: &EventHistory,
         run: &RecordedRun,
-    ) -> Result<Option<Vec<RenderedFile>>, ExportError> {
+    ) -> Result<Option<Vec<CheckedFile>>, ExportError> {
         let (request, PaymentRun { name, unit, .. }) = (self.request, &run.header);
         if unit.is_some() && *unit != request.payout_unit {
             return Err(UnitError::RunConflict(name.clone()).into());
@@ -203,7 +203,7 @@ impl<'a> Exporter<'a> {
         if run.has_released_file(history.chain_id, history.number) && !request.is_preview() {
             return Err(ExportError::Released(name.clone()));
         }
-        let files = self.renderer.render_files(history, run).map_err(|error| match error {
+        let files = self.renderer.check_files(history, run).map_err(|error| match error {
             ExportError::EmptyRun(_) => error,
             error => create_unwritten_error(error),
         })?;
@@ -227,9 +227,9 @@ impl<'a> Exporter<'a> {
             return Ok(Some(files));
         }
         for file in &files {
-            (PaymentOutput::open(&file.path)
-                .and_then(|output| output.validate_content(&file.content)))
-            .map_err(create_unwritten_error)?;
+            let content = self.renderer.render_content(file)?;
+            (PaymentOutput::open(&file.path).and_then(|output| output.validate_content(&content)))
+                .map_err(create_unwritten_error)?;
         }
         let signer = self.load_owner_key()?;
         self.client.validate_roles(&signer, &[KeyRole::Submitter]).await?;
@@ -251,7 +251,7 @@ impl<'a> Exporter<'a> {
         &mut self,
         history: &EventHistory,
         observed_height: Height,
-    ) -> Result<Option<Vec<RenderedFile>>, ExportError> {
+    ) -> Result<Option<Vec<CheckedFile>>, ExportError> {
         let Self { client, request, .. } = *self;
         // A run of an earlier release may have such an id.
         validate_csv_name(&request.run_id).map_err(ExportError::InvalidRunId)?;
@@ -279,7 +279,7 @@ impl<'a> Exporter<'a> {
             needs_approval: false,
         };
         let run = RecordedRun { payments, ..RecordedRun::new(PaymentSequence::MAX, 0, header) };
-        let files = self.render_new_run(history, &run);
+        let files = self.check_new_run(history, &run);
         if files.is_err()
             && client
                 .fetch_payment_run(self.owner, history.number, &request.run_id)
@@ -304,12 +304,12 @@ impl<'a> Exporter<'a> {
         Ok(None)
     }
 
-    /// Makes the checks that apply only to a run that is not recorded yet, and renders its preview.
-    fn render_new_run(
+    /// Makes the checks that apply only to a run that is not recorded yet, and returns its previews.
+    fn check_new_run(
         &self,
         history: &EventHistory,
         run: &RecordedRun,
-    ) -> Result<Vec<RenderedFile>, ExportError> {
+    ) -> Result<Vec<CheckedFile>, ExportError> {
         let request = self.request;
         let previous_run =
             history.get_batch().runs.last().filter(|_| !request.replaces_payout_unit);
@@ -319,13 +319,14 @@ impl<'a> Exporter<'a> {
             return Err(UnitError::BatchConflict(request.batch_id.clone()).into());
         }
         request.validate_date(run.header.timestamp_s)?;
-        let files = self.renderer.render_files(history, run)?;
+        let files = self.renderer.check_files(history, run)?;
         files.iter().try_for_each(|file| PaymentOutput::open(&file.path)?.validate_vacant())?;
         Ok(files)
     }
 
-    fn write_file(&self, file: RenderedFile) -> Result<(FileSummary, Amount), ExportError> {
-        let is_written = PaymentOutput::open(&file.path)?.commit(&file.content)?;
+    fn write_file(&self, file: CheckedFile) -> Result<(FileSummary, Amount), ExportError> {
+        let is_written =
+            PaymentOutput::open(&file.path)?.commit(&self.renderer.render_content(&file)?)?;
         let totals = self.renderer.conversion.format.run_scoped(|| FileTotals::new(&file.export));
         let total = file.export.compute_total();
         Ok((FileSummary { path: file.path, totals, is_written }, total))

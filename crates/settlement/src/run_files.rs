@@ -1,13 +1,13 @@
 //! Renders the files of a run with the local bank details.
 
-use crate::{ExportError, ExportRequest};
+use crate::{ExportError, ExportRequest, output::PaymentOutput};
 use gerdt_client::files::{FileError, load_bank_details};
 use gerdt_jobs_file::parse_point_amount;
 use gerdt_payments::{
     BankAccount, BankDetails, EventHistory, FileLimits, Notice, PaymentExport, PaymentFile,
     PaymentFormat, RecordedRun, UnitConversion, validate_party,
 };
-use gerdt_types::{AccountDigests, Genesis, JobSpec};
+use gerdt_types::{AccountDigests, Genesis, JobSpec, MAX_RUN_FILE_COUNT};
 use std::{
     collections::BTreeSet,
     path::{Path, PathBuf},
@@ -24,11 +24,12 @@ pub(crate) struct RunRenderer<'a> {
     pub limits: FileLimits,
 }
 
-pub(crate) struct RenderedFile {
+/// A file whose content can be rendered.
+pub(crate) struct CheckedFile {
     pub export: PaymentExport,
     pub path: PathBuf,
-    pub content: Vec<u8>,
     pub accounts: AccountDigests,
+    notice: Option<Notice>,
 }
 
 impl<'a> RunRenderer<'a> {
@@ -72,6 +73,22 @@ impl<'a> RunRenderer<'a> {
         Ok(Some(debtor))
     }
 
+    /// Checks each path that a new run of `jobs` could take.
+    pub fn validate_vacant_paths(&self, jobs: &[JobSpec]) -> Result<(), FileError> {
+        let (output_path, limits) = (&self.request.output_path, self.limits);
+        let is_split = limits.max_payment_count.is_some() || limits.max_total.is_some();
+        let payers = BTreeSet::from_iter(jobs.iter().map(|job| job.payer.as_deref()));
+        let max_number =
+            if is_split { MAX_RUN_FILE_COUNT } else { payers.len().min(MAX_RUN_FILE_COUNT) };
+        let is_numbered = is_split || payers.iter().any(Option::is_some);
+        let files = payers.iter().filter(|_| is_numbered).take(MAX_RUN_FILE_COUNT);
+        let paths = files.flat_map(|&payer| {
+            (1..=max_number).map(move |number| derive_file_path(output_path, number, payer))
+        });
+        let mut paths = paths.chain([output_path.clone()]).filter(|path| path.exists());
+        paths.try_for_each(|path| PaymentOutput::open(&path)?.validate_vacant())
+    }
+
     /// Returns the beneficiary of each of `jobs` that has no account. A missing debtor is an error.
     pub fn list_missing_accounts<'j>(
         &self,
@@ -86,11 +103,11 @@ impl<'a> RunRenderer<'a> {
     }
 
     /// The files of a run that is not recorded are previews.
-    pub fn render_files(
+    pub fn check_files(
         &self,
         history: &EventHistory,
         run: &RecordedRun,
-    ) -> Result<Vec<RenderedFile>, ExportError> {
+    ) -> Result<Vec<CheckedFile>, ExportError> {
         let (request, is_recorded) =
             (self.request, history.get_batch().find_run(&run.header.name).is_some());
         let notice = match is_recorded && !request.is_preview() {
@@ -113,21 +130,33 @@ impl<'a> RunRenderer<'a> {
                 true => derive_file_path(&request.output_path, number, export.get_payer()),
                 false => request.output_path.clone(),
             };
-            let file = PaymentFile {
-                export: &export,
-                bank_details: self.bank_details.as_ref(),
-                debtor: self.find_debtor(export.get_payer())?,
-                execution_date: request.execution_date,
-                notice,
-            };
+            let file = self.create_file(&export, notice)?;
             file.validate_payments(request.format, is_recorded)?;
-            let content =
-                file.render_bytes(request.format).map_err(|error| FileError::new(&path, error))?;
             let accounts = file.compute_account_digests(request.format);
             let accounts = accounts.map_err(|error| FileError::new(&path, error))?;
-            Ok(RenderedFile { export, path, content, accounts })
+            Ok(CheckedFile { export, path, accounts, notice })
         });
         self.conversion.format.run_scoped(|| files.collect())
+    }
+
+    pub fn render_content(&self, file: &CheckedFile) -> Result<Vec<u8>, ExportError> {
+        let content = self.create_file(&file.export, file.notice)?;
+        let bytes = self.conversion.format.run_scoped(|| content.render_bytes(self.request.format));
+        Ok(bytes.map_err(|error| FileError::new(&file.path, error))?)
+    }
+
+    fn create_file<'f>(
+        &'f self,
+        export: &'f PaymentExport,
+        notice: Option<Notice>,
+    ) -> Result<PaymentFile<'f>, ExportError> {
+        Ok(PaymentFile {
+            export,
+            bank_details: self.bank_details.as_ref(),
+            debtor: self.find_debtor(export.get_payer())?,
+            execution_date: self.request.execution_date,
+            notice,
+        })
     }
 }
 

@@ -2,20 +2,22 @@
 
 use crate::{
     Cutoff, ErrorKind, ExportError, ExportRequest, ExportSummary, HasErrorKind, Submission,
-    SubmissionError, SubmissionEvent, export::Exporter, output::PaymentOutput,
+    SubmissionError, SubmissionEvent, export::Exporter,
 };
 use gerdt_client::{
-    BatchError, Client, ClientError, PaymentError,
+    BatchError, Client, ClientError, PaymentError, TransferError, UnknownCause, WriteError,
     files::{AtomicFile, FileError},
 };
 use gerdt_evidence::{EvidenceError, export_evidence, read_bundle, verify_evidence};
-use gerdt_types::{AccountId, Batch, BatchNumber, validate_csv_name};
+use gerdt_types::{AccountId, Batch, BatchNumber, hash_jobs, validate_csv_name};
 use jiff::{Timestamp, ZonedDateTime, tz::TimeZone};
 use serde::{Deserialize, Serialize};
 use std::{
     path::{self, Path, PathBuf},
     time::Duration,
 };
+
+const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct SettleRequest {
@@ -66,6 +68,8 @@ pub enum SettleError {
     NotReady(String),
     #[error("no job is payable without a decision ({0}); `gerdt payment list` names them")]
     NeedsDecision(String),
+    #[error("no job is payable ({0}); have that run approved and export it, or cancel it")]
+    NeedsApproval(String),
     #[error("the export has succeeded, but the evidence is not written; repeat the command: {0}")]
     Evidence(Box<dyn std::error::Error + Send + Sync>),
 }
@@ -73,6 +77,29 @@ pub enum SettleError {
 impl From<ClientError> for SettleError {
     fn from(error: ClientError) -> Self {
         Self::Export(error.into())
+    }
+}
+
+impl SettleError {
+    /// Returns the cause, if that is only that validators do not answer or have no quorum.
+    fn find_outage(&self) -> Option<&ClientError> {
+        let cause = match self {
+            Self::Submission(SubmissionError::Batch(error))
+            | Self::Export(ExportError::Batch(error) | ExportError::Unconfirmed(error)) => {
+                match error {
+                    BatchError::Read(cause)
+                    | BatchError::ReadAfterWrite { cause, .. }
+                    | BatchError::Write(WriteError::Unknown(UnknownCause::Read(cause))) => cause,
+                    _ => return None,
+                }
+            }
+            Self::Submission(SubmissionError::Transfer(
+                TransferError::Read(cause)
+                | TransferError::Write(WriteError::Unknown(UnknownCause::Read(cause))),
+            )) => cause,
+            _ => return None,
+        };
+        (cause.get_kind() == ErrorKind::Unavailable).then_some(cause)
     }
 }
 
@@ -86,6 +113,7 @@ impl HasErrorKind for SettleError {
             )))) => ErrorKind::NeedsDecision,
             Self::Submission(error) => error.get_kind(),
             Self::Export(error) => error.get_kind(),
+            Self::NeedsApproval(_) => ErrorKind::NeedsApproval,
             Self::NotReady(_) => ErrorKind::NotReady,
             Self::Evidence(_) => ErrorKind::UnknownOutcome,
         };
@@ -96,11 +124,59 @@ impl HasErrorKind for SettleError {
 
 /// Submits the batch, waits for it until the cutoff, exports what is payable and writes the evidence.
 /// After an interruption or an error, the same call continues, and its run pays each job once.
+/// Until the cutoff, it does so itself after an outage.
 pub async fn settle_batch(
     client: &Client,
     submission: &Submission,
     request: &SettleRequest,
     mut on_event: impl FnMut(SettleEvent),
+) -> Result<SettleSummary, SettleError> {
+    let mut deadline = compute_deadline(request.cutoff);
+    loop {
+        let result = attempt_night(client, submission, request, &mut deadline, &mut on_event).await;
+        match result.as_ref().err().and_then(SettleError::find_outage) {
+            Some(outage) if Timestamp::now() < deadline => {
+                on_event(SettleEvent::Progress(Err(outage)))
+            }
+            _ => return result,
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Waits until a validator answers, or until `cutoff`. Loading a [`Submission`] needs one.
+pub async fn wait_for_validators(
+    client: &Client,
+    cutoff: Option<Cutoff>,
+    mut on_outage: impl FnMut(&ClientError),
+) -> Result<(), ClientError> {
+    let deadline = compute_deadline(cutoff);
+    loop {
+        match client.fetch_height().await {
+            Err(error)
+                if error.get_kind() == ErrorKind::Unavailable && Timestamp::now() < deadline =>
+            {
+                on_outage(&error)
+            }
+            result => return result.map(drop),
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Returns the time of `cutoff` for a batch that is created now.
+fn compute_deadline(cutoff: Option<Cutoff>) -> Timestamp {
+    let now = Timestamp::now().to_zoned_datetime(TimeZone::system());
+    cutoff.map_or(Timestamp::MAX, |cutoff| cutoff.resolve_time(&now))
+}
+
+/// It sets `deadline` to the cutoff of the batch, once it knows that.
+async fn attempt_night(
+    client: &Client,
+    submission: &Submission,
+    request: &SettleRequest,
+    deadline: &mut Timestamp,
+    on_event: &mut impl FnMut(SettleEvent),
 ) -> Result<SettleSummary, SettleError> {
     let (owner, export) = (submission.signer.get_account(), &request.export);
     let load_signer = || Ok(submission.signer.clone());
@@ -110,28 +186,48 @@ pub async fn settle_batch(
         Err(ExportError::InvalidRequest("pain001 needs bank details".into()))?;
     }
     request.validate_evidence_path().map_err(ExportError::from)?;
-    let has_run = match client.find_batch(owner, &export.batch_id).await {
-        Err(BatchError::UnknownBatch { .. }) => false,
+    let (jobs, mut has_run, mut saved_number) = (&submission.request.jobs, false, None);
+    match client.find_batch(owner, &export.batch_id).await {
+        Err(BatchError::UnknownBatch { .. }) => {}
         number => {
             let number = number.map_err(ExportError::from)?;
-            client.fetch_payment_run(owner, number, &export.run_id).await?.is_some()
+            has_run = client.fetch_payment_run(owner, number, &export.run_id).await?.is_some();
+            // A submission refuses an aborted batch, whose run or released jobs must still be paid.
+            let batch = client.fetch_batch(number).await?;
+            let is_submitted =
+                (has_run || batch.is_aborted()) && batch.spec.jobs_digest == hash_jobs(jobs);
+            saved_number = is_submitted.then_some(number);
         }
-    };
+    }
     if !has_run {
         // These would otherwise appear only in the morning.
         validate_csv_name(&export.run_id).map_err(ExportError::InvalidRunId)?;
         export.validate_date(client.fetch_timestamp_s().await?)?;
-        (PaymentOutput::open(&export.output_path).and_then(|output| output.validate_vacant()))
-            .map_err(ExportError::from)?;
-        let missing = exporter.renderer.list_missing_accounts(&submission.request.jobs)?;
+        exporter.renderer.validate_vacant_paths(jobs).map_err(ExportError::from)?;
+        let missing = exporter.renderer.list_missing_accounts(jobs)?;
         if let Some(beneficiary) = missing.first() {
             on_event(SettleEvent::MissingAccounts { job_count: missing.len(), beneficiary });
         }
     }
-    let batch =
-        submission.submit_jobs(client, |event| on_event(SettleEvent::Submission(event))).await?;
+    let number = match saved_number {
+        Some(number) => number,
+        None => {
+            submission
+                .submit_jobs(client, |event| on_event(SettleEvent::Submission(event)))
+                .await?
+                .number
+        }
+    };
+    if let Some(cutoff) = request.cutoff {
+        let time = fetch_cutoff_time(client, number, cutoff).await?;
+        on_event(SettleEvent::Cutoff(&time));
+        *deadline = time.timestamp();
+    }
     if !has_run {
-        wait_until_cutoff(client, batch.number, request.cutoff, &mut on_event).await?;
+        let settlement =
+            client.wait_for_batch(number, |update| on_event(SettleEvent::Progress(update)));
+        let timeout = Timestamp::now().duration_until(*deadline).try_into().unwrap_or_default();
+        tokio::time::timeout(timeout, settlement).await.ok().transpose()?;
     }
     on_event(SettleEvent::Exporting);
     let export = exporter.export_run().await?;
@@ -141,6 +237,9 @@ pub async fn settle_batch(
         (false, Some(_)) => SettleOutcome::Partial,
         (true, None) => SettleOutcome::NothingToPay,
         (true, Some(counts)) if export.unsettled_count > 0 => Err(SettleError::NotReady(counts))?,
+        (true, Some(counts)) if export.unapproved_count > 0 => {
+            Err(SettleError::NeedsApproval(counts))?
+        }
         (true, Some(counts)) => Err(SettleError::NeedsDecision(counts))?,
     };
     let evidence_path =
@@ -148,24 +247,15 @@ pub async fn settle_batch(
     Ok(SettleSummary { outcome, export, evidence_path: evidence_path.map(Into::into) })
 }
 
-async fn wait_until_cutoff(
+async fn fetch_cutoff_time(
     client: &Client,
     number: BatchNumber,
-    cutoff: Option<Cutoff>,
-    on_event: &mut impl FnMut(SettleEvent),
-) -> Result<(), ClientError> {
-    let mut timeout = Duration::MAX;
-    if let Some(cutoff) = cutoff {
-        let created_ms = client.fetch_creation_time(&client.fetch_batch(number).await?).await?;
-        let created = created_ms.and_then(|time| Timestamp::from_millisecond(time as i64).ok());
-        let (now, zone) = (Timestamp::now(), TimeZone::system());
-        let time = cutoff.resolve_time(&created.unwrap_or(now).to_zoned_datetime(zone.clone()));
-        on_event(SettleEvent::Cutoff(&time.to_zoned_datetime(zone)));
-        timeout = now.duration_until(time).try_into().unwrap_or_default();
-    }
-    let settlement =
-        client.wait_for_batch(number, |update| on_event(SettleEvent::Progress(update)));
-    tokio::time::timeout(timeout, settlement).await.map_or(Ok(()), |result| result.map(drop))
+    cutoff: Cutoff,
+) -> Result<ZonedDateTime, ClientError> {
+    let created_ms = client.fetch_creation_time(&client.fetch_batch(number).await?).await?;
+    let created = created_ms.and_then(|time| Timestamp::from_millisecond(time as i64).ok());
+    let created = created.unwrap_or_else(Timestamp::now).to_zoned_datetime(TimeZone::system());
+    Ok(cutoff.resolve_time(&created).to_zoned_datetime(TimeZone::system()))
 }
 
 impl SettleRequest {

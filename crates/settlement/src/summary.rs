@@ -41,6 +41,8 @@ pub struct ExportSummary {
     /// The part of `held_count` that a hold in another batch of the event holds.
     pub inherited_hold_count: usize,
     pub payable_count: usize,
+    /// Jobs that a run of the event pays once it is approved.
+    pub unapproved_count: usize,
     pub failed_count: usize,
     /// Failed or superseded jobs whose keys have no paid result in another batch, and no hold.
     pub unresolved_count: usize,
@@ -140,6 +142,7 @@ impl ExportSummary {
             held_count: count_jobs(PaymentState::Held),
             // The preview of a new run has them all.
             payable_count: if is_recorded { count_jobs(PaymentState::Payable) } else { 0 },
+            unapproved_count: history.count_unapproved_jobs(),
             failed_count: count_jobs(PaymentState::Failed),
             duplicate_count: count_jobs(PaymentState::Duplicate),
             aborted_count: count_jobs(PaymentState::Aborted),
@@ -176,6 +179,7 @@ impl ExportSummary {
             ),
             (self.unresolved_count, "failed or superseded, and not paid by a retry or correction"),
             (self.differing_job_ids.len(), "held, because this machine computes another outcome"),
+            (self.unapproved_count, "in another run that lacks approvals"),
             (self.payable_count, "payable"),
             (self.ambiguous_count, "ambiguous"),
         ];

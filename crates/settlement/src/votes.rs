@@ -3,17 +3,18 @@
 
 use crate::{ExportError, ExportRequest, run_files::RunRenderer};
 use gerdt_client::{
-    BatchError, Client, ClientConfig, ClientError, LiveSource, LogReader, SavedJob, WriteError,
-    create_job_facts,
+    BatchError, Client, ClientConfig, ClientError, LiveSource, LogReader, PaymentError, RowSource,
+    SavedJob, WriteError, create_job_facts,
 };
 use gerdt_evidence::ModelSummary;
 use gerdt_jobs_file::parse_point_amount;
 use gerdt_payments::{
-    EventHistory, FileTotals, PaymentFormat, RecordedRun, RunFindings, RunState, UnitConversion,
+    EventHistory, FileTotals, PaymentExport, PaymentFormat, RecordedRun, RunFindings, RunState,
+    UnitConversion,
 };
 use gerdt_types::{
-    AccountId, Action, Amount, BatchEvent, BatchNumber, Hash, Height, PublicKey, RunVerdict,
-    RunVote, tables::RunTallies,
+    AccountId, Action, Amount, BatchEvent, Hash, Height, PublicKey, RunVerdict, RunVote,
+    tables::{PolicyPayments, RunTallies},
 };
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
@@ -78,7 +79,10 @@ pub async fn vote_on_run(
     let jobs = client.fetch_indexed_jobs(number).await?.value;
     let history = client.fetch_history_of_jobs(owner, number, create_job_facts(&jobs)).await?;
     let create_unknown = || ExportError::UnknownRun(request.run_id.clone());
-    let run = history.get_batch().find_run(&request.run_id).ok_or_else(create_unknown)?;
+    // A run that repeats an id stops its batch, so a vote on that id must reach it.
+    let mut runs = history.get_batch().runs.iter().filter(|run| run.header.name == request.run_id);
+    let first_run = runs.next().ok_or_else(create_unknown)?;
+    let run = runs.min_by_key(|run| run.is_cancelled()).unwrap_or(first_run);
     let mut review = describe_run(client, &history, run, &jobs).await?;
     match verdict {
         RunVerdict::Approve if run.is_cancelled() => {
@@ -87,27 +91,23 @@ pub async fn vote_on_run(
         RunVerdict::Approve => {
             history.get_batch().validate_runs()?;
             validate_files(client, request, &history, run)?;
-            let source = &mut LiveSource(client);
-            let mut reader = LogReader::open(source, client.get_chain_id(), owner).await?;
-            reader.sequence = run.get_planned_sequence();
-            let facts = history.get_batch().jobs.clone();
-            reader.read_history(number, facts).await?.validate_planned_run(run)?;
+            validate_payments(client, owner, &history, run).await?;
         }
         RunVerdict::Cancel if run.is_at_bank() => Err(ExportError::AtBank(request.run_id.clone()))?,
         RunVerdict::Cancel => {}
     }
+    let vote =
+        RunVote { batch: number, run_sequence: run.sequence, digest: review.digest, verdict };
     if let Some(signer) = signer.filter(|_| review.state.awaits_verdict(verdict)) {
-        let vote =
-            RunVote { batch: number, run_sequence: run.sequence, digest: review.digest, verdict };
         let outcome = client.submit_action(&signer, Action::VoteOnRun(vote)).await;
-        let result = review.read_votes(client, owner, number, verdict).await;
+        let result = review.read_votes(client, owner, vote).await;
         // Other approvers may have completed the quorum first.
         if review.state.awaits_verdict(verdict) {
             outcome.map_err(BatchError::from)?;
         }
         result.map_err(|cause| BatchError::ReadAfterWrite { saved_write: "the vote", cause })?;
     } else {
-        review.read_votes(client, owner, number, verdict).await?;
+        review.read_votes(client, owner, vote).await?;
     }
     Ok(review)
 }
@@ -120,7 +120,7 @@ async fn describe_run(
 ) -> Result<RunReview, ExportError> {
     let conversion = UnitConversion::new(client.get_genesis(), run.header.unit)?;
     let exports = history.create_exports(run, &conversion);
-    let total: Amount = exports.iter().map(|export| export.compute_total()).sum();
+    let total = PaymentExport::sum_totals(&exports);
     let event = history.get_batch().declaration.as_ref().map(|event| match event {
         BatchEvent::Named(name) => format!("event {name}"),
         BatchEvent::RetryOf(original) => format!("retry of {}", history.batches[original].name),
@@ -144,7 +144,34 @@ async fn describe_run(
     })
 }
 
-/// Writes the run's files in memory with the approver's bank details, and compares their digests.
+/// Plans the run again. Its digest does not cover its index rows, without which later runs would
+/// exceed the aggregate limits.
+async fn validate_payments(
+    client: &Client,
+    owner: AccountId,
+    history: &EventHistory,
+    run: &RecordedRun,
+) -> Result<(), ExportError> {
+    let source = &mut LiveSource(client);
+    let mut reader = LogReader::open(source, client.get_chain_id(), owner).await?;
+    reader.sequence = run.get_planned_sequence();
+    let planned = reader.read_history(history.number, history.get_batch().jobs.clone()).await?;
+    let expected = planned.validate_planned_run(run)?;
+    let mut prefixes = Vec::from_iter(expected.iter().map(|row| (owner, row.0)));
+    prefixes.dedup();
+    let rows = source.scan_prefixes::<PolicyPayments>(&prefixes).await?.into_iter();
+    let mut rows =
+        Vec::from_iter(rows.filter_map(|((_, key, (batch, sequence, position)), amount)| {
+            ((batch, sequence) == (history.number, run.sequence)).then_some((key, position, amount))
+        }));
+    rows.sort_unstable();
+    if rows != expected {
+        return Err(PaymentError::UnplannedRun(run.header.name.clone()).into());
+    }
+    Ok(())
+}
+
+/// Compares the run's digests with those that the approver's bank details give.
 fn validate_files(
     client: &Client,
     request: &VoteRequest,
@@ -172,7 +199,7 @@ fn validate_files(
         ..ExportRequest::new(&request.batch_id, &request.run_id, PathBuf::new())
     };
     let renderer = RunRenderer::new(client.get_genesis(), &export)?;
-    let files = renderer.render_files(history, run)?;
+    let files = renderer.check_files(history, run)?;
     if !files.iter().map(|file| &file.accounts).eq(&run.accounts) {
         return Err(ExportError::OtherAccounts(request.run_id.clone()));
     }
@@ -190,13 +217,15 @@ impl RunReview {
         &mut self,
         client: &Client,
         owner: AccountId,
-        number: BatchNumber,
-        verdict: RunVerdict,
+        RunVote { batch, run_sequence, verdict, .. }: RunVote,
     ) -> Result<(), ClientError> {
         let policy = client.fetch_key_policy(owner).await?;
-        let run = client.fetch_payment_run(owner, number, &self.run_id).await?;
-        let run = run.expect("an earlier state had the run");
-        let tally = client.get_row::<RunTallies>(&(number, run.sequence)).await?.value;
+        let source = &mut LiveSource(client);
+        let mut reader = LogReader::open(source, client.get_chain_id(), owner).await?;
+        let mut runs = reader.read_entries(batch).await?.runs.into_iter();
+        let run =
+            runs.find(|run| run.sequence == run_sequence).expect("an earlier state had the run");
+        let tally = client.get_row::<RunTallies>(&(batch, run_sequence)).await?.value;
         let votes = tally.unwrap_or_default().votes.into_iter();
         let votes =
             votes.filter(|&(key, vote)| vote == verdict && policy.validate_voter(key).is_ok());

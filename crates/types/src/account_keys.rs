@@ -15,14 +15,15 @@ const DAY_MS: u64 = 86_400_000;
 
 pub(crate) mod tables {
     use super::{
-        AccountId, BatchNumber, DailyFees, KeyPolicy, PaymentSequence, PublicKey, RunTally,
+        AccountId, BatchNumber, DailyFees, KeyPolicy, KeyProposal, PaymentSequence, PublicKey,
+        RunTally,
     };
 
     crate::define_tables! {
         /// Absent while an account has [`KeyPolicy::create_initial`].
         KeyPolicies = 110: AccountId => KeyPolicy;
-        /// By account and approver, the one policy that it approves.
-        KeyProposals = 111: (AccountId, PublicKey) => KeyPolicy;
+        /// By account and approver, the one proposal that it approves.
+        KeyProposals = 111: (AccountId, PublicKey) => KeyProposal;
         /// The votes on the run at this sequence number.
         RunTallies = 112: (BatchNumber, PaymentSequence) => RunTally;
         /// By account and key, the latest day of each key with a fee limit.
@@ -54,6 +55,13 @@ wire_types! {
         /// The fees that each submitter or reviewer may cause in a day, unless it is an admin. Execution fees go to
         /// executors, so without it a submitter could transfer the balance to an accomplice.
         pub daily_fee_limit: Amount,
+    }
+
+    pub struct KeyProposal {
+        /// The policy that it changes, so that it cannot undo a later revocation. Without one it
+        /// replaces any policy, so that a stolen admin key cannot keep it stale.
+        pub previous_digest: Option<Hash>,
+        pub policy: KeyPolicy,
     }
 
     /// The fees of one key in the day that starts at a multiple of a day's blocks.
@@ -90,7 +98,7 @@ wire_types! {
     pub enum KeyRefusal {
         #[error("key {signer} does not have the role {role} in this account")]
         MissingRole { signer: PublicKey, role: KeyRole },
-        #[error("the account's keys have changed since they were read")]
+        #[error("the account's keys have changed since this change was derived from them")]
         StalePolicy,
         #[error("a change of the approvers or of approval_count needs {0} approvers")]
         ApprovalsRequired(u8),
@@ -242,6 +250,16 @@ impl KeyPolicy {
             return Err(KeyRefusal::TooFewApprovers { approval_count, approver_count }.into());
         }
         Ok(())
+    }
+}
+
+impl KeyProposal {
+    pub fn compute_digest(&self) -> Hash {
+        hash_value("key proposal", self)
+    }
+
+    pub fn is_stale(&self, current: &KeyPolicy) -> bool {
+        self.previous_digest.is_some_and(|digest| digest != current.compute_digest())
     }
 }
 

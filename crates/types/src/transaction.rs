@@ -115,7 +115,7 @@ wire_types! {
         /// An admin replaces the account's policy, whose digest is `previous_digest`.
         SetKeys { previous_digest: Hash, policy: crate::KeyPolicy } = 86,
         /// Approves the account's next policy, in place of the signer's earlier proposal.
-        ApproveKeys(crate::KeyPolicy) = 87,
+        ApproveKeys(crate::KeyProposal) = 87,
         VoteOnRun(crate::RunVote) = 88,
     }
 

@@ -11,7 +11,7 @@ use anyhow::Result;
 use gerdt_client::ClientError;
 use gerdt_settlement::{
     Cutoff, ErrorKind, HasErrorKind, SettleError, SettleEvent, SettleOutcome, SettleRequest,
-    SettleSummary, settle_batch,
+    SettleSummary, settle_batch, wait_for_validators,
 };
 use serde_json::json;
 use std::path::PathBuf;
@@ -76,6 +76,8 @@ impl Arguments {
         let client = config.create_client()?;
         let export = self.files.into_request(&self.submission.batch_id, &self.run_id);
         let request = SettleRequest { export, cutoff: self.cutoff, evidence_path: self.evidence };
+        let print_outage = |error: &ClientError| print_message(format_args!("waiting: {error}"));
+        wait_for_validators(&client, self.cutoff, print_outage).await?;
         let submission = self.submission.load_submission(&config, &client).await?;
         let (mut print_submission, mut progress) =
             (create_event_printer(&client, &submission), None);

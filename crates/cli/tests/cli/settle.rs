@@ -79,8 +79,14 @@ async fn a_night_that_is_killed_at_each_stage_pays_each_job_once() {
         statement
     );
 
-    assert_outcome(&network, &format!("{SETTLE} --run-id again"), 4, "nothing_to_pay").await;
-    let copy = SETTLE.replace("-id night", "-id copy");
+    assert_outcome(
+        &network,
+        &format!("{} --run-id again", SETTLE.replace("out.csv", "again.csv")),
+        4,
+        "nothing_to_pay",
+    )
+    .await;
+    let copy = SETTLE.replace("night --output out", "copy --output copy");
     assert_outcome(&network, &copy, 5, "needs_decision").await;
     assert_outcome(&network, &SETTLE.replace("jobs.csv", "absent.csv"), 1, "invalid_input").await;
 }
@@ -157,9 +163,14 @@ async fn an_external_nightly_key_needs_two_approvers_and_the_original_key_can_be
     let error = network.run_failing_command(&format!("{change} --config admin/client.toml")).await;
     assert!(error.contains("does not have the role approver"), "{error}");
     let view: Value = network.run_json(&format!("{change} --config ann/client.toml")).await;
+    let digest = view["proposals"][0]["digest"].as_str().unwrap();
+    run_text(&format!("account change-keys --revoke {nightly} --config admin/client.toml")).await;
+    let approval = format!("account approve-keys {digest} --config eve/client.toml");
+    assert!(network.run_failing_command(&approval).await.contains("have changed since"));
+    let view: Value = network.run_json(&format!("{change} --config ann/client.toml")).await;
     assert_eq!(view["approval_count"], 2);
     let digest = view["proposals"][0]["digest"].as_str().unwrap();
     let view: Value =
         network.run_json(&format!("account approve-keys {digest} --config eve/client.toml")).await;
-    assert_eq!(view["approval_count"], 1);
+    assert_eq!((&view["approval_count"], view["keys"].get(nightly)), (&1.into(), None));
 }

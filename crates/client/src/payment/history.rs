@@ -96,10 +96,7 @@ impl<'a, S: RowSource> LogReader<'a, S> {
     }
 
     /// Returns the history of batch `number`, without its jobs and payments.
-    pub(super) async fn read_entries(
-        &mut self,
-        number: BatchNumber,
-    ) -> Result<BatchHistory, S::Error> {
+    pub async fn read_entries(&mut self, number: BatchNumber) -> Result<BatchHistory, S::Error> {
         let batch = self.source.get_required_row::<Batches>(&number).await?;
         let rows = self.source.scan_rows::<PaymentEntries>(&number).await?.value;
         Ok(self.create_history(batch, rows))

@@ -86,6 +86,27 @@ async fn fetch_evidence(exchange: &Exchange) -> BatchEvidence {
     verify_evidence(&bundle, exchange.client.get_genesis()).unwrap()
 }
 
+/// Records a run with the nightly key and without any check. Batch 0 must have the run `run`.
+async fn record_forged_run(
+    exchange: &Exchange,
+    batch: BatchNumber,
+    run_id: &str,
+    payments: Vec<RunPayment>,
+) {
+    let nightly = Signer { principal: Some(get_key(0)), ..create_signer(NIGHTLY) };
+    let template = exchange.client.fetch_payment_run(get_key(0), 0, "run").await.unwrap();
+    let run = PaymentRun {
+        name: run_id.into(),
+        payments_digest: hash_run_payments(&payments),
+        files: vec![RunFile { payment_count: payments.len() as u32, accounts: Default::default() }],
+        ..template.unwrap().header
+    };
+    let change =
+        LogChange::StartRun { run, first_chunk: RunChunk { payments, ..Default::default() } };
+    let sequence = exchange.client.fetch_payment_sequence(get_key(0)).await.unwrap();
+    assert!(exchange.client.submit_change(&nightly, batch, sequence, change).await.unwrap());
+}
+
 #[tokio::test]
 async fn a_payable_file_exists_only_after_two_approvers_have_checked_its_accounts() {
     let exchange = start_exchange().await;
@@ -177,47 +198,41 @@ async fn an_approver_refuses_a_run_that_the_rules_do_not_give() {
     export_run(&exchange, &exchange.create_export("night", "run")).await.unwrap_err();
     let mut retry = create_night("retry", 1, &[100, 200], create_retry("night"));
     exchange.settle_batch(&retry).await.unwrap();
-    retry = create_night("other", 2, &[100, 200, 300, 400], create_event("other"));
+    retry = create_night("other", 2, &[100, 200, 300, 400, 500], create_event("other"));
     retry.jobs[3].payer = Some("Nord AG".into());
+    let (policy_id, period) = ("policy".into(), "2027".into());
+    retry.jobs[4].policy =
+        Some(PolicyLimit { policy_id, period, aggregate_limit: Amount(900) }.into());
     let number = exchange.submit_batch(&retry).await.unwrap();
     exchange.settle_jobs(number, [0], false);
-    exchange.settle_jobs(number, 1..4, true);
+    exchange.settle_jobs(number, 1..5, true);
     exchange.decide_payments(number, select_jobs(&[1]), PaymentDecision::Hold).await.unwrap();
 
-    let nightly = Signer { principal: Some(get_key(0)), ..create_signer(NIGHTLY) };
     for (batch, batch_id, run_id, indexes) in [
         (1, "retry", "paid", &[0][..]),
         (2, "other", "unverified", &[0]),
         (2, "other", "held", &[1]),
         (2, "other", "two-payers", &[2, 3]),
+        (2, "other", "unindexed", &[4]),
     ] {
         let payments = Vec::from_iter(indexes.iter().map(|&job_index| RunPayment {
             job_index,
             amount: Amount(100 * u64::from(job_index + 1)),
             is_additional: false,
         }));
-        let template = exchange.client.fetch_payment_run(get_key(0), 0, "run").await.unwrap();
-        let run = PaymentRun {
-            name: run_id.into(),
-            payments_digest: hash_run_payments(&payments),
-            files: vec![RunFile {
-                payment_count: indexes.len() as u32,
-                accounts: Default::default(),
-            }],
-            ..template.unwrap().header
-        };
-        let change =
-            LogChange::StartRun { run, first_chunk: RunChunk { payments, ..Default::default() } };
-        let sequence = exchange.client.fetch_payment_sequence(get_key(0)).await.unwrap();
-        assert!(exchange.client.submit_change(&nightly, batch, sequence, change).await.unwrap());
+        record_forged_run(&exchange, batch, run_id, payments).await;
         let vote = create_vote(&exchange.create_export(batch_id, run_id), Approve);
         let error = submit_vote(&exchange, APPROVERS[0], &vote).await.unwrap_err();
         assert_eq!(error.get_kind(), ErrorKind::Verification, "{run_id}: {error}");
+        complete_vote(&exchange, &exchange.create_export(batch_id, run_id), Cancel).await;
     }
+    let genuine = exchange.create_export("other", "genuine");
+    export_run(&exchange, &genuine).await.unwrap_err();
+    assert_eq!(complete_vote(&exchange, &genuine, Approve).await.total, "12.00");
 }
 
 #[tokio::test]
-async fn a_cancelled_run_is_never_exported_again() {
+async fn a_cancelled_run_is_never_exported_again_and_a_new_run_pays_its_jobs() {
     let exchange = start_exchange().await;
     let first = exchange.create_export("night", "first");
     export_run(&exchange, &first).await.unwrap_err();
@@ -231,7 +246,59 @@ async fn a_cancelled_run_is_never_exported_again() {
     exchange.network.set_all_faults(Fault::None);
     let result = submit_vote(&exchange, APPROVERS[2], &create_vote(&first, Approve)).await;
     assert!(matches!(result, Err(ExportError::Cancelled(_))));
-    let checks = PaymentChecks { paths: vec![first.output_path], ..Default::default() };
-    let error = fetch_evidence(&exchange).await.reconcile_files(&checks).unwrap_err();
-    assert!(error.to_string().contains("its state is cancelled"), "{error}");
+
+    let second = exchange.create_export("night", "second");
+    export_run(&exchange, &second).await.unwrap_err();
+    assert_eq!(complete_vote(&exchange, &second, Approve).await.findings.repeated_count, 2);
+    assert_eq!(export_run(&exchange, &second).await.unwrap().total, "3.00");
+    let evidence = fetch_evidence(&exchange).await;
+    let check_file = |request: &ExportRequest| {
+        evidence.reconcile_files(&PaymentChecks {
+            paths: vec![request.output_path.clone()],
+            ..Default::default()
+        })
+    };
+    assert!(check_file(&first).unwrap_err().to_string().contains("its state is cancelled"));
+    check_file(&second).unwrap();
+}
+
+#[tokio::test]
+async fn an_invalid_run_stops_its_batch_only_until_it_is_cancelled() {
+    let exchange = start_exchange().await;
+    let request = exchange.create_export("night", "run");
+    export_run(&exchange, &request).await.unwrap_err();
+    complete_vote(&exchange, &request, Approve).await;
+    let create_payment =
+        |job_index| RunPayment { job_index, amount: Amount(u64::MAX), is_additional: false };
+    for (run_id, payments) in
+        [("huge", [0, 1, 7].map(create_payment).to_vec()), ("run", Vec::new())]
+    {
+        record_forged_run(&exchange, 0, run_id, payments).await;
+        let error = export_run(&exchange, &request).await.unwrap_err().to_string();
+        assert!(error.contains("run `payment cancel`"), "{error}");
+        let forged = exchange.create_export("night", run_id);
+        complete_vote(&exchange, &forged, Cancel).await;
+        // A late vote must not start to cancel the genuine run with that id.
+        let review = submit_vote(&exchange, APPROVERS[2], &create_vote(&forged, Cancel)).await;
+        assert_eq!(review.unwrap().state, RunState::Cancelled);
+        assert_eq!(export_run(&exchange, &request).await.unwrap().total, "3.00");
+    }
+    let checks = PaymentChecks { paths: vec![request.output_path], ..Default::default() };
+    fetch_evidence(&exchange).await.reconcile_files(&checks).unwrap();
+}
+
+#[tokio::test]
+async fn an_unapproved_run_keeps_its_retry_open_and_can_be_approved_after_an_abort() {
+    let exchange = start_exchange().await;
+    let request = exchange.create_export("night", "run");
+    export_run(&exchange, &request).await.unwrap_err();
+    let abort = Action::AbortJobs { batch: 0, first_index: 0, job_count: 2 };
+    exchange.client.submit_action(&create_signer(0), abort).await.unwrap();
+    exchange.settle_batch(&create_night("retry", 1, &[100], create_retry("night"))).await.unwrap();
+    let preview = ExportRequest { is_dry_run: true, ..exchange.create_export("retry", "run") };
+    let summary = export_run(&exchange, &preview).await.unwrap();
+    assert_eq!((summary.unapproved_count, summary.is_complete), (1, false));
+    assert_eq!(complete_vote(&exchange, &request, Approve).await.findings.aborted_count, 2);
+    assert!(export_run(&exchange, &preview).await.unwrap().is_complete);
+    assert_eq!(export_run(&exchange, &request).await.unwrap().total, "3.00");
 }

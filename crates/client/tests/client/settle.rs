@@ -1,9 +1,9 @@
 //! The nightly job: its outcomes, its crashes and its second opinion.
 
 use crate::{batches::compute_trace, exchange::*, mock::*};
-use gerdt_client::{BatchRequest, PaymentState};
+use gerdt_client::{BatchRequest, JobSelection, PaymentState};
 use gerdt_settlement::{
-    ErrorKind, ExportRequest, HasErrorKind, SettleError, SettleOutcome, SettleRequest,
+    ErrorKind, ExportRequest, HasErrorKind, SettleError, SettleEvent, SettleOutcome, SettleRequest,
     SettleSummary, Submission, settle_batch,
 };
 use gerdt_types::{tables::*, *};
@@ -28,16 +28,19 @@ async fn settle_night(
     night: &BatchRequest,
     request: &SettleRequest,
 ) -> Result<SettleSummary, SettleError> {
-    let submission = Submission {
+    let (client, submission) = (exchange.network.create_client(), create_submission(night));
+    run_with_timeout(settle_batch(&client, &submission, request, |_| {})).await
+}
+
+fn create_submission(night: &BatchRequest) -> Submission {
+    Submission {
         signer: create_signer(0),
         request: night.clone(),
         data: None,
         dataset: None,
         has_stated_rate: false,
         allows_late_close: true,
-    };
-    let client = exchange.network.create_client();
-    run_with_timeout(settle_batch(&client, &submission, request, |_| {})).await
+    }
 }
 
 /// Produces a block whenever a transaction waits, and settles batch 0 once it is complete. Returns
@@ -145,6 +148,7 @@ async fn a_mistake_in_the_outputs_is_reported_before_anything_is_submitted() {
         (create_night("night", 1, &[10], None), create_settle_request(&exchange, "night", None));
     let with_export = |export| SettleRequest { export, ..valid.clone() };
     let with_evidence = |path| SettleRequest { evidence_path: Some(path), ..valid.clone() };
+    fs::write(exchange.get_path("night-settle-017"), "a file of the night before").unwrap();
     let (bank, export) = (exchange.create_bank_export(), valid.export.clone());
     for (request, expected) in [
         (
@@ -170,6 +174,10 @@ async fn a_mistake_in_the_outputs_is_reported_before_anything_is_submitted() {
         (
             with_export(ExportRequest { debtor: None, bank_details_path: None, ..bank }),
             "needs bank details",
+        ),
+        (
+            with_export(ExportRequest { max_file_payments: 1.try_into().ok(), ..export.clone() }),
+            "night-settle-017: a different file",
         ),
         (with_evidence(export.output_path), "the same path"),
         (with_evidence(exchange.get_path("bank.csv")), "not an evidence bundle"),
@@ -218,4 +226,47 @@ async fn a_second_opinion_holds_each_lie_of_a_single_party_and_keeps_reporting_i
         assert_eq!(export.differing_job_ids, ["job-1", "job-2"]);
     }
     assert_eq!(exchange.client.fetch_payments(0).await.unwrap()[1].state, PaymentState::Held);
+}
+
+#[tokio::test]
+async fn an_abort_keeps_neither_a_recorded_run_nor_released_jobs_from_their_files() {
+    let exchange = Exchange::start(create_genesis()).await;
+    let night = create_night("night", 1, &[10, 20], None);
+    exchange.submit_batch(&night).await.unwrap();
+    exchange.settle_jobs(0, [0], true);
+    let request = create_settle_request(&exchange, "night", Some(PAST_CUTOFF));
+    settle_night(&exchange, &night, &request).await.unwrap();
+    fs::remove_file(&request.export.output_path).unwrap();
+    exchange.settle_jobs(0, [1], true);
+    let abort = Action::AbortJobs { batch: 0, first_index: 1, job_count: 1 };
+    exchange.client.submit_action(&create_signer(0), abort).await.unwrap();
+    let export = settle_night(&exchange, &night, &request).await.unwrap().export;
+    assert_eq!((&*export.total, export.is_file_written), ("0.10", true));
+    let other = create_night("night", 2, &[10, 20], None);
+    settle_night(&exchange, &other, &request).await.unwrap_err();
+
+    let request = SettleRequest { export: exchange.create_export("night", "noon"), ..request };
+    let error = settle_night(&exchange, &night, &request).await.unwrap_err();
+    assert_eq!(error.get_kind(), ErrorKind::NeedsDecision, "{error}");
+    exchange.decide_payments(0, JobSelection::Finished, PaymentDecision::Release).await.unwrap();
+    assert_eq!(settle_night(&exchange, &night, &request).await.unwrap().export.total, "0.20");
+}
+
+#[tokio::test]
+async fn an_outage_ends_the_night_only_after_its_cutoff() {
+    let exchange = Exchange::start(create_genesis()).await;
+    let night = create_night("night", 1, &[10], None);
+    exchange.settle_batch(&night).await.unwrap();
+    exchange.network.set_all_faults(Fault::Unavailable);
+    let (client, submission) = (exchange.network.create_client(), create_submission(&night));
+    let request = create_settle_request(&exchange, "night", Some(PAST_CUTOFF));
+    let error = settle_batch(&client, &submission, &request, |_| {}).await.unwrap_err();
+    assert_eq!(error.get_kind(), ErrorKind::UnknownOutcome, "{error}");
+    let request = SettleRequest { cutoff: None, ..request };
+    let summary = settle_batch(&client, &submission, &request, |event| {
+        if matches!(event, SettleEvent::Progress(Err(_))) {
+            exchange.network.set_all_faults(Fault::None);
+        }
+    });
+    assert_eq!(run_with_timeout(summary).await.unwrap().outcome, SettleOutcome::Complete);
 }

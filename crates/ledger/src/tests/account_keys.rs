@@ -23,6 +23,10 @@ fn create_policy() -> KeyPolicy {
     KeyPolicy { keys, approval_count: 2, daily_fee_limit: FEE_LIMIT }
 }
 
+fn create_approval(policy: KeyPolicy) -> Action {
+    Action::ApproveKeys(KeyProposal { previous_digest: None, policy })
+}
+
 fn create_missing_role(signer: PublicKey, role: KeyRole) -> Result<(), Refusal> {
     Err(KeyRefusal::MissingRole { signer, role }.into())
 }
@@ -124,7 +128,7 @@ fn the_nightly_key_records_runs_and_cannot_move_funds_or_decide() {
         (exchange.create_payment(declaration), Reviewer),
         (exchange.create_payment(create_decision(PaymentDecision::Release, 0)), Reviewer),
         (Action::AbortJobs { batch: 0, first_index: 0, job_count: 1 }, Reviewer),
-        (Action::ApproveKeys(create_policy()), Approver),
+        (create_approval(create_policy()), Approver),
         (Action::VoteOnRun(exchange.list_votes(RunVerdict::Approve)[0]), Approver),
     ] {
         assert_eq!(exchange.submit(NIGHTLY, action), create_missing_role(NIGHTLY, role));
@@ -186,16 +190,16 @@ fn a_stolen_admin_key_cannot_keep_the_approvers_from_revoking_it() {
     let (mut exchange, mut policy) = (Exchange::with_policy(), create_policy());
     policy.keys.remove(&ADMIN);
     let expected = Err(KeyRefusal::NoAdmin.into());
-    assert_eq!(exchange.submit(APPROVERS[0], Action::ApproveKeys(policy.clone())), expected);
+    assert_eq!(exchange.submit(APPROVERS[0], create_approval(policy.clone())), expected);
     policy.keys.insert(get_worker(9), [Admin].into());
-    exchange.submit(APPROVERS[0], Action::ApproveKeys(policy.clone())).unwrap();
+    exchange.submit(APPROVERS[0], create_approval(policy.clone())).unwrap();
 
     let (mut other, stale_change) = (create_policy(), exchange.create_key_change(create_policy()));
     other.keys.remove(&NIGHTLY);
     other.daily_fee_limit = Amount::ZERO;
     exchange.submit(ADMIN, exchange.create_key_change(other)).unwrap();
     assert_eq!(exchange.submit(ADMIN, stale_change), Err(KeyRefusal::StalePolicy.into()));
-    exchange.submit(APPROVERS[2], Action::ApproveKeys(policy.clone())).unwrap();
+    exchange.submit(APPROVERS[2], create_approval(policy.clone())).unwrap();
     assert_eq!(exchange.get_policy(), policy);
     assert!(exchange.0.list_rows::<KeyProposals>(&()).is_empty());
 }
@@ -224,7 +228,7 @@ fn the_largest_policy_and_run_cost_no_more_than_estimated() {
     let successor = KeyPolicy { approval_count: 1, ..policy };
     keys.iter().for_each(|&key| exchange.vote(key, RunVerdict::Approve).unwrap());
     for key in keys {
-        exchange.submit(key, Action::ApproveKeys(successor.clone())).unwrap();
+        exchange.submit(key, create_approval(successor.clone())).unwrap();
     }
     assert_eq!(exchange.get_verdict(), Some(RunVerdict::Approve));
     assert_eq!(exchange.get_policy(), successor);
@@ -265,7 +269,13 @@ impl Checker {
             check("fee", self.losses[&signer] <= FEE_LIMIT);
         }
         match action {
-            Action::ApproveKeys(proposal) => drop(self.proposals.insert(signer, proposal)),
+            Action::ApproveKeys(KeyProposal { previous_digest, policy: proposal }) => {
+                check(
+                    "proposal",
+                    previous_digest.is_none_or(|digest| digest == policy.compute_digest()),
+                );
+                self.proposals.insert(signer, proposal);
+            }
             Action::VoteOnRun(vote) => drop(self.votes.insert((vote.run_sequence, signer), vote)),
             Action::Transfer { .. } | Action::AuthorizeWorker { .. } => {
                 check("use of funds", has_role(signer, Admin))
@@ -323,7 +333,11 @@ fn choose_action(exchange: &Exchange, policies: &[KeyPolicy], random: &mut ChaCh
         (1, _) => return Action::AuthorizeWorker { worker: NIGHTLY, is_authorized: true },
         (2, _) => return create_registration(Role::Executor, 0, 0),
         (3, _) => return exchange.create_key_change(policy),
-        (4..9, _) => return Action::ApproveKeys(policy),
+        (4..7, _) => return create_approval(policy),
+        (7..9, _) => {
+            let previous_digest = policies.choose(random).map(KeyPolicy::compute_digest);
+            return Action::ApproveKeys(KeyProposal { previous_digest, policy });
+        }
         (9..14, Some(vote)) => return Action::VoteOnRun(vote),
         (14, Some(vote)) => return Action::VoteOnRun(RunVote { digest: Hash([0; 32]), ..vote }),
         (15, Some(RunVote { run_sequence, .. })) => {
@@ -381,7 +395,7 @@ fn run_adversary() -> BTreeSet<&'static str> {
 #[test]
 fn no_sequence_of_transactions_gets_around_a_role_or_a_quorum() {
     let events = run_adversary();
-    assert_eq!(events.len(), 9, "{events:?}");
+    assert_eq!(events.len(), 10, "{events:?}");
 }
 
 #[test]
@@ -390,6 +404,7 @@ fn the_adversary_finds_each_planted_fault() {
         (Fault::RevokedKeyWorks, "unauthorized own worker"),
         (Fault::AdminChangesApprovers, "unauthorized change of approvers"),
         (Fault::LimitIgnoresExecutionFees, "unauthorized fee"),
+        (Fault::StaleProposalApplies, "unauthorized proposal"),
         (Fault::RevokedVotesCount, "unauthorized verdict"),
         (Fault::AccountsSkipApproval, "unauthorized bank details"),
     ] {

@@ -64,6 +64,8 @@ pub enum Fault {
     RevokedKeyWorks,
     /// The fee limit of a key counts only transaction fees.
     LimitIgnoresExecutionFees,
+    /// A proposal applies although an admin has changed the keys since.
+    StaleProposalApplies,
     /// One admin can change the approvers.
     AdminChangesApprovers,
     /// The vote of a former approver counts.

@@ -5,14 +5,11 @@ use anyhow::{Context as _, Result, bail, ensure};
 use gerdt_client::{Client, Signer};
 use gerdt_jobs_file::parse_point_amount;
 use gerdt_types::{
-    AccountId, Action, Amount, Hash, KeyPolicy, KeyRole, PublicKey,
+    AccountId, Action, Amount, Hash, KeyPolicy, KeyProposal, KeyRole, PublicKey,
     tables::{Authorizations, KeyProposals},
 };
 use serde::Serialize;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io::{self, Write},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = true)]
@@ -29,13 +26,17 @@ pub struct ChangeArguments {
     /// The execution and transaction fees that each submitter or reviewer may cause in a day
     #[arg(long, value_name = "AMOUNT")]
     daily_fee_limit: Option<String>,
+    /// Let the proposal also undo whatever an admin changes before it is approved; for a stolen admin key
+    #[arg(long)]
+    overwrite: bool,
 }
 
 #[derive(Serialize)]
 struct KeysView {
     account: AccountId,
+    digest: Hash,
     #[serde(flatten)]
-    current: PolicyView,
+    policy: KeyPolicy,
     proposals: Vec<ProposalView>,
     /// A change of keys does not revoke them.
     workers: Vec<PublicKey>,
@@ -43,16 +44,10 @@ struct KeysView {
 }
 
 #[derive(Serialize)]
-struct PolicyView {
+struct ProposalView {
     digest: Hash,
     #[serde(flatten)]
-    policy: KeyPolicy,
-}
-
-#[derive(Serialize)]
-struct ProposalView {
-    #[serde(flatten)]
-    proposed: PolicyView,
+    proposal: KeyProposal,
     approvers: Vec<PublicKey>,
 }
 
@@ -101,7 +96,8 @@ impl ChangeArguments {
             );
             Action::SetKeys { previous_digest: current.compute_digest(), policy: policy.clone() }
         } else {
-            Action::ApproveKeys(policy.clone())
+            let previous_digest = (!self.overwrite).then(|| current.compute_digest());
+            Action::ApproveKeys(KeyProposal { previous_digest, policy: policy.clone() })
         };
         submit_change(context, client, &signer, &current, action).await?;
         if usize::from(policy.approval_count) == policy.list_keys(KeyRole::Approver).count().max(1)
@@ -118,11 +114,17 @@ impl ChangeArguments {
 pub async fn approve_keys(context: &Context, client: &Client, digest: Hash) -> Result<()> {
     let (signer, current) = fetch_current_policy(context, client).await?;
     let rows = client.scan_rows::<KeyProposals>(&signer.get_account()).await?.value;
-    let mut policies = rows.into_iter().map(|row| row.1).chain([current.clone()]);
-    let Some(policy) = policies.find(|policy| policy.compute_digest() == digest) else {
+    let withdrawal = KeyProposal { previous_digest: Some(digest), policy: current.clone() };
+    let proposal = rows.into_iter().map(|row| row.1).find(|row| row.compute_digest() == digest);
+    let Some(proposal) = proposal.or((digest == current.compute_digest()).then_some(withdrawal))
+    else {
         bail!("no proposal has the digest {digest}; `gerdt account keys` lists them");
     };
-    submit_change(context, client, &signer, &current, Action::ApproveKeys(policy)).await
+    ensure!(
+        !proposal.is_stale(&current),
+        "the keys have changed since that proposal; propose the change again"
+    );
+    submit_change(context, client, &signer, &current, Action::ApproveKeys(proposal)).await
 }
 
 /// A change that is derived from a stale state could restore a revoked key.
@@ -149,51 +151,52 @@ async fn submit_change(
 }
 
 pub async fn print_keys(context: &Context, client: &Client, account: AccountId) -> Result<()> {
-    let create_view = |policy: KeyPolicy| PolicyView { digest: policy.compute_digest(), policy };
-    let current = create_view(client.fetch_key_policy(account).await?);
-    let mut proposals = BTreeMap::new();
-    for ((_, approver), policy) in client.scan_rows::<KeyProposals>(&account).await?.value {
-        let proposed = create_view(policy);
-        let entry = proposals.entry(proposed.digest);
-        entry.or_insert(ProposalView { proposed, approvers: Vec::new() }).approvers.push(approver);
+    let (policy, mut proposals) = (client.fetch_key_policy(account).await?, BTreeMap::new());
+    let rows = client.scan_rows::<KeyProposals>(&account).await?.value.into_iter();
+    for ((_, approver), proposal) in rows.filter(|row| !row.1.is_stale(&policy)) {
+        let digest = proposal.compute_digest();
+        let view = ProposalView { digest, proposal, approvers: Vec::new() };
+        proposals.entry(digest).or_insert(view).approvers.push(approver);
     }
     let workers = client.scan_rows::<Authorizations>(&account).await?.value;
     let view = KeysView {
         account,
-        current,
+        digest: policy.compute_digest(),
+        policy,
         proposals: proposals.into_values().collect(),
         workers: workers.into_iter().map(|((_, worker), ())| worker).collect(),
         height: client.get_height(),
     };
     context.print_data(&view, |stdout| {
-        writeln!(stdout, "keys {} at height {}", view.current.digest, view.height)?;
-        write_policy(stdout, &view.current.policy)?;
+        writeln!(stdout, "keys {} at height {}", view.digest, view.height)?;
+        let lines = describe_policy(&view.policy);
+        lines.iter().try_for_each(|line| writeln!(stdout, "  {line}"))?;
         view.workers.iter().try_for_each(|worker| writeln!(stdout, "  {worker}  worker"))?;
-        for ProposalView { proposed, approvers } in &view.proposals {
-            let (digest, required) = (proposed.digest, view.current.policy.approval_count);
-            writeln!(
-                stdout,
-                "proposal {digest}, with {} of {required} approvals",
-                approvers.len()
-            )?;
-            write_policy(stdout, &proposed.policy)?;
+        for ProposalView { digest, proposal, approvers } in &view.proposals {
+            let (count, required) = (approvers.len(), view.policy.approval_count);
+            let note = if proposal.previous_digest.is_none() {
+                "; it overwrites later changes"
+            } else {
+                ""
+            };
+            writeln!(stdout, "proposal {digest}, with {count} of {required} approvals{note}")?;
+            let proposed = describe_policy(&proposal.policy);
+            for (sign, left, right) in [('-', &lines, &proposed), ('+', &proposed, &lines)] {
+                let mut changes = left.iter().filter(|line| !right.contains(line));
+                changes.try_for_each(|line| writeln!(stdout, "{sign} {line}"))?;
+            }
         }
         Ok(())
     })
 }
 
-fn write_policy(output: &mut dyn Write, policy: &KeyPolicy) -> io::Result<()> {
-    writeln!(output, "  a run needs {} approval(s)", policy.approval_count)?;
-    writeln!(
-        output,
-        "  a submitter or reviewer may spend {} in fees a day",
-        policy.daily_fee_limit
-    )?;
-    policy.keys.iter().try_for_each(|(key, roles)| {
-        writeln!(
-            output,
-            "  {key}  {}",
-            Vec::from_iter(roles.iter().map(KeyRole::to_string)).join(",")
-        )
-    })
+fn describe_policy(policy: &KeyPolicy) -> Vec<String> {
+    let keys = policy.keys.iter().map(|(key, roles)| {
+        format!("{key}  {}", Vec::from_iter(roles.iter().map(KeyRole::to_string)).join(","))
+    });
+    let settings = [
+        format!("a run needs {} approval(s)", policy.approval_count),
+        format!("a submitter or reviewer may spend {} in fees a day", policy.daily_fee_limit),
+    ];
+    settings.into_iter().chain(keys).collect()
 }

@@ -87,6 +87,7 @@ fn write_review(output: &mut dyn Write, review: &RunReview, verdict: RunVerdict)
         additional_count,
         repeated_count,
         corrected_count,
+        aborted_count,
     } = review.findings;
     for (count, finding) in [
         (unverified_count, "are released without verification"),
@@ -94,6 +95,7 @@ fn write_review(output: &mut dyn Write, review: &RunReview, verdict: RunVerdict)
         (additional_count, "are on top of another batch's payment"),
         (repeated_count, "are of jobs that an earlier run had too"),
         (corrected_count, "are of jobs that a later batch corrects"),
+        (aborted_count, "are of a batch that was aborted after the run"),
     ] {
         if count > 0 {
             writeln!(output, "note       {count} payment(s) {finding}")?;
