@@ -104,6 +104,11 @@ pub enum PaymentError {
     )]
     UnplannedRun(String),
     #[error(
+        "run {run_id:?} would overpay job {job_id:?}, because of a later correction or reply of the bank; \
+         cancel it, and export a new run"
+    )]
+    OutdatedRun { run_id: String, job_id: String },
+    #[error(
         "other commands have changed the account's payments during each of {0} attempts; repeat this one"
     )]
     Contention(usize),

@@ -57,6 +57,22 @@ impl EventHistory {
         Ok(self.list_policy_payments(&run.payments))
     }
 
+    /// Fails if later rows, such as a correction or a booking, make a payment of `run` an overpayment.
+    pub fn validate_still_owed(&self, run: &RecordedRun) -> Result<(), PaymentError> {
+        let (batch, keys) = (self.get_batch(), collect_keys(self));
+        let payments = run.payments.iter().filter(|payment| !payment.is_additional);
+        let mut jobs = payments.filter_map(|payment| batch.find_job(payment.job_index));
+        let job = jobs.find(|job| {
+            keys[&*job.normalized_id].compute_recoverable(&job.beneficiary) > Amount::ZERO
+        });
+        job.map_or(Ok(()), |job| {
+            Err(PaymentError::OutdatedRun {
+                run_id: run.header.name.clone(),
+                job_id: job.job_id.clone(),
+            })
+        })
+    }
+
     pub fn list_findings(&self, run: &RecordedRun) -> RunFindings {
         let (batch, keys) = (self.get_batch(), collect_keys(self));
         let earlier_runs = batch.runs.iter().filter(|other| other.sequence < run.sequence);

@@ -92,6 +92,9 @@ pub async fn vote_on_run(
             history.get_batch().validate_runs()?;
             validate_files(client, request, &history, run)?;
             validate_payments(client, owner, &history, run).await?;
+            if review.state == RunState::NeedsApproval {
+                history.validate_still_owed(run)?;
+            }
         }
         RunVerdict::Cancel if run.is_at_bank() => Err(ExportError::AtBank(request.run_id.clone()))?,
         RunVerdict::Cancel => {}

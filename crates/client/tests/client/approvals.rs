@@ -1,6 +1,6 @@
 //! An account whose runs need two of three approvers, and whose nightly key is not trusted.
 
-use crate::{exchange::*, mock::*};
+use crate::{bank_messages::*, exchange::*, mock::*};
 use gerdt_client::{ClientConfig, Signer, files::write_key};
 use gerdt_evidence::{BatchEvidence, PaymentChecks, export_evidence, verify_evidence};
 use gerdt_payments::RunState;
@@ -301,4 +301,31 @@ async fn an_unapproved_run_keeps_its_retry_open_and_can_be_approved_after_an_abo
     assert_eq!(complete_vote(&exchange, &request, Approve).await.findings.aborted_count, 2);
     assert!(export_run(&exchange, &preview).await.unwrap().is_complete);
     assert_eq!(export_run(&exchange, &request).await.unwrap().total, "3.00");
+}
+
+#[tokio::test]
+async fn a_run_that_a_later_booking_or_correction_makes_an_overpayment_is_not_approved() {
+    let exchange = start_exchange().await;
+    let [first, second, third] =
+        ["first", "second", "third"].map(|id| exchange.create_export("night", id));
+    let assert_outdated = async |request, expected: &str| {
+        let result = submit_vote(&exchange, APPROVERS[2], &create_vote(request, Approve)).await;
+        let error = result.unwrap_err().to_string();
+        assert!(error.contains(&format!("would overpay job {expected:?}")), "{error}");
+        complete_vote(&exchange, request, Cancel).await;
+    };
+    export_run(&exchange, &first).await.unwrap_err();
+    complete_vote(&exchange, &first, Approve).await;
+    let message_id = export_run(&exchange, &first).await.unwrap().message_id.unwrap();
+    let ids = exchange.export_payment_ids("night", "first").await;
+    let rejections = [(&*ids[0], "RJCT AC04"), (&*ids[1], "RJCT AC04")];
+    exchange.import_replies(&[&create_status_report(&message_id, "PART", &rejections)]).await;
+    export_run(&exchange, &second).await.unwrap_err();
+    exchange.import_replies(&[&create_statement(false, &[Booking::Debit(&ids[0], 100)])]).await;
+    assert_outdated(&second, "job-0").await;
+
+    export_run(&exchange, &third).await.unwrap_err();
+    let correction = create_night("lower", 2, &[100, 150], create_correction("night"));
+    exchange.settle_batch(&correction).await.unwrap();
+    assert_outdated(&third, "job-1").await;
 }
