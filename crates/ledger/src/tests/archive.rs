@@ -191,3 +191,37 @@ fn a_run_that_awaits_chunks_stays_live() {
     assert_eq!(chain.list_rows::<RunPayments>(&()).len(), 100);
     assert_eq!(chain.list_rows::<PaidKeys>(&()).len(), 100 * 512);
 }
+
+/// Settles `job_count` checked jobs with stored results, and returns the live rows of each table long afterwards.
+fn count_remaining_rows(job_count: usize) -> BTreeMap<u8, usize> {
+    let (mut genesis, elf) = (create_genesis(0), create_result_program(20));
+    genesis.parameters.result_retention_blocks = RETENTION_BLOCKS;
+    let retention_blocks = genesis.parameters.retention_blocks;
+    let jobs = Vec::from_iter(
+        (0..job_count).map(|index| create_job_spec(index, hash_program(&elf), 1000)),
+    );
+    let mut chain = TestChain::new(genesis);
+    let trace = chain.create_trace(&History::execute_job(&elf, &jobs[0]));
+    chain.apply_action(SUBMITTER, create_upload(&elf));
+    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 64, 64));
+    chain.submit_batch(&jobs, &[WATCHER]);
+    chain.advance_blocks(1);
+    for id in (0..job_count).map(get_job_id) {
+        for account in [EXECUTOR, WATCHER] {
+            chain.apply_action(account, create_shard_claim(id, &trace, 4, 1));
+        }
+    }
+    chain.acknowledge_shards(&[0, 1, 2], u64::MAX);
+    chain.is_audited = false;
+    chain.advance_blocks(retention_blocks + 2 * RETENTION_BLOCKS);
+    chain.assert_invariants();
+    assert_eq!(chain.get_row::<Batches>(&0).settled_count as usize, job_count);
+    // Receipts expire later, and the last page of block times stays live.
+    chain.state.retain(|key, _| ![Receipts::ID, BlockTimes::ID].contains(&key[0]));
+    chain.state.keys().map(|key| (key[0], chain.count_live_rows(key[0]))).collect()
+}
+
+#[test]
+fn no_table_keeps_a_live_row_for_an_old_job() {
+    assert_eq!(count_remaining_rows(12), count_remaining_rows(1));
+}
