@@ -79,10 +79,28 @@ Two changes of the prefixes keep the usual nights apart. A content key's prefix 
 An id's prefix omits five characters instead of three, so a night of fresh sequential ids is a few ranges instead of 40 that together
 overlap every page. Reused ids with an unchanged program and data, and random ids, still read 160 MB for each year.
 
+## Measurements
+
+Release build, four validators, files in memory, and a load average of 35 to 85 on 32 cores.
+
+| Measure | Figure |
+|---|--:|
+| Live state after 365 nights, of which seven are live | 159 MB in 1.12 million rows; 566 bytes a live job |
+| Archive | 6.6 GB |
+| Sealing 63,654 paid keys: execution, tree and commit of 31 blocks | 41 ms |
+| Sealing 47,487 rows of jobs in 37 blocks | 101 ms |
+| A wiped validator votes, with 425 MB live | 9.1, 7.3, 7.8 s |
+| `batch report` of an archived and of a live night | 0.24, 0.51 s |
+| An export with reused ids and program: new chain; after a year | 3.1, 2.9, 3.1 s; 6.0, 6.0, 5.7 s |
+| An export with new sequential ids, one run each | 3.3 s; 3.3 s |
+
+The export with reused ids misses the target of 10%. No export with a dataset was timed.
+
 ## Wrong guesses
 
 - One request per page was to suffice. A year of paid keys is 7,100 pages of 22 KB, which at 100 ms and eight requests at a time is 90 s.
   A request now names up to 2 MiB of pages.
-- The first reader searched all 40,000 ranges for nearly every archived key. It now searches forward from the last match.
+- The first reader searched all 40,000 ranges for nearly every archived key. It now searches forward from the last match. That was
+  expected to save most of the 3 s that a year adds to an export, but the export only went from 5.8 and 6.9 s to 5.7 to 6.0 s.
 - The independent watcher first read through the archive like any other client. A withheld page of an old job then failed the poll of its
   live ones. It now polls live rows, and reads archived jobs in a task of their own.
