@@ -162,7 +162,7 @@ async fn dashboard_shows_payments_and_never_another_job_or_batch() {
         "batch submit night.csv --program flood.elf --batch-id night",
         "batch submit night.csv --program flood.elf --batch-id copy --retry-of night",
         "batch wait night",
-        "payment hold night job-1 job-4",
+        "payment hold night job-1 job-4 short",
         "payment export night --run-id morning --output morning.csv",
     ] {
         network.run_command(arguments).await;

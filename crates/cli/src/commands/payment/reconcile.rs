@@ -36,12 +36,19 @@ impl Arguments {
         let config = context.load_client_config()?;
         let summary = reconcile_payments(&config.create_client()?, &config, &request).await?;
         context.print_data(&summary, |stdout| write_summary(stdout, &summary))?;
+        let advice = match summary.conflicts.is_empty() {
+            true => "",
+            false => {
+                "; `payment recoverable` shows whether a later run has repeated a conflicting payment. If \
+                 a rejected file was not sent twice, pass --confirm-rejections"
+            }
+        };
         match [summary.unmatched.len(), summary.conflicts.len()] {
             [0, 0] => Ok(()),
             [unmatched_count, conflict_count] => Err(StatusError::new(
                 PARTIAL_STATUS,
                 format!(
-                    "check the {unmatched_count} unmatched and {conflict_count} conflicting entries; after ruling out a second copy, --confirm-rejections records a disputed rejection"
+                    "check the {unmatched_count} unmatched and {conflict_count} conflicting entries{advice}"
                 ),
             ))?,
         }
@@ -56,7 +63,7 @@ fn write_summary(output: &mut dyn Write, summary: &ReconcileSummary) -> io::Resu
     }
     for (label, payments) in [
         ("no answer", &summary.unanswered),
-        ("conflict, not paid again", &summary.conflicts),
+        ("conflict, counts as paid", &summary.conflicts),
         ("to pay in a new run", &summary.released),
     ] {
         payments.iter().try_for_each(|row| writeln!(output, "{label}: {}", format_payment(row)))?;
