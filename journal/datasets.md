@@ -33,6 +33,25 @@ Among results, one permanent pack would have pinned a 64 MiB segment of expired 
 Single data files take the same path, because a file's root is a subtree of a dataset's. That deleted the registration of manifests, a second
 kind of acknowledgement and withdrawal, and three classes of permits for searching chunks that may not exist.
 
+## Measurement
+
+One run of a development build, on one machine with 32 cores at a load of 50 to 120. There were 4 validators with their disks in memory, three
+executors of which one lied, and a watcher. The dataset had 100,000 random files of 50 to 150 KB, 10.0 GB in all, and a `SHA256SUMS`.
+
+| Step | Result |
+|---|---|
+| First upload, with hashing and checks | 210 s, or 48 MB/s. The client peaked at 335 MiB, and used 72 s of CPU time |
+| Each validator | 5.01 GB of shards, which is 1/(f+1). 5.1 MB of state. A peak of 165 MiB |
+| Next night, with 50 MB of rainfall | `batch submit` took 14 s. Each validator grew by 31 MB, so 63 MB were sent |
+| 300 jobs, each reading a random file and a shared one | Settled in 55 s. All payouts were right, and 74 lies were eliminated |
+| Downloads | 85 to 122 MB per executor and 303 MB for the watcher: 1 MB per job. Peaks of 163 and 205 MiB |
+| Evidence | 17.5 MB, in 1 s |
+| 8 more jobs, with only the liar and `gerdt watch`, while a wiped validator repaired | All 8 lies were eliminated |
+| That repair | 10,877 shards in 314 s, at the rate limit |
+
+The checks bound the upload: each validator decodes half of the packs at 32 MiB/s, which allows 67 MB/s. A job downloads ten times its file's
+size. Nothing was measured on 100 validators or between regions.
+
 ## Wrong guesses
 
 - **Charging each chunk's first read covers fetching.** A job that cycles over more chunks than a host keeps would make each cheap step cost a
@@ -40,6 +59,8 @@ kind of acknowledgement and withdrawal, and three classes of permits for searchi
 - **A root proves a data file.** An index could give the last chunk bytes beyond the file's length. The root would match, but no reader could
   build the file. A pack's root therefore covers each chunk's size too.
 - **Any shard count within a factor of two will do**, as for results. A handover protects only the counts that validator sets have had.
+- **A lease with a dataset needs a permit, like one with a data file.** One owner's leases would have held them all, and kept another's from the
+  cores that late leases lend. Only the lease that opens a dataset takes one.
 
 ## Not built
 

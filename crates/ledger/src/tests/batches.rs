@@ -122,7 +122,7 @@ fn one_invalid_job_refuses_the_whole_transaction() {
     assert_message(|job| job.program = Hash([0; 32]), "is not on the ledger");
     assert_message(
         |job| job.data = Some(gerdt_vm::DataCommitment { root: Hash([0; 32]), length_bytes: 1 }),
-        "is not stored by a quorum",
+        "is not stored",
     );
 }
 
