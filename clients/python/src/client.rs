@@ -147,7 +147,7 @@ impl JobTable {
         }
         let dataset = self.data_directory.map(|path| {
             let directory = Directory::scan(&path)?;
-            directory.validate_coverage(self.no_data_digest, Some(genesis))?;
+            directory.validate_publication(self.no_data_digest, Some(genesis))?;
             Ok(directory.into_dataset().into())
         });
         let dataset = dataset
@@ -457,7 +457,7 @@ impl NativeClient {
             let (client, signer) = (context.client.clone(), context.config.load_signer()?);
             let scan_directory = move || {
                 let directory = gerdt_dataset::Directory::scan(&path).and_then(|directory| {
-                    directory.validate_coverage(waives_digests, Some(client.get_genesis()))?;
+                    directory.validate_publication(waives_digests, Some(client.get_genesis()))?;
                     Ok(Arc::new(directory.into_dataset()))
                 });
                 directory.map_err(Error::new::<InvalidInputError>)

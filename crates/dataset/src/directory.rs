@@ -19,6 +19,12 @@ use walkdir::WalkDir;
 
 use crate::{DigestError, LISTING_NAME, MAX_LISTING_BYTES, Sha256Digest, parse_listing};
 
+/// Every key file has one of these: Gerdt's two kinds, and PEM's.
+const KEY_MARKERS: [&str; 3] =
+    ["gerdt-secret-v1:", "gerdt-consensus-secret-v1:", " PRIVATE KEY-----"];
+/// A larger file is not searched for a key.
+const MAX_KEY_FILE_BYTES: u64 = 16 << 10;
+
 /// Why a directory is not a usable dataset.
 #[derive(Debug, thiserror::Error)]
 pub enum DirectoryError {
@@ -42,6 +48,10 @@ pub enum DirectoryError {
          --no-data-digest (Python: no_data_digest)"
     )]
     UnlistedFiles { count: usize, path: String },
+    #[error(
+        "{0:?} holds a secret key, and a dataset is public for good; move it out of the directory"
+    )]
+    SecretKey(PathBuf),
     #[error("the dataset's {LISTING_NAME} files have more than {MAX_LISTING_BYTES} bytes")]
     ListingsTooLarge,
     #[error(transparent)]
@@ -55,6 +65,14 @@ pub struct Directory {
     manifest_bytes: Vec<u8>,
     tree: ChunkTree,
     unlisted_paths: Vec<String>,
+    key_paths: Vec<PathBuf>,
+}
+
+/// What one read of a file has found.
+struct FileContents {
+    chunk_roots: Vec<Hash>,
+    is_text: bool,
+    has_key: bool,
 }
 
 type Files = BTreeMap<String, FileProperties>;
@@ -90,9 +108,10 @@ impl Directory {
             })
             .collect::<Result<Vec<_>, _>>()?;
         let regular_files = files.iter_mut().filter(|file| !file.0.ends_with('/'));
-        let mut unlisted_paths = Vec::new();
-        for ((name, file), (is_text, _)) in regular_files.zip(&contents) {
-            file.is_text = *is_text;
+        let (mut unlisted_paths, mut key_paths) = (Vec::new(), Vec::new());
+        for ((name, file), content) in regular_files.zip(&contents) {
+            file.is_text = content.is_text;
+            key_paths.extend(content.has_key.then(|| path.join(name)));
             if !digests.contains_key(name) && get_listing_prefix(name).is_none() {
                 unlisted_paths.push(name.clone());
             }
@@ -100,23 +119,33 @@ impl Directory {
         let manifest = Manifest::new(files)?;
         let manifest_bytes = manifest.encode();
         let roots = manifest_bytes.chunks(CHUNK_BYTES as usize).map(compute_chunk_root);
-        let roots = roots.chain(contents.into_iter().flat_map(|content| content.1));
+        let roots = roots.chain(contents.into_iter().flat_map(|content| content.chunk_roots));
         let tree = ChunkTree::new(roots.collect()).expect("a manifest fits its chunks");
-        Ok(Self { path: path.into(), manifest, manifest_bytes, tree, unlisted_paths })
+        Ok(Self { path: path.into(), manifest, manifest_bytes, tree, unlisted_paths, key_paths })
     }
 
     /// Trusts nothing under `path`: each chunk is compared with `tree` when it is read.
     pub(crate) fn from_manifest(path: PathBuf, manifest: Manifest, tree: ChunkTree) -> Self {
-        Self { path, manifest_bytes: manifest.encode(), manifest, tree, unlisted_paths: Vec::new() }
+        Self {
+            path,
+            manifest_bytes: manifest.encode(),
+            manifest,
+            tree,
+            unlisted_paths: Vec::new(),
+            key_paths: Vec::new(),
+        }
     }
 
-    /// Checks that each file had a digest. The chain of `genesis` needs that unless it is a test
-    /// network or the owner `waives_digests`.
-    pub fn validate_coverage(
+    /// Checks that the files may go to the chain of `genesis`, which is absent for a local run. None may
+    /// hold a key, and each needs a digest unless it is a test network or the owner `waives_digests`.
+    pub fn validate_publication(
         &self,
         waives_digests: bool,
         genesis: Option<&Genesis>,
     ) -> Result<(), DirectoryError> {
+        if let Some(path) = genesis.and(self.key_paths.first()) {
+            return Err(DirectoryError::SecretKey(path.clone()));
+        }
         let is_needed = !waives_digests && genesis.is_some_and(|genesis| !genesis.is_test_network);
         let Some(path) = self.unlisted_paths.first().filter(|_| is_needed) else { return Ok(()) };
         Err(DirectoryError::UnlistedFiles { count: self.unlisted_paths.len(), path: path.clone() })
@@ -213,21 +242,22 @@ pub(crate) fn collect_digests(
     Ok(digests)
 }
 
-/// Returns whether the file is a whole text, and its chunk roots. One read serves them and the digest,
-/// so the bytes that are checked are those that are committed.
+/// One read serves the roots and the digest, so the bytes that are checked are those that are committed.
 fn hash_file(
     path: &Path,
     size_bytes: u64,
     expected: Option<&Sha256Digest>,
     count_bytes: impl Fn(u64),
-) -> Result<(bool, Vec<Hash>), DirectoryError> {
+) -> Result<FileContents, DirectoryError> {
     let mut file = File::open(path).map_err(create_read_error(path))?.take(size_bytes + 1);
     let (mut detector, mut hasher) = (TextDetector::default(), expected.map(|_| Sha256::new()));
     let (mut roots, mut chunk) = (Vec::new(), Vec::with_capacity(CHUNK_BYTES.min(size_bytes) as _));
+    let mut has_key = false;
     while (&mut file).take(CHUNK_BYTES).read_to_end(&mut chunk).map_err(create_read_error(path))?
         > 0
     {
         roots.push(compute_chunk_root(&chunk));
+        has_key |= size_bytes <= MAX_KEY_FILE_BYTES && contains_key(&chunk);
         detector.append_bytes(&chunk);
         hasher.iter_mut().for_each(|hasher| hasher.update(&chunk));
         count_bytes(chunk.len() as u64);
@@ -241,6 +271,12 @@ fn hash_file(
             let reason = DigestError::Mismatch { expected, actual, length_bytes: size_bytes as _ };
             Err(DirectoryError::Digest { path: path.into(), reason })
         }
-        _ => Ok((detector.is_whole_text(), roots)),
+        _ => Ok(FileContents { chunk_roots: roots, is_text: detector.is_whole_text(), has_key }),
     }
+}
+
+/// Without its zero bytes, ASCII that an editor has saved as UTF-16 is found too.
+fn contains_key(bytes: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(bytes).replace('\0', "");
+    KEY_MARKERS.iter().any(|marker| text.contains(marker))
 }

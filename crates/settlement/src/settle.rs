@@ -186,6 +186,14 @@ async fn attempt_night(
         Err(ExportError::InvalidRequest("pain001 needs bank details".into()))?;
     }
     request.validate_evidence_path().map_err(ExportError::from)?;
+    if let Some(path) =
+        export.bank_details_path.as_deref().filter(|path| submission.publishes_file(path))
+    {
+        let reason = format!(
+            "the batch's data includes the bank details {path:?}, and would be public for good"
+        );
+        Err(ExportError::InvalidRequest(reason))?;
+    }
     let (jobs, mut has_run, mut saved_number) = (&submission.request.jobs, false, None);
     match client.find_batch(owner, &export.batch_id).await {
         Err(BatchError::UnknownBatch { .. }) => {}

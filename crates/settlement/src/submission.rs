@@ -5,8 +5,9 @@ use gerdt_client::{
     UploadProgress,
 };
 use gerdt_types::KeyRole;
-use gerdt_vm::{SharedData, dataset::Dataset};
-use std::sync::Arc;
+use gerdt_vm::SharedData;
+use gerdt_vm::dataset::{CHUNK_BYTES, Dataset, compute_chunk_root};
+use std::{fs::File, io::Read, path::Path, sync::Arc};
 
 /// A batch with everything that its submission needs.
 pub struct Submission {
@@ -71,6 +72,20 @@ impl Submission {
         }
         let on_progress = |job_count| on_event(SubmissionEvent::Saved { job_count });
         Ok(client.submit_checked_batch(signer, request, *allows_late_close, on_progress).await?)
+    }
+
+    /// Returns whether the data file, or a file of the dataset, starts like the file at `path`.
+    pub(crate) fn publishes_file(&self, path: &Path) -> bool {
+        let mut bytes = Vec::new();
+        let read_chunk = |file: File| file.take(CHUNK_BYTES).read_to_end(&mut bytes);
+        // A second read of a pipe would block.
+        let file = path.is_file().then(|| File::open(path).and_then(read_chunk));
+        let Some(Ok(1..)) = file else { return false };
+        let has_chunk = |dataset: &Arc<Dataset>| {
+            dataset.get_tree().list_chunk_roots().contains(&compute_chunk_root(&bytes))
+        };
+        self.dataset.as_ref().is_some_and(has_chunk)
+            || self.data.as_ref().is_some_and(|data| data.get_bytes().starts_with(&bytes))
     }
 
     async fn plan_upload(&self, client: &Client) -> Result<Option<UploadPlan>, TransferError> {

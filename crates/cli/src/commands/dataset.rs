@@ -9,6 +9,10 @@ use gerdt_types::Hash;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+/// What an owner must know before an upload.
+pub const PUBLICATION_NOTICE: &str =
+    "data    public for good: anyone can download it, and nobody can delete it";
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Store a directory on the validators, as `batch submit --data` does; repeat it to resume
@@ -39,7 +43,8 @@ impl Command {
         match self {
             Self::Upload { directory, no_data_digest } => {
                 let (signer, directory) = (config.load_signer()?, scan_directory(&directory)?);
-                directory.validate_coverage(no_data_digest, Some(client.get_genesis()))?;
+                directory.validate_publication(no_data_digest, Some(client.get_genesis()))?;
+                crate::output::print_message(PUBLICATION_NOTICE);
                 let dataset = Arc::new(directory.into_dataset());
                 let sent_bytes =
                     upload_dataset(&client, &signer, &dataset, create_upload_printer()).await?;

@@ -61,7 +61,7 @@ impl ModelArguments {
                 "--data-sha256 is for one file; put a {LISTING_NAME} into the directory"
             );
             let directory = super::dataset::scan_directory(path)?;
-            directory.validate_coverage(self.no_data_digest, genesis)?;
+            directory.validate_publication(self.no_data_digest, genesis)?;
             return Ok(JobFiles { data: None, dataset: Some(directory.into_dataset().into()) });
         }
         let data = load_data_file(path)?;

@@ -193,6 +193,11 @@ async fn validators_replay_a_job_whose_dataset_was_unavailable_at_first() {
     network.devnet.set_behavior("executor-0", &liar).unwrap();
     network.devnet.start_network().await.unwrap();
     let dataset = write_terrain(&network.get_file_path("terrain"));
+    let key_path = network.get_file_path("terrain/tiles/notes");
+    fs::copy(network.get_file_path("nodes/validator-0/node.key"), &key_path).unwrap();
+    let message = network.run_failing_command("dataset upload terrain").await;
+    assert!(message.contains("tiles/notes\" holds a secret key"), "{message}");
+    fs::remove_file(key_path).unwrap();
     network.run_command("dataset upload terrain").await;
 
     for name in ["validator-0", "validator-1", "validator-2"] {

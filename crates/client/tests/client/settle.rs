@@ -43,6 +43,30 @@ fn create_submission(night: &BatchRequest) -> Submission {
     }
 }
 
+#[tokio::test]
+async fn a_dataset_with_the_bank_details_is_not_uploaded() {
+    let exchange = Exchange::start(create_genesis()).await;
+    let export = exchange.create_bank_export();
+    let details = fs::read(export.bank_details_path.as_ref().unwrap()).unwrap();
+    let dataset = gerdt_vm::dataset::Dataset::from_files([("old/copy.txt", details)]).unwrap();
+    let submission = Submission {
+        signer: create_signer(0),
+        request: crate::batches::create_request(1),
+        data: None,
+        dataset: Some(dataset.into()),
+        has_stated_rate: false,
+        allows_late_close: true,
+    };
+    let (client, request) = (
+        exchange.network.create_client(),
+        SettleRequest { export, cutoff: None, evidence_path: None },
+    );
+    let error =
+        run_with_timeout(settle_batch(&client, &submission, &request, |_| {})).await.unwrap_err();
+    assert!(error.to_string().contains("includes the bank details"), "{error}");
+    assert!(client.scan_rows::<Encodings>(&()).await.unwrap().value.is_empty());
+}
+
 /// Produces a block whenever a transaction waits, and settles batch 0 once it is complete. Returns
 /// when `block_count` blocks have had a transaction and the next transaction has arrived.
 async fn run_chain(exchange: &Exchange, mut block_count: usize) {

@@ -1,7 +1,7 @@
 //! `gerdt batch submit`
 
 use super::{JobsFileArguments, parse_rate, plan::write_plan};
-use crate::commands::dataset::create_upload_printer;
+use crate::commands::dataset::{PUBLICATION_NOTICE, create_upload_printer};
 use crate::{commands::payment::EventArguments, context::Context, progress::Progress};
 use anyhow::Result;
 use gerdt_client::{BatchError, BatchRequest, Client, ClientConfig, SubmittedBatch};
@@ -63,6 +63,9 @@ impl SubmissionArguments {
         let request = BatchRequest { name: self.batch_id, jobs, programs, verifiers, rates, event };
         let (has_stated_rate, allows_late_close) = (self.rate.is_some(), self.allow_late_close);
         let gerdt_vm::JobFiles { data, dataset } = files;
+        if data.is_some() || dataset.is_some() {
+            crate::output::print_message(PUBLICATION_NOTICE);
+        }
         Ok(Submission { signer, request, data, dataset, has_stated_rate, allows_late_close })
     }
 }
