@@ -127,9 +127,6 @@ class ReportRow:
     capped: bool
     failure: str | None
     executions: int | None
-    bank_status: BankStatus | None
-    bank_reason: str | None
-    over_limit: Decimal
 
 
 @dataclass(frozen=True, slots=True)
@@ -186,6 +183,9 @@ class Payment:
     recoverable: Decimal
     payer: str | None
     executions: int | None
+    bank_status: BankStatus | None
+    bank_reason: str | None
+    over_limit: Decimal
 
 
 @dataclass(frozen=True, slots=True)
