@@ -69,6 +69,8 @@ No single row is decoded by every old poll: a daemon polls only rows under its o
 |---|---|
 | `rolling_upgrade.sh` from each release: 300 jobs, two liars | Every payout equals the release's own, and none is paid twice. Old daemons, `gerdt watch` and clients exit with `upgrade gerdt` |
 | Jobs that settled in 10 s with two of four validators upgraded | None under version 4. 41 under version 3, whose two old leaders still set `drained` |
+| `bench chaos --upgrade-from`: 0.5.0 with seed 8101, and 0.3.0 with seed 8102 and 7 validators | The first passed. The second failed `payment_runs` twice, because the checker did not know that a hold covers a job's copies, and passed with that rule. The faults start only after the migration |
+| A paid batch of 0.5.0 with 1,200 jobs is migrated and archived, and a validator is wiped | The report, the payment file and the payment list stay the same |
 
 ## Wrong guesses
 

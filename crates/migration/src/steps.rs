@@ -81,7 +81,8 @@ const FIRST_STEPS: &[Step] = &[
 ];
 
 /// Old clients cannot decode a converted batch, so batches come before every row whose absence
-/// would mislead them.
+/// would mislead them. Likewise, old runs are deleted only after every job is converted: evidence of
+/// formats 1 and 2 does not prove its protocol version, and could otherwise omit them.
 const STEPS: &[Step] = &[
     define_step("batches", &[old::Batches::ID], JOB_BUDGET, batches::convert_batches),
     define_step("queues and timers", DERIVED_TABLE_IDS, DELETION_BUDGET, delete_rows),
