@@ -1,6 +1,6 @@
 //! The chunks of the data files that validators hold whole, one file each (R7). A chunk gets its name after its sync.
 
-use super::shard_log::{read_file, remove_file};
+use super::shard_log::read_file;
 use gerdt_store::{Disk, is_resource_shortage};
 use gerdt_types::Hash;
 use gerdt_types::storage::{ChunkId, DataManifest, hash_stored_bytes};
@@ -15,7 +15,7 @@ pub(super) struct DataFileStore {
     disk: Arc<dyn Disk>,
     /// The hash of each chunk on disk.
     chunks: Mutex<BTreeMap<ChunkId, Hash>>,
-    /// Held while a file is written or deleted.
+    /// Held while a file is written.
     write_lock: Mutex<()>,
 }
 
@@ -67,7 +67,8 @@ impl DataFileStore {
         self.disk.sync()
     }
 
-    /// Returns the chunk, unless it is absent. A damaged one is deleted, so that it gets repaired.
+    /// Returns the chunk, unless it is absent. A damaged one counts as absent until its repair replaces it.
+    /// Its file stays, because the error may pass and nobody can recompute the chunk.
     pub(super) fn read_chunk(&self, id: ChunkId) -> io::Result<Option<Vec<u8>>> {
         let Some(hash) = self.chunks.lock().get(&id).copied() else { return Ok(None) };
         let error = match read_file(&*self.disk, &get_file_name(id, hash)) {
@@ -76,9 +77,8 @@ impl DataFileStore {
             outcome => outcome.err(),
         };
         tracing::warn!(?id, ?error, "a chunk of a data file is damaged and will be repaired");
-        let _guard = self.write_lock.lock();
         self.chunks.lock().remove(&id);
-        remove_file(&*self.disk, &get_file_name(id, hash)).map(|()| None)
+        Ok(None)
     }
 
     pub(super) fn list_chunk_ids(&self) -> Vec<ChunkId> {
@@ -93,6 +93,17 @@ mod tests {
 
     fn open_store(disk: &MemoryDisk) -> DataFileStore {
         DataFileStore::open(Arc::new(disk.clone())).unwrap()
+    }
+
+    #[test]
+    fn an_unreadable_chunk_keeps_its_file_until_the_repair_replaces_it() {
+        let (disk, id) = (MemoryDisk::default(), ChunkId { manifest_id: Hash([1; 32]), index: 0 });
+        let (store, hash) = (open_store(&disk), hash_stored_bytes(b"chunk"));
+        store.write_chunk(id, hash, b"other").unwrap();
+        assert_eq!(store.read_chunk(id).unwrap(), None);
+        assert_eq!(disk.list_files().unwrap(), [get_file_name(id, hash)]);
+        store.write_chunk(id, hash, b"chunk").unwrap();
+        assert_eq!(store.read_chunk(id).unwrap().unwrap(), b"chunk");
     }
 
     #[test]

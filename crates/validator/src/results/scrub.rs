@@ -51,7 +51,7 @@ impl Service {
         Ok(self.shards.log.check_indexes()?)
     }
 
-    /// Returns the number of intact bytes. Reading deletes a damaged chunk, which starts its repair.
+    /// Returns the number of intact bytes. Reading a damaged chunk starts its repair.
     fn scrub_chunk(&self, id: ChunkId) -> io::Result<usize> {
         Ok(self.data_files.read_chunk(id)?.map_or(0, |bytes| bytes.len()))
     }
