@@ -50,6 +50,8 @@ load average of 40 to 100. A release build is not measured.
 | `evidence verify` with the 24 files | 19 s | 16 s | 1.3 GB |
 
 These were taken when the first three commands still rendered files that they did not write, and the repeat still submitted the batch again.
+Afterwards, at a load average of 114, `settle` of 40,000 settled jobs took 8.8 s, of which reading bank details for 400,000 beneficiaries is a part.
+A second opinion on all 40,000, each of 7,415 steps, added 37 s and 0.46 ms of CPU time per job.
 
 ## Wrong guesses
 
