@@ -102,5 +102,7 @@ The export with reused ids misses the target of 10%. No export with a dataset wa
   A request now names up to 2 MiB of pages.
 - The first reader searched all 40,000 ranges for nearly every archived key. It now searches forward from the last match. That was
   expected to save most of the 3 s that a year adds to an export, but the export only went from 5.8 and 6.9 s to 5.7 to 6.0 s.
+- A page that failed a read was first deleted, like a shard, so that the repair would copy it. Pages were also opened for appending. With
+  read-only files on all four validators, every copy was gone a second after their start. Nothing deletes a page now.
 - The independent watcher first read through the archive like any other client. A withheld page of an old job then failed the poll of its
   live ones. It now polls live rows, and reads archived jobs in a task of their own.

@@ -5,7 +5,6 @@
 #[cfg(test)]
 mod tests;
 
-use crate::results::{read_file, remove_file};
 use gerdt_store::{Disk, is_resource_shortage};
 use gerdt_types::archive::{PageReference, hash_page};
 use gerdt_types::{Hash, StateRead, StorageError, TableRead, tables::ArchiveRoots};
@@ -19,14 +18,21 @@ const TEMPORARY_SUFFIX: &str = ".incomplete";
 pub(crate) struct PageStore {
     disk: Arc<dyn Disk>,
     index: Mutex<PageIndex>,
-    /// Held while a file is written or deleted.
+    /// Held while a file is written.
     write_lock: Mutex<()>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum PageState {
+    Unread,
+    /// This process has written the file, or its latest read was intact.
+    Verified,
+    Unusable,
 }
 
 #[derive(Default)]
 struct PageIndex {
-    /// Every page on disk, and whether this process has written it or read it back intact.
-    pages: BTreeMap<Hash, bool>,
+    pages: BTreeMap<Hash, PageState>,
     /// The pages that are verified, together with everything that they reference.
     complete_hashes: BTreeSet<Hash>,
     damage_count: u64,
@@ -37,8 +43,8 @@ impl PageStore {
         let mut index = PageIndex::default();
         for name in disk.list_files()? {
             match name.parse() {
-                Ok(hash) => drop(index.pages.insert(hash, false)),
-                Err(_) if name.ends_with(TEMPORARY_SUFFIX) => remove_file(&*disk, &name)?,
+                Ok(hash) => drop(index.pages.insert(hash, PageState::Unread)),
+                Err(_) if name.ends_with(TEMPORARY_SUFFIX) => disk.remove_file(&name)?,
                 Err(_) => {}
             }
         }
@@ -58,33 +64,32 @@ impl PageStore {
             file.sync_and_evict()?;
             self.disk.rename_file(&temporary_name, &hash.to_string())?;
             self.disk.sync()?;
-            self.index.lock().pages.insert(hash, true);
+            self.index.lock().pages.insert(hash, PageState::Verified);
         }
         Ok(())
     }
 
-    /// Returns the page, unless it is absent. A damaged one is deleted, so that it gets repaired.
+    /// Returns the page, unless it is absent or unusable. An unusable file stays until a repair
+    /// replaces it, because its fault may be temporary, and it may be the last copy.
     pub fn read_page(&self, hash: Hash) -> io::Result<Option<Vec<u8>>> {
         if !self.index.lock().pages.contains_key(&hash) {
             return Ok(None);
         }
-        let error = match read_file(&*self.disk, &hash.to_string()) {
+        let error = match self.disk.read_file(&hash.to_string()) {
             Ok(bytes) if hash_page(&bytes) == hash => {
-                self.index.lock().pages.entry(hash).and_modify(|is_verified| *is_verified = true);
+                self.index.lock().pages.insert(hash, PageState::Verified);
                 return Ok(Some(bytes));
             }
             Err(error) if is_resource_shortage(&error) => return Err(error),
             outcome => outcome.err(),
         };
-        tracing::warn!(%hash, ?error, "a page of the archive is damaged and will be repaired");
-        let _guard = self.write_lock.lock();
-        {
-            let mut index = self.index.lock();
-            index.pages.remove(&hash);
+        let mut index = self.index.lock();
+        if index.pages.insert(hash, PageState::Unusable) != Some(PageState::Unusable) {
+            tracing::warn!(%hash, ?error, "a page of the archive is unusable and will be repaired");
             index.complete_hashes.clear();
             index.damage_count += 1;
         }
-        remove_file(&*self.disk, &hash.to_string()).map(|()| None)
+        Ok(None)
     }
 
     pub fn list_hashes(&self) -> Vec<Hash> {
@@ -92,7 +97,7 @@ impl PageStore {
     }
 
     pub fn is_verified(&self, hash: Hash) -> bool {
-        self.index.lock().pages.get(&hash) == Some(&true)
+        self.index.lock().pages.get(&hash) == Some(&PageState::Verified)
     }
 
     /// Returns those of `references` below which a page may be missing.
@@ -102,13 +107,13 @@ impl PageStore {
         references
     }
 
-    /// Returns the number of pages that have been found damaged.
+    /// Returns the number of pages that have been found unusable.
     pub fn get_damage_count(&self) -> u64 {
         self.index.lock().damage_count
     }
 
     /// Records that every page below `roots` was verified after [`Self::get_damage_count`] had returned
-    /// `damage_count`. Returns false if one may have been deleted since.
+    /// `damage_count`. Returns false if one has become unusable since.
     pub fn mark_complete(&self, roots: &[PageReference], damage_count: u64) -> bool {
         let mut index = self.index.lock();
         let is_undamaged = index.damage_count == damage_count;

@@ -26,6 +26,13 @@ pub trait Disk: Send + Sync {
     fn remove_file(&self, name: &str) -> io::Result<()>;
     /// Makes the directory's entries durable.
     fn sync(&self) -> io::Result<()>;
+
+    /// Returns the contents of the existing file `name`, which need not be writable.
+    fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
+        let file = self.open_file(name)?;
+        let mut bytes = vec![0; file.get_length()? as usize];
+        file.read_exact_at(&mut bytes, 0).map(|()| bytes)
+    }
 }
 
 /// Differs after a write to a file, unless that keeps the length and falls within the resolution of

@@ -68,6 +68,10 @@ impl Disk for SystemDisk {
         }
     }
 
+    fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
+        fs::read(self.path.join(name))
+    }
+
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.path.join(from), self.path.join(to))
     }

@@ -65,7 +65,7 @@ fn no_durable_state_references_a_page_that_a_kill_or_a_power_loss_can_take() {
 }
 
 #[test]
-fn a_damaged_page_is_deleted_and_voids_what_was_known_to_be_complete() {
+fn an_unusable_page_voids_completeness_and_keeps_its_file() {
     let (disk, bytes) = (MemoryDisk::default(), vec![7; 100]);
     let (pages, hash) = (PageStore::open(Arc::new(disk.clone())).unwrap(), hash_page(&bytes));
     let roots = vec![PageReference {
@@ -82,7 +82,10 @@ fn a_damaged_page_is_deleted_and_voids_what_was_known_to_be_complete() {
 
     disk.open_file(&hash.to_string()).unwrap().truncate(99).unwrap();
     assert_eq!(pages.read_page(hash).unwrap(), None);
-    assert_eq!(disk.list_files().unwrap(), Vec::<String>::new());
     assert!(!pages.mark_complete(&roots, 0));
     assert_eq!(pages.select_incomplete(roots.clone()), roots);
+
+    disk.open_file(&hash.to_string()).unwrap().append(&[7]).unwrap();
+    assert_eq!(pages.read_page(hash).unwrap(), Some(vec![7; 100]));
+    assert!(pages.is_verified(hash));
 }

@@ -29,7 +29,6 @@ mod withdrawal;
 
 pub use checks::CheckPlanner;
 pub use repair_planner::{RepairPlan, RepairPlanner};
-pub(crate) use shard_log::{read_file, remove_file};
 pub use shard_store::{HolderPosition, ShardStore};
 pub(crate) use shared_inputs::SharedInputs;
 
