@@ -329,3 +329,22 @@ async fn a_run_that_a_later_booking_or_correction_makes_an_overpayment_is_not_ap
     exchange.settle_batch(&correction).await.unwrap();
     assert_outdated(&third, "job-1").await;
 }
+
+/// The ledger writes `PaidKeys` without reading, and the rows of a run that never completes count for nothing.
+#[tokio::test]
+#[should_panic(expected = "known issue stolen-key-erases-paid-index")]
+async fn a_half_sent_run_of_the_nightly_key_hides_no_earlier_payment() {
+    let exchange = start_exchange().await;
+    export_run(&exchange, &exchange.create_export("night", "run")).await.unwrap_err();
+    let rows = exchange.client.scan_rows::<tables::PaidKeys>(&get_key(0)).await.unwrap().value;
+    let new_keys = rows.into_iter().map(|((_, key), _)| key).collect();
+    let template = exchange.client.fetch_payment_run(get_key(0), 0, "run").await.unwrap();
+    let run = PaymentRun { chunk_count: 2, ..template.unwrap().header };
+    let change =
+        LogChange::StartRun { run, first_chunk: RunChunk { new_keys, ..Default::default() } };
+    let nightly = Signer { principal: Some(get_key(0)), ..create_signer(NIGHTLY) };
+    let sequence = exchange.client.fetch_payment_sequence(get_key(0)).await.unwrap();
+    let _ = exchange.client.submit_change(&nightly, 0, sequence, change).await;
+    let result = exchange.submit_batch(&create_night("copy", 1, &[100, 200], None)).await;
+    assert!(result.is_err(), "known issue stolen-key-erases-paid-index");
+}
