@@ -32,6 +32,26 @@ examples of ABN AMRO, Cross River, Goldman Sachs, ING, Nordea, PostFinance and R
 ElementTree. The elements that it reads once are single in 34 schema files, from camt version 2 and pain.002 version 10 on. The messages of the tests
 are valid by the schemas of pain.002.001.10, camt.053.001.02 and camt.054.001.08. None of those files is in this repository.
 
+## The random nights
+
+Four seeds of 24 steps submit, correct, hold, cancel, export and import at once, and kill commands, against a model of a bank. Each of seven planted bugs
+failed that test: a return or a cancellation that releases nothing, a rejection that overrides a booking, a duplicate's rejection that releases,
+a limit that ignores earlier runs, a correction that inherits no limit, and a repayment under its old id.
+
+## Times
+
+One batch of 400,000 payments, each with its own policy, in one run each. The client and the tests' ledger shared one process of a development build,
+on 32 cores with a load average near 40. Real validators are not measured.
+
+| Command | Seconds |
+|---|--:|
+| The export, with 1.2 million index rows | 25 |
+| A pain.002 that rejects 1%, with 396,000 payments listed as unanswered | 12 |
+| A camt.053 of 97 MB that books the rest; the same file again | 8; 9 |
+| `payment list`; `payment recoverable` | 18; 16 |
+| The export of the 4,000 repayments | 23 |
+| `policy show`; its bundle of 138 MB; `policy verify` | 8; 9; 3 |
+
 ## Wrong guesses
 
 - A list of duplicate codes was to identify the rejection of a second copy. One sample reports a duplicate as `NARR` with the text "already exist",
@@ -40,12 +60,13 @@ are valid by the schemas of pain.002.001.10, camt.053.001.02 and camt.054.001.08
 - `RJCT` for a file was to reject all of it. The schema does not say whether a list of transactions under it is complete, so the unlisted ones need that confirmation too.
 - A reference to a file was to mean a booking of all of it. One bank gives each single debit the file's id and no end-to-end id. Those of one statement are summed.
 
-- The greatest of five answers was to be the status. An independent test on real processes found four ways to pay twice with that, and two to pay never:
+- The greatest of five answers was to be the status. An independent test on real processes found five ways to pay twice with that, and two to pay never:
 
 | Replies | Gave | Now |
 |---|---|---|
 | One return, then `payment cancel` | The rest of the file paid again | Any answer proves that its file was sent |
 | A debit, its reversal, and the debit again | Paid again | A reversal needs a confirmation, and a reversed return counts as paid |
+| A debit, a return and a new debit, in three statements | Paid again, also after the first fix | Answers keep their booking dates, and the later one counts |
 | A return of 10.00 that quotes the original 300.00 | 300.00 paid again | It needs a confirmation |
 | A file accepted, then rejected with `MS03` | All paid again | The rejection of a whole file is an answer of its own, which an acceptance disputes |
 | A rejection, and its fee under the same id | Never repaid | A charge is no booking of the payment |

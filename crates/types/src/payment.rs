@@ -106,6 +106,8 @@ wire_types! {
         pub answer: BankAnswer,
         /// The bank's reason code.
         pub reason: Option<String>,
+        /// The booking date of a debit or a return, as the number YYYYMMDD.
+        pub booking_date: Option<u32>,
         /// Positions in the run's list of payments, each a start and an exclusive end.
         pub position_ranges: Vec<(u32, u32)>,
     }

@@ -17,6 +17,7 @@ pub fn create_bank_replies(reason: &str, reply_count: usize, range_count: usize)
         run_sequence: 2,
         answer: BankAnswer::Rejected,
         reason: Some(reason.into()),
+        booking_date: Some(20_270_301),
         position_ranges: vec![(0, 1); range_count],
     };
     let replies = vec![reply; reply_count];

@@ -26,6 +26,8 @@ struct Booking {
     is_reversal: bool,
     #[serde(rename = "Sts")]
     status: Code,
+    #[serde(rename = "BookgDt")]
+    booking_date: DateChoice,
     #[serde(rename = "BkTxCd")]
     transaction_code: TransactionCode,
     #[serde(rename = "AmtDtls")]
@@ -45,6 +47,12 @@ struct Details {
     batch: References,
     #[serde(rename = "TxDtls")]
     transactions: Vec<Booking>,
+}
+
+#[derive(Default, Deserialize)]
+struct DateChoice {
+    #[serde(rename = "Dt", alias = "DtTm")]
+    text: Option<String>,
 }
 
 /// Those of a transaction or of a batch.
@@ -136,6 +144,8 @@ fn create_entry(entry: &Booking, batch: &References, transaction: &Booking) -> B
         message_ids: message_ids.filter_map(|id| normalize_reference(id.clone())).collect(),
         answer,
         doubt,
+        booking_date: (entry.booking_date.text.as_deref())
+            .and_then(|text| text.trim().get(.."YYYY-MM-DD".len())?.replace('-', "").parse().ok()),
         is_debit: answer == Some(BankAnswer::Paid),
         text: levels.iter().find_map(|level| level.text.clone()).unwrap_or_default(),
         ..BankEntry::default()

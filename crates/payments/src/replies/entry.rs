@@ -49,6 +49,7 @@ pub(super) struct BankEntry {
     /// The ways in which the bank states the amount, the most exact one first.
     pub amounts: Vec<Money>,
     pub reason: Option<String>,
+    pub booking_date: Option<u32>,
     /// The bank's own words.
     pub text: String,
 }

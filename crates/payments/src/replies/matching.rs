@@ -37,6 +37,7 @@ struct ReplyKey {
     run_index: usize,
     answer: BankAnswer,
     reason: Option<String>,
+    booking_date: Option<u32>,
     /// That of a booked total, whose positions stay apart from any others.
     total_target: Option<Target>,
 }
@@ -163,6 +164,7 @@ impl<'a> Matcher<'a> {
                 && amounts.clone().any(|amount| amount < target.amount);
             let doubt =
                 entry.doubt.or(is_partial_return.then_some("less than the payment has come back"));
+            let return_date = entry.booking_date.filter(|_| is_payment && !entry.is_debit);
             if is_payment {
                 listed.insert(target.locate_payment(target.start));
             }
@@ -182,7 +184,9 @@ impl<'a> Matcher<'a> {
                     format!("expected {} {currency}", target.amount)
                 }
                 // Each repetition would cost the number of the target's payments again.
-                Some(answer) if !seen.insert((target, answer, entry.is_debit, doubt)) => {
+                Some(answer)
+                    if !seen.insert((target, answer, entry.is_debit, doubt, return_date)) =>
+                {
                     match entry.is_debit {
                         true => {
                             // One return cannot undo both.
@@ -191,7 +195,7 @@ impl<'a> Matcher<'a> {
                                 file_index,
                                 target,
                                 BankAnswer::Reinstated,
-                                &None,
+                                entry,
                                 positions,
                             );
                             "the file books it twice".into()
@@ -214,7 +218,7 @@ impl<'a> Matcher<'a> {
                             let is_first_copy =
                                 self.is_confirmed && answer == BankAnswer::FileRejected;
                             let answer = if is_first_copy { BankAnswer::Rejected } else { answer };
-                            self.add_answer(file_index, target, answer, &entry.reason, positions);
+                            self.add_answer(file_index, target, answer, entry, positions);
                             continue;
                         }
                     }
@@ -224,7 +228,7 @@ impl<'a> Matcher<'a> {
         }
         let totals = totals.into_iter().map(|(target, (total, entry))| {
             let answer = BankAnswer::BookedTotal(total);
-            self.add_answer(file_index, target, answer, &None, target.start..target.end);
+            self.add_answer(file_index, target, answer, entry, target.start..target.end);
             let problem = format!(
                 "it books {total} of {} {currency}, and no rejections explain the difference",
                 target.amount
@@ -239,7 +243,7 @@ impl<'a> Matcher<'a> {
         file_index: usize,
         target: Target,
         answer: BankAnswer,
-        reason: &Option<String>,
+        entry: &BankEntry,
         positions: impl IntoIterator<Item = usize>,
     ) {
         let key = ReplyKey {
@@ -248,7 +252,8 @@ impl<'a> Matcher<'a> {
             batch: target.batch,
             run_index: target.run_index,
             answer,
-            reason: reason.clone(),
+            reason: entry.reason.clone(),
+            booking_date: entry.booking_date,
             total_target: matches!(answer, BankAnswer::BookedTotal(_)).then_some(target),
         };
         self.answers.entry(key).or_default().extend(positions);
@@ -275,8 +280,9 @@ fn create_new_replies(
     key: &ReplyKey,
     positions: &BTreeSet<usize>,
 ) -> Vec<BankReply> {
-    let mut known =
-        run.replies.iter().filter(|row| (row.answer, &row.reason) == (key.answer, &key.reason));
+    let mut known = run.replies.iter().filter(|row| {
+        (row.answer, &row.reason, row.booking_date) == (key.answer, &key.reason, key.booking_date)
+    });
     let mut positions = positions.clone();
     if key.total_target.is_none() {
         known.flat_map(|reply| list_positions(reply, run.payments.len())).for_each(|position| {
@@ -294,6 +300,7 @@ fn create_new_replies(
         run_sequence: run.sequence,
         answer: key.answer,
         reason: key.reason.clone(),
+        booking_date: key.booking_date,
         position_ranges: ranges.to_vec(),
     };
     ranges.chunks(MAX_DECISION_RANGE_COUNT).map(create_reply).collect()

@@ -56,6 +56,8 @@ struct Answers<'a> {
     is_paid: bool,
     return_reason: Option<Option<&'a str>>,
     is_reinstated: bool,
+    last_debit_date: Option<u32>,
+    last_return_date: Option<u32>,
 }
 
 impl<'a> Answers<'a> {
@@ -71,8 +73,14 @@ impl<'a> Answers<'a> {
             }
             BankAnswer::BookedTotal(_) => {}
             BankAnswer::FilePaid => self.is_file_paid = true,
-            BankAnswer::Paid => self.is_paid = true,
-            BankAnswer::Returned => self.return_reason = self.return_reason.max(Some(reason)),
+            BankAnswer::Paid => {
+                self.is_paid = true;
+                self.last_debit_date = self.last_debit_date.max(reply.booking_date);
+            }
+            BankAnswer::Returned => {
+                self.return_reason = self.return_reason.max(Some(reason));
+                self.last_return_date = self.last_return_date.max(reply.booking_date);
+            }
             BankAnswer::Reinstated => self.is_reinstated = true,
         }
     }
@@ -80,8 +88,10 @@ impl<'a> Answers<'a> {
     /// The first rule that applies decides.
     fn derive_state(self, is_cancelled: bool, is_file_sent: bool) -> BankState<'a> {
         let is_disputed = self.may_be_booked || (self.is_accepted && !self.is_rejected_singly);
+        let is_debited_again =
+            self.last_return_date.is_some() && self.last_debit_date > self.last_return_date;
         let (status, reason) = match (self.return_reason, self.rejection) {
-            _ if self.is_reinstated => (BankStatus::Paid, None),
+            _ if self.is_reinstated || is_debited_again => (BankStatus::Paid, None),
             (Some(reason), _) => (BankStatus::Returned, reason),
             _ if self.is_paid || (self.is_file_paid && !self.is_rejected_singly) => {
                 (BankStatus::Paid, None)

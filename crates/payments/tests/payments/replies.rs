@@ -352,3 +352,27 @@ fn any_answer_about_a_file_shows_that_its_cancellation_was_wrong() {
     run.batch.runs[0].cancellers = Some(Vec::new());
     assert_eq!(run.list_statuses(), [Returned, Accepted, Accepted]);
 }
+
+#[test]
+fn a_debit_on_a_later_day_than_its_return_counts_as_paid() {
+    let TestRun { ids, .. } = &create_run();
+    let (debit, credit) = (Debit(&ids[0], 10), Return(&ids[0], 10, "AC04"));
+    let create_day = |booking, day: u8| {
+        let date = match day % 2 {
+            0 => format!("<DtTm>2027-03-0{day}T08:00:00+01:00</DtTm>"),
+            _ => format!("<Dt>2027-03-0{day}</Dt>"),
+        };
+        create_statement(false, &[booking])
+            .replace("</Sts>", &format!("</Sts><BookgDt>{date}</BookgDt>"))
+    };
+    for (bookings, expected) in [
+        (vec![(debit, 1), (credit, 1)], Returned),
+        (vec![(debit, 1), (credit, 2)], Returned),
+        (vec![(debit, 1), (credit, 2), (debit, 3)], Paid),
+        (vec![(debit, 1), (credit, 2), (debit, 3), (credit, 4)], Returned),
+    ] {
+        let texts =
+            Vec::from_iter(bookings.into_iter().map(|(booking, day)| create_day(booking, day)));
+        assert_statuses(&texts, [expected, Unanswered, Unanswered]);
+    }
+}
