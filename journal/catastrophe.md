@@ -16,6 +16,15 @@ payments with local execution, not their amounts. None of the catastrophe's targ
 The faults follow from the seed and the manifest alone. So each machine of a large network kills its own nodes, and the benchmark knows
 every second's live cores without hearing from them.
 
+**Wrong guess: CPU time does not depend on the number of threads.** The first version executed the jobs locally on all 32 cores. Two nights of 12,000 jobs on
+12 + 12 cores then ended at 0.88 and 0.83 times their floor, which is impossible. The work is now measured on as many threads as the honest workers have.
+Three nights of 4,000 jobs then took 1.19, 1.20 and 1.34 times the floor, with 0.23 to 0.29 CPU-s per job instead of 0.32 to 0.35.
+
+## The full size in virtual time
+
+It ran out of 16 GB. A job of 20 minutes has a trace of about 94 KB, which stayed in the live state for a day: 38 GB for 400,000 jobs. An unchallenged
+trace is now [deleted at its settlement](tiny-job-cost.md). Those claims still need about half of every block of the night.
+
 ## Preemption
 
 A twentieth of the catastrophe in virtual time: 20,000 jobs of 20 minutes on 50 machines of 40 cores. Every half hour a tenth of the honest

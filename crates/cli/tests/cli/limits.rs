@@ -105,8 +105,8 @@ async fn an_oversized_file_is_refused_without_reading_it() {
         .unwrap();
     for (arguments, expected) in [
         ("batch run-local huge", "limit of 1073741824 bytes"),
-        ("batch run-local huge --program huge", "limit of 4194304 bytes"),
-        ("batch run-local huge --program /dev/zero", "limit of 4194304 bytes"),
+        ("batch run-local huge --program huge", "limit of 33554432 bytes"),
+        ("batch run-local huge --program /dev/zero", "limit of 33554432 bytes"),
         ("status --config huge", "limit of 1048576 bytes"),
         ("batch report night --config key.toml", "limit of 1048576 bytes"),
         ("genesis verify huge", "limit of 67108864 bytes"),
