@@ -22,8 +22,9 @@ Three nights of 4,000 jobs then took 1.19, 1.20 and 1.34 times the floor, with 0
 
 ## The full size in virtual time
 
-It ran out of 16 GB. A job of 20 minutes has a trace of about 94 KB, which stayed in the live state for a day: 38 GB for 400,000 jobs. An unchallenged
-trace is now [deleted at its settlement](tiny-job-cost.md). Those claims still need about half of every block of the night.
+Two such nights in one process ran out of 16 GB. Each job's trace has 512 checkpoints, or 16 KB, and stayed in the live state for a day: 6.6 GB for
+400,000 jobs. An unchallenged trace is now [deleted at its settlement](tiny-job-cost.md). The first estimate was 38 GB, because it took the size of the
+allocation that failed for that of a trace.
 
 ## Preemption
 

@@ -11,6 +11,7 @@
 //!     program: LoadedProgram::load(workload.get_elf(), Engine::default())?,
 //!     config: workload.create_machine_config(),
 //!     data: None,
+//!     dataset: None,
 //!     stride: 10_000,
 //! };
 //! let execution = Execution::new(job, SnapshotCache::new(64 << 20).into())?;
