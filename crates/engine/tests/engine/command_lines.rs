@@ -174,6 +174,14 @@ fn an_absent_path_fails_the_job_unless_it_is_optional_or_about_to_be_created() {
 
 #[test]
 #[ignore = "needs gcc-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue created-file-hides-absent-input")]
+fn an_absent_input_fails_the_job_even_if_the_model_then_creates_it() {
+    let output = run_command(&Declarations::default(), "stat restart write restart pay 5");
+    assert_ne!(output.cpu.status, Status::Halted, "known issue created-file-hides-absent-input");
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
 fn only_a_text_or_a_declared_file_of_a_dataset_may_be_read_to_its_end() {
     let strict = Declarations::default();
     assert_eq!(get_text(&strict, "read tiles/0 map tiles/0"), "[text\n][0]");

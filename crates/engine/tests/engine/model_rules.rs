@@ -201,6 +201,17 @@ fn a_read_that_the_end_of_the_data_file_cuts_short_fails_the_job() {
 }
 
 #[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue fixed-data-address-reads-zeros")]
+fn a_load_past_the_end_of_the_data_file_at_its_fixed_address_fails_the_job() {
+    let elf = compile_guest("gerdt-cc", &["tests/truncated_data.c", "tests/get_element.c"]);
+    let doubles = 3f64.to_le_bytes().repeat(500);
+    assert_eq!(read_element(&elf, "fixed_address", 499, &doubles).as_deref(), Ok("3"));
+    let actual = read_element(&elf, "fixed_address", 500, &doubles);
+    assert!(actual.is_err(), "known issue fixed-data-address-reads-zeros: {actual:?}");
+}
+
+#[test]
 #[ignore = "needs clang and gcc-riscv64-linux-gnu"]
 fn a_load_past_the_end_of_the_data_file_fails_the_job() {
     let doubles = 3f64.to_le_bytes().repeat(500);
