@@ -67,7 +67,7 @@ ledger writes without reading. Reused ids cost no write. Events match jobs by th
 only cause a needless question.
 
 Random keys kept one path of the state tree each in a validator's memory. So a key starts with four bytes that related jobs share: the
-id without its last five characters, or the program, data file and dataset. The exporter sends keys in order.
+id without its last five characters, or the data file and dataset. The exporter sends keys in order.
 
 ## Checks
 
@@ -81,6 +81,8 @@ With a planted bug that made a correction ignore earlier batches' payments, each
 
 - A name was to answer for every other batch. But a batch without a name can pay an id between a named batch's submission and its export,
   and may be its retry with a rebuilt program. Such a batch can only be the id's first payer, so the index already shows it.
+- A job's content was to include its program. A rebuild or a new declaration changes that hash, and the upgrade from 0.5.0 did so for unchanged files.
+  A paid night was then paid again under another event's name, without a question. Two models with equal inputs now cost one `--distinct-from`.
 - Every job of an older version was to be `superseded`. A later batch of the same event with a new reading was then withheld in silence.
   It now asks, unless it equals an earlier version.
 - Three tests of the mempool needed a small transaction with a costly check, and only the old declaration was one. They use chunks of jobs now.

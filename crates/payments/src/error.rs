@@ -16,8 +16,8 @@ pub enum Question {
     )]
     UndeclaredPayer,
     #[error(
-        "equals a job that the other batch has paid for another event, in its beneficiary, input, data file \
-         and program. If these are two events, repeat this batch's declaration with `payment declare` \
+        "equals a job that the other batch has paid for another event, in its beneficiary, input and data \
+         file. If these are two events, repeat this batch's declaration with `payment declare` \
          and add --distinct-from with that batch. Otherwise declare it --retry-of that batch"
     )]
     RepeatedReading,

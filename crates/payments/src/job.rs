@@ -19,7 +19,7 @@ pub struct JobFacts {
     /// The hash of the input, the arguments, and the data file or dataset.
     pub reading: Hash,
     pub id_key: PaidKey,
-    /// Equal for the same id, beneficiary, reading and program.
+    /// Equal for the same id, beneficiary and reading, even with a rebuilt program.
     pub content_key: PaidKey,
     /// The key of the policy and period, and their aggregate limit.
     pub policy: Option<(PaidKey, Amount)>,
@@ -51,7 +51,7 @@ impl JobFacts {
             limit,
             payer,
             policy,
-            program,
+            program: _,
             input,
             data,
             dataset,
@@ -80,8 +80,8 @@ impl JobFacts {
                 hash_value("paid id", &normalized_id),
             ),
             content_key: create_key(
-                hash_value("paid model", &(program, data, dataset)),
-                hash_value("paid content", &(&normalized_id, beneficiary, reading, program)),
+                hash_value("paid data", &(data, dataset)),
+                hash_value("paid content", &(&normalized_id, beneficiary, reading)),
             ),
             policy: policy.as_ref().map(|policy| {
                 let (id, period) = (normalize_id(&policy.policy_id), normalize_id(&policy.period));

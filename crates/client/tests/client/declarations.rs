@@ -458,3 +458,16 @@ async fn a_released_reading_of_an_aborted_batch_is_not_superseded_in_silence() {
     exchange.decide_payments(2, JobSelection::Finished, Release).await.unwrap();
     exchange.assert_stops("newer", "equals no earlier version").await;
 }
+
+#[tokio::test]
+async fn a_rebuilt_program_does_not_hide_an_equal_reading_under_another_event() {
+    let exchange = start_paid_night(None).await;
+    let mut copy = create_night("copy", 0, &[10, 20], create_event("other"));
+    copy.programs[0].push(0);
+    let program = hash_program(&copy.programs[0]);
+    copy.jobs.iter_mut().for_each(|job| job.program = program);
+    exchange.settle_batch(&copy).await.unwrap();
+    exchange.assert_stops("copy", "add --distinct-from").await;
+    exchange.declare_event(1, create_event("other"), &["night"]).await.unwrap();
+    assert_eq!(exchange.export_amounts("copy", "run").await, [10, 20]);
+}
