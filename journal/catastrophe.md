@@ -24,7 +24,7 @@ Three nights of 4,000 jobs then took 1.19, 1.20 and 1.34 times the floor, with 0
 
 Two such nights in one process ran out of 16 GB. Each job's trace has 512 checkpoints, or 16 KB, and stayed in the live state for a day: 6.6 GB for
 400,000 jobs. An unchallenged trace is now [deleted at its settlement](tiny-job-cost.md). The first estimate was 38 GB, because it took the size of the
-allocation that failed for that of a trace.
+allocation that failed for that of a trace. After the change both nights ran within 24 GB, at 1.031 and 1.033 times their floors.
 
 ## Preemption
 
