@@ -44,7 +44,7 @@ impl std::fmt::Display for BankStatus {
 }
 
 /// The set of answers about one payment. An outer `Some` holds the greatest reason of that answer.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Answers<'a> {
     has_answer: bool,
     is_accepted: bool,
@@ -56,8 +56,8 @@ struct Answers<'a> {
     is_paid: bool,
     return_reason: Option<Option<&'a str>>,
     is_reinstated: bool,
-    last_debit_date: Option<u32>,
-    last_return_date: Option<u32>,
+    debit_dates: BTreeSet<u32>,
+    return_dates: BTreeSet<u32>,
 }
 
 impl<'a> Answers<'a> {
@@ -75,21 +75,22 @@ impl<'a> Answers<'a> {
             BankAnswer::FilePaid => self.is_file_paid = true,
             BankAnswer::Paid => {
                 self.is_paid = true;
-                self.last_debit_date = self.last_debit_date.max(reply.booking_date);
+                self.debit_dates.extend(reply.booking_date);
             }
             BankAnswer::Returned => {
                 self.return_reason = self.return_reason.max(Some(reason));
-                self.last_return_date = self.last_return_date.max(reply.booking_date);
+                self.return_dates.extend(reply.booking_date);
             }
             BankAnswer::Reinstated => self.is_reinstated = true,
         }
     }
 
     /// The first rule that applies decides.
-    fn derive_state(self, is_cancelled: bool, is_file_sent: bool) -> BankState<'a> {
+    fn derive_state(&self, is_cancelled: bool, is_file_sent: bool) -> BankState<'a> {
         let is_disputed = self.may_be_booked || (self.is_accepted && !self.is_rejected_singly);
+        let (debits, returns) = (&self.debit_dates, &self.return_dates);
         let is_debited_again =
-            self.last_return_date.is_some() && self.last_debit_date > self.last_return_date;
+            !returns.is_empty() && (debits.last() > returns.last() || debits.len() > returns.len());
         let (status, reason) = match (self.return_reason, self.rejection) {
             _ if self.is_reinstated || is_debited_again => (BankStatus::Paid, None),
             (Some(reason), _) => (BankStatus::Returned, reason),

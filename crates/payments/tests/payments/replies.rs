@@ -368,7 +368,9 @@ fn a_debit_on_a_later_day_than_its_return_counts_as_paid() {
     for (bookings, expected) in [
         (vec![(debit, 1), (credit, 1)], Returned),
         (vec![(debit, 1), (credit, 2)], Returned),
+        (vec![(debit, 1), (credit, 2), (debit, 2)], Paid),
         (vec![(debit, 1), (credit, 2), (debit, 3)], Paid),
+        (vec![(debit, 1), (credit, 2), (debit, 3), (credit, 3)], Returned),
         (vec![(debit, 1), (credit, 2), (debit, 3), (credit, 4)], Returned),
     ] {
         let texts =
