@@ -353,6 +353,25 @@ fn any_answer_about_a_file_shows_that_its_cancellation_was_wrong() {
     assert_eq!(run.list_statuses(), [Returned, Accepted, Accepted]);
 }
 
+/// Only the bank's reference tells the second debit from another report of the first.
+#[test]
+#[should_panic(expected = "known issue same-day-second-debit-is-missed")]
+fn a_second_debit_on_the_day_of_the_first_counts_as_paid() {
+    let mut run = create_run();
+    let id = run.ids[0].clone();
+    for (index, booking) in
+        [Debit(&id, 10), Return(&id, 10, "AC04"), Debit(&id, 10)].into_iter().enumerate()
+    {
+        let fields = format!(
+            "</Sts><BookgDt><Dt>2027-03-01</Dt></BookgDt><AcctSvcrRef>entry-{index}</AcctSvcrRef>"
+        );
+        run.import_file(&create_statement(true, &[booking]).replace("</Sts>", &fields), false);
+    }
+    let status = run.list_statuses()[0];
+    assert!(matches!(status, Paid | Returned), "{status}");
+    assert_eq!(status, Paid, "known issue same-day-second-debit-is-missed");
+}
+
 #[test]
 fn a_debit_on_a_later_day_than_its_return_counts_as_paid() {
     let TestRun { ids, .. } = &create_run();
