@@ -1,6 +1,7 @@
 //! The storage of datasets and data files, without jobs.
 
 use crate::support::{TestNetwork, wait_until};
+use gerdt_client::files::{load_genesis, write_genesis};
 use gerdt_client::{Client, ResultSender, Signer, UploadProgress, compute_shard_commitment};
 use gerdt_dataset::{DiskCache, PackEntry, encode_index, encode_pack};
 use gerdt_devnet::{DevnetOptions, Signal};
@@ -10,7 +11,10 @@ use gerdt_types::tables::{DataEncodings, DataIndexes, Encodings};
 use gerdt_types::{Action, hash_value};
 use gerdt_vm::dataset::{Chunk, ChunkTree, Dataset};
 use gerdt_vm::{SharedData, compute_result_root};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{sync::Arc, time::Duration};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 async fn start_validators() -> (TestNetwork, Client, Signer) {
     let options = DevnetOptions { executor_count: 0, watcher_count: 0, ..Default::default() };
@@ -138,4 +142,54 @@ async fn an_upload_resumes_and_sends_only_what_the_network_lacks() {
         }
     };
     tokio::task::spawn_blocking(compare_chunks).await.unwrap();
+}
+
+/// Forwards the connections of `listener` to `address`. It limits what each sends to
+/// `bytes_per_s`, and adds that to `sent_bytes`.
+async fn run_slow_uplink(
+    listener: TcpListener,
+    address: String,
+    bytes_per_s: usize,
+    sent_bytes: Arc<AtomicUsize>,
+) {
+    loop {
+        let (mut requests, mut replies) = listener.accept().await.unwrap().0.into_split();
+        let Ok(server) = TcpStream::connect(&address).await else { continue };
+        let ((mut reader, mut writer), sent_bytes) = (server.into_split(), sent_bytes.clone());
+        tokio::spawn(async move { tokio::io::copy(&mut reader, &mut replies).await });
+        tokio::spawn(async move {
+            let mut buffer = vec![0; bytes_per_s / 10];
+            while let Ok(count @ 1..) = requests.read(&mut buffer).await
+                && writer.write_all(&buffer[..count]).await.is_ok()
+            {
+                sent_bytes.fetch_add(count, Relaxed);
+                tokio::time::sleep(Duration::from_secs(count as u64) / bytes_per_s as u32).await;
+            }
+        });
+    }
+}
+
+#[tokio::test]
+async fn only_the_first_shard_that_outlasts_the_upload_timeout_is_sent_twice() {
+    let options = DevnetOptions { executor_count: 0, watcher_count: 0, ..Default::default() };
+    let mut network = TestNetwork::create(options).await;
+    let (path, sent_bytes) = (network.get_file_path("genesis.json"), Arc::<AtomicUsize>::default());
+    let mut genesis = load_genesis(&path).unwrap();
+    for validator in &mut genesis.validators.0 {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = validator.rpc_url.replace("http://", "");
+        validator.rpc_url = format!("http://{}", listener.local_addr().unwrap());
+        // A shard has half of a chunk, and takes 21 s.
+        tokio::spawn(run_slow_uplink(listener, address, 24 << 10, sent_bytes.clone()));
+    }
+    write_genesis(&path, &genesis).unwrap();
+    let client = network.devnet.start_network().await.unwrap();
+
+    let bytes = Vec::from_iter((0..3 * DATA_CHUNK_BYTES).map(|index| (index % 251) as u8));
+    let data = SharedData::new(bytes.clone()).unwrap();
+    client.upload_data(&network.devnet.load_submitter().unwrap(), &data).await.unwrap();
+    // The four shards of a chunk have twice its size. Half a chunk is for the polls.
+    let max_bytes = 2 * (bytes.len() + DATA_CHUNK_BYTES) + DATA_CHUNK_BYTES / 2;
+    assert!(sent_bytes.load(Relaxed) < max_bytes, "{sent_bytes:?} bytes were sent");
+    assert!(client.fetch_data(&data.get_commitment()).await.unwrap() == bytes);
 }

@@ -30,6 +30,8 @@ const MAX_OFFER_ATTEMPT_COUNT: usize = 2;
 const MAX_UPLOAD_ATTEMPT_COUNT: usize = 4;
 /// A holder that has replied to no offer for this long is not busy but frozen or unreachable.
 const MAX_SILENCE: Duration = Duration::from_secs(40);
+/// A single shard cannot be split, so its timeout doubles up to this multiple.
+const MAX_TIMEOUT_FACTOR: u32 = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub(super) struct QueuedShard {
@@ -51,6 +53,8 @@ struct HolderLink {
     needs_offer: bool,
     /// Adapts to a slow link, on which full batches to all holders at once would all time out.
     max_batch_bytes: usize,
+    /// The multiple of the request timeout that the next upload gets.
+    timeout_factor: u32,
     /// When the holder last accepted or refused an offer.
     reply_time: Option<Instant>,
 }
@@ -66,6 +70,7 @@ pub(super) async fn run_shard_queue(
         index,
         needs_offer: true,
         max_batch_bytes: BATCH_BYTES,
+        timeout_factor: 1,
         reply_time: None,
     };
     while let Some(first) = queue.recv().await {
@@ -133,13 +138,21 @@ impl HolderLink {
         if shards.is_empty() {
             return Ok(());
         }
-        let body = encode(&ShardUpload { min_height, shards });
-        self.upload_shards(body.into()).await
+        self.upload_shards(ShardUpload { min_height, shards }).await
     }
 
-    async fn upload_shards(&mut self, body: Bytes) -> Result<(), ReplyError> {
-        let (size_bytes, start) = (body.len(), Instant::now());
-        let outcome = self.holders.post_upload(self.index, SHARD_UPLOAD_PATH, body).await;
+    async fn upload_shards(&mut self, upload: ShardUpload) -> Result<(), ReplyError> {
+        let (body, is_single) = (Bytes::from(encode(&upload)), upload.shards.len() == 1);
+        drop(upload);
+        let (size_bytes, start, factor) = (body.len(), Instant::now(), self.timeout_factor);
+        let request =
+            self.holders.post_slow_request(self.index, SHARD_UPLOAD_PATH, body, 0, factor);
+        let outcome = request.await.map(drop);
+        if is_single && outcome == Err(ReplyError::Timeout) {
+            self.timeout_factor = MAX_TIMEOUT_FACTOR.min(2 * factor);
+        } else if start.elapsed() < TARGET_UPLOAD_TIME {
+            self.timeout_factor = 1;
+        }
         if size_bytes >= self.max_batch_bytes || start.elapsed() > TARGET_UPLOAD_TIME {
             self.max_batch_bytes = compute_batch_bytes(size_bytes, start.elapsed());
         }

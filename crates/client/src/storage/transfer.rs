@@ -99,8 +99,20 @@ impl StorageClient {
         body: Bytes,
         max_bytes: usize,
     ) -> Result<Vec<u8>, ReplyError> {
+        self.post_slow_request(index, path, body, max_bytes, 1).await
+    }
+
+    /// Like [`Self::post_request`], with `timeout_factor` times its timeout.
+    pub(super) async fn post_slow_request(
+        &self,
+        index: usize,
+        path: &str,
+        body: Bytes,
+        max_bytes: usize,
+        timeout_factor: u32,
+    ) -> Result<Vec<u8>, ReplyError> {
         let unit_count = ((body.len() + max_bytes) / TIMEOUT_UNIT_BYTES).max(1) as u32;
-        let idle_timeout = REQUEST_TIMEOUT * unit_count;
+        let idle_timeout = REQUEST_TIMEOUT * unit_count * timeout_factor;
         let request =
             self.client.post_bytes(&self.urls[index], path, body, max_bytes + MAX_ERROR_BYTES);
         run_with_idle_timeout(idle_timeout, request)
