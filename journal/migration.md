@@ -48,6 +48,15 @@ number of rows per block, so it knows the height at which the migration ends.
 
 A restart makes a saved extension obsolete. It gives more time than any extension, but the 16th also buys a whole replay, so a job with 15 gets that replay.
 
+A watcher of release 0.4.0 runs a job of machine version 3 on version 2, and version 5 took its claim for a purchase of the replay. The first live rules lacked that
+rule. They admitted a saved one as a claim whose first segment is wrong, so it lost its bond and the lie that it had found could settle.
+
+| Option | Verdict |
+|---|---|
+| Refuse such a claim | Keeps the bond, but loses a challenge that has its receipts |
+| The migration requests a replay of every open job of version 3 | The migration cannot see the validators' saved transactions, so a whole night would be replayed |
+| Keep the rule for the jobs of version 3, which only a migrated chain has | Chosen: 35 lines, and no row is read on other chains |
+
 ## Payments
 
 An old run is a range of heights, so its payments follow from the jobs. Visiting a batch once per run would cost runs x jobs. Runs instead get their

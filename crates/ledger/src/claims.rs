@@ -74,6 +74,12 @@ impl Ledger<'_> {
 
         let bond = self.validate_claimant(&job, account, worker)?;
         job.validate_claim_time(account)?;
+        // A certificate refutes every trace of another machine version, so this comes first.
+        if let TraceReference::Full(trace) = request.trace
+            && self.is_outdated_trace(job.id, trace)?
+        {
+            return self.plan_outdated_claim(account, job, trace);
+        }
         let trace_digest = self.validate_claimed_trace(&job, request.trace)?;
 
         // Another claim has ended the executor's lease, so it would pay for a claim that earns nothing.

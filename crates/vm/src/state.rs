@@ -385,6 +385,11 @@ impl TerminalState {
         hash_value(&TERMINAL_KEY, self)
     }
 
+    /// Returns whether this can be the terminal state of a job of machine version 3.
+    pub fn has_version_3_tag(&self) -> bool {
+        self.machine_hash.0.ends_with(&VERSION_3_HASH_TAG)
+    }
+
     /// Validates the fields and returns those that the ledger settles.
     pub fn get_outcome(&self) -> Result<Outcome, OutcomeError> {
         let Self { status, step_count, payout, result_root, result_bytes, .. } = *self;

@@ -134,6 +134,78 @@ fn a_saved_extension_is_granted_by_the_restart() {
     }
 }
 
+/// Returns a chain on which the executor claims a payout of 10 for a job of machine version 3.
+fn start_claimed_job_of_machine_3() -> TestChain {
+    let mut chain = TestChain::start_old_chain(5);
+    let bytes = include_bytes!("../../../../guests/elf/montecarlo.v2.elf").to_vec();
+    let program = old::hash_program(&bytes);
+    let upload = old::Action::UploadProgram { program, chunk_index: 0, chunk_count: 1, bytes };
+    // The repetition prepares the program for machine version 3.
+    (0..2).for_each(|_| chain.send_action(OWNER, upload.clone()));
+    let (role, machine_version) = (old::Role::Executor, 3);
+    let registration =
+        old::Action::RegisterWorker { role, slot_count: 1, core_count: 1, machine_version };
+    chain.send_action(EXECUTOR, registration);
+    let spec = old::BatchSpec {
+        name: "night".into(),
+        machine_version,
+        job_count: 1,
+        total_limit: LIMIT,
+        jobs_digest: old::Hash([0; 32]),
+        verifiers: Vec::new(),
+    };
+    chain.send_action(OWNER, old::Action::CreateBatch(spec));
+    let jobs = vec![old::JobSpec { program, ..create_spec("first", 10) }];
+    chain.send_action(OWNER, old::Action::AddJobs { batch: 0, first_index: 0, jobs });
+    chain.send_action(EXECUTOR, create_claim_of_machine_3(10));
+    assert_eq!(chain.find_old_row::<old::tables::Jobs>(&JOB).unwrap().claim_count, 1);
+    chain
+}
+
+fn create_claim_of_machine_3(payout: u64) -> old::Action {
+    let mut action = create_claim(JOB, payout);
+    if let old::Action::Claim { trace: old::TraceReference::Full(trace), .. } = &mut action {
+        trace.terminal_state.machine_hash.0[28..].copy_from_slice(b"GDT3");
+    }
+    action
+}
+
+/// Release 0.4.0 runs a job of machine version 3 on version 2, so all of its hashes are wrong.
+#[test]
+fn a_saved_challenge_of_machine_2_buys_the_replay_of_a_job_of_machine_3_and_posts_no_bond() {
+    let mut chain = start_claimed_job_of_machine_3();
+    let challenge = chain.create_old_transaction(OUTSIDER, create_claim(JOB, 99));
+    let mut included = chain.clone();
+    included.apply_old_transactions(vec![challenge.clone()]);
+    included.migrate_chain();
+    chain.migrate_chain();
+    chain.apply_saved_transaction(&challenge);
+    chain.apply_saved_transaction(&challenge);
+
+    let get_account = |chain: &TestChain| chain.find_row::<Accounts>(&recode_value(&OUTSIDER));
+    assert_eq!(get_account(&chain), get_account(&included));
+    assert_eq!(get_account(&chain).unwrap().bonded, Amount::ZERO);
+    assert_eq!(chain.get_job().claim_count, 1);
+    chain.expire_deadlines(chain.height + 100_000);
+    assert!(!chain.get_job().has_ended(), "only the replay may settle it");
+    chain.attest_replays();
+    assert!(chain.get_job().settlement.unwrap().is_verified);
+    chain.assert_funds();
+}
+
+#[test]
+fn a_claim_of_machine_2_that_agrees_with_the_outcome_of_machine_3_is_refused() {
+    let mut chain = start_claimed_job_of_machine_3();
+    chain.migrate_chain();
+    let job = chain.get_job();
+    chain.apply_saved_transaction(&chain.create_old_transaction(OUTSIDER, create_claim(JOB, 10)));
+    assert_eq!(chain.get_job(), job);
+
+    let challenge = chain.create_old_transaction(OUTSIDER, create_claim_of_machine_3(99));
+    chain.apply_saved_transaction(&challenge);
+    assert_eq!((chain.get_job().status, chain.get_job().claim_count), (JobStatus::Disputed, 2));
+}
+
 #[test]
 fn a_transfer_that_an_old_block_has_applied_is_not_applied_again() {
     let mut chain = TestChain::start_old_chain(5);
