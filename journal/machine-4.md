@@ -70,7 +70,23 @@ The checker needed only the formula.
 and with the old SDK's checks 1.48, 1.49 and 1.45 s. The loop waits on its additions, so a loop that is bound by loads would show more.
 
 We considered letting an aligned word straddle the end, as glibc's `memcpy` needs for some alignments. That would pay for a table of 64-bit integers that is cut inside its last one,
-so such a model needs the declaration instead. A binary that has the data file's address as a constant has no bound: only the old SDK's checks or the sample cover it.
+so such a model needs the declaration instead.
+
+### The data file at its fixed address
+
+`gerdt_get_data` of release 0.5.0 returns a constant, which no bound can reach. Such a binary from a stock compiler still read zeros and paid on them.
+
+| Option | Why not |
+|---|---|
+| Refuse a program that has `lui 0x60000`, unless it declares `data` | A guess: a constant offset gives another immediate, and a `float` can have that one. It also stops every correct model of 0.5.0 |
+| Make the fixed address unreadable, and move the file for new models | No second 256 MiB are free below 2^31, and it stops the same models |
+| Interpret the loads from the last page | Every load from a table under 4 KiB would leave translated code |
+| **The machine's `data_end` is exact. The engine protects a partial last page, and maps the file again 4 GiB higher** | Chosen |
+
+We had rejected a mirror because a wild load would reach it. That was wrong: translated addresses have 32 bits, so none reaches 2^32. A load that the profile has
+seen in the file compares its end with the file's length, and shifts the result into bit 32 of its address. Any other load faults in the last page, as on a bounded pointer.
+The checker compares that bit too. The runtime and `gerdt.h` no longer bound pointers to `data`. The step function loads the declaration only for a load
+beyond the end, which raised the largest witness from 5,026 to 5,626 bytes.
 
 ## Real models and speed
 

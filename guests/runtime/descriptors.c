@@ -293,13 +293,6 @@ long describe_descriptor(unsigned descriptor, struct stat *status) {
     return open_file ? describe_file(&open_file->file, status) : -EBADF;
 }
 
-/* The machine itself traps past the file's last page, so only a file that ends inside one needs a bound. */
-void bound_data_pointers(void) {
-    size_t length = GERDT_INPUT->data_length;
-    if (length % PAGE_BYTES && !is_declared(READ_TO_END_PATH, "data"))
-        GERDT_OUTPUT->data_bound = create_bound(GERDT_DATA_ADDRESS + length);
-}
-
 bool has_exact_end(unsigned descriptor) { return descriptors[descriptor]->file.has_exact_end; }
 
 /* On Linux, an access past the file's last page raises SIGBUS. The machine traps there too, but only in the data file's
@@ -318,7 +311,7 @@ const uint8_t *prepare_mapping(unsigned descriptor, size_t offset, size_t byte_c
         file->node->is_mapped = true;
     if (is_writable || (file->kind != DATA && file->kind != STANDARD_INPUT))
         return NULL;
-    return get_content(file->kind).bytes + offset + (file->kind == DATA ? GERDT_OUTPUT->data_bound : 0);
+    return get_content(file->kind).bytes + offset;
 }
 
 void divert_standard_output(void) {

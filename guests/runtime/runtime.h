@@ -46,8 +46,8 @@ enum declaration_kind { OPTIONAL_PATH = 1, READ_TO_END_PATH, OUTPUT_PATH, ENVIRO
 struct declarations {
     /* NO_PAYOUT if there is none. */
     int64_t default_payout;
-    /* Only the step function reads it. */
-    bool handles_nans;
+    /* Only the step function reads these. */
+    bool handles_nans, reads_data_to_end;
     /* Each is a declaration_kind and a zero-terminated text. A zero follows the last. */
     char entries[];
 };
@@ -102,7 +102,6 @@ long write_file(unsigned descriptor, const void *buffer, size_t byte_count, size
 void validate_read(unsigned descriptor, size_t byte_count, const size_t *offset);
 long truncate_file(unsigned descriptor, size_t length);
 long describe_descriptor(unsigned descriptor, struct stat *status);
-void bound_data_pointers(void);
 /* Returns the bytes of a file that needs no copy, or else NULL. */
 const uint8_t *prepare_mapping(unsigned descriptor, size_t offset, size_t byte_count, bool is_writable);
 bool has_exact_end(unsigned descriptor);

@@ -59,8 +59,6 @@ struct initial_registers prepare_process(void) {
     copy_bytes(word, auxiliary_vector, sizeof auxiliary_vector);
     initialize_heap(program->image_end, replaced_bytes);
     open_standard_streams();
-    if (!replaced_bytes)
-        bound_data_pointers();
     reset_payout();
     return (struct initial_registers){stack, program->entry};
 }

@@ -28,7 +28,7 @@ static inline const void *gerdt_get_input(void) { return GERDT_INPUT->bytes; }
 static inline size_t gerdt_get_input_length(void) { return GERDT_INPUT->input_length; }
 
 /* Returns the batch's read-only data file. A load past its end fails the job; see docs/guides/own-model.md. */
-static inline const void *gerdt_get_data(void) { return (const void *)((uintptr_t)GERDT_DATA + GERDT_OUTPUT->data_bound); }
+static inline const void *gerdt_get_data(void) { return GERDT_DATA; }
 
 /* Returns the data file's length in bytes, or 0 if the batch has none. */
 static inline size_t gerdt_get_data_length(void) { return GERDT_INPUT->data_length; }

@@ -33,8 +33,6 @@ struct gerdt_output_region {
     uint64_t result_length;
     uint64_t standard_error_length;
     uint64_t is_standard_output_diverted;
-    /* Makes a pointer into the data file a bounded one, or is zero. */
-    uint64_t data_bound;
 };
 
 #ifdef __riscv

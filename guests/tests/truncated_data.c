@@ -35,9 +35,10 @@ static double read_element(const char *method, long index) {
     size_t byte_count = (index + 1) * sizeof *values;
     if (!strcmp(method, "load"))
         return elements[index];
-    /* The address that gerdt_get_data() returned before 0.6.0. */
     if (!strcmp(method, "fixed_address"))
-        return get_element((const double *)GERDT_DATA, index);
+        return get_element((const double *)GERDT_DATA_ADDRESS, index);
+    if (!strcmp(method, "unaligned_copy"))
+        return *(const char *)memcpy((char *)values + 1, elements, index);
     if (!strcmp(method, "mmap"))
         return get_element(mmap(NULL, sizeof values, PROT_READ, MAP_PRIVATE, fileno(file), 0), index);
     if (!strcmp(method, "exact_mmap"))

@@ -4,14 +4,17 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
 
-use gerdt_vm::layout::DATA_BASE;
+use gerdt_vm::layout::{DATA_BASE, MAX_DATA_BYTES};
 use gerdt_vm::{DataCommitment, SharedData};
 use rustix::mm::{self, MapFlags, MprotectFlags, ProtFlags};
 
 use crate::mapping::{HUGE_PAGE_BYTES, Mapping};
 
-/// Covers an 8-byte access at any 32-bit address.
-pub(crate) const RESERVED_BYTES: u64 = (1 << 32) + HUGE_PAGE_BYTES;
+/// Page protection cannot end inside a page, so a partial last page of the data file is inaccessible.
+/// The whole file is mapped again this much higher, which only a load that has checked its length reaches.
+pub(crate) const MIRROR_DISTANCE: u64 = 1 << 32;
+/// Covers an 8-byte access at any 32-bit address, and the mirror.
+pub(crate) const RESERVED_BYTES: u64 = MIRROR_DISTANCE + DATA_BASE + MAX_DATA_BYTES;
 
 /// A copy of a data file that any number of address spaces can map.
 #[derive(Debug)]
@@ -46,24 +49,32 @@ impl AddressSpace {
         dense_ranges: &[Range<u64>],
         data: Option<&DataFile>,
     ) -> io::Result<Self> {
-        let mut mapping = Mapping::new(RESERVED_BYTES)?;
+        let mut mapping = Mapping::new(if data.is_some() {
+            RESERVED_BYTES
+        } else {
+            MIRROR_DISTANCE + HUGE_PAGE_BYTES
+        })?;
         request_huge_pages(&mut mapping, dense_ranges)?;
         // SAFETY: Nothing refers to the new mapping, and each range lies inside it.
         unsafe {
             for range in readable_ranges.iter().filter(|range| !range.is_empty()) {
                 mapping.protect_range(range.clone(), MprotectFlags::READ | MprotectFlags::WRITE)?;
             }
-            if let Some(data) = data.filter(|data| data.commitment.length_bytes > 0) {
-                let (start, length) =
-                    (mapping.get_pointer(DATA_BASE), data.commitment.length_bytes as usize);
-                mm::mmap(
-                    start.cast(),
-                    length,
-                    ProtFlags::READ,
-                    MapFlags::SHARED | MapFlags::FIXED,
-                    &data.file,
-                    0,
-                )?;
+            if let Some(data) = data {
+                let length = data.commitment.length_bytes;
+                let end = readable_ranges
+                    .iter()
+                    .find(|range| range.contains(&DATA_BASE))
+                    .map_or(DATA_BASE, |range| range.end);
+                let views = [
+                    (DATA_BASE, length.min(end - DATA_BASE)),
+                    (MIRROR_DISTANCE + DATA_BASE, length),
+                ];
+                for (address, length) in views.into_iter().filter(|(_, length)| *length > 0) {
+                    let (start, flags) =
+                        (mapping.get_pointer(address), MapFlags::SHARED | MapFlags::FIXED);
+                    mm::mmap(start.cast(), length as usize, ProtFlags::READ, flags, &data.file, 0)?;
+                }
             }
         }
         Ok(Self { mapping, readable_ranges })

@@ -25,8 +25,8 @@ const MIN_TRANSLATED_STEPS: u64 = 1 << 17;
 #[must_use]
 pub(crate) enum RunEnd {
     Completed,
-    /// Shortly after `safe_step` the guest traps on a memory access or on arithmetic, or uses a bounded
-    /// pointer where the translation expects none. Its state is lost.
+    /// Shortly after `safe_step` the guest traps on a memory access or on arithmetic, or an access needs
+    /// a bound that its translation lacks. Its state is lost.
     #[cfg_attr(not(all(target_arch = "x86_64", target_os = "linux")), expect(dead_code))]
     MemoryFault {
         safe_step: u64,

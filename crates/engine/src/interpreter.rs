@@ -159,7 +159,8 @@ fn load_bounded(
     pointer: u64,
     byte_count: usize,
 ) -> Option<u64> {
-    Some(memory.load(cpu.locate_load(pointer, byte_count as u8).ok()?, byte_count))
+    let address = cpu.locate_load(pointer, byte_count as u8, memory).ok()?;
+    Some(memory.load(address, byte_count))
 }
 
 #[cold]

@@ -44,8 +44,12 @@ impl GuestMemory {
         data: Option<&DataFile>,
     ) -> io::Result<Self> {
         let cpu = initial.get_cpu();
-        let mut space =
-            AddressSpace::new(cpu.get_readable_ranges(), &cpu.get_writable_ranges(), data)?;
+        let readable_ranges =
+            cpu.get_readable_ranges().map(|range| match program.checks_data_end() {
+                true => range.start..range.end - range.end % PAGE_BYTES,
+                false => range.start..range.end.next_multiple_of(PAGE_BYTES),
+            });
+        let mut space = AddressSpace::new(readable_ranges, &cpu.get_writable_ranges(), data)?;
         let input_pages = (INPUT_BASE / PAGE_BYTES..=PARAMETERS_BASE / PAGE_BYTES)
             .map(|index| (index, initial.get_page(index)));
         for (index, page) in
@@ -191,7 +195,9 @@ impl GuestMemory {
 /// The nodes are current only after [`GuestMemory::update_tree`].
 impl MemoryTree for GuestMemory {
     fn get_page(&self, page_index: u64) -> &Page {
-        self.space.get_bytes(page_index * PAGE_BYTES).unwrap_or(&ZERO_PAGE)
+        self.space
+            .get_bytes(page_index * PAGE_BYTES)
+            .unwrap_or_else(|| self.initial.get_page(page_index))
     }
 
     fn get_node(&self, level: u32, index: u64) -> Hash {

@@ -89,7 +89,7 @@ impl LoadedProgram {
         self.translator.iter().for_each(Translator::skip_baseline_tier);
     }
 
-    /// Makes every translated access resolve bounded pointers, as otherwise only many faults do.
+    /// Makes every translated access check both kinds of bounds, as otherwise only many faults do.
     pub fn bound_all_accesses(&self) {
         self.translator.iter().for_each(Translator::bound_all_accesses);
     }

@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// The digest of the correct traces.
-const EXPECTED_DIGEST: &str = "e2e9c910239aa05d75bbf51e6d453148cb7d07e9e93df8e59febbe728ad61902";
+const EXPECTED_DIGEST: &str = "0e4d31676b2fb89dba161639b95069e3a48848d05f0f32c73bb3b3a39393278a";
 
 /// Runs known jobs on `engine` and compares their traces with the recorded ones.
 ///

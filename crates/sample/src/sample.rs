@@ -1,7 +1,7 @@
 //! Executes a few jobs of a batch, so that the owner learns why they would fail before anything is spent.
 //!
-//! It also sees what the machine cannot: a load from the rest of the data file's last page at its fixed
-//! address, and a model that takes an absent data file for an empty one. See `journal/absent-inputs.md`.
+//! It also sees what the machine cannot: a load far beyond the end of a text that is read to its end,
+//! and a model that takes an absent data file for an empty one. See `journal/absent-inputs.md`.
 
 use crate::rates::{MAX_RUN_TIME, execute_prefix, select_sample};
 use gerdt_engine::{Engine, EngineError, LoadedProgram};
@@ -14,7 +14,6 @@ use gerdt_vm::{
     read_standard_error,
 };
 use rayon::prelude::*;
-use std::mem::replace;
 use std::sync::Arc;
 
 /// Jobs that are sampled at even distances in the file.
@@ -177,10 +176,8 @@ impl Sample<'_> {
             dataset,
         )?);
         let mut observation = Observation::default();
-        // The runtime loads the length once at its start.
-        let mut has_started = false;
         let mut on_load = |address| match address {
-            DATA_LENGTH_ADDRESS => observation.has_data_length = replace(&mut has_started, true),
+            DATA_LENGTH_ADDRESS => observation.has_data_length = true,
             DATA_BASE..DATA_END => {
                 observation.max_data_offset =
                     observation.max_data_offset.max(Some(address - DATA_BASE));
@@ -204,7 +201,7 @@ impl Sample<'_> {
     /// Refuses a job that reads bytes which its input or the data file lacks.
     fn validate_reads(&self, job: &JobSpec, observation: &Observation) -> Result<(), SampleError> {
         let (job_id, trap) = (job.name.clone(), observation.get_trap());
-        let expects_end = self.declarations.read_to_end_paths.contains(DATA_PATH);
+        let expects_end = self.declarations.reads_data_to_end();
         let first_absent_offset = self.data_bytes + if expects_end { OVERREAD_BYTES } else { 0 };
         let data_offset = match trap.and_then(AbsentBytes::from_trap) {
             Some(AbsentBytes::Input { .. }) if job.input.is_empty() => {

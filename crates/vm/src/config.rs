@@ -131,11 +131,12 @@ impl MachineConfig {
     }
 
     /// A zero follows the input unless it is empty or fills its region, so that text has a terminator.
-    fn compute_file_ends(&self) -> FileEnds {
+    fn compute_file_ends(&self, version: MachineVersion) -> FileEnds {
+        let data_alignment = if version < MachineVersion::V4 { PAGE_BYTES } else { 1 };
         let input_bytes = self.input.len() as u64 + u64::from(!self.input.is_empty());
         FileEnds {
             input_end: INPUT_BASE + input_bytes.min(MAX_INPUT_BYTES).next_multiple_of(PAGE_BYTES),
-            data_end: DATA_BASE + self.get_data_length().next_multiple_of(PAGE_BYTES),
+            data_end: DATA_BASE + self.get_data_length().next_multiple_of(data_alignment),
         }
     }
 
@@ -178,7 +179,7 @@ impl InitialState {
             MachineVersion::V1 => cpu.registers[SP as usize] = ram_end,
             MachineVersion::V2 => cpu.extension = Some(Extension::default()),
             version @ (MachineVersion::V3 | MachineVersion::V4) => {
-                let file_ends = Some(config.compute_file_ends());
+                let file_ends = Some(config.compute_file_ends(version));
                 let is_version_4 = version == MachineVersion::V4;
                 let dataset = config.dataset.map(|root| DatasetState::new(root).into());
                 cpu.extension =

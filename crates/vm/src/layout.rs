@@ -106,6 +106,8 @@ pub mod v4 {
     pub const DECLARATIONS_ADDRESS: u64 = ROUTINE_ADDRESS + 64;
     /// Address of the byte that is not zero if the model handles NaNs.
     pub const HANDLES_NANS_ADDRESS: u64 = DECLARATIONS_ADDRESS + 8;
+    /// Address of the byte that is not zero if the model reads the data file to its end.
+    pub const READS_DATA_TO_END_ADDRESS: u64 = HANDLES_NANS_ADDRESS + 1;
 }
 
 const _: () = assert!(PROGRAM_BASE + MAX_ELF_BYTES + MAX_MEMORY_BYTES < v1::RESULT_BASE);

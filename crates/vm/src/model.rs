@@ -90,13 +90,18 @@ impl Declarations {
         }
     }
 
+    /// Whether one of `read_to_end_paths` matches [`DATA_PATH`].
+    pub fn reads_data_to_end(&self) -> bool {
+        self.read_to_end_paths.iter().any(|pattern| matches_pattern(pattern, DATA_PATH))
+    }
+
     /// Returns the `struct declarations` of `runtime.h`.
     pub(crate) fn encode_image(&self) -> Result<Vec<u8>, DeclarationError> {
         if let Some(payout) = self.default_payout.filter(|payout| *payout > MAX_PAYOUT) {
             return Err(DeclarationError::PayoutTooLarge(payout));
         }
         let mut image = self.default_payout.unwrap_or(NO_PAYOUT).to_le_bytes().to_vec();
-        image.push(self.handles_nans.into());
+        image.extend([self.handles_nans, self.reads_data_to_end()].map(u8::from));
         for (kind, paths) in
             [(1, &self.optional_paths), (2, &self.read_to_end_paths), (3, &self.output_paths)]
         {
@@ -118,6 +123,15 @@ impl Declarations {
             size_bytes => Err(DeclarationError::TooLarge(size_bytes)),
         }
     }
+}
+
+/// Whether `pattern`, in which `*` matches any text, matches all of `name`.
+fn matches_pattern(pattern: &str, name: &str) -> bool {
+    let Some((prefixes, suffix)) = pattern.rsplit_once('*') else { return pattern == name };
+    let mut parts = prefixes.split('*');
+    let remainder = parts.next().and_then(|prefix| name.strip_prefix(prefix));
+    (remainder.and_then(|text| parts.try_fold(text, |text, part| Some(text.split_once(part)?.1))))
+        .is_some_and(|text| text.ends_with(suffix))
 }
 
 /// The runtime compares normalized paths, so any other declaration would never match.

@@ -228,6 +228,12 @@ impl Program {
             && self.read_code(v4::HANDLES_NANS_ADDRESS, 1) == Some(0)
     }
 
+    /// Whether a load from the rest of the data file's last page fails the job.
+    pub fn checks_data_end(&self) -> bool {
+        self.commitment.get_machine_version() >= MachineVersion::V4
+            && self.read_code(v4::READS_DATA_TO_END_ADDRESS, 1) == Some(0)
+    }
+
     /// Reads 1 to 8 bytes at `address`, zero-extended, if all lie in the code range, which is immutable.
     #[inline(always)]
     pub fn read_code(&self, address: u64, byte_count: usize) -> Option<u64> {

@@ -157,7 +157,8 @@ pub(crate) fn describe_failure(code: u64) -> String {
         (ABSENT_INPUT, 0) => "the program reads its input, which is empty".into(),
         (ABSENT_INPUT, _) => format!("read at offset {detail}, past the end of the input"),
         (ABSENT_DATA, _) => format!(
-            "read at offset {detail}, past the end of a data file, which is truncated or absent"
+            "read at offset {detail}, past the end of a data file, which is truncated or absent; \
+             if it is whole and the model expects a zero after it, declare --read-to-end with its path"
         ),
         _ => format!("runtime failure {code:#x}"),
     }

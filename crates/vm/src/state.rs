@@ -145,7 +145,7 @@ pub struct Extension {
     pub dataset: Option<Box<DatasetState>>,
 }
 
-/// The addresses at which the readable pages of the input and of the data file end.
+/// The ends of the input's readable pages and of the data file. Version 3 rounds the latter up to a page.
 #[derive(
     Clone,
     Copy,
@@ -271,7 +271,8 @@ impl Cpu {
             && is_readable(address + byte_count - 1)
     }
 
-    /// Returns what the guest may read, with the most frequently read first. A job's ranges are page-aligned.
+    /// Returns what the guest may read, with the most frequently read first.
+    /// All bounds of a job but the data file's end are page-aligned.
     #[inline]
     pub fn get_readable_ranges(&self) -> [Range<u64>; 5] {
         let version = self.get_version();

@@ -12,7 +12,7 @@ use crate::instruction::{
     AtomicOperation, Condition, Csr, CsrInstruction, CsrOperation, FloatInstruction, Instruction,
     Operation, Register,
 };
-use crate::layout::{INPUT_BASE, PROGRAM_BASE, v2, v4};
+use crate::layout::{DATA_BASE, INPUT_BASE, MAX_DATA_BYTES, PAGE_BYTES, PROGRAM_BASE, v2, v4};
 use crate::merkle::Leaf;
 use crate::routine::{RoutineImage, start_routine};
 use crate::rules::raises_invalid_flag;
@@ -157,7 +157,8 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
             }
         }
         Instruction::Load { byte_count, is_signed, rd, rs1, offset } => {
-            let address = cpu.locate_load(add_offset(cpu.get_register(rs1), offset), byte_count)?;
+            let address =
+                cpu.locate_load(add_offset(cpu.get_register(rs1), offset), byte_count, memory)?;
             let value = memory.load(address, byte_count.into());
             let value = match byte_count {
                 4 if rd >= F0 => Format::Single.box_value(value),
@@ -295,9 +296,16 @@ fn add_offset(address: u64, offset: i32) -> u64 {
 impl Cpu {
     /// Returns the readable address of the `byte_count` bytes at `pointer`, or the trap.
     #[inline(always)]
-    pub fn locate_load(&self, pointer: u64, byte_count: u8) -> Result<u64, Status> {
+    pub fn locate_load(
+        &self,
+        pointer: u64,
+        byte_count: u8,
+        memory: &mut impl Memory,
+    ) -> Result<u64, Status> {
         let address = self.get_version().resolve_pointer(pointer, byte_count);
-        if self.can_load(address, byte_count.into()) {
+        if self.can_load(address, byte_count.into())
+            || self.can_load_padding(address, byte_count, memory)
+        {
             return Ok(address);
         }
         self.validate_bound(pointer, address)?;
@@ -305,6 +313,17 @@ impl Cpu {
         Err(Status::Trapped(
             AbsentBytes::from_address(address).map_or(Trap::LoadFault, AbsentBytes::to_trap),
         ))
+    }
+
+    /// Whether the access lies in the data file's pages, and the model has declared that it reads to the end.
+    #[cold]
+    fn can_load_padding(&self, address: u64, byte_count: u8, memory: &mut impl Memory) -> bool {
+        let last_page_start = (address + u64::from(byte_count) - 1) & !(PAGE_BYTES - 1);
+        self.get_version() >= MachineVersion::V4
+            && address >= DATA_BASE
+            && self.can_load(last_page_start, 1)
+            && last_page_start < DATA_BASE + MAX_DATA_BYTES
+            && memory.load(v4::READS_DATA_TO_END_ADDRESS, 1) != 0
     }
 
     /// Returns the writable address of the `byte_count` bytes at `pointer`, or the trap.
@@ -399,7 +418,7 @@ impl AtomicOperation {
         memory: &mut impl Memory,
     ) -> Result<u64, Status> {
         let address = match self {
-            Self::Lr => cpu.locate_load(base, byte_count)?,
+            Self::Lr => cpu.locate_load(base, byte_count, memory)?,
             _ => cpu.locate_store(base, byte_count)?,
         };
         let old = extend_sign(memory.load(address, byte_count.into()), byte_count);

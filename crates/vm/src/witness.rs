@@ -14,13 +14,15 @@ use crate::{
 };
 
 /// Maximum size of a valid witness in its borsh encoding.
-pub const MAX_WITNESS_BYTES: u64 = 5026;
+pub const MAX_WITNESS_BYTES: u64 = 5626;
 
 /// Returns the number of leaves of an instruction, plus the two of a straddling access or an exit.
+/// In version 4, a load beyond the data file's end also needs the declaration.
 const fn get_max_proof_count(version: MachineVersion) -> usize {
     match version {
         MachineVersion::V1 => 3,
-        _ => 4,
+        MachineVersion::V2 | MachineVersion::V3 => 4,
+        MachineVersion::V4 => 5,
     }
 }
 

@@ -34,6 +34,7 @@ pub fn fold_addresses(tree: &mut Tree) {
             else {
                 return None;
             };
+            (!address.is_wide).then_some(())?;
             let fold_term = |sum: &Sum| {
                 let mut terms =
                     [sum.index, sum.base].into_iter().flatten().filter(|&term| is_profitable(term));

@@ -47,6 +47,8 @@ pub struct Sum {
     pub index: Option<Value>,
     pub shift: u8,
     pub offset: i32,
+    /// Whether this is the address of a load whose `base` has 33 bits, and so can reach the data file's mirror.
+    pub is_wide: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

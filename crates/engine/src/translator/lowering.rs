@@ -4,7 +4,7 @@ use gerdt_vm::float::Format;
 use gerdt_vm::instruction::register::{F0, RA};
 use gerdt_vm::instruction::{Condition, Operation, Register};
 use gerdt_vm::layout::v2::STACK_BASE;
-use gerdt_vm::layout::{INPUT_BASE, PROGRAM_BASE};
+use gerdt_vm::layout::{DATA_BASE, DATA_LENGTH_ADDRESS, INPUT_BASE, PROGRAM_BASE};
 use gerdt_vm::{BOUNDED_FLAG, Instruction};
 
 use super::Code;
@@ -18,6 +18,7 @@ use super::partition::Partition;
 use super::profile::Profile;
 use super::signatures::{Fact, Signature};
 use super::simplifier::Builder;
+use crate::address_space::MIRROR_DISTANCE;
 
 /// The inputs that all trees share.
 pub struct Lowering<'a> {
@@ -312,6 +313,7 @@ impl TreeLowering<'_> {
             }
             Instruction::Load { byte_count, is_signed, rd, rs1, offset } => {
                 let address = self.lower_address(index, rs1, offset, byte_count);
+                let address = self.select_data_view(index, address, byte_count);
                 match rd {
                     F0.. => (rd, self.lower_float_load(address, byte_count)),
                     _ => (rd, self.lower_load(address, byte_count, is_signed)),
@@ -334,7 +336,8 @@ impl TreeLowering<'_> {
                 let base = base.unwrap_or_else(|| self.read_register(rs1));
                 let (address, operands) =
                     (self.create_address(base, 0), [base, self.read_register(rs2)]);
-                let old = self.lower_load(address, byte_count, true);
+                let view = self.select_data_view(index, address, byte_count);
+                let old = self.lower_load(view, byte_count, true);
                 (rd, self.builder.add_atomic(operation, byte_count, address, old, operands))
             }
             Instruction::Store { byte_count, rs1, rs2, offset } => {
@@ -381,7 +384,7 @@ impl TreeLowering<'_> {
         offset: i32,
         byte_count: u8,
     ) -> Option<Value> {
-        self.inputs.profile.bounded_accesses.contains(index).then(|| {
+        self.inputs.profile.bounded_accesses.pointers.contains(index).then(|| {
             let pointer = self.lower_immediate(Operation::Add, rs1, offset);
             let builder = &mut self.builder;
             let flipped =
@@ -392,6 +395,31 @@ impl TreeLowering<'_> {
             let is_inside = builder.create_comparison(Condition::Lt, last, end);
             builder.add_selection(is_inside, address, pointer)
         })
+    }
+
+    /// Redirects the load at `index` to the mirror if it may read the data file, and ends within that.
+    fn select_data_view(&mut self, index: usize, address: Sum, byte_count: u8) -> Sum {
+        if !self.inputs.profile.bounded_accesses.data_loads.contains(index) {
+            return address;
+        }
+        let length =
+            self.lower_load(Sum { offset: DATA_LENGTH_ADDRESS as i32, ..Sum::default() }, 8, false);
+        let builder = &mut self.builder;
+        let base = address.base.unwrap_or_else(|| builder.add_constant(0));
+        let [start, last_offset] =
+            [0, (u64::from(byte_count) - 1).wrapping_sub(DATA_BASE)].map(|distance| {
+                let sum = builder.apply_constant(
+                    Operation::Add,
+                    base,
+                    distance.wrapping_add_signed(address.offset.into()),
+                );
+                builder.add_extension(sum, 4, false)
+            });
+        let is_inside = builder.add_operation(Operation::Sltu, [last_offset, length], None);
+        let distance =
+            builder.apply_constant(Operation::Sll, is_inside, MIRROR_DISTANCE.ilog2().into());
+        let base = Some(builder.add_operation(Operation::Or, [start, distance], None));
+        Sum { base, is_wide: true, ..Sum::default() }
     }
 
     fn lower_address(&mut self, index: usize, rs1: Register, offset: i32, byte_count: u8) -> Sum {

@@ -62,6 +62,7 @@ use std::io;
 use std::sync::Arc;
 
 use gerdt_vm::instruction::register::RA;
+use gerdt_vm::layout::PAGE_BYTES;
 use gerdt_vm::{
     AbsentBytes, Cpu, Instruction, Program, Status, Trap, Violation, continue_dataset_read,
 };
@@ -169,6 +170,11 @@ impl Translator {
         end_step: u64,
         cancellation: &Cancellation,
     ) -> Result<RunEnd, EngineError> {
+        self.tiering.lock().profile.bounded_accesses.has_partial_page |= self
+            .code
+            .program
+            .checks_data_end()
+            && cpu.get_file_ends().is_some_and(|ends| !ends.data_end.is_multiple_of(PAGE_BYTES));
         let requested_steps = end_step - cpu.step_count;
         // A fabricated step count can exceed the limit.
         let end_step = end_step.min(cpu.step_limit).max(cpu.step_count);
@@ -221,7 +227,7 @@ impl Translator {
     }
 
     /// Interprets from the `safe_step` of a fault to its cause, but not beyond `end_step`. The cause is
-    /// a trap, or else a bounded pointer, which later translations then resolve.
+    /// a trap, or else an access that later translations then check against its bound.
     pub fn diagnose_fault(
         &self,
         interpreter: &Interpreter,
@@ -249,10 +255,11 @@ impl Translator {
 
     pub fn bound_all_accesses(&self) {
         let accesses = &mut self.tiering.lock().profile.bounded_accesses;
-        while self.code.program.get_commitment().get_machine_version().has_bounded_pointers()
-            && !accesses.contains(usize::MAX)
-        {
-            accesses.record_fault(0);
+        if self.code.program.get_commitment().get_machine_version().has_bounded_pointers() {
+            accesses.pointers.insert_all();
+        }
+        if self.code.program.checks_data_end() {
+            accesses.data_loads.insert_all();
         }
     }
 

@@ -75,7 +75,7 @@ impl Profile {
         self.root_indices.len()
             + self.isolated_indices.len()
             + self.excluded_indices.len()
-            + self.bounded_accesses.get_revision()
+            + self.bounded_accesses.get_revisions().iter().sum::<usize>()
     }
 
     /// Records consecutive steps, each of which stands for `weight` steps.

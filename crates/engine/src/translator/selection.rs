@@ -100,7 +100,14 @@ impl BlockEmitter<'_> {
     fn prepare_address(&mut self, sum: Sum) -> MemoryOperand {
         let [base, index] =
             [sum.base, sum.index].map(|term| term.map(|value| self.prepare_register(value)));
-        MemoryOperand { base, index, shift: sum.shift, offset: sum.offset, is_guest: false }
+        MemoryOperand {
+            base,
+            index,
+            shift: sum.shift,
+            offset: sum.offset,
+            is_guest: false,
+            is_wide: sum.is_wide,
+        }
     }
 
     pub fn prepare_guest_address(&mut self, sum: Sum) -> Location {
@@ -157,7 +164,7 @@ impl BlockEmitter<'_> {
     }
 
     fn emit_sum(&mut self, sum: Sum, width: u8) -> HostRegister {
-        if let Sum { base: Some(left), index: Some(right), shift: 0, offset: 0 } = sum
+        if let Sum { base: Some(left), index: Some(right), shift: 0, offset: 0, .. } = sum
             && [left, right].iter().any(|&value| self.find_register(value).is_none())
         {
             return self.emit_arithmetic(Arithmetic::Add, width, left, right);

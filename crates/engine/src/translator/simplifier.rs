@@ -185,7 +185,7 @@ impl Builder {
         let (base, index, shift) = scaled_terms.unwrap_or((left, right, 0));
 
         self.add_value(Expression::Sum {
-            sum: Sum { base: Some(base), index: Some(index), shift, offset: 0 },
+            sum: Sum { base: Some(base), index: Some(index), shift, ..Sum::default() },
             width,
         })
     }

@@ -186,14 +186,10 @@ impl Tiering {
     /// Discards the translation after a fault at `step_count`, if it lacks a known bounded access.
     pub fn record_fault(&mut self, step_count: u64) {
         let accesses = &mut self.profile.bounded_accesses;
-        if self
+        let discarded = self
             .translation
-            .take_if(|code| code.bounded_revision < accesses.get_revision())
-            .is_some()
-        {
-            accesses.record_fault(step_count);
-            self.should_retry = true;
-        }
+            .take_if(|code| accesses.record_fault(code.bounded_revisions, step_count));
+        self.should_retry |= discarded.is_some();
     }
 
     /// Ends what [`Self::start_translation`] began. Without a `translation`, the previous one stays.

@@ -47,8 +47,8 @@ pub struct Translation {
     entry_points: Vec<EntryPoint>,
     /// By instruction index.
     has_entry_point: Vec<bool>,
-    /// The revision of the bounded accesses that the code resolves.
-    pub bounded_revision: usize,
+    /// The revisions of the bounded accesses that the code resolves.
+    pub bounded_revisions: [usize; 2],
 }
 
 /// A translation with one thread's frame for it.
@@ -85,7 +85,7 @@ impl Translation {
             fault_exit_address: start_address + image.get_offset(trampoline.fault_exit),
             entry_points,
             has_entry_point,
-            bounded_revision: plan.bounded_accesses.get_revision(),
+            bounded_revisions: plan.bounded_accesses.get_revisions(),
             register_mask: plan.register_mask & !(1 << PC),
             frame_layout: machine_code.frame,
         }))

@@ -127,7 +127,7 @@ fn a_lie_about_a_byte_of_the_dataset_has_no_witness() {
     }
     let (pre_state, witness) = (machine.compute_hash(), machine.create_witness());
     let bytes = borsh::to_vec(&witness).unwrap();
-    assert_eq!(bytes.len() as u64, gerdt_vm::MAX_WITNESS_BYTES - 1000);
+    assert_eq!(bytes.len() as u64, 4026);
     assert_eq!(borsh::from_slice::<Witness>(&bytes).unwrap(), witness);
     let Witness::DatasetRead { cpu, memory_root, proofs, dataset_proof } = witness else {
         panic!()

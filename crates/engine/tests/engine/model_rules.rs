@@ -202,13 +202,15 @@ fn a_read_that_the_end_of_the_data_file_cuts_short_fails_the_job() {
 
 #[test]
 #[ignore = "needs gcc-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue fixed-data-address-reads-zeros")]
-fn a_load_past_the_end_of_the_data_file_at_its_fixed_address_fails_the_job() {
-    let elf = compile_guest("gerdt-cc", &["tests/truncated_data.c", "tests/get_element.c"]);
-    let doubles = 3f64.to_le_bytes().repeat(500);
-    assert_eq!(read_element(&elf, "fixed_address", 499, &doubles).as_deref(), Ok("3"));
-    let actual = read_element(&elf, "fixed_address", 500, &doubles);
-    assert!(actual.is_err(), "known issue fixed-data-address-reads-zeros: {actual:?}");
+#[should_panic(expected = "known issue stock-memcpy-fails-at-file-end")]
+fn the_memcpy_of_glibc_copies_a_whole_file_of_an_odd_size() {
+    let elf = build_file(
+        Command::new("riscv64-linux-gnu-gcc")
+            .args("-O2 -static -Isdk tests/truncated_data.c tests/get_element.c -o".split(' ')),
+    );
+    assert_eq!(read_to_end(&elf, "unaligned_copy", 1007, &[3; 1007]).as_deref(), Ok("3"));
+    let actual = read_element(&elf, "unaligned_copy", 1007, &[3; 1007]);
+    assert_eq!(actual.as_deref(), Ok("3"), "known issue stock-memcpy-fails-at-file-end");
 }
 
 #[test]
@@ -218,11 +220,14 @@ fn a_load_past_the_end_of_the_data_file_fails_the_job() {
     for elf in compile_readers() {
         assert_eq!(read_element(&elf, "writable", 499, &doubles).as_deref(), Ok("3"));
         assert_eq!(read_element(&elf, "writable", 500, &doubles), END_OF_MAPPING);
-        for method in ["load", "struct", "loop", "memcpy", "mmap", "exact_mmap"] {
+        for method in ["load", "fixed_address", "struct", "loop", "memcpy", "mmap", "exact_mmap"] {
             assert_eq!(read_element(&elf, method, 499, &doubles).as_deref(), Ok("3"), "{method}");
             for (index, length) in [(499, 3999), (500, 4000), (512, 4000)] {
                 let actual = read_element(&elf, method, index, &doubles[..length]);
-                assert_eq!(actual, END_OF_MAPPING, "{method} {index}");
+                let Err(Status::Trapped(trap)) = actual else { panic!("{method}: {actual:?}") };
+                let offsets = [500, index - 1, index].map(|index| 8 * index as u32);
+                let causes = offsets.map(|offset| AbsentBytes::Data { offset }.to_trap());
+                assert!(causes.contains(&trap), "{method} {index}: {trap}");
             }
             let expected = Status::Trapped(AbsentBytes::Data { offset: 4096 }.to_trap());
             assert_eq!(read_to_end(&elf, method, 512, &doubles), Err(expected), "{method}");
@@ -261,7 +266,8 @@ fn a_fortran_model_fails_only_past_the_end_of_a_mapping_that_is_longer_than_its_
     let read_index = |index| {
         run_declared_model(&elf, Declarations::default(), index, &3f64.to_le_bytes().repeat(500))
     };
-    assert_eq!([read_index("499"), read_index("500")], [Ok("3.0\\n".into()), END_OF_MAPPING]);
+    let failure = Err(Status::Trapped(AbsentBytes::Data { offset: 4000 }.to_trap()));
+    assert_eq!([read_index("499"), read_index("500")], [Ok("3.0\\n".into()), failure]);
 }
 
 fn compile_writable_reader() -> Vec<u8> {

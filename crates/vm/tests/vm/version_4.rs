@@ -5,10 +5,10 @@ use std::sync::Arc;
 use gerdt_fuzz::fuzz_decoder;
 use gerdt_fuzz::riscv::encode_csr;
 use gerdt_vm::assembler::*;
-use gerdt_vm::layout::v2::PAYOUT_ADDRESS;
+use gerdt_vm::layout::{DATA_BASE, v2::PAYOUT_ADDRESS};
 use gerdt_vm::{
-    DeclarationError, Declarations, ElfError, Failure, MAX_PAYOUT, Machine, MachineConfig,
-    MachineVersion, Program, SharedData, StateError, Violation,
+    AbsentBytes, DeclarationError, Declarations, ElfError, Failure, MAX_PAYOUT, Machine,
+    MachineConfig, MachineVersion, Program, SharedData, StateError, Status, Violation,
 };
 
 use crate::fixtures::{RAM_START, check_all_steps, create_config, store_constant};
@@ -140,7 +140,13 @@ fn meeting_the_end_of_the_data_file_fails_the_job_unless_it_is_declared() {
             pay_result(&[open_path(0), map(byte_count, protection, offset)].concat())
         });
         assert_eq!(run_model(&last, &Declarations::default(), 100), Ok(1));
-        assert_eq!(run_model(&beyond, &Declarations::default(), 100), Err(Violation::EndOfMapping));
+        let mut job =
+            create_job(&create_model(&beyond, &Declarations::default()), MachineVersion::V4, 100);
+        let expected = match protection {
+            1 => AbsentBytes::Data { offset: 100 }.to_trap(),
+            _ => Violation::EndOfMapping.to_trap(),
+        };
+        assert_eq!(check_all_steps(&mut job).status, Status::Trapped(expected));
         assert_eq!(run_model(&beyond, &declarations, 100), Ok(0));
     }
 }
@@ -249,9 +255,9 @@ fn invalid_declarations_are_refused() {
             Err(DeclarationError::InvalidPath(path.into()).into())
         );
     }
-    assert_eq!(load_model(with_path(&"a".repeat(4244))), Ok(()));
+    assert_eq!(load_model(with_path(&"a".repeat(4243))), Ok(()));
     assert_eq!(
-        load_model(with_path(&"a".repeat(4245))),
+        load_model(with_path(&"a".repeat(4244))),
         Err(DeclarationError::TooLarge(4257).into())
     );
     let declarations =
@@ -272,4 +278,32 @@ fn fuzzed_models_have_one_encoding() {
         assert_eq!(declarations.encode_model(elf), model);
         true
     });
+}
+
+#[test]
+fn a_load_beyond_the_last_byte_of_the_data_file_needs_a_declaration() {
+    let patterns = [
+        ("data", true),
+        ("*", true),
+        ("d*t*", true),
+        ("*a*a", true),
+        ("dat", false),
+        ("*a*a*a", false),
+        ("data*a", false),
+    ];
+    for (pattern, is_declared) in patterns {
+        let declarations =
+            Declarations { read_to_end_paths: [pattern.into()].into(), ..Declarations::default() };
+        // The second load straddles two leaves, and so has the largest witness.
+        for (offset, is_readable) in
+            [(249, true), (250, is_declared), (4088, is_declared), (4089, false)]
+        {
+            let load = [load_immediate(A0, DATA_BASE + offset), vec![ld(A1, A0, 0)]].concat();
+            let code = [load, store_constant(PAYOUT_ADDRESS, 1)].concat();
+            let mut job = create_job(&create_model(&code, &declarations), MachineVersion::V4, 257);
+            let trap = AbsentBytes::Data { offset: offset as u32 }.to_trap();
+            let expected = if is_readable { Status::Halted } else { Status::Trapped(trap) };
+            assert_eq!(check_all_steps(&mut job).status, expected, "{pattern} {offset}");
+        }
+    }
 }

@@ -12,6 +12,8 @@ use super::{Proof, require};
 struct Access {
     address: LinearForm,
     byte_count: u8,
+    /// Whether a load reads the data file's mirror.
+    is_mirrored: Bit,
     /// `None` for a load.
     stored: Option<Word>,
 }
@@ -75,12 +77,25 @@ impl Effects {
         program: &Program,
         terms: &mut Terms,
     ) -> Word {
-        if terms.sums.get_summands(address).is_empty()
+        self.load_from_view(address, FALSE, byte_count, program, terms)
+    }
+
+    /// Like [`Self::load_word`], but from the data file's mirror if `is_mirrored`, which has the same bytes.
+    pub fn load_from_view(
+        &mut self,
+        address: LinearForm,
+        is_mirrored: Bit,
+        byte_count: u8,
+        program: &Program,
+        terms: &mut Terms,
+    ) -> Word {
+        if is_mirrored == FALSE
+            && terms.sums.get_summands(address).is_empty()
             && let Some(value) = program.read_code(address.constant, byte_count.into())
         {
             return Word::Constant(value);
         }
-        self.accesses.push(Access { address, byte_count, stored: None });
+        self.accesses.push(Access { address, byte_count, is_mirrored, stored: None });
         let start = 8 * (address.constant as usize % 8);
         let end = start + 8 * usize::from(byte_count);
         let mut bits = [FALSE; 128];
@@ -102,7 +117,7 @@ impl Effects {
         self.memory_version +=
             u32::from(self.accesses.last().is_none_or(|last| last.stored.is_none()));
         let stored = Some(terms.truncate_word(word, 8 * u32::from(byte_count)));
-        self.accesses.push(Access { address, byte_count, stored });
+        self.accesses.push(Access { address, byte_count, is_mirrored: FALSE, stored });
     }
 
     /// Proves that both sides have had the same accesses and conditional steps since the last comparison.
@@ -138,11 +153,13 @@ impl Effects {
         };
         let create_phase = |accesses: &[Access]| {
             let mut phase = Phase::default();
-            for &Access { address, byte_count, stored } in accesses {
+            for &Access { address, byte_count, is_mirrored, stored } in accesses {
                 let addresses = (0..byte_count.into())
                     .map(|index| (address.list_index, address.add_constant(index).constant));
                 match stored.map(|word| terms.get_bits(word)) {
-                    None => phase.loaded_addresses.extend(addresses),
+                    None => phase
+                        .loaded_addresses
+                        .extend(addresses.map(|address| (address, is_mirrored))),
                     Some(bits) => {
                         phase.stored_bytes.extend(addresses.zip(bits.as_chunks().0.to_vec()))
                     }
@@ -157,6 +174,6 @@ impl Effects {
 /// Consecutive loads, or consecutive stores at constant distances, split into bytes.
 #[derive(Default, PartialEq, Eq)]
 struct Phase {
-    loaded_addresses: BTreeSet<(u32, u64)>,
+    loaded_addresses: BTreeSet<((u32, u64), Bit)>,
     stored_bytes: BTreeMap<(u32, u64), [Bit; 8]>,
 }

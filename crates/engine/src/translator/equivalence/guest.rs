@@ -5,7 +5,7 @@ use gerdt_vm::float::Format;
 use gerdt_vm::instruction::register::F0;
 use gerdt_vm::instruction::{Condition, Operation, Register};
 use gerdt_vm::layout::v2::STACK_BASE;
-use gerdt_vm::layout::{INPUT_BASE, PROGRAM_BASE};
+use gerdt_vm::layout::{DATA_BASE, DATA_LENGTH_ADDRESS, INPUT_BASE, PROGRAM_BASE};
 use gerdt_vm::{BOUNDED_FLAG, Instruction};
 
 use super::effects::Effects;
@@ -22,7 +22,7 @@ pub struct GuestCode<'a> {
     pub code: &'a Code,
     /// The registers that the host holds. The others keep their values, so the guest must not access them.
     pub register_mask: RegisterMask,
-    /// Any set is sound, because the other accesses fault on a bounded pointer.
+    /// Any set is sound, because the other accesses fault on a bounded pointer or the data file's partial page.
     pub bounded_accesses: BoundedAccesses,
     /// The branches whose two paths are merged, with the instruction index where they meet.
     pub join_indices: HashMap<usize, usize>,
@@ -100,11 +100,25 @@ impl Guest {
             |offset| Word::Constant(code.listing.get_pc(get_target_index(index, offset)));
         let resolve_pointer = |base, offset: i32, byte_count, terms: &mut Terms| {
             let version = code.program.get_commitment().get_machine_version();
-            match version.has_bounded_pointers() && bounded_accesses.contains(index) {
+            match version.has_bounded_pointers() && bounded_accesses.pointers.contains(index) {
                 true => (resolve_bounded_pointer(base, offset, byte_count, terms), 0),
                 false => (base, offset as u64),
             }
         };
+        // A load that ends within the data file may read its mirror. One that starts below it faults there too.
+        let select_view =
+            |effects: &mut Effects, base, offset: u64, byte_count: u8, terms: &mut Terms| {
+                if !code.program.checks_data_end() || !bounded_accesses.data_loads.contains(index) {
+                    return FALSE;
+                }
+                let length_address = terms.linearize_word(Word::Constant(DATA_LENGTH_ADDRESS), 32);
+                let length = effects.load_word(length_address, 8, &code.program, terms);
+                let distance =
+                    offset.wrapping_add(u64::from(byte_count) - 1).wrapping_sub(DATA_BASE);
+                let last_offset = terms.apply_constant(Operation::Add, base, distance);
+                let last_offset = terms.truncate_word(last_offset, 32);
+                terms.test_condition(Condition::Ltu, last_offset, length)
+            };
         self.effects.step_count += 1;
         self.unchecked_steps += 1;
         self.registers[PC] = get_target(4);
@@ -146,7 +160,14 @@ impl Guest {
                 let (base, offset) =
                     resolve_pointer(self.read_register(rs1), offset, byte_count, terms);
                 let address = terms.linearize_word(base, 32).add_constant(offset);
-                let word = self.effects.load_word(address, byte_count, &code.program, terms);
+                let is_mirrored = select_view(&mut self.effects, base, offset, byte_count, terms);
+                let word = self.effects.load_from_view(
+                    address,
+                    is_mirrored,
+                    byte_count,
+                    &code.program,
+                    terms,
+                );
                 (
                     rd,
                     if rd >= F0 {
@@ -179,12 +200,14 @@ impl Guest {
             Instruction::Atomic { operation, byte_count, rd, rs1, rs2 } => {
                 let (base, _) = resolve_pointer(self.read_register(rs1), 0, byte_count, terms);
                 let operands = [base, self.read_register(rs2)];
+                let is_mirrored = select_view(&mut self.effects, base, 0, byte_count, terms);
                 (
                     rd,
                     execute_atomic(
                         operation,
                         byte_count,
                         operands,
+                        is_mirrored,
                         &code.program,
                         &mut self.effects,
                         terms,

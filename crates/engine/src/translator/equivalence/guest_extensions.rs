@@ -8,7 +8,7 @@ use gerdt_vm::instruction::{
 
 use super::effects::{Effects, StatusAccess};
 use super::float_terms::{FloatTerm, count_bits};
-use super::terms::{Atom, Gate, Terms, Word, ZERO, invert_bit};
+use super::terms::{Atom, Bit, Gate, Terms, Word, ZERO, invert_bit};
 use super::{Proof, require};
 
 /// Returns the value of `rd`.
@@ -86,12 +86,13 @@ pub fn execute_atomic(
     operation: AtomicOperation,
     byte_count: u8,
     [base, source]: [Word; 2],
+    is_mirrored: Bit,
     program: &Program,
     effects: &mut Effects,
     terms: &mut Terms,
 ) -> Word {
     let (address, width) = (terms.linearize_word(base, 32), 8 * u32::from(byte_count));
-    let old = effects.load_word(address, byte_count, program, terms);
+    let old = effects.load_from_view(address, is_mirrored, byte_count, program, terms);
     let [old, source] = [old, source].map(|word| terms.extend_sign(word, width));
     let (reservation, mut result) = (terms.truncate_word(base, 32), old);
     let mut select_extreme = |condition, left, right| {

@@ -1,7 +1,8 @@
 //! The symbolic state of the x86-64 processor, and its operands.
 //!
-//! An operand is an allocatable register, a word of the frame, or a 32-bit address relative to GS. Anything
-//! else fails the proof, which so confines translated code to its frame and the guest's reservation.
+//! An operand is an allocatable register, a word of the frame, a 32-bit address relative to GS, or a load
+//! from the data file's mirror. Anything else fails the proof, which so confines translated code to its
+//! frame and the guest's reservation.
 
 use std::ops::{Index, IndexMut};
 
@@ -12,6 +13,7 @@ use super::effects::Effects;
 use super::sums::LinearForm;
 use super::terms::{Bit, Terms, Word, ZERO};
 use super::{Proof, require};
+use crate::address_space::MIRROR_DISTANCE;
 use crate::translator::frame::{FrameLayout, FrameWord};
 use crate::translator::ir::RegisterMask;
 use crate::translator::x86::{HOST_REGISTER_COUNT, HostRegister, Location, RBP};
@@ -63,6 +65,8 @@ pub enum Operand {
     /// The index of a [`FrameWord::Writable`].
     Frame(usize),
     GuestMemory(LinearForm),
+    /// Read-only: the guest's memory, or the data file's mirror if the bit is set.
+    GuestView(LinearForm, Bit),
 }
 
 impl<'a> HostCode<'a> {
@@ -186,7 +190,7 @@ impl Host {
             Operand::Register(register) => self[register],
             Operand::Constant(value) => Some(Word::Constant(value)),
             Operand::Frame(index) => *self.frame_words.get(index)?,
-            Operand::GuestMemory(_) => None,
+            Operand::GuestMemory(_) | Operand::GuestView(..) => None,
         }
     }
 
@@ -239,6 +243,13 @@ impl Host {
         if let Some(location) = find_frame_location(instruction) {
             return code.convert_location(location);
         }
+        if instruction.memory_segment() == Register::GS && instruction.memory_base().is_gpr64() {
+            let [base, index] = self.read_address_registers(instruction)?;
+            let is_plain = index == ZERO && instruction.memory_displacement64() == 0;
+            require(is_plain && terms.get_mask(base) < 2 * MIRROR_DISTANCE, UNSUPPORTED_OPERAND)?;
+            let is_mirrored = terms.get_bits(base)[MIRROR_DISTANCE.ilog2() as usize];
+            return Ok(Operand::GuestView(terms.linearize_word(base, 32), is_mirrored));
+        }
         let has_32_bits = match (
             instruction.memory_segment(),
             instruction.memory_base(),
@@ -280,6 +291,13 @@ impl Host {
             Operand::GuestMemory(address) => {
                 self.effects.load_word(address, (width / 8) as u8, code.program, terms)
             }
+            Operand::GuestView(address, is_mirrored) => self.effects.load_from_view(
+                address,
+                is_mirrored,
+                (width / 8) as u8,
+                code.program,
+                terms,
+            ),
             _ => terms.truncate_word(self.get_content(operand).ok_or(UNDEFINED)?, width),
         })
     }

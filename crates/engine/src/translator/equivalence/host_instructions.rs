@@ -159,7 +159,8 @@ impl Step<'_, '_> {
     }
 
     pub fn move_operand(&mut self, destination: Operand, source: Operand, width: u32) -> Proof {
-        let is_guest = |operand| matches!(operand, Operand::GuestMemory(_));
+        let is_guest =
+            |operand| matches!(operand, Operand::GuestMemory(_) | Operand::GuestView(..));
         if width == 64 && !is_guest(destination) && !is_guest(source) {
             return self.host.set_content(destination, self.host.get_content(source));
         }

@@ -26,6 +26,8 @@ pub struct MemoryOperand {
     pub offset: i32,
     /// The address is computed modulo 2^32 and added to the GS base, so it cannot leave the guest's reservation.
     pub is_guest: bool,
+    /// Whether a guest's address keeps its upper half after all.
+    pub is_wide: bool,
 }
 
 /// The operand that a ModRM byte addresses.
@@ -57,7 +59,7 @@ impl HostRegister {
 
 impl MemoryOperand {
     pub const fn from_offset(base: HostRegister, offset: i32) -> Self {
-        Self { base: Some(base), index: None, shift: 0, offset, is_guest: false }
+        Self { base: Some(base), index: None, shift: 0, offset, is_guest: false, is_wide: false }
     }
 }
 
@@ -240,8 +242,9 @@ impl Assembler {
     }
 
     fn emit_address_prefixes(&mut self, location: Location) {
-        if matches!(location, Location::Memory(MemoryOperand { is_guest: true, .. })) {
-            self.bytes.extend([0x65, 0x67]);
+        if let Location::Memory(MemoryOperand { is_guest: true, is_wide, .. }) = location {
+            self.bytes.push(0x65);
+            self.bytes.extend((!is_wide).then_some(0x67));
         }
     }
 
