@@ -49,11 +49,20 @@ gfortran calls `stat` on an output before it creates it, and creates an absent i
 | Every absent `stat` needs a declaration | Users would declare `*` |
 | Declared outputs are optional | `--output-file '*'` would make every input optional |
 | Forgive a path that the job creates at any later time | A model that lacks its restart file starts cold, and writes one at its end |
-| **Forgive a `stat` only if the next system calls create the path; fail a read of a file that was never written** | Chosen |
+| Forgive a `stat` only if the next system calls create the path | Built first. A model that tested its restart file, computed without any system call and then wrote that file still paid. It was a guess |
+| **Every look needs a declaration, and an output's exact path is one; fail a read of a file that was never written** | Chosen. A job whose dataset holds that path fails, because it can neither write the file nor leave it unwritten. So the path cannot be a forgotten input |
 
-A model that tests its restart file with `stat`, then computes without any system call, and writes that file first, still passes.
+The cost: a Fortran model needs a declaration for each log that it does not return, and `fopen` with `"a"` needs one, because the file's size shows whether it existed.
 
 A write to a dataset's file fails the job. A private copy would be closer to Linux, but a stale output in the directory could then reach the routine.
+
+## What a routine inherits
+
+The routine used to find the model's `payout_minor_units`. After the model's `500`, a routine's `7` paid 5007 with `"a"` and 700 with `"r+"`. The file is now emptied.
+A routine that read it, to apply a deductible for example, would then have parsed nothing and might have paid 0, so that read fails the job.
+
+An unflushed buffer is ordinary memory, and the machine cannot tell it from any other. Nor can it know how long a file should be. Neither differs from Linux: a model that writes 5,000 bytes
+through `stdio` and calls `_exit(0)` leaves 4,096 both under qemu and here. The other causes of a partial file on Linux are a signal, a full disk and a shared mapping, and each fails the job.
 
 ## Checks
 

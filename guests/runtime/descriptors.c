@@ -77,7 +77,7 @@ void open_standard_streams(void) {
     descriptors[STANDARD_OUTPUT]->offset = GERDT_OUTPUT->result_length;
 }
 
-long open_file(int directory, const char *path, int flags) {
+long open_file(int directory, const char *path, int flags, unsigned mode) {
     struct lookup lookup;
     struct file *file = &lookup.file;
     if (flags & O_PATH || (flags & O_ACCMODE) == O_ACCMODE)
@@ -100,6 +100,9 @@ long open_file(int directory, const char *path, int flags) {
     if (file->kind == ABSENT) {
         if ((error = prepare_creation(&lookup)))
             return error;
+        /* Without truncation, the program can tell whether the file existed. mkstemp() only needs an unused name. */
+        if (flags & O_EXCL ? mode != (S_IRUSR | S_IWUSR) : !(flags & O_TRUNC))
+            validate_absence(&lookup);
         *file = (struct file){SCRATCH_FILE, .node = create_node(lookup.name, false)};
         /* Fortran opens an input like this, unless the program says that it must exist. */
         file->node->has_been_written = (flags & O_ACCMODE) == O_WRONLY || flags & O_EXCL || is_declared(OPTIONAL_PATH, lookup.name);
@@ -221,6 +224,8 @@ long read_file(unsigned descriptor, void *buffer, size_t byte_count, size_t *off
         fail_read(file, *offset);
     if (file->kind == SCRATCH_FILE && byte_count && !file->node->has_been_written)
         fail_on_file(UNKNOWN_FILE, 0, ABSENT_PATH_MESSAGE, file->node->name);
+    if (file->kind == PAYOUT && byte_count && is_payout_discarded)
+        fail_on_file(UNKNOWN_FILE, 0, "a routine cannot read the model's ", "payout_minor_units");
     byte_count = *offset < length ? get_minimum(byte_count, length - *offset) : 0;
     if (file->kind == DATASET_FILE)
         read_dataset(buffer, file->dataset_offset + *offset, byte_count);

@@ -75,7 +75,7 @@ struct content get_content(enum file_kind kind);
 void resize_content(enum file_kind kind, size_t length);
 void write_standard_error(const void *buffer, size_t byte_count);
 _Noreturn void fail_on_file(enum failure_reason reason, uint32_t detail, const char *message, const char *name);
-extern bool has_payout_file;
+extern bool has_payout_file, is_payout_discarded;
 
 /* dataset.c */
 void read_dataset(void *buffer, uint64_t offset, size_t byte_count);
@@ -96,6 +96,7 @@ void transfer_node_bytes(struct node *node, size_t offset, void *buffer, size_t 
 /* paths.c */
 long resolve_path(int directory, const char *path, struct lookup *lookup);
 long get_absence_error(const struct lookup *lookup);
+void validate_absence(const struct lookup *lookup);
 long report_absent_path(const struct lookup *lookup);
 long prepare_creation(struct lookup *lookup);
 

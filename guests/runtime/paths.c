@@ -6,8 +6,6 @@
 
 /* NULL for the root. */
 static struct node *working_directory;
-/* An absent path that the program has only described. It must create that next, as libraries do for an output. */
-static char awaited_name[MAX_PATH_BYTES + 1];
 
 static struct file wrap_node(struct node *node) { return (struct file){node->is_directory ? DIRECTORY : SCRATCH_FILE, .node = node}; }
 
@@ -79,22 +77,6 @@ static bool append_path(char *name, const char *path) {
     return true;
 }
 
-static _Noreturn void fail_on_absent_path(const char *name) {
-    bool is_data = is_equal(name, "data") && !GERDT_INPUT->has_dataset;
-    fail_on_file(is_data ? MISSING_DATA_FILE : UNKNOWN_FILE, 0, ABSENT_PATH_MESSAGE, name);
-}
-
-void validate_awaited_path(void) {
-    if (*awaited_name)
-        fail_on_absent_path(awaited_name);
-}
-
-/* Whether `name` is the awaited path, or a directory that would hold it. */
-static bool leads_to_awaited_path(const char *name) {
-    const char *remainder = strip_prefix(awaited_name, name);
-    return remainder && (!*name || !*remainder || *remainder == '/');
-}
-
 /* Returns zero, also for an absent file, or a negative error number. */
 long resolve_path(int directory, const char *path, struct lookup *lookup) {
     struct node *start = *path == '/' ? NULL : working_directory;
@@ -117,8 +99,6 @@ long resolve_path(int directory, const char *path, struct lookup *lookup) {
         create_node(temporary_name, true);
     if (!append_path(lookup->name, path))
         return find_file(lookup->name).kind == ABSENT ? report_absent_path(lookup) : -ENOTDIR;
-    if (!leads_to_awaited_path(lookup->name))
-        validate_awaited_path();
     if (find_special_file(lookup))
         lookup->is_probe = true;
     else
@@ -126,7 +106,20 @@ long resolve_path(int directory, const char *path, struct lookup *lookup) {
     return lookup->file.kind < DIRECTORY && path[get_length(path) - 1] == '/' ? -ENOTDIR : 0;
 }
 
-static bool is_optional(const struct lookup *lookup) { return lookup->is_probe || is_declared(OPTIONAL_PATH, lookup->name); }
+/* A job whose dataset holds an output that is declared by its exact path fails, so that path is never a forgotten input.
+ * A pattern or a directory proves nothing: it can match an input besides the outputs. */
+static bool is_named_output(const char *name) {
+    const char *path = NULL;
+    while ((path = find_declaration(OUTPUT_PATH, path)) && !is_equal(path, name)) {}
+    return path;
+}
+
+void validate_absence(const struct lookup *lookup) {
+    if (lookup->is_probe || is_declared(OPTIONAL_PATH, lookup->name) || is_named_output(lookup->name))
+        return;
+    bool is_data = is_equal(lookup->name, "data") && !GERDT_INPUT->has_dataset;
+    fail_on_file(is_data ? MISSING_DATA_FILE : UNKNOWN_FILE, 0, ABSENT_PATH_MESSAGE, lookup->name);
+}
 
 /* Returns ENOTDIR if a file stands where the absent path needs a directory. */
 long get_absence_error(const struct lookup *lookup) {
@@ -138,8 +131,7 @@ long get_absence_error(const struct lookup *lookup) {
 }
 
 long report_absent_path(const struct lookup *lookup) {
-    if (!is_optional(lookup))
-        fail_on_absent_path(lookup->name);
+    validate_absence(lookup);
     return get_absence_error(lookup);
 }
 
@@ -150,11 +142,7 @@ long prepare_creation(struct lookup *lookup) {
     struct lookup parent = *lookup;
     remove_last_component(parent.name);
     enum file_kind kind = find_file(parent.name).kind;
-    if (kind != DIRECTORY)
-        return kind == ABSENT ? report_absent_path(&parent) : -ENOTDIR;
-    if (is_equal(lookup->name, awaited_name))
-        *awaited_name = 0;
-    return 0;
+    return kind == DIRECTORY ? 0 : kind == ABSENT ? report_absent_path(&parent) : -ENOTDIR;
 }
 
 long describe_path(int directory, const char *path, struct stat *status) {
@@ -162,11 +150,7 @@ long describe_path(int directory, const char *path, struct stat *status) {
     long error = resolve_path(directory, path, &lookup);
     if (error || (lookup.file.kind == PAYOUT && !has_payout_file))
         return error ?: -ENOENT;
-    if (lookup.file.kind != ABSENT)
-        return describe_file(&lookup.file, status);
-    if (!is_optional(&lookup) && !*awaited_name)
-        copy_text(awaited_name, lookup.name);
-    return get_absence_error(&lookup);
+    return lookup.file.kind == ABSENT ? report_absent_path(&lookup) : describe_file(&lookup.file, status);
 }
 
 static long enter_directory(struct file file) {

@@ -89,7 +89,7 @@ long advise_memory(uintptr_t address, size_t byte_count, int advice);
 struct stat;
 void open_standard_streams(void);
 void close_all_files(void);
-long open_file(int directory, const char *path, int flags);
+long open_file(int directory, const char *path, int flags, unsigned mode);
 long close_file(unsigned descriptor);
 long duplicate_descriptor(unsigned descriptor, unsigned first_candidate);
 long replace_descriptor(unsigned descriptor, unsigned replaced_descriptor, int flags);
@@ -108,7 +108,6 @@ bool has_exact_end(unsigned descriptor);
 void divert_standard_output(void);
 
 /* paths.c */
-void validate_awaited_path(void);
 long describe_path(int directory, const char *path, struct stat *status);
 long change_directory(const char *path);
 long change_to_descriptor(unsigned descriptor);

@@ -10,8 +10,8 @@
 static char payout_text[MAX_PAYOUT_BYTES + 1];
 static uint64_t payout_length;
 bool has_payout_file;
-/* Whether the file is still as the model has left it to its routine. */
-static bool is_payout_inherited;
+/* Whether the routine has not yet written the file, which was emptied at its start. */
+bool is_payout_discarded;
 
 void write_standard_error(const void *buffer, size_t byte_count) {
     for (size_t index = 0; index < byte_count; index++)
@@ -50,21 +50,22 @@ void resize_content(enum file_kind kind, size_t length) {
         if (length > GERDT_MAX_RESULT_BYTES)
             exit_machine(0);
     } else if (kind == PAYOUT) {
-        is_payout_inherited = false;
+        is_payout_discarded = false;
         if ((payout_length = length) > MAX_PAYOUT_BYTES)
             fail_job(PAYOUT_NOT_A_NUMBER, 0);
     }
 }
 
-/* Only what the next program sets counts, although it can read the file of the one before. */
+/* Only what the next program sets counts. It could otherwise append to the digits of the one before. */
 void reset_payout(void) {
     GERDT_OUTPUT->payout = NO_PAYOUT;
-    is_payout_inherited = has_payout_file;
+    resize_content(PAYOUT, 0);
+    is_payout_discarded = has_payout_file;
 }
 
 /* The payout file overrides gerdt_set_payout(), and either overrides the default. */
 void finish_payout(void) {
-    if (has_payout_file && !is_payout_inherited) {
+    if (has_payout_file && !is_payout_discarded) {
         if (get_length(payout_text) < payout_length)
             fail_job(PAYOUT_NOT_A_NUMBER, 0);
         GERDT_OUTPUT->payout = parse_payout(payout_text);

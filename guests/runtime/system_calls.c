@@ -107,24 +107,15 @@ static long describe_kernel(struct new_utsname *kernel) {
     return 0;
 }
 
-/* Whether a library makes this call between finding that an output is absent and creating it. */
-static bool may_precede_creation(long number) {
-    return number == __NR_openat || number == __NR_mkdirat || number == __NR_renameat2 || number == __NR_unlinkat
-           || number == __NR_newfstatat || number == __NR_statx || number == __NR_faccessat || number == __NR_faccessat2
-           || number == __NR_brk || number == __NR_mmap || number == __NR_munmap;
-}
-
 long handle_system_call(long number, const long *arguments) {
     long first = arguments[0], second = arguments[1], third = arguments[2];
     size_t offset = arguments[3];
     struct stat status;
-    if (!may_precede_creation(number))
-        validate_awaited_path();
     switch (number) {
     case __NR_exit:
     case __NR_exit_group: finish_process(first);
 
-    case __NR_openat: return open_file(first, (const char *)second, third);
+    case __NR_openat: return open_file(first, (const char *)second, third, arguments[3]);
     case __NR_close: return close_file(first);
     case __NR_dup: return duplicate_descriptor(first, 0);
     case __NR_dup3: return replace_descriptor(first, second, third);

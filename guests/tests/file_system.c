@@ -119,6 +119,19 @@ static void run_command(const char *command, const char *operand) {
         remove(operand);
     } else if (!strcmp(command, "pay")) {
         fputs(operand, fopen("payout_minor_units", "w"));
+    } else if (!strcmp(command, "pay_7_in_mode")) {
+        fputs("7", fopen("payout_minor_units", operand));
+    } else if (!strcmp(command, "open_restart_in_mode")) {
+        fopen("restart", operand);
+    } else if (!strcmp(command, "abandon")) {
+        /* The C library has not flushed the last of these bytes. */
+        for (FILE *file = fopen(operand, "w"); ftell(file) < 5000;)
+            fputc('x', file);
+        _exit(0);
+    } else if (!strcmp(command, "size")) {
+        printf("[%ld]", stat(operand, &status) ?: status.st_size);
+    } else if (!strcmp(command, "temporary")) {
+        printf("[%d]", mkstemp(strdup(operand)));
     } else if (!strcmp(command, "dirty")) {
         /* Reports whether the memory is fresh, and then changes it. */
         char *heap = calloc(1, 20 << 20);

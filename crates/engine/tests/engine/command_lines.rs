@@ -79,12 +79,17 @@ fn create_lenient_declarations(pattern: &str) -> Declarations {
     Declarations { optional_paths, read_to_end_paths, ..Declarations::default() }
 }
 
+fn write_executable(elf: &[u8]) -> tempfile::TempPath {
+    let program = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    fs::write(&program, elf).unwrap();
+    fs::set_permissions(&program, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+    program
+}
+
 #[test]
 #[ignore = "needs gcc-riscv64-linux-gnu and qemu-riscv64"]
 fn random_system_calls_agree_with_qemu() {
-    let program = tempfile::NamedTempFile::new().unwrap().into_temp_path();
-    fs::write(&program, &*MODEL).unwrap();
-    fs::set_permissions(&program, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+    let program = write_executable(&MODEL);
     let (_, job) = create_command(&create_lenient_declarations("*"), "");
     for_each_seed(12, |rng| {
         let directory = tempfile::tempdir().unwrap();
@@ -143,15 +148,14 @@ fn a_job_gets_its_arguments_and_the_declared_environment() {
 
 #[test]
 #[ignore = "needs gcc-riscv64-linux-gnu"]
-fn an_absent_path_fails_the_job_unless_it_is_optional_or_about_to_be_created() {
+fn an_absent_path_fails_the_job_unless_it_is_optional() {
     let (strict, absent) = (Declarations::default(), Violation::AbsentPath.to_trap());
     for (arguments, path) in [
         ("read tiles/1", "tiles/1"),
         ("read /tiles/./x/../0", "tiles/x"),
         ("stat tiles/1", "tiles/1"),
-        ("stat tiles/1 write other", "tiles/1"),
-        ("stat tiles/1 read tiles/0 write tiles/1", "tiles/1"),
-        ("stat tiles/a/b stat tiles/a mkdir tiles/a", "tiles/a/b"),
+        ("stat tiles/1 write tiles/1", "tiles/1"),
+        ("stat tiles/a mkdir tiles/a", "tiles/a"),
         ("open_and_read tiles/1", "tiles/1"),
         ("write tiles/a/b", "tiles/a"),
     ] {
@@ -168,16 +172,30 @@ fn an_absent_path_fails_the_job_unless_it_is_optional_or_about_to_be_created() {
         );
     }
     assert_failure(&create_lenient_declarations("*"), "read ../tiles/0", absent, "../tiles/0");
-    let arguments = "remove old stat x write x stat a/b stat a mkdir a mkdir a/b write a/b/c read a/b/c read /x";
-    assert_eq!(get_text(&strict, arguments), "[a/b/c][x]");
+    let arguments = "remove old write x mkdir a write a/b read a/b read /x temporary fileXXXXXX";
+    assert_eq!(get_text(&strict, arguments), "[a/b][x][7]");
 }
 
 #[test]
 #[ignore = "needs gcc-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue created-file-hides-absent-input")]
 fn an_absent_input_fails_the_job_even_if_the_model_then_creates_it() {
-    let output = run_command(&Declarations::default(), "stat restart write restart pay 5");
-    assert_ne!(output.cpu.status, Status::Halted, "known issue created-file-hides-absent-input");
+    let absent = Violation::AbsentPath.to_trap();
+    let declare_output =
+        |path: &str| Declarations { output_paths: [path.into()].into(), ..Declarations::default() };
+    let openings = ["r", "a", "a+", "wx"].map(|mode| format!("open_restart_in_mode {mode}"));
+    for test in openings.iter().map(String::as_str).chain(["stat restart"]) {
+        let arguments = format!("{test} write restart pay 5");
+        for declarations in [Declarations::default(), declare_output("*")] {
+            assert_failure(&declarations, &arguments, absent, "no file named restart");
+        }
+        for declarations in [create_lenient_declarations("restart"), declare_output("restart")] {
+            assert_eq!(run_command(&declarations, &arguments).trace.terminal_state.payout, 5);
+        }
+    }
+    assert_failure(&declare_output("tiles"), "stat tiles/1 write tiles/1", absent, "tiles/1");
+    assert_failure(&declare_output("restart"), "open_and_read restart", absent, "restart");
+    let unwritten = Violation::AbsentOutput.to_trap();
+    assert_failure(&declare_output("tiles/0"), "read tiles/0", unwritten, "tiles/0");
 }
 
 #[test]
@@ -265,14 +283,39 @@ fn declare_routine() -> Declarations {
 #[ignore = "needs gcc-riscv64-linux-gnu"]
 fn a_routine_starts_afresh_with_the_files_of_the_model_and_alone_sets_the_payout() {
     let declarations = declare_routine();
-    let arguments = "dirty - write a read /dev/stdin pay 5 fill 9 then dirty - read a read /dev/stdin read /dev/stdout read payout_minor_units pay 6";
+    let arguments = "dirty - write a read /dev/stdin pay 5 fill 9 then dirty - read a read /dev/stdin read /dev/stdout pay 6";
     let output = run_command(&declarations, arguments);
-    assert_eq!(String::from_utf8(output.result).unwrap(), "[7][input][7][a][input][[7][input]][5]");
+    assert_eq!(String::from_utf8(output.result).unwrap(), "[7][input][7][a][input][[7][input]]");
     assert_eq!(output.trace.terminal_state.payout, 6);
     assert_eq!(run_command(&declarations, "pay 5 then").trace.terminal_state.payout, 0);
     assert_failure(&declarations, "exit 3 then pay 6", Trap::ExitCode(3), "");
     assert_failure(&declarations, "pay 5 then exit 4", Trap::ExitCode(4), "");
     assert_failure(&declarations, "then read a", Violation::AbsentPath.to_trap(), "named a");
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_routine_inherits_no_digit_of_the_payout_file() {
+    let declarations = declare_routine();
+    for mode in ["w", "a", "a+", "r+"] {
+        let output = run_command(&declarations, &format!("pay 500 then pay_7_in_mode {mode}"));
+        assert_eq!(output.trace.terminal_state.payout, 7, "{mode}");
+    }
+    let (arguments, absent) = ("pay 5 then read payout_minor_units", Violation::AbsentPath);
+    assert_failure(&declarations, arguments, absent.to_trap(), "the model's payout_minor_units");
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu and qemu-riscv64"]
+fn a_routine_finds_the_same_part_of_an_unflushed_file_as_under_qemu() {
+    let (directory, arguments) = (tempfile::tempdir().unwrap(), "abandon a then size a");
+    let [_, expected] = [&MODEL, &ROUTINE].map(|elf| {
+        let mut qemu = Command::new("qemu-riscv64");
+        let program = write_executable(elf);
+        qemu.arg(&program).args(arguments.split(' ')).current_dir(&directory).output().unwrap()
+    });
+    assert_eq!(expected.stdout, b"[4096]");
+    assert_eq!(get_text(&declare_routine(), arguments), "[4096]");
 }
 
 #[test]
