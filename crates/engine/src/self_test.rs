@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// The digest of the correct traces.
-const EXPECTED_DIGEST: &str = "0e4d31676b2fb89dba161639b95069e3a48848d05f0f32c73bb3b3a39393278a";
+const EXPECTED_DIGEST: &str = "419d9c877ddba14e2a21d5cb79e6c3aaa62e5851d4523b653e3962c0b2f19697";
 
 /// Runs known jobs on `engine` and compares their traces with the recorded ones.
 ///
