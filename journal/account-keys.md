@@ -34,7 +34,10 @@ already has a `signer` and a `principal`.
 | Submit jobs that pay an accomplice | Nothing on the ledger. The approver sees the model and the verifiers, and can compare its own jobs file |
 | Write a file by hand | Nothing on the ledger. `evidence verify` refuses the file |
 
-A forged run can also omit or replace rows of `PaidKeys`, which no approver reads again. That removes a question about a later batch, and pays nothing by itself.
+A forged run could also omit or replace rows of `PaidKeys`, after which a copy of a paid batch was paid without a question. Now the approver
+checks that the rows exist, and a row's key has its run's sequence number. Rows that are written once were rejected: a half-sent run could
+then occupy a key before the genuine run, and the ledger cannot read archived rows. The sequence number adds 8 bytes to a key.
+A forged run can still add keys. That raises a question about the genuine batch, and names the forged one as the payer.
 
 ## Options
 

@@ -19,7 +19,7 @@ A payment's key is (owner, event, job id). A run pays what is owed under a key, 
 | `PaymentEntries` | batch, sequence | Height and entry: a declaration, a hold or release, a run, or a run's accounts |
 | `RunPayments` | batch, sequence, chunk | Up to 512 of (job index, amount, is additional) |
 | `DeclaredBatches` | owner, hash of a declaration's target, batch | Nothing. It finds the batches of an event |
-| `PaidKeys` | owner, 12 bytes | The first run that has paid a job id, or a job's content |
+| `PaidKeys` | owner, 12 bytes, sequence | The first run that has paid a job id, or a job's content |
 
 - Every action names the owner's previous sequence number, and the ledger refuses any other. Beyond that it checks ownership, sizes,
   and that a run knows whether its batch is aborted. Everything else is the crate `payments`, which does no I/O.

@@ -131,7 +131,7 @@ impl Ledger<'_> {
         let (batch, run_sequence) = (pending.batch, sequence + 1);
         self.put_row::<RunPayments>(&(batch, run_sequence, chunk_index), &chunk.payments);
         for key in &chunk.new_keys {
-            self.put_row::<PaidKeys>(&(owner, *key), &(batch, run_sequence));
+            self.put_row::<PaidKeys>(&(owner, *key, run_sequence), &batch);
         }
         for (key, position, amount) in &chunk.policy_payments {
             let payment = (batch, run_sequence, *position);

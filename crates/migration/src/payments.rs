@@ -218,7 +218,7 @@ impl BatchPayments {
         Ok(())
     }
 
-    /// Each key names the first run that has paid it.
+    /// The first row of each key names the first run that has paid it.
     fn record_keys(
         &self,
         Migrator { ledger, .. }: &mut Migrator,
@@ -226,8 +226,9 @@ impl BatchPayments {
         job: &JobFacts,
     ) -> Result<()> {
         for key in [job.id_key, job.content_key].map(|key| (self.owner, key)) {
-            if ledger.get_row::<PaidKeys>(&key)?.is_none_or(|(_, first)| sequence < first) {
-                ledger.put_row::<PaidKeys>(&key, &(self.number, sequence));
+            let first = ledger.get_first_row::<PaidKeys>(&key)?;
+            if first.is_none_or(|((_, _, first), _)| sequence < first) {
+                ledger.put_row::<PaidKeys>(&(key.0, key.1, sequence), &self.number);
             }
         }
         Ok(())

@@ -44,7 +44,7 @@ pub use recorded_run::RunState;
 pub use replies::{
     BankFile, BankFileError, BankState, BankStatus, Matcher, PaymentLocation, UnmatchedEntry,
 };
-pub use review::RunFindings;
+pub use review::{IndexRows, RunFindings};
 pub use run::{PaymentExport, derive_message_id, derive_payment_id};
 pub use scheme::{SchemeViolation, validate_party};
 pub use split::{FileLimits, FileTotals, SplitError};

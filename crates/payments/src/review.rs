@@ -25,14 +25,17 @@ pub struct RunFindings {
     pub aborted_count: usize,
 }
 
+/// The rows that a run adds to the index of paid jobs, and in order to that of policies.
+pub struct IndexRows {
+    pub new_keys: BTreeSet<PaidKey>,
+    pub policy_payments: Vec<(PaidKey, u32, Amount)>,
+}
+
 impl EventHistory {
     /// Checks that the rules give exactly the payments of `run`, and one payer to each of its files.
     /// This history is that of [`RecordedRun::get_planned_sequence`]. Returns the rows that the run
-    /// must have added to the index of policies, in order.
-    pub fn validate_planned_run(
-        mut self,
-        run: &RecordedRun,
-    ) -> Result<Vec<(PaidKey, u32, Amount)>, PaymentError> {
+    /// must have added to the indexes.
+    pub fn validate_planned_run(mut self, run: &RecordedRun) -> Result<IndexRows, PaymentError> {
         let indexes = HashSet::<_>::from_iter(run.payments.iter().map(|payment| payment.job_index));
         // The ledger has checked that the header knew of any earlier abort.
         self.get_batch_mut().is_aborted = run.header.is_batch_aborted;
@@ -54,7 +57,10 @@ impl EventHistory {
         if has_mixed_file || payments != self.plan_payments().1 {
             return Err(PaymentError::UnplannedRun(run.header.name.clone()));
         }
-        Ok(self.list_policy_payments(&run.payments))
+        Ok(IndexRows {
+            new_keys: self.list_new_keys(&run.payments),
+            policy_payments: self.list_policy_payments(&run.payments),
+        })
     }
 
     /// Fails if later rows, such as a correction or a booking, make a payment of `run` an overpayment.

@@ -59,14 +59,17 @@ impl EventHistory {
         self.get_batch().jobs.iter().filter(|job| !indexes.contains(&job.index)).collect()
     }
 
-    /// Splits the result of [`Self::plan_run`] into at least one chunk. They omit the keys that are
-    /// paid already, because a run that is never completed must not replace their rows.
-    pub fn create_chunks(&self, payments: &[RunPayment]) -> Vec<RunChunk> {
+    /// Returns the keys of `payments` that no earlier run has.
+    pub(crate) fn list_new_keys(&self, payments: &[RunPayment]) -> BTreeSet<PaidKey> {
         let indexes = BTreeSet::from_iter(payments.iter().map(|payment| payment.job_index));
         let jobs = self.list_unpaid_jobs().into_iter().filter(|job| indexes.contains(&job.index));
         let keys = jobs.flat_map(|job| [job.id_key, job.content_key]);
-        let keys =
-            BTreeSet::<PaidKey>::from_iter(keys.filter(|key| !self.first_payers.contains_key(key)));
+        keys.filter(|key| !self.first_payers.contains_key(key)).collect()
+    }
+
+    /// Splits the result of [`Self::plan_run`] into at least one chunk.
+    pub fn create_chunks(&self, payments: &[RunPayment]) -> Vec<RunChunk> {
+        let keys = self.list_new_keys(payments);
         let mut policy_payments = self.list_policy_payments(payments).into_iter();
         let (mut keys, mut payments) = (keys.into_iter(), payments.chunks(MAX_CHUNK_PAYMENT_COUNT));
         let chunks = (0..payments.len().max(1)).map(|_| RunChunk {

@@ -9,12 +9,12 @@ use gerdt_client::{
 use gerdt_evidence::ModelSummary;
 use gerdt_jobs_file::parse_point_amount;
 use gerdt_payments::{
-    EventHistory, FileTotals, PaymentExport, PaymentFormat, RecordedRun, RunFindings, RunState,
-    UnitConversion,
+    EventHistory, FileTotals, IndexRows, PaymentExport, PaymentFormat, RecordedRun, RunFindings,
+    RunState, UnitConversion,
 };
 use gerdt_types::{
     AccountId, Action, Amount, BatchEvent, Hash, Height, PublicKey, RunVerdict, RunVote,
-    tables::{PolicyPayments, RunTallies},
+    tables::{PaidKeys, PolicyPayments, RunTallies},
 };
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
@@ -148,7 +148,7 @@ async fn describe_run(
 }
 
 /// Plans the run again. Its digest does not cover its index rows, without which later runs would
-/// exceed the aggregate limits.
+/// exceed the aggregate limits, or pay a copy of the batch without a question.
 async fn validate_payments(
     client: &Client,
     owner: AccountId,
@@ -159,7 +159,9 @@ async fn validate_payments(
     let mut reader = LogReader::open(source, client.get_chain_id(), owner).await?;
     reader.sequence = run.get_planned_sequence();
     let planned = reader.read_history(history.number, history.get_batch().jobs.clone()).await?;
-    let expected = planned.validate_planned_run(run)?;
+    let IndexRows { new_keys, policy_payments: expected } = planned.validate_planned_run(run)?;
+    let prefixes = Vec::from_iter(new_keys.into_iter().map(|key| (owner, key, run.sequence)));
+    let has_keys = source.scan_prefixes::<PaidKeys>(&prefixes).await?.len() == prefixes.len();
     let mut prefixes = Vec::from_iter(expected.iter().map(|row| (owner, row.0)));
     prefixes.dedup();
     let rows = source.scan_prefixes::<PolicyPayments>(&prefixes).await?.into_iter();
@@ -168,7 +170,7 @@ async fn validate_payments(
             ((batch, sequence) == (history.number, run.sequence)).then_some((key, position, amount))
         }));
     rows.sort_unstable();
-    if rows != expected {
+    if !has_keys || rows != expected {
         return Err(PaymentError::UnplannedRun(run.header.name.clone()).into());
     }
     Ok(())

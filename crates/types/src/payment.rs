@@ -42,8 +42,9 @@ pub(crate) mod tables {
         RunPayments = 182: (BatchNumber, PaymentSequence, u32) => Vec<RunPayment>;
         /// By owner and [`BatchEvent::compute_target`], the batches that have ever declared it.
         DeclaredBatches = 183: (AccountId, Hash, BatchNumber) => ();
-        /// The first run that has paid a job with this key. It counts only if that entry is a run.
-        PaidKeys = 184: (AccountId, PaidKey) => (BatchNumber, PaymentSequence);
+        /// The batch of each run that was the first to pay a job with this key. It counts only if that
+        /// entry is a run. The key has the run's sequence number, so no run replaces another's row.
+        PaidKeys = 184: (AccountId, PaidKey, PaymentSequence) => BatchNumber;
         /// By the key of a policy and period, the amount of each payment with its run and its position there.
         /// It counts only if that entry is a run.
         PolicyPayments = 105: (AccountId, PaidKey, (BatchNumber, PaymentSequence, u32)) => Amount;

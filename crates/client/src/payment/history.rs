@@ -206,12 +206,14 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         keys: BTreeSet<PaidKey>,
     ) -> Result<HashMap<PaidKey, BatchNumber>, S::Error> {
         let keys = Vec::from_iter(keys.into_iter().map(|key| (self.owner, key)));
-        let mut rows = self.source.scan_prefixes::<PaidKeys>(&keys).await?;
+        let rows = self.source.scan_prefixes::<PaidKeys>(&keys).await?.into_iter();
+        let mut rows = Vec::from_iter(rows.map(|((_, key, run), batch)| (key, (batch, run))));
         rows.retain(|(_, (_, sequence))| *sequence <= self.sequence);
         let mut runs = Vec::from_iter(BTreeSet::from_iter(rows.iter().map(|row| row.1)));
         let mut entries = self.source.get_rows::<PaymentEntries>(&runs).await?.into_iter();
         runs.retain(|_| matches!(entries.next(), Some(Some((_, PaymentEntry::Run(_))))));
         rows.retain(|(_, run)| runs.binary_search(run).is_ok());
-        Ok(rows.into_iter().map(|((_, key), (batch, _))| (key, batch)).collect())
+        rows.dedup_by_key(|row| row.0);
+        Ok(rows.into_iter().map(|(key, (batch, _))| (key, batch)).collect())
     }
 }

@@ -214,6 +214,7 @@ async fn an_approver_refuses_a_run_that_the_rules_do_not_give() {
         (2, "other", "held", &[1]),
         (2, "other", "two-payers", &[2, 3]),
         (2, "other", "unindexed", &[4]),
+        (2, "other", "without-keys", &[2]),
     ] {
         let payments = Vec::from_iter(indexes.iter().map(|&job_index| RunPayment {
             job_index,
@@ -330,21 +331,49 @@ async fn a_run_that_a_later_booking_or_correction_makes_an_overpayment_is_not_ap
     assert_outdated(&third, "job-1").await;
 }
 
-/// The ledger writes `PaidKeys` without reading, and the rows of a run that never completes count for nothing.
-#[tokio::test]
-#[should_panic(expected = "known issue stolen-key-erases-paid-index")]
-async fn a_half_sent_run_of_the_nightly_key_hides_no_earlier_payment() {
-    let exchange = start_exchange().await;
-    export_run(&exchange, &exchange.create_export("night", "run")).await.unwrap_err();
-    let rows = exchange.client.scan_rows::<tables::PaidKeys>(&get_key(0)).await.unwrap().value;
-    let new_keys = rows.into_iter().map(|((_, key), _)| key).collect();
+/// Sends the first of two chunks of a run with the nightly key. Batch 0 must have the run `run`.
+async fn start_forged_run(exchange: &Exchange, new_keys: Vec<PaidKey>) {
     let template = exchange.client.fetch_payment_run(get_key(0), 0, "run").await.unwrap();
     let run = PaymentRun { chunk_count: 2, ..template.unwrap().header };
     let change =
         LogChange::StartRun { run, first_chunk: RunChunk { new_keys, ..Default::default() } };
     let nightly = Signer { principal: Some(get_key(0)), ..create_signer(NIGHTLY) };
     let sequence = exchange.client.fetch_payment_sequence(get_key(0)).await.unwrap();
-    let _ = exchange.client.submit_change(&nightly, 0, sequence, change).await;
+    assert!(exchange.client.submit_change(&nightly, 0, sequence, change).await.unwrap());
+}
+
+async fn list_job_keys(exchange: &Exchange, batch: BatchNumber) -> Vec<PaidKey> {
+    let history = exchange.client.fetch_payment_history(get_key(0), batch).await.unwrap();
+    history.get_batch().jobs.iter().flat_map(|job| [job.id_key, job.content_key]).collect()
+}
+
+async fn assert_copy_is_refused(exchange: &Exchange) {
     let result = exchange.submit_batch(&create_night("copy", 1, &[100, 200], None)).await;
-    assert!(result.is_err(), "known issue stolen-key-erases-paid-index");
+    assert!(result.unwrap_err().to_string().contains("\"night\""));
+}
+
+#[tokio::test]
+async fn a_half_sent_run_of_the_nightly_key_hides_no_earlier_payment() {
+    let exchange = start_exchange().await;
+    export_run(&exchange, &exchange.create_export("night", "run")).await.unwrap_err();
+    start_forged_run(&exchange, list_job_keys(&exchange, 0).await).await;
+    assert_copy_is_refused(&exchange).await;
+}
+
+#[tokio::test]
+async fn a_half_sent_run_of_the_nightly_key_hides_no_later_payment() {
+    let exchange = start_exchange().await;
+    export_run(&exchange, &exchange.create_export("night", "run")).await.unwrap_err();
+    exchange
+        .settle_batch(&create_night("second", 2, &[300], create_event("second")))
+        .await
+        .unwrap();
+    start_forged_run(&exchange, list_job_keys(&exchange, 1).await).await;
+    exchange.decide_payments(1, select_jobs(&[0]), PaymentDecision::Release).await.unwrap();
+    export_run(&exchange, &exchange.create_export("second", "run")).await.unwrap_err();
+    let history = exchange.client.fetch_payment_history(get_key(0), 1).await.unwrap();
+    assert_eq!(history.get_batch().runs.len(), 1);
+    let copy = create_night("copy", 2, &[300], None);
+    let error = exchange.submit_batch(&copy).await.unwrap_err().to_string();
+    assert!(error.contains("\"second\""), "{error}");
 }

@@ -299,7 +299,7 @@ async fn a_lookup_finds_each_key_in_an_index_of_several_pages() {
             let mut other = key;
             other[10..]
                 .copy_from_slice(&(u16::from_be_bytes([key[10], key[11]]) ^ offset).to_be_bytes());
-            (PaidKeys::encode_key(&(owner, other)), Some(encode(&(0u32, 2u64))))
+            (PaidKeys::encode_key(&(owner, other, 2)), Some(encode(&0u32)))
         })
     });
     exchange.network.chain.lock().commit_state(&rows.collect());

@@ -119,7 +119,7 @@ fn a_run_exists_once_each_of_its_chunks_has_arrived_in_any_order() {
     assert!(chain.list_run_sequences().is_empty());
     chain.change_log(1, create_addition(1)).unwrap();
     assert_eq!(chain.list_run_sequences(), [2]);
-    assert_eq!(chain.get_row::<PaidKeys>(&(SUBMITTER, create_paid_key(1))), (0, 2));
+    assert_eq!(chain.get_row::<PaidKeys>(&(SUBMITTER, create_paid_key(1), 2)), 0);
     // A reader that has seen the pending run has not seen its payments.
     assert_eq!(
         chain.change_log(1, create_run_start(1, create_chunk(0))),
@@ -141,7 +141,7 @@ fn any_other_change_ends_a_half_sent_run_and_no_run_takes_its_number() {
         chain.change_log(0, create_run_start(2, create_chunk(0))).unwrap();
         chain.change_log(1, change).unwrap();
         assert!(matches!(chain.change_log(1, create_addition(1)), Err(Refusal::Payment(_))));
-        assert_eq!(chain.get_row::<PaidKeys>(&(SUBMITTER, create_paid_key(0))), (0, 2));
+        assert_eq!(chain.get_row::<PaidKeys>(&(SUBMITTER, create_paid_key(0), 2)), 0);
         assert_eq!(chain.list_run_sequences(), expected);
     }
 }
@@ -217,8 +217,9 @@ fn the_tree_nodes_of_one_export_block_need_no_checkpoint() {
     let store =
         gerdt_store::Store::open_on_disk(gerdt_store::MemoryDisk::default(), config).unwrap();
     let create_rows = |indexes: std::ops::Range<usize>| {
-        let keys = indexes.map(|index| PaidKeys::encode_key(&(SUBMITTER, create_paid_key(index))));
-        keys.map(|key| (key, Some(encode(&(0u32, 2u64))))).collect()
+        let keys =
+            indexes.map(|index| PaidKeys::encode_key(&(SUBMITTER, create_paid_key(index), 2)));
+        keys.map(|key| (key, Some(encode(&0u32)))).collect()
     };
     let row_count = (365 * 40_000 * 2 / SAMPLE_DIVISOR) as usize;
     store.commit(0, &create_rows(0..row_count), &Changes::new()).unwrap();

@@ -67,7 +67,7 @@ impl TestChain {
                 &self.find_row::<JobSpecs>(id).unwrap(),
                 None,
             );
-            assert!(self.find_row::<PaidKeys>(&(owner, facts.id_key)).is_some());
+            assert!(!self.list_rows::<PaidKeys>(&(owner, facts.id_key)).is_empty());
         }
     }
 }
