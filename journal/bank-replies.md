@@ -72,8 +72,31 @@ on 32 cores with a load average near 40. Real validators are not measured.
 | A rejection, and its fee under the same id | Never repaid | A charge is no booking of the payment |
 | A single rejection, then `ACSC` for the file | Counted as paid | That status omits single rejections |
 
+## One rule for debits and returns
+
+Each of three fixes had added a case to tell a second debit from a second report of the first: twice in one file, a later date, more dates.
+A debit, its return and a new debit in three notifications of one day passed them all, and so did a second debit after a batch booking.
+
+| Option | Stored for 400,000 single debits | Verdict |
+|---|--:|---|
+| Net the debits and returns by `AcctSvcrRef` | 1.6 MB | Banks are only advised to repeat it in a statement. A return under two references would undo two debits |
+| Count per kind of message, and take the greatest | Nothing | Misses a first debit that is only in a camt.052, with a second that is only in a camt.054 |
+| Any debit in two files is ambiguous | Nothing | Asks about every return of an owner who imports notifications and statements |
+| An upper bound of the debits against a lower bound of the returns | 1.6 MB, or 4 bytes for a batch booking | Chosen |
+
+Only the last was built. Debits are counted by four bytes of a hash of their reference, date and occurrence in the file, and by the file without a reference.
+Returns are counted by their dates. So each error withholds a payment and lists it, and the owner's `unpaid` answers that.
+
+## A second copy
+
+A status report names a file by its `MsgId`, and a payment by its `EndToEndId`. Both are equal in two copies. So the rejection of a second copy
+for a past date (`DT01`) or for the funds that the first has spent (`AM04`) has exactly the bytes of the rejection of a first copy, and no list of codes can tell them apart.
+
+One thing does: a bank that refuses a copy takes none of it. So a rejection counts by itself only in a report that accepts a part of the file, and
+the owner declares the rest. That deleted the answer `FileRejected`, and the rule by which an acceptance disputed it, which had held only if the acceptance was imported first.
+A confirmation of every rejection was rejected: a nightly script would always pass it, also for a second copy.
+
 ## Limits
 
-- A second copy that the bank rejects for another standard reason, such as a date in the past, releases its payments until another answer about the first copy is imported.
-  If they are repaid by then, they are listed as recoverable.
-- The same booking appears in a notification and in a statement, so a payment that the bank has really executed twice is noticed only within one file.
+- A debit whose file is never imported is not counted.
+- A payment that the bank has executed twice and not returned is listed only if one file has both debits. Two references may also be one debit.

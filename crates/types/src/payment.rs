@@ -12,6 +12,9 @@ pub type PaymentSequence = u64;
 /// A short hash of a job's id, of its content, or of its policy and period.
 pub type PaidKey = [u8; 12];
 
+/// A short hash of what identifies a debit in a bank's files. It is compared only within one payment.
+pub type DebitId = [u8; 4];
+
 /// The end of the year 9999, the latest time that a payment file can state.
 pub const MAX_RUN_TIMESTAMP_S: u64 = 253_402_207_200;
 pub const MAX_CHUNK_PAYMENT_COUNT: usize = 512;
@@ -22,7 +25,7 @@ pub const MAX_RUN_CHUNK_COUNT: u32 =
 pub const MAX_RUN_FILE_COUNT: usize = 500;
 /// Ranges of consecutive jobs in one hold or release.
 pub const MAX_DECISION_RANGE_COUNT: usize = 8192;
-/// The replies in one entry. Together they have at most [`MAX_DECISION_RANGE_COUNT`] ranges.
+/// The replies in one entry. Together they have at most [`MAX_DECISION_RANGE_COUNT`] ranges, and as many debit ids.
 pub const MAX_BANK_REPLY_COUNT: usize = 256;
 /// That of a proprietary reason code in ISO 20022.
 pub const MAX_REASON_BYTES: usize = 35;
@@ -111,6 +114,8 @@ wire_types! {
         pub booking_date: Option<u32>,
         /// Positions in the run's list of payments, each a start and an exclusive end.
         pub position_ranges: Vec<(u32, u32)>,
+        /// Those of a booked debit: one for all positions, or one for each.
+        pub debit_ids: Vec<DebitId>,
     }
 
     #[derive(Copy, PartialOrd, Ord)]
@@ -123,12 +128,12 @@ wire_types! {
         Returned,
         /// One booking has this sum of those payments that the bank has not rejected, or of all.
         BookedTotal(Amount),
-        /// The bank has rejected the whole file. If it has also accepted it, this may be a second copy.
-        FileRejected,
         /// The bank has paid the file, apart from what it has rejected singly.
         FilePaid,
-        /// The bank has taken back the return, or debited the payment once more.
+        /// The bank has taken back the return.
         Reinstated,
+        /// The owner declares that the bank has returned every debit up to the day of the last return.
+        Unpaid,
     }
 
     /// The owner's statement of what a batch is.
@@ -336,6 +341,8 @@ impl LogChange {
             }
             Self::Append(PaymentEntry::BankReplies { replies, .. }) => {
                 let range_count = replies.iter().map(|reply| reply.position_ranges.len()).sum();
+                let id_count = replies.iter().map(|reply| reply.debit_ids.len()).sum();
+                validate_count("the number of debit ids", id_count, MAX_DECISION_RANGE_COUNT)?;
                 validate_count("the number of replies", replies.len(), MAX_BANK_REPLY_COUNT)?;
                 validate_count("the number of ranges", range_count, MAX_DECISION_RANGE_COUNT)?;
                 replies.iter().filter_map(|reply| reply.reason.as_ref()).try_for_each(|reason| {

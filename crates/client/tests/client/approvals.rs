@@ -320,7 +320,8 @@ async fn a_run_that_a_later_booking_or_correction_makes_an_overpayment_is_not_ap
     let message_id = export_run(&exchange, &first).await.unwrap().message_id.unwrap();
     let ids = exchange.export_payment_ids("night", "first").await;
     let rejections = [(&*ids[0], "RJCT AC04"), (&*ids[1], "RJCT AC04")];
-    exchange.import_replies(&[&create_status_report(&message_id, "PART", &rejections)]).await;
+    let report = create_status_report(&message_id, "PART", &rejections);
+    exchange.reconcile_texts(&[&report], true).await;
     export_run(&exchange, &second).await.unwrap_err();
     exchange.import_replies(&[&create_statement(false, &[Booking::Debit(&ids[0], 100)])]).await;
     assert_outdated(&second, "job-0").await;

@@ -130,7 +130,7 @@ async fn a_repayment_needs_the_same_checks_as_a_first_payment() {
 #[tokio::test]
 async fn a_rejected_file_is_never_written_again_and_an_accepted_one_is_not_cancelled() {
     let (exchange, message_id, _) = start_paid_night().await;
-    exchange.import_replies(&[&create_status_report(&message_id, "RJCT AM04", &[])]).await;
+    exchange.reconcile_texts(&[&create_status_report(&message_id, "RJCT AM04", &[])], true).await;
     let copy = ExportRequest::new("night", "run", exchange.get_path("copy"));
     assert!(matches!(exchange.export_run(&copy).await, Err(ExportError::Released(_))));
     exchange.export_run(&ExportRequest { is_dry_run: true, ..copy }).await.unwrap();
@@ -169,13 +169,16 @@ async fn a_dry_run_needs_no_key_and_a_bad_file_stops_the_whole_import() {
     fs::write(&paths[1], &text[..text.len() - 20]).unwrap();
     let config =
         ClientConfig { batch_owner: Some(create_signer(0).get_account()), ..Default::default() };
-    let request =
-        ReconcileRequest { paths: paths[..1].to_vec(), is_dry_run: true, ..Default::default() };
+    let request = ReconcileRequest {
+        paths: paths[..1].to_vec(),
+        is_dry_run: true,
+        confirms_rejections: true,
+    };
     assert_eq!(
         reconcile_payments(&exchange.client, &config, &request).await.unwrap().rejected_count,
         3
     );
-    let request = ReconcileRequest { paths: paths.to_vec(), ..Default::default() };
+    let request = ReconcileRequest { paths: paths.to_vec(), is_dry_run: false, ..request };
     let error = reconcile_payments(&exchange.client, &exchange.create_config(), &request)
         .await
         .unwrap_err();

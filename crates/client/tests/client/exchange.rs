@@ -185,12 +185,22 @@ impl Exchange {
 
     /// Saves `texts` as the bank's files, and imports them at once.
     pub async fn import_replies(&self, texts: &[&str]) -> ReconcileSummary {
+        self.reconcile_texts(texts, false).await
+    }
+
+    pub async fn reconcile_texts(
+        &self,
+        texts: &[&str],
+        confirms_rejections: bool,
+    ) -> ReconcileSummary {
         let paths = Vec::from_iter(texts.iter().map(|text| {
             let path = self.get_path(&hash_value("reply", text).to_string());
             fs::write(&path, text).map(|()| path).unwrap()
         }));
-        let (client, request) =
-            (self.network.create_client(), ReconcileRequest { paths, ..Default::default() });
+        let (client, request) = (
+            self.network.create_client(),
+            ReconcileRequest { paths, confirms_rejections, is_dry_run: false },
+        );
         run_with_timeout(reconcile_payments(&client, &self.create_config(), &request))
             .await
             .unwrap()

@@ -1,5 +1,5 @@
-//! Random nights with retries, corrections, holds, aggregate limits, rejections, returns, cancellations,
-//! crashes and concurrent commands. A model that knows only the submitted files and a bank's balances
+//! Random nights with retries, corrections, holds, aggregate limits, rejections, returns, repeated debits, second copies,
+//! cancellations, crashes and concurrent commands. A model that knows only the submitted files and a bank's balances
 //! says what each key must have been paid.
 
 use crate::{exchange::*, mock::*, model_bank::*};
@@ -138,14 +138,17 @@ impl Nights {
                 result => result.map(|_| (batch, index)).map(Some).unwrap(),
             }
         };
+        let confirmed_messages = &self.bank.confirmed_messages;
         let import_messages = async {
-            if !messages.is_empty() {
-                let texts = Vec::from_iter(messages.iter().map(String::as_str));
-                let _ = timeout(
-                    import_lifetime.unwrap_or(Duration::MAX),
-                    exchange.import_replies(&texts),
-                )
-                .await;
+            for is_confirmed in [false, true] {
+                let texts = messages.iter().map(String::as_str);
+                let texts = Vec::from_iter(
+                    texts.filter(|&text| !is_confirmed || confirmed_messages.contains(text)),
+                );
+                if !texts.is_empty() {
+                    let import = exchange.reconcile_texts(&texts, is_confirmed);
+                    let _ = timeout(import_lifetime.unwrap_or(Duration::MAX), import).await;
+                }
             }
         };
         let (results, hold, ()) = tokio::join!(results, hold_job, import_messages);

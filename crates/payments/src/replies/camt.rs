@@ -28,6 +28,8 @@ struct Booking {
     status: Code,
     #[serde(rename = "BookgDt")]
     booking_date: DateChoice,
+    #[serde(rename = "AcctSvcrRef")]
+    entry_reference: Option<String>,
     #[serde(rename = "BkTxCd")]
     transaction_code: TransactionCode,
     #[serde(rename = "AmtDtls")]
@@ -64,6 +66,8 @@ struct References {
     instruction_id: Option<String>,
     #[serde(rename = "EndToEndId")]
     payment_id: Option<String>,
+    #[serde(rename = "AcctSvcrRef")]
+    entry_reference: Option<String>,
     #[serde(rename = "TtlAmt")]
     total: Option<Money>,
 }
@@ -146,6 +150,9 @@ fn create_entry(entry: &Booking, batch: &References, transaction: &Booking) -> B
         doubt,
         booking_date: (entry.booking_date.text.as_deref())
             .and_then(|text| text.trim().get(.."YYYY-MM-DD".len())?.replace('-', "").parse().ok()),
+        booking_reference: [&entry.entry_reference, &transaction.references.entry_reference]
+            .into_iter()
+            .find_map(|text| normalize_reference(text.clone())),
         is_debit: answer == Some(BankAnswer::Paid),
         text: levels.iter().find_map(|level| level.text.clone()).unwrap_or_default(),
         ..BankEntry::default()

@@ -50,6 +50,12 @@ pub(super) struct BankEntry {
     pub amounts: Vec<Money>,
     pub reason: Option<String>,
     pub booking_date: Option<u32>,
+    /// `AcctSvcrRef`, which most banks repeat in each report of one booking.
+    pub booking_reference: Option<String>,
+    /// Whether it is a rejection in a status report, which names a file but not which copy of it.
+    pub may_reject_copy: bool,
+    /// Whether it states that the bank has accepted a part of its file, or all.
+    pub accepts_file: bool,
     /// The bank's own words.
     pub text: String,
 }
@@ -154,7 +160,8 @@ fn parse_table(bytes: &[u8]) -> Result<Vec<BankEntry>, TableError> {
             "rejected" => Ok(BankAnswer::Rejected),
             "returned" => Ok(BankAnswer::Returned),
             "reinstated" => Ok(BankAnswer::Reinstated),
-            _ => Err("expected paid, rejected, returned or reinstated"),
+            "unpaid" => Ok(BankAnswer::Unpaid),
+            _ => Err("expected paid, rejected, returned, reinstated or unpaid"),
         })?;
         let payment_id = normalize_reference(Some(row.parse_required("payment_id", str::parse)?));
         let reason = row.parse_optional("reason", str::parse::<String>)?;

@@ -6,13 +6,15 @@ use super::{
 };
 use crate::{BatchHistory, RecordedRun};
 use gerdt_types::{
-    Amount, BankAnswer, BankReply, BatchNumber, ChainId, Hash, MAX_BANK_REPLY_COUNT,
-    MAX_DECISION_RANGE_COUNT, PaymentEntry,
+    Amount, BankAnswer, BankReply, BatchNumber, ChainId, DebitId, Hash, MAX_BANK_REPLY_COUNT,
+    MAX_DECISION_RANGE_COUNT, PaymentEntry, hash_value,
 };
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     ops::Range,
 };
+
+const COPY_DOUBT: &str = "the report does not show that the bank has taken this copy of the file, so it may reject a second one";
 
 /// A batch, the index of one of its runs, and a position in that run.
 pub type PaymentLocation = (BatchNumber, usize, usize);
@@ -54,7 +56,7 @@ pub struct Matcher<'a> {
     targets: HashMap<&'a str, Target>,
     /// The batches that the files name.
     pub batches: BTreeMap<BatchNumber, BatchHistory>,
-    answers: BTreeMap<ReplyKey, BTreeSet<usize>>,
+    answers: BTreeMap<ReplyKey, BTreeSet<(usize, Option<DebitId>)>>,
     pub unmatched: Vec<UnmatchedEntry>,
 }
 
@@ -136,7 +138,7 @@ impl<'a> Matcher<'a> {
     /// Returns the payments that the files answer.
     pub fn list_locations(&self) -> BTreeSet<PaymentLocation> {
         let rows = self.answers.iter();
-        rows.flat_map(|(key, rows)| rows.iter().map(|&row| (key.batch, key.run_index, row)))
+        rows.flat_map(|(key, rows)| rows.iter().map(|row| (key.batch, key.run_index, row.0)))
             .collect()
     }
 
@@ -145,7 +147,9 @@ impl<'a> Matcher<'a> {
         let (file, currency) = (&self.files[file_index], self.currency);
         let (payment_entries, file_entries): (Vec<_>, Vec<_>) =
             file.entries.iter().partition(|entry| entry.payment_id.is_some());
-        let (mut listed, mut seen, mut totals) = (HashSet::new(), HashSet::new(), BTreeMap::new());
+        let (mut listed, mut counts, mut totals) =
+            (HashSet::new(), HashMap::new(), BTreeMap::new());
+        let first_copies = self.list_first_copies(file);
         for entry in payment_entries.into_iter().chain(file_entries) {
             let Some(&target) = entry.list_ids().find_map(|id| self.targets.get(id)) else {
                 self.unmatched
@@ -162,8 +166,11 @@ impl<'a> Matcher<'a> {
             };
             let is_partial_return = entry.answer == Some(BankAnswer::Returned)
                 && amounts.clone().any(|amount| amount < target.amount);
-            let doubt =
-                entry.doubt.or(is_partial_return.then_some("less than the payment has come back"));
+            let may_reject_copy = entry.may_reject_copy
+                && entry.answer == Some(BankAnswer::Rejected)
+                && !first_copies.contains(&self.locate_file(target));
+            let doubt = (entry.doubt.or(may_reject_copy.then_some(COPY_DOUBT)))
+                .or(is_partial_return.then_some("less than the payment has come back"));
             let return_date = entry.booking_date.filter(|_| is_payment && !entry.is_debit);
             if is_payment {
                 listed.insert(target.locate_payment(target.start));
@@ -183,27 +190,23 @@ impl<'a> Matcher<'a> {
                 Some(answer) if !has_amount && answer != BankAnswer::Accepted => {
                     format!("expected {} {currency}", target.amount)
                 }
-                // Each repetition would cost the number of the target's payments again.
-                Some(answer)
-                    if !seen.insert((target, answer, entry.is_debit, doubt, return_date)) =>
-                {
-                    match entry.is_debit {
-                        true => {
-                            // One return cannot undo both.
-                            let positions = (target.start..target.end).filter(|_| is_payment);
-                            self.add_answer(
-                                file_index,
-                                target,
-                                BankAnswer::Reinstated,
-                                entry,
-                                positions,
-                            );
-                            "the file books it twice".into()
-                        }
-                        false => continue,
-                    }
-                }
                 Some(answer) => {
+                    let key = (target, answer, entry.is_debit, doubt, return_date);
+                    let count: &mut u32 = counts.entry(key).or_default();
+                    *count += 1;
+                    if *count > 1 && entry.is_debit {
+                        let problem = "the file books it twice".into();
+                        self.unmatched.push(entry.describe_problem(file, problem));
+                    }
+                    // Each repetition about a file would cost the number of its payments again.
+                    let max_count = match (entry.is_debit, is_payment) {
+                        (true, true) => u32::MAX,
+                        (true, false) => 2,
+                        (false, _) => 1,
+                    };
+                    if *count > max_count {
+                        continue;
+                    }
                     // A status of a single payment is an exception to that of its file.
                     let has_exceptions = !is_payment && !entry.is_debit && entry.amounts.is_empty();
                     let positions =
@@ -215,10 +218,7 @@ impl<'a> Matcher<'a> {
                             format!("{doubt}; if nothing of it is paid, pass --confirm-rejections")
                         }
                         _ => {
-                            let is_first_copy =
-                                self.is_confirmed && answer == BankAnswer::FileRejected;
-                            let answer = if is_first_copy { BankAnswer::Rejected } else { answer };
-                            self.add_answer(file_index, target, answer, entry, positions);
+                            self.add_answer(file_index, target, answer, (entry, *count), positions);
                             continue;
                         }
                     }
@@ -228,7 +228,7 @@ impl<'a> Matcher<'a> {
         }
         let totals = totals.into_iter().map(|(target, (total, entry))| {
             let answer = BankAnswer::BookedTotal(total);
-            self.add_answer(file_index, target, answer, entry, target.start..target.end);
+            self.add_answer(file_index, target, answer, (entry, 1), target.start..target.end);
             let problem = format!(
                 "it books {total} of {} {currency}, and no rejections explain the difference",
                 target.amount
@@ -238,12 +238,55 @@ impl<'a> Matcher<'a> {
         totals.collect()
     }
 
+    /// Returns the payment files of which `file` accepts a part, without calling any part a duplicate.
+    /// A bank that has executed one copy of a file takes nothing of another.
+    fn list_first_copies(&self, file: &BankFile) -> HashSet<PaymentLocation> {
+        let (mut accepted, mut refused) = (HashMap::new(), HashSet::new());
+        let mut rejections = HashMap::<_, HashSet<_>>::new();
+        for entry in &file.entries {
+            let Some(&target) = entry.list_ids().find_map(|id| self.targets.get(id)) else {
+                continue;
+            };
+            if entry.accepts_file {
+                accepted.insert(self.locate_file(target), self.find_file(target).len());
+            } else if entry.may_reject_copy {
+                match (&entry.payment_id, entry.answer) {
+                    (Some(_), Some(BankAnswer::Rejected)) => {
+                        rejections.entry(self.locate_file(target)).or_default().insert(target.start)
+                    }
+                    _ => refused.insert(self.locate_file(target)),
+                };
+            }
+        }
+        accepted.retain(|location, payment_count| {
+            !refused.contains(location)
+                && rejections.get(location).is_none_or(|rows| rows.len() < *payment_count)
+        });
+        accepted.into_keys().collect()
+    }
+
+    /// Returns the positions of the payment file that contains `target`.
+    fn find_file(&self, target: Target) -> Range<usize> {
+        let mut end = 0;
+        let files = &self.batches[&target.batch].runs[target.run_index].header.files;
+        let mut ranges = files.iter().map(|file| {
+            end += file.payment_count as usize;
+            end - file.payment_count as usize..end
+        });
+        ranges.find(|range| range.contains(&target.start)).unwrap_or(target.start..target.end)
+    }
+
+    fn locate_file(&self, target: Target) -> PaymentLocation {
+        target.locate_payment(self.find_file(target).start)
+    }
+
+    /// `occurrence` counts the file's equal entries about `target`, from 1.
     fn add_answer(
         &mut self,
         file_index: usize,
         target: Target,
         answer: BankAnswer,
-        entry: &BankEntry,
+        (entry, occurrence): (&BankEntry, u32),
         positions: impl IntoIterator<Item = usize>,
     ) {
         let key = ReplyKey {
@@ -256,7 +299,14 @@ impl<'a> Matcher<'a> {
             booking_date: entry.booking_date,
             total_target: matches!(answer, BankAnswer::BookedTotal(_)).then_some(target),
         };
-        self.answers.entry(key).or_default().extend(positions);
+        let debit_id = entry.is_debit.then(|| {
+            // Without a reference, a debit may differ from that of any other file.
+            let source = entry.booking_reference.as_ref().ok_or(self.files[file_index].digest);
+            let hash = hash_value("bank debit", &(source, entry.booking_date, occurrence));
+            std::array::from_fn(|index| hash.0[index])
+        });
+        let rows = positions.into_iter().map(|position| (position, debit_id));
+        self.answers.entry(key).or_default().extend(rows);
     }
 }
 
@@ -274,36 +324,45 @@ impl BankEntry {
     }
 }
 
-/// Returns the replies that add to `run` those of `positions` for which it lacks the answer of `key`.
+/// Returns the replies that add to `run` those of `rows` for which it lacks the answer of `key`.
 fn create_new_replies(
     run: &RecordedRun,
     key: &ReplyKey,
-    positions: &BTreeSet<usize>,
+    rows: &BTreeSet<(usize, Option<DebitId>)>,
 ) -> Vec<BankReply> {
-    let mut known = run.replies.iter().filter(|row| {
+    let known = run.replies.iter().filter(|row| {
         (row.answer, &row.reason, row.booking_date) == (key.answer, &key.reason, key.booking_date)
     });
-    let mut positions = positions.clone();
+    let mut known = known.map(|reply| {
+        let mut debit_ids = reply.debit_ids.iter().copied().cycle();
+        list_positions(reply, run.payments.len()).map(move |position| (position, debit_ids.next()))
+    });
+    let mut rows = rows.clone();
     if key.total_target.is_none() {
-        known.flat_map(|reply| list_positions(reply, run.payments.len())).for_each(|position| {
-            positions.remove(&position);
-        });
-    } else if known
-        .any(|reply| list_positions(reply, run.payments.len()).eq(positions.iter().copied()))
-    {
-        positions.clear();
+        known.flatten().for_each(|row| _ = rows.remove(&row));
+    } else if known.any(|known_rows| known_rows.eq(rows.iter().copied())) {
+        rows.clear();
     }
-    let positions = Vec::from_iter(positions.into_iter().map(|position| position as u32));
-    let groups = positions.chunk_by(|left, right| left + 1 == *right);
-    let ranges = Vec::from_iter(groups.map(|group| (group[0], group[group.len() - 1] + 1)));
-    let create_reply = |ranges: &[_]| BankReply {
-        run_sequence: run.sequence,
-        answer: key.answer,
-        reason: key.reason.clone(),
-        booking_date: key.booking_date,
-        position_ranges: ranges.to_vec(),
+    let rows = Vec::from_iter(rows);
+    let create_replies = |rows: &[(usize, Option<DebitId>)], id_count: usize| {
+        let groups = rows.chunk_by(|left, right| left.0 + 1 == right.0);
+        let ranges = groups.map(|group| (group[0].0 as u32, (group[0].0 + group.len()) as u32));
+        let create_reply = |ranges: &[_]| BankReply {
+            run_sequence: run.sequence,
+            answer: key.answer,
+            reason: key.reason.clone(),
+            booking_date: key.booking_date,
+            position_ranges: ranges.to_vec(),
+            debit_ids: rows.iter().take(id_count).filter_map(|row| row.1).collect(),
+        };
+        Vec::from_iter(Vec::from_iter(ranges).chunks(MAX_DECISION_RANGE_COUNT).map(create_reply))
     };
-    ranges.chunks(MAX_DECISION_RANGE_COUNT).map(create_reply).collect()
+    if rows.iter().all(|row| row.1 == rows[0].1) {
+        return create_replies(&rows, 1);
+    }
+    rows.chunks(MAX_DECISION_RANGE_COUNT)
+        .flat_map(|rows| create_replies(rows, rows.len()))
+        .collect()
 }
 
 /// Adds `reply` to the last of `entries` if it fits.
@@ -318,6 +377,8 @@ fn append_reply(
         && (*number, *digest) == (batch, file_digest)
         && replies.len() < MAX_BANK_REPLY_COUNT
         && replies.iter().chain([&reply]).map(|row| row.position_ranges.len()).sum::<usize>()
+            <= MAX_DECISION_RANGE_COUNT
+        && replies.iter().chain([&reply]).map(|row| row.debit_ids.len()).sum::<usize>()
             <= MAX_DECISION_RANGE_COUNT
     {
         return replies.push(reply);

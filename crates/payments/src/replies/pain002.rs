@@ -56,9 +56,6 @@ pub(super) fn add_entries(
             entries.push(BankEntry { payment_id, message_ids: Vec::new(), ..entry });
         }
         let mut entry = create_file_entry(&[instruction, &group]);
-        if entry.answer == Some(BankAnswer::FileRejected) && !instruction.transactions.is_empty() {
-            entry.doubt = Some("it rejects a whole file, but lists only some of its payments");
-        }
         if entry.answer == Some(BankAnswer::FilePaid)
             && instruction
                 .transactions
@@ -77,7 +74,6 @@ fn create_file_entry(levels: &[&Status]) -> BankEntry {
     let entry = create_entry(levels);
     let answer = entry.answer.map(|answer| match answer {
         BankAnswer::Paid => BankAnswer::FilePaid,
-        BankAnswer::Rejected => BankAnswer::FileRejected,
         answer => answer,
     });
     BankEntry { answer, ..entry }
@@ -85,7 +81,8 @@ fn create_file_entry(levels: &[&Status]) -> BankEntry {
 
 /// Each of `levels` contains the previous one, which inherits a status that it lacks.
 fn create_entry(levels: &[&Status]) -> BankEntry {
-    let answer = match levels.iter().find_map(|level| level.code.as_deref()).map(str::trim) {
+    let code = levels.iter().find_map(|level| level.code.as_deref()).map(str::trim);
+    let answer = match code {
         Some("ACSC" | "ACCC") => BankAnswer::Paid,
         Some("RJCT" | "CANC") => BankAnswer::Rejected,
         _ => BankAnswer::Accepted,
@@ -95,14 +92,12 @@ fn create_entry(levels: &[&Status]) -> BankEntry {
         message_ids: references.collect(),
         answer: Some(answer),
         amounts: Vec::from_iter(levels[0].original.amount.instructed.clone()),
+        may_reject_copy: answer == BankAnswer::Rejected,
+        accepts_file: code.is_some_and(|code| code == "PART" || code.starts_with("AC")),
         ..BankEntry::default()
     };
     if answer == BankAnswer::Rejected {
         entry.add_reasons(&Vec::from_iter(levels.iter().flat_map(|level| &level.reasons)));
-    }
-    let is_rejection = |level: &&Status| level.code.as_deref().map(str::trim) == Some("RJCT");
-    if entry.answer == Some(BankAnswer::Rejected) && levels[1..].iter().any(is_rejection) {
-        entry.answer = Some(BankAnswer::FileRejected);
     }
     entry
 }

@@ -1,7 +1,7 @@
 //! What the bank's answers and a cancellation say about each payment of a run.
 
 use crate::RecordedRun;
-use gerdt_types::{BankAnswer, BankReply, BatchNumber, ChainId};
+use gerdt_types::{BankAnswer, BankReply, BatchNumber, ChainId, DebitId};
 use serde::Serialize;
 use std::collections::BTreeSet;
 
@@ -43,21 +43,58 @@ impl std::fmt::Display for BankStatus {
     }
 }
 
-/// The set of answers about one payment. An outer `Some` holds the greatest reason of that answer.
+/// The set of answers about one payment.
 #[derive(Clone, Default)]
 struct Answers<'a> {
     has_answer: bool,
-    is_accepted: bool,
     duplicate_reason: Option<&'a str>,
+    /// The greatest reason of a rejection, if there is one.
     rejection: Option<Option<&'a str>>,
-    is_rejected_singly: bool,
+    /// A booked total includes some rejected payment, which may be this one.
     may_be_booked: bool,
     is_file_paid: bool,
     is_paid: bool,
-    return_reason: Option<Option<&'a str>>,
-    is_reinstated: bool,
-    debit_dates: BTreeSet<u32>,
+    /// Present if the payment has a return.
+    bookings: Option<Box<Bookings<'a>>>,
+}
+
+/// The debits and returns of one payment.
+#[derive(Clone, Default)]
+struct Bookings<'a> {
+    /// One debit may have several ids, but two debits never share one.
+    debit_ids: BTreeSet<DebitId>,
+    last_debit_date: Option<u32>,
+    /// A booked total exceeds that of its payments.
+    has_excess_debit: bool,
+    /// Each has at least one return.
     return_dates: BTreeSet<u32>,
+    return_reason: Option<&'a str>,
+    is_reinstated: bool,
+    is_declared_unpaid: bool,
+}
+
+impl<'a> Bookings<'a> {
+    fn add_reply(&mut self, reply: &'a BankReply, debit_id: Option<&DebitId>) {
+        if let Some(debit_id) = debit_id {
+            self.debit_ids.insert(*debit_id);
+            self.last_debit_date = self.last_debit_date.max(reply.booking_date);
+        }
+        if is_return(reply.answer) {
+            self.return_dates.extend(reply.booking_date);
+            self.return_reason = self.return_reason.max(reply.reason.as_deref());
+        }
+        self.is_reinstated |= reply.answer == BankAnswer::Reinstated;
+        self.is_declared_unpaid |= reply.answer == BankAnswer::Unpaid;
+    }
+
+    /// Returns whether the fewest returns that explain the answers undo the most debits that do.
+    fn is_netted(&self) -> bool {
+        let debit_count = self.debit_ids.len() + usize::from(self.has_excess_debit);
+        let ends_with_debit = self.is_reinstated
+            || self.return_dates.last().is_some_and(|&date| self.last_debit_date > Some(date));
+        !ends_with_debit
+            && (debit_count <= self.return_dates.len().max(1) || self.is_declared_unpaid)
+    }
 }
 
 impl<'a> Answers<'a> {
@@ -65,49 +102,46 @@ impl<'a> Answers<'a> {
         let reason = reply.reason.as_deref();
         self.has_answer = true;
         match reply.answer {
-            BankAnswer::Accepted if reason.is_none() => self.is_accepted = true,
             BankAnswer::Accepted => self.duplicate_reason = self.duplicate_reason.max(reason),
-            BankAnswer::Rejected | BankAnswer::FileRejected => {
-                self.rejection = self.rejection.max(Some(reason));
-                self.is_rejected_singly |= reply.answer == BankAnswer::Rejected;
-            }
+            BankAnswer::Rejected => self.rejection = self.rejection.max(Some(reason)),
             BankAnswer::BookedTotal(_) => {}
             BankAnswer::FilePaid => self.is_file_paid = true,
-            BankAnswer::Paid => {
-                self.is_paid = true;
-                self.debit_dates.extend(reply.booking_date);
+            BankAnswer::Paid | BankAnswer::Reinstated => self.is_paid = true,
+            BankAnswer::Returned | BankAnswer::Unpaid => {
+                self.bookings.get_or_insert_default();
             }
-            BankAnswer::Returned => {
-                self.return_reason = self.return_reason.max(Some(reason));
-                self.return_dates.extend(reply.booking_date);
-            }
-            BankAnswer::Reinstated => self.is_reinstated = true,
         }
     }
 
-    /// The first rule that applies decides.
-    fn derive_state(&self, is_cancelled: bool, is_file_sent: bool) -> BankState<'a> {
-        let is_disputed = self.may_be_booked || (self.is_accepted && !self.is_rejected_singly);
-        let (debits, returns) = (&self.debit_dates, &self.return_dates);
-        let is_debited_again =
-            !returns.is_empty() && (debits.last() > returns.last() || debits.len() > returns.len());
-        let (status, reason) = match (self.return_reason, self.rejection) {
-            _ if self.is_reinstated || is_debited_again => (BankStatus::Paid, None),
-            (Some(reason), _) => (BankStatus::Returned, reason),
-            _ if self.is_paid || (self.is_file_paid && !self.is_rejected_singly) => {
-                (BankStatus::Paid, None)
+    /// Bookings override a rejection, and any answer about its file overrides a cancellation.
+    fn derive_state(&self, is_cancelled: bool, file: FileState) -> BankState<'a> {
+        // The status of a file omits its rejected payments, unless they are all.
+        let is_paid =
+            self.is_paid || (self.is_file_paid && (self.rejection.is_none() || file.is_rejected));
+        let (status, reason) = match (&self.bookings, self.rejection) {
+            (Some(bookings), _) if bookings.is_netted() => {
+                (BankStatus::Returned, bookings.return_reason)
             }
-            (_, Some(reason)) if !is_disputed => (BankStatus::Rejected, reason),
-            (_, Some(reason)) => (BankStatus::Accepted, reason),
-            _ if self.has_answer || (is_cancelled && is_file_sent) => {
+            (bookings, _) if is_paid || bookings.is_some() => (BankStatus::Paid, None),
+            (_, Some(reason)) if self.may_be_booked => (BankStatus::Accepted, reason),
+            (_, Some(reason)) => (BankStatus::Rejected, reason),
+            _ if self.has_answer || (is_cancelled && file.is_sent) => {
                 (BankStatus::Accepted, self.duplicate_reason)
             }
             _ if is_cancelled => (BankStatus::Cancelled, None),
             _ => (BankStatus::Unanswered, None),
         };
-        let was_released = is_cancelled || self.rejection.is_some() || self.return_reason.is_some();
+        let was_released = is_cancelled || self.rejection.is_some() || self.bookings.is_some();
         BankState { status, reason, has_conflict: was_released && !status.is_released() }
     }
+}
+
+#[derive(Clone, Copy)]
+struct FileState {
+    /// One of its payments has an answer.
+    is_sent: bool,
+    /// Each of its payments has a rejection.
+    is_rejected: bool,
 }
 
 /// Returns the positions of `reply` that are below `count`. The ledger does not check them.
@@ -127,6 +161,14 @@ impl RecordedRun {
             list_positions(reply, answers.len()).for_each(|row| answers[row].add_reply(reply));
         }
         for reply in &self.replies {
+            let mut debit_ids = reply.debit_ids.iter().cycle();
+            for position in list_positions(reply, answers.len()) {
+                let debit_id = debit_ids.next();
+                answers[position]
+                    .bookings
+                    .iter_mut()
+                    .for_each(|row| row.add_reply(reply, debit_id));
+            }
             let BankAnswer::BookedTotal(total) = reply.answer else { continue };
             let positions = list_positions(reply, answers.len());
             let get_amount = |position: usize| u128::from(self.payments[position].amount.0);
@@ -136,8 +178,8 @@ impl RecordedRun {
             for position in positions {
                 let row = &mut answers[position];
                 row.is_paid |= total == gross || (total == net && row.rejection.is_none());
-                // Some rejected payment is booked, and it may be this one.
                 row.may_be_booked |= total > net;
+                row.bookings.iter_mut().for_each(|row| row.has_excess_debit |= total > gross);
             }
         }
         let (mut states, mut rest) = (Vec::with_capacity(answers.len()), &answers[..]);
@@ -145,9 +187,11 @@ impl RecordedRun {
             self.header.files.iter().map(|file| file.payment_count as usize).chain([usize::MAX])
         {
             let file = rest.split_off(..count.min(rest.len())).unwrap_or_default();
-            let is_file_sent = file.iter().any(|row| row.has_answer);
-            states
-                .extend(file.iter().map(|row| row.derive_state(self.is_cancelled(), is_file_sent)));
+            let state = FileState {
+                is_sent: file.iter().any(|row| row.has_answer),
+                is_rejected: file.iter().all(|row| row.rejection.is_some()),
+            };
+            states.extend(file.iter().map(|row| row.derive_state(self.is_cancelled(), state)));
         }
         states
     }
@@ -195,5 +239,9 @@ impl RecordedRun {
 }
 
 pub(super) fn is_release(answer: BankAnswer) -> bool {
-    matches!(answer, BankAnswer::Rejected | BankAnswer::FileRejected | BankAnswer::Returned)
+    answer == BankAnswer::Rejected || is_return(answer)
+}
+
+fn is_return(answer: BankAnswer) -> bool {
+    matches!(answer, BankAnswer::Returned | BankAnswer::Unpaid)
 }

@@ -54,6 +54,21 @@ pub enum Booking<'a> {
     Return(&'a str, u64, &'a str),
 }
 
+/// Like [`create_statement`], with `day` of March 2027 as the booking date, and each entry's reference.
+pub fn create_dated_statement(
+    is_notification: bool,
+    day: u8,
+    bookings: &[(Booking, Option<usize>)],
+) -> String {
+    let text = create_statement(is_notification, &Vec::from_iter(bookings.iter().map(|row| row.0)));
+    let fields = bookings.iter().map(|(_, reference)| {
+        let reference = reference.map(|number| format!("<AcctSvcrRef>{number}</AcctSvcrRef>"));
+        format!("<BookgDt><Dt>2027-03-{day:02}</Dt></BookgDt>{}", reference.unwrap_or_default())
+    });
+    let parts = text.split_inclusive("</Sts>").zip(fields.chain([String::new()]));
+    parts.map(|(part, fields)| format!("{part}{fields}")).collect()
+}
+
 /// Returns a camt.053.001.02 statement, or a camt.054.001.08 notification.
 pub fn create_statement(is_notification: bool, bookings: &[Booking]) -> String {
     let entries = String::from_iter(bookings.iter().map(|booking| {

@@ -103,10 +103,8 @@ fn a_status_report_answers_its_payments_and_the_rest_of_their_file() {
     for (status, transactions, expected) in [
         ("ACCP", vec![], [Accepted; 3]),
         ("ACSC", vec![], [Paid; 3]),
-        ("RJCT AM04", vec![], [Rejected; 3]),
         ("PART", vec![(&*ids[1], "RJCT AC04")], [Accepted, Rejected, Accepted]),
         ("ACSC", vec![(&*ids[1], "RJCT AC04"), (&*ids[2], "PDNG")], [Paid, Rejected, Accepted]),
-        ("RJCT", Vec::from_iter(ids.iter().map(|id| (&**id, "RJCT AC01"))), [Rejected; 3]),
     ] {
         let text = create_status_report(message_id, status, &transactions);
         assert_eq!(create_run().import_file(&text, false), (1, vec![]), "{status}");
@@ -135,7 +133,8 @@ fn a_rejection_of_a_second_copy_releases_nothing() {
 fn a_release_that_may_concern_a_second_copy_needs_a_confirmation() {
     let TestRun { message_id, ids, .. } = &create_run();
     let create_rejection = |status| create_status_report(message_id, status, &[]);
-    let partial_list = create_status_report(message_id, "RJCT FF01", &[(&ids[0], "RJCT AC01")]);
+    let vague_rejection =
+        create_status_report(message_id, "PART", &[(&ids[0], "RJCT NARR Exists")]);
     let duplicate_return = create_statement(true, &[Return(&ids[0], 10, "AM05")]);
     let reversal =
         mark_reversal(&create_statement(true, &[Debit(&ids[0], 10)])).replace("DBIT", "CRDT");
@@ -148,9 +147,10 @@ fn a_release_that_may_concern_a_second_copy_needs_a_confirmation() {
         (create_rejection("RJCT FF01 Duplicate file"), [Unanswered; 3], [Rejected; 3]),
         (create_rejection("RJCT X117").replace("Cd>", "Prtry>"), [Unanswered; 3], [Rejected; 3]),
         (create_rejection("RJCT MS03 Doppeleinreichung"), [Unanswered; 3], [Rejected; 3]),
+        (create_rejection("RJCT DT01"), [Unanswered; 3], [Rejected; 3]),
+        (vague_rejection, [Unanswered, Accepted, Accepted], [Rejected, Accepted, Accepted]),
         (reversal, [Unanswered; 3], [Returned, Unanswered, Unanswered]),
         (partial_return, [Unanswered; 3], [Returned, Unanswered, Unanswered]),
-        (partial_list, [Rejected, Unanswered, Unanswered], [Rejected; 3]),
         (duplicate_return, [Unanswered; 3], [Returned, Unanswered, Unanswered]),
     ] {
         assert_unmatched(&text, "--confirm-rejections", before);
@@ -161,12 +161,35 @@ fn a_release_that_may_concern_a_second_copy_needs_a_confirmation() {
 }
 
 #[test]
+fn a_rejection_counts_by_itself_only_in_a_report_that_accepts_a_part_of_its_file() {
+    let TestRun { message_id, ids, .. } = &create_run();
+    let all = Vec::from_iter(ids.iter().map(|id| (&**id, "RJCT AM04")));
+    let create_report = |status, rows: &[_]| create_status_report(message_id, status, rows);
+    for (text, rejected_count) in [
+        (create_report("RJCT", &all), 3),
+        (create_report("PART", &all), 3),
+        (create_report("RJCT FF01", &all[..1]), 3),
+        (create_report("PART", &[all[0], (&ids[1], "RJCT AM05")]), 1),
+        (create_report("PART", &all[..1]).replace("<GrpSts>PART</GrpSts>", ""), 1),
+    ] {
+        let mut run = create_run();
+        let problems = run.import_file(&text, false).1;
+        assert!(problems[0].contains("--confirm-rejections"), "{text}");
+        assert!(!run.list_statuses().contains(&Rejected), "{text}");
+        run.import_file(&text, true);
+        let statuses = run.list_statuses().into_iter();
+        assert_eq!(statuses.filter(|&status| status == Rejected).count(), rejected_count, "{text}");
+    }
+}
+
+#[test]
 fn a_booking_overrides_a_rejection_and_a_return_overrides_both() {
     let TestRun { message_id, ids, .. } = &create_run();
     for is_notification in [false, true] {
         let rejections = Vec::from_iter(ids.iter().map(|id| (&**id, "RJCT AC04")));
         let texts = [
-            create_status_report(message_id, "PART", &rejections),
+            create_status_report(message_id, "PART", &rejections[..1]),
+            create_status_report(message_id, "PART", &rejections[1..]),
             create_statement(is_notification, &[Debit(&ids[0], 10), Debit(&ids[1], 20)]),
             create_statement(is_notification, &[Return(&ids[1], 20, "AC06")]),
         ];
@@ -321,6 +344,8 @@ fn a_status_of_a_whole_file_yields_to_what_contradicts_it() {
         run.import_file(&create_report("ACCP"), false);
         run.import_file(&rejection, true);
         assert_eq!(run.list_statuses(), [Rejected; 3]);
+        run.import_file(&create_report("ACSC"), false);
+        assert_eq!(run.list_statuses(), [Paid; 3]);
     }
 }
 
@@ -353,23 +378,46 @@ fn any_answer_about_a_file_shows_that_its_cancellation_was_wrong() {
     assert_eq!(run.list_statuses(), [Returned, Accepted, Accepted]);
 }
 
-/// Only the bank's reference tells the second debit from another report of the first.
 #[test]
-#[should_panic(expected = "known issue same-day-second-debit-is-missed")]
-fn a_second_debit_on_the_day_of_the_first_counts_as_paid() {
-    let mut run = create_run();
-    let id = run.ids[0].clone();
-    for (index, booking) in
-        [Debit(&id, 10), Return(&id, 10, "AC04"), Debit(&id, 10)].into_iter().enumerate()
-    {
-        let fields = format!(
-            "</Sts><BookgDt><Dt>2027-03-01</Dt></BookgDt><AcctSvcrRef>entry-{index}</AcctSvcrRef>"
-        );
-        run.import_file(&create_statement(true, &[booking]).replace("</Sts>", &fields), false);
+fn a_return_releases_a_payment_only_if_it_undoes_each_distinct_debit_of_its_day() {
+    let TestRun { message_id, ids, .. } = &create_run();
+    let (debit, credit) = (Debit(&ids[0], 10), Return(&ids[0], 10, "AC04"));
+    let notify = |booking, reference| create_dated_statement(true, 1, &[(booking, reference)]);
+    let statement = |bookings: &[_]| create_dated_statement(false, 1, bookings);
+    let (first, returned) = (notify(debit, Some(1)), notify(credit, Some(2)));
+    let unpaid = format!("payment_id,status\n{},unpaid\n", ids[0]);
+    let later_debit = create_dated_statement(true, 2, &[(debit, Some(3))]);
+    for (texts, expected) in [
+        (vec![notify(debit, Some(3))], Paid),
+        (vec![statement(&[(debit, Some(1)), (credit, Some(2))])], Returned),
+        (vec![statement(&[(debit, Some(1)), (debit, Some(1))])], Paid),
+        // These may be one debit or two.
+        (vec![statement(&[(debit, None), (credit, None)])], Paid),
+        (vec![statement(&[(debit, Some(3)), (credit, Some(4))])], Paid),
+        (vec![statement(&[(debit, None), (credit, None)]), unpaid.clone()], Returned),
+        (vec![unpaid, later_debit], Paid),
+    ] {
+        let texts = [vec![first.clone(), returned.clone()], texts].concat();
+        assert_statuses(&texts, [expected, Unanswered, Unanswered]);
     }
-    let status = run.list_statuses()[0];
-    assert!(matches!(status, Paid | Returned), "{status}");
-    assert_eq!(status, Paid, "known issue same-day-second-debit-is-missed");
+    let batch_debit = notify(BatchDebit(message_id, 60), Some(1));
+    assert_statuses(&[batch_debit.clone(), returned.clone(), first], [Returned, Paid, Paid]);
+    assert_statuses(&[batch_debit, returned.clone(), notify(debit, Some(3))], [Paid; 3]);
+    let parts = [(BatchDebit(message_id, 30), Some(1)), (BatchDebit(message_id, 40), Some(3))];
+    assert_statuses(&[statement(&parts), returned], [Paid, Accepted, Accepted]);
+}
+
+#[test]
+fn debits_with_their_own_references_are_split_into_entries_and_recorded_once() {
+    let mut run = TestRun::new(&[5; MAX_DECISION_RANGE_COUNT + 2]);
+    let ids = run.ids.clone();
+    let debits = Vec::from_iter(ids.iter().zip(0..).map(|(id, index)| (Debit(id, 5), Some(index))));
+    assert_eq!(run.import_file(&create_dated_statement(false, 1, &debits), false), (2, vec![]));
+    let last_id = &ids[ids.len() - 1];
+    let bookings = [debits[ids.len() - 1], (Return(last_id, 5, "AC04"), None)];
+    run.import_file(&create_dated_statement(true, 1, &bookings), false);
+    assert_eq!(run.list_statuses()[ids.len() - 2..], [Paid, Returned]);
+    assert_eq!(run.import_file(&create_dated_statement(true, 1, &debits[1..]), false).0, 0);
 }
 
 #[test]

@@ -40,7 +40,7 @@ impl Arguments {
             true => "",
             false => {
                 "; `payment recoverable` shows whether a later run has repeated a conflicting payment. If \
-                 a rejected file was not sent twice, pass --confirm-rejections"
+                 the account has a returned payment's money, import a table that gives it the status `unpaid`"
             }
         };
         match [summary.unmatched.len(), summary.conflicts.len()] {
