@@ -18,11 +18,19 @@ pub fn get_next_key_path(consensus_key_file: &Path) -> PathBuf {
     consensus_key_file.with_added_extension("next")
 }
 
-/// Passes each key that appears at `path` to consensus, until the future is dropped.
-pub(crate) async fn watch_next_key(context: impl Runtime, node: Node, path: PathBuf) {
+/// Passes each key that appears in `consensus_key_file` or its next file to consensus, until the
+/// future is dropped.
+pub(crate) async fn watch_next_key(context: impl Runtime, node: Node, consensus_key_file: PathBuf) {
     loop {
-        let (node, path) = (node.clone(), path.clone());
-        run_blocking(&context, move || load_next_key(&node, &path)).await;
+        let (node, path) = (node.clone(), consensus_key_file.clone());
+        let load_keys = move || {
+            load_next_key(&node, &get_next_key_path(&path));
+            // The operator may have renamed the next key while this process was starting or paused.
+            if let Ok(key) = read_consensus_key(&path) {
+                node.get_consensus().add_consensus_key(key);
+            }
+        };
+        run_blocking(&context, load_keys).await;
         context.sleep(POLL_INTERVAL).await;
     }
 }

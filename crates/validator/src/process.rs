@@ -3,7 +3,7 @@
 use crate::bootstrap::{
     distribute_validator_changes, fetch_validator_changes, poll_validator_changes,
 };
-use crate::next_key::{get_next_key_path, watch_next_key};
+use crate::next_key::watch_next_key;
 use crate::results::{create_storage_runtime, start_storage};
 use crate::rpc::RpcServer;
 use crate::{NodeConfig, ReplayRunner, ValidatorConfig, ValidatorHooks, start_node};
@@ -58,8 +58,7 @@ pub fn run_validator_until(
 
     run_on_tokio(&data_dir.join("consensus"), async |context| {
         let mut running = start_node(&context, node_config)?;
-        let (node, key_path) =
-            (running.node.clone(), get_next_key_path(&config.consensus_key_file));
+        let (node, key_path) = (running.node.clone(), config.consensus_key_file.clone());
         context.child("next_key").spawn(|context| watch_next_key(context, node, key_path));
         let min_free_bytes = u64::from(config.storage.min_free_disk_mib) << 20;
         let routes = start_storage(&storage_runtime, &running.node, &data_dir, config.storage)?;

@@ -287,6 +287,11 @@ async fn validator_switches_to_its_next_key_with_f_validators_down() {
         fs::rename(&next_key_path, &key_path).unwrap();
         wait_for_key_status("none").await;
     }
+
+    // A validator that is starting or paused during both renames never sees the next file.
+    network.generate_rotated_key(&member, "fourth").await;
+    fs::rename(network.get_file_path("fourth/consensus.key"), &key_path).unwrap();
+    network.change_validators(4, "--remove validator-1 --add fourth/validator.json").await;
 }
 
 /// The last new validator starts with an empty disk, and no key of the genesis accepts its connections.
