@@ -94,6 +94,11 @@ pub enum Observation {
     RefusedExport {
         batch: usize,
     },
+    /// An export has recorded no run, because another batch of the event has another result for the job.
+    AmbiguousExport {
+        batch: usize,
+        job_index: usize,
+    },
     /// A batch that its owner has aborted before its first export or decision.
     AbortedBatch {
         batch: usize,
@@ -301,6 +306,7 @@ impl Observation {
             Self::Balances { .. } => "balances",
             Self::PaymentRun { .. } => "payment_run",
             Self::RefusedExport { .. } => "refused_export",
+            Self::AmbiguousExport { .. } => "ambiguous_export",
             Self::AbortedBatch { .. } => "aborted_batch",
             Self::Decision { saved_height: None, .. } => "refused_decision",
             Self::Decision { decision: PaymentDecision::Hold, .. } => "hold",
@@ -368,6 +374,10 @@ impl History {
         let is_success = reply.is_ok();
         self.record_event(client, request, start_ms, reply.map_err(|error| format!("{error:#}")));
         is_success
+    }
+
+    pub fn list_client_events(&self, client: &str) -> Vec<Event> {
+        self.0.lock().iter().filter(|event| event.client == client).cloned().collect()
     }
 
     pub fn take_events(&self) -> Vec<Event> {

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, atomic::AtomicBool, atomic::AtomicUsize};
+use std::sync::{Arc, Weak, atomic::AtomicBool, atomic::AtomicUsize};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use tokio::{sync::Notify, task::JoinSet};
@@ -57,6 +57,7 @@ pub struct Load {
     /// The transfers that have started.
     pub transfer_count: AtomicUsize,
     batches: Mutex<Vec<ConfirmedBatch>>,
+    client_names: Mutex<Vec<Weak<str>>>,
     seed: u64,
     /// Separates the names and recipients of several runs on one network.
     run_id: u64,
@@ -80,6 +81,7 @@ impl Load {
             end_time: Instant::now() + Duration::from_secs(options.duration.into()),
             recovering_validators: Mutex::default(),
             batches: Mutex::default(),
+            client_names: Mutex::default(),
             dispute_counts: Mutex::default(),
             is_change_pending: AtomicBool::new(false),
             restart_request: Notify::new(),
@@ -146,6 +148,17 @@ impl Load {
         }
     }
 
+    /// Returns the names of the clients that have not been dropped.
+    pub fn list_live_clients(&self) -> Vec<Arc<str>> {
+        self.client_names.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    fn register_client(&self, name: &str) -> Arc<str> {
+        let name = Arc::from(name);
+        self.client_names.lock().push(Arc::downgrade(&name));
+        name
+    }
+
     pub fn create_client(
         self: &Arc<Self>,
         name: &str,
@@ -156,7 +169,7 @@ impl Load {
             rng: Mutex::new(self.create_rng(name)),
             load: self.clone(),
             signer: self.submitter.clone(),
-            name: name.to_owned(),
+            name: self.register_client(name),
         })
     }
 }
@@ -180,7 +193,7 @@ pub fn select_validator(validator: &Node) -> ClientOptions {
 pub struct RecordingClient {
     pub load: Arc<Load>,
     pub client: Client,
-    pub name: String,
+    pub name: Arc<str>,
     /// The account for which it submits batches and other writes.
     pub signer: Signer,
     rng: Mutex<ChaCha8Rng>,
@@ -191,7 +204,13 @@ impl RecordingClient {
     pub fn clone_as(&self, name: String) -> Self {
         let rng = Mutex::new(self.load.create_rng(&name));
         let (client, signer) = (self.client.clone(), self.signer.clone());
-        Self { load: self.load.clone(), client, name, signer, rng }
+        Self {
+            load: self.load.clone(),
+            client,
+            name: self.load.register_client(&name),
+            signer,
+            rng,
+        }
     }
 
     pub fn with_signer(self, signer: &Signer) -> Self {

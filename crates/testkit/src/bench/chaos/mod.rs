@@ -18,6 +18,7 @@ mod reads;
 mod rule_changes;
 mod schedule;
 mod second_owner;
+mod stall;
 #[cfg(test)]
 mod tests;
 mod upgrade;
@@ -146,7 +147,7 @@ pub async fn run_chaos(options: ChaosOptions) -> Result<BenchReport<ChaosFigures
         node_count: nodes.len(),
     };
     let mut readers = spawn_readers(&load)?;
-    let writers = spawn_writers(&load, &mut readers, proxies.is_some()).await?;
+    let mut writers = spawn_writers(&load, &mut readers, proxies.is_some()).await?;
     let devnet = &mut network.devnet;
     let injector = (proxies.as_ref()).map(|proxies| Injector {
         devnet,
@@ -160,7 +161,11 @@ pub async fn run_chaos(options: ChaosOptions) -> Result<BenchReport<ChaosFigures
     let completion = async {
         tokio::time::sleep_until(load.end_time).await;
         healing_ms = read_time_ms();
-        timeout(recovery_timeout, complete_load(&load, &nodes, writers, &mut stage)).await
+        let completion = complete_load(&load, &nodes, &mut writers, &mut stage);
+        tokio::select! {
+            outcome = timeout(recovery_timeout, completion) => outcome,
+            never = load.log_stalls(&network.client) => match never {},
+        }
     };
     info!("the load runs for {} s", options.duration);
     let mut clock_step_count = 0;
@@ -175,7 +180,11 @@ pub async fn run_chaos(options: ChaosOptions) -> Result<BenchReport<ChaosFigures
     };
     match outcome {
         Ok(result) => result?,
-        Err(_) => load.history.record_event("auditor", stage, healing_ms, Ok(Observation::Timeout)),
+        Err(_) => {
+            let request = format!("{stage}\n{}", load.describe_stall(&network.client).await);
+            load.history.record_event("auditor", &request, healing_ms, Ok(Observation::Timeout));
+            writers.shutdown().await;
+        }
     }
     let (elapsed_s, recovery_s) =
         (start_time.elapsed().as_secs_f64(), load.end_time.elapsed().as_secs_f64());
@@ -372,7 +381,7 @@ fn spawn_readers(load: &Arc<Load>) -> Result<JoinSet<Result<()>>> {
 async fn complete_load(
     load: &Arc<Load>,
     nodes: &[Node],
-    mut tasks: JoinSet<Result<()>>,
+    tasks: &mut JoinSet<Result<()>>,
     stage: &mut &str,
 ) -> Result<()> {
     let mut start_stage = |name| {
@@ -380,14 +389,14 @@ async fn complete_load(
         *stage = name;
     };
     start_stage("the outcome of every write");
-    join_tasks(&mut tasks).await?;
+    join_tasks(tasks).await?;
 
     start_stage("the settlement, storage, export and download of every job");
     for batch in 0..load.count_batches() {
         let client = load.create_client(&format!("owner of batch {batch}"), Default::default())?;
         tasks.spawn(client.complete_batch(batch));
     }
-    join_tasks(&mut tasks).await?;
+    join_tasks(tasks).await?;
 
     start_stage("every honest validator to vote and hold its shards");
     let mut final_height = 0;
@@ -411,7 +420,7 @@ async fn complete_load(
     for (account, indexes) in honest_workers {
         auditor.retry_call("read statement", || auditor.read_statement(account, &indexes)).await;
     }
-    join_tasks(&mut tasks).await?;
+    join_tasks(tasks).await?;
     Ok(())
 }
 

@@ -438,6 +438,25 @@ fn only_the_earliest_run_pays_a_resubmitted_job() {
 }
 
 #[test]
+fn only_a_released_wrong_outcome_makes_a_copy_ambiguous() {
+    for (decision, payout, is_explained) in
+        [(ReleaseUnverified, 6, true), (ReleaseUnverified, 5, false), (Release, 6, false)]
+    {
+        let planted = [
+            create_submission(1),
+            create_submission(2),
+            Resubmission { batch: 2, original_batch: 1 },
+            create_report(1, 10, payout, Some(10)),
+            create_report(2, 10, 5, Some(10)),
+            Decision { batch: 1, job_index: 0, decision, saved_height: Some(11) },
+            AmbiguousExport { batch: 2, job_index: 0 },
+        ];
+        let has_failed = list_failed_checks(&planted).contains(&Check::PaymentRuns);
+        assert_eq!(has_failed, !is_explained, "{planted:?}");
+    }
+}
+
+#[test]
 fn a_hold_covers_the_copy_of_its_job_until_that_is_released() {
     let decide = |batch, decision, height| Decision {
         batch,

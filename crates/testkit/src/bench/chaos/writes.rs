@@ -198,9 +198,19 @@ impl RecordingClient {
         }
     }
 
+    /// The controller can release a lie of a batch without a verifier, which the verified copy then
+    /// contradicts. The operator holds such a job, as the refusal advises.
     async fn export_run(&self, batch: usize, run_id: &str) {
-        let ConfirmedBatch { name, number, owner, .. } = self.load.get_batch(batch);
-        let (client, account, has_payment) = (&self.client, owner.get_account(), OnceLock::new());
+        while let Some(job_index) = self.export_unambiguous_run(batch, run_id).await {
+            self.decide_payment(batch, job_index, PaymentDecision::Hold).await;
+        }
+    }
+
+    /// Returns the index of an ambiguous job if that has prevented the run.
+    async fn export_unambiguous_run(&self, batch: usize, run_id: &str) -> Option<usize> {
+        let ConfirmedBatch { name, number, owner, expected_rows, .. } = self.load.get_batch(batch);
+        let (client, account) = (&self.client, owner.get_account());
+        let (has_payment, ambiguous_index) = (OnceLock::new(), OnceLock::new());
         self.retry_call(&format!("export {run_id} of batch {batch}"), || async {
             let call_height = client.fetch_height().await?;
             // Only a cancelled copy has no declaration. It is an attempt at its original's event.
@@ -220,6 +230,15 @@ impl RecordingClient {
                 match export_with_signer(client, account, &|| Ok(owner.clone()), &request).await {
                     Err(ExportError::Batch(BatchError::Payment(PaymentError::AbortedBatch(_)))) => {
                         return Ok(Observation::RefusedExport { batch });
+                    }
+                    Err(ExportError::Batch(BatchError::Payment(PaymentError::AmbiguousJobs {
+                        job_id,
+                        ..
+                    }))) => {
+                        let index = expected_rows.iter().position(|row| row.job_id == job_id);
+                        let job_index = index.context("the ambiguous job is not in the batch")?;
+                        ambiguous_index.get_or_init(|| job_index);
+                        return Ok(Observation::AmbiguousExport { batch, job_index });
                     }
                     result => result?.is_repeat,
                 };
@@ -249,6 +268,7 @@ impl RecordingClient {
         if has_payment.get() == Some(&true) {
             self.retry_call("write pain.001", || self.write_bank_file(batch, run_id)).await;
         }
+        ambiguous_index.into_inner()
     }
 }
 

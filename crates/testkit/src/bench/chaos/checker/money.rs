@@ -40,6 +40,8 @@ impl Checker<'_> {
                 Observation::Decision { batch, job_index, decision, saved_height } => {
                     let saved: &mut Vec<_> = decisions.entry((batch, job_index)).or_default();
                     saved.extend(saved_height.map(|height| (decision, height)));
+                    // Several clients decide, and their calls can end in another order.
+                    saved.sort_by_key(|row| row.1);
                 }
                 Observation::Resubmission { batch, original_batch } => {
                     original_batches.insert(batch, original_batch);
@@ -65,6 +67,19 @@ impl Checker<'_> {
         let (mut runs, mut paid_jobs) = (Vec::from_iter(runs.into_values()), BTreeSet::new());
         runs.sort_by_key(|(run, _)| *run);
         let get_original = |batch: usize| *original_batches.get(&batch).unwrap_or(&batch);
+        // Only a released outcome that is wrong can contradict another result of its event.
+        for (event, reply) in self.list_replies() {
+            let Observation::AmbiguousExport { batch, job_index } = *reply else { continue };
+            let expected = &self.expected_rows[&batch][job_index];
+            let is_explained = decisions.iter().any(|(&(other, index), saved)| {
+                get_original(other) == get_original(batch)
+                    && saved.iter().any(|row| row.0 == PaymentDecision::ReleaseUnverified)
+                    && self.find_final_row(other, index).is_some_and(|row| {
+                        row.job_id == expected.job_id && row.payout != expected.payout
+                    })
+            });
+            self.require_condition(Check::PaymentRuns, event, is_explained);
+        }
         // Returns another batch of the event whose hold covers a job in the block at `height`.
         let find_holder = |checker: &Self, batch: usize, job_id: &str, height: Height| {
             let rows = decisions.iter().filter(|((other, index), _)| {
