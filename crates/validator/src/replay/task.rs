@@ -11,7 +11,8 @@ use gerdt_consensus::runtime::{Handle, Runtime, run_blocking};
 use gerdt_types::start_state::ReplayKey;
 use gerdt_types::tables::Replays;
 use gerdt_types::{Action, Hash, Height, ReplayStatement, ReplayTarget, StorageError, TableRead};
-use std::{future::pending, sync::Arc, time::Duration};
+use std::sync::{Arc, atomic::Ordering};
+use std::{future::pending, time::Duration};
 
 /// Puts a whole job of which a segment replay is pending too behind all others.
 const REDUNDANT_JOB_RANK_OFFSET: u64 = 1 << 48;
@@ -176,9 +177,13 @@ impl<E: Runtime> ReplayService<E> {
                     self.context.sleep(PREEMPTION_CHECK_INTERVAL).await;
                 }
             };
+            self.add_to_counter("started_executions", 1);
             tokio::select! {
                 biased;
-                result = self.runner.run_replay(&request, &slot.cpu_time_ms) => return result,
+                result = self.runner.run_replay(&request, &slot.cpu_time_ms) => {
+                    self.add_to_counter("replay_cpu_ms", slot.cpu_time_ms.load(Ordering::Relaxed));
+                    return result;
+                }
                 () = preemption => entry.restart_count += 1,
             }
         }

@@ -28,7 +28,9 @@ use tracing::info;
 pub struct DisputeFigures {
     /// From the sending of the challenges to the last elimination.
     pub resolution_s: f64,
-    /// The part of it until the last challenge was on the ledger.
+    /// From the same time to each job's last elimination.
+    pub dispute_end_s: Option<Distribution>,
+    /// The part of `resolution_s` until the last challenge was on the ledger.
     pub challenges_s: f64,
     /// By how much `ordinary_attacked.final_s` exceeds the median of `ordinary_calm.final_s`.
     pub ordinary_delay_s: Option<Distribution>,
@@ -113,6 +115,10 @@ async fn run_attack(
     let ordinary_attacked = OrdinaryFigures::measure(&ordinary_jobs, start_s..end_s, &clock);
     let figures = DisputeFigures {
         resolution_s: end_s - start_s,
+        dispute_end_s: Distribution::from_samples(
+            (jobs.iter().filter_map(|job| job.last_elimination_height))
+                .map(|height| clock.get_time_s(height) - start_s),
+        ),
         challenges_s: clock.get_time_s(challenge_height) - start_s,
         ordinary_delay_s: ordinary_attacked.compute_delay_s(&ordinary_calm),
         inclusion_p99_s: ordinary_attacked.inclusion_s.map(|times| times.p99),
