@@ -9,7 +9,7 @@ use gerdt_jobs_file::{
     TableError, read_jobs_with_options,
 };
 use gerdt_payments::PayerStatement;
-use gerdt_sample::{build_model, choose_rates, validate_sample};
+use gerdt_sample::{build_migrated_model, build_model, choose_rates, validate_sample};
 use gerdt_settlement::{
     SettleRequest, Submission, export_payments, reconcile_payments, settle_batch, vote_on_run,
     wait_for_validators,
@@ -53,12 +53,13 @@ impl Context {
             table.retry_of.clone(),
             table.corrects.clone(),
         );
+        let signer = run_computation(move || Ok(config.load_signer()?)).await?;
+        let is_migrated_batch = client.is_migrated_batch(signer.get_account(), &name).await?;
         let load_inputs = move || {
-            let signer = config.load_signer()?;
-            let jobs = table.parse_jobs(client.get_genesis());
-            Ok((signer, jobs.map_err(Error::new::<InvalidInputError>)?))
+            let jobs = table.parse_jobs(client.get_genesis(), is_migrated_batch);
+            jobs.map_err(Error::new::<InvalidInputError>)
         };
-        let (signer, (list, files)) = run_computation(load_inputs).await?;
+        let (list, files) = run_computation(load_inputs).await?;
         let verifiers =
             if no_verifier { Vec::new() } else { self.config.resolve_verifiers(&signer) };
         let parameters = self.client.fetch_parameters().await?;
@@ -135,7 +136,11 @@ impl JobTable {
         })
     }
 
-    fn parse_jobs(self, genesis: &Genesis) -> Result<(JobList, JobFiles), String> {
+    fn parse_jobs(
+        self,
+        genesis: &Genesis,
+        is_migrated_batch: bool,
+    ) -> Result<(JobList, JobFiles), String> {
         let declarations = self.create_declarations()?;
         let digest = self.data_sha256.as_deref().map(str::parse).transpose();
         let digest = digest.map_err(|error| format!("data_sha256: {error}"))?;
@@ -154,7 +159,10 @@ impl JobTable {
             .transpose()
             .map_err(|error: DirectoryError| format!("data_directory: {error}"))?;
         let files = JobFiles { data, dataset };
-        let model = self.program.map(|elf| build_model(&elf, declarations, files.data.as_deref()));
+        let model = self.program.map(|elf| match is_migrated_batch {
+            true => Ok(build_migrated_model(&elf, declarations)),
+            false => build_model(&elf, declarations, files.data.as_deref()),
+        });
         let model = model.transpose().map_err(|error| format!("program: {error}"))?;
         let program =
             model.map(|model| ProgramOptions::new(model, files.get_data_commitment())).transpose();
@@ -167,6 +175,7 @@ impl JobTable {
         let mappings =
             self.column_mappings.into_iter().map(|(name, heading)| ColumnMapping { name, heading });
         let options = JobsFileOptions {
+            is_migrated_batch,
             allows_zeroed_ids: self.allow_zeroed_ids,
             step_limit: self.step_limit,
             priority: self.priority,
@@ -185,7 +194,7 @@ impl JobTable {
             }
             (None, error) => format!("jobs: {error}"),
         })?;
-        if has_program && !list.jobs.is_empty() {
+        if has_program && !is_migrated_batch && !list.jobs.is_empty() {
             validate_sample(&list, &files, self.allow_failures)
                 .map_err(|error| error.to_string())?;
         }

@@ -75,6 +75,8 @@ pub struct JobsFileOptions {
     pub currency: Option<String>,
     /// The chain pays real money, so a built-in workload runs only for a row that names its `kernel`.
     pub is_production: bool,
+    /// A release before protocol version 6 has created the batch, which fixes that release's jobs.
+    pub is_migrated_batch: bool,
     /// Long ids that end in zeros are not rounded.
     pub allows_zeroed_ids: bool,
     /// That of each job whose row has none.
@@ -193,6 +195,9 @@ impl JobReader {
         self.validate_distinct_ids(row, &name, &beneficiary)?;
         self.totals.add_job(row, limit)?;
         let job = match program {
+            None if options.is_migrated_batch => {
+                parse_workload(row, options)?.create_released_spec(name, beneficiary, limit)
+            }
             None => parse_workload(row, options)?.create_job_spec(name, beneficiary, limit),
             Some(program) => {
                 let step_limit = parse_in_range(row, "step_limit", 1..=MAX_STEP_LIMIT)?;

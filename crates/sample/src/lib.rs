@@ -4,6 +4,6 @@ mod model;
 mod rates;
 mod sample;
 
-pub use model::build_model;
+pub use model::{build_migrated_model, build_model};
 pub use rates::{ProgramSpeed, choose_rates, measure_programs};
 pub use sample::{SampleError, validate_sample};

@@ -31,6 +31,14 @@ pub fn build_model(
     }
 }
 
+/// Returns the model of a batch that a release before protocol version 6 has created: the bare `elf`.
+/// Its machine needed no declaration about the data file. Any other one gives a model that it lacks.
+pub fn build_migrated_model(elf: &[u8], mut declarations: Declarations) -> Vec<u8> {
+    declarations.optional_paths.remove(DATA_PATH);
+    declarations.read_to_end_paths.remove(DATA_PATH);
+    declarations.encode_model(elf)
+}
+
 fn is_whole_text(bytes: &[u8]) -> bool {
     let mut detector = TextDetector::default();
     detector.append_bytes(bytes);

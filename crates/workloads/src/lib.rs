@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use gerdt_types::{Amount, Hash, JobSpec, hash_program};
 use gerdt_vm::MachineConfig;
-use gerdt_vm::layout::MAX_RESULT_BYTES;
+use gerdt_vm::layout::{MAX_RESULT_BYTES, v1};
 use serde::{Deserialize, Serialize};
 
 /// The default of [`Workload::steps`].
@@ -47,18 +47,33 @@ struct Build {
 
 /// In the order of [`Kernel::ALL`].
 static BUILDS: LazyLock<[Build; 4]> = LazyLock::new(|| {
-    let files: [(&[u8], u64); 4] = [
+    hash_builds([
         (include_bytes!("../../../guests/elf/stencil.v2.elf"), 53_003),
         (include_bytes!("../../../guests/elf/montecarlo.v2.elf"), 2_080),
         (include_bytes!("../../../guests/elf/scatter.v2.elf"), 17),
         (include_bytes!("../../../guests/elf/inundation.elf"), 42_396),
-    ];
-    files.map(|(elf, iteration_steps)| Build { elf, hash: hash_program(elf), iteration_steps })
+    ])
 });
+
+/// The builds for machine version 1, in the order of [`Kernel::INTEGER`].
+static RELEASED_BUILDS: LazyLock<[Build; 3]> = LazyLock::new(|| {
+    hash_builds([
+        (include_bytes!("../../../guests/elf/stencil.elf"), 48_940),
+        (include_bytes!("../../../guests/elf/montecarlo.elf"), 1_947),
+        (include_bytes!("../../../guests/elf/scatter.elf"), 17),
+    ])
+});
+
+fn hash_builds<const COUNT: usize>(files: [(&'static [u8], u64); COUNT]) -> [Build; COUNT] {
+    files.map(|(elf, iteration_steps)| Build { elf, hash: hash_program(elf), iteration_steps })
+}
 
 /// Returns the built-in ELF files that any of `jobs` runs.
 pub fn list_programs(jobs: &[JobSpec]) -> Vec<Vec<u8>> {
-    let builds = BUILDS.iter().filter(|build| jobs.iter().any(|job| job.program == build.hash));
+    let builds = BUILDS
+        .iter()
+        .chain(&*RELEASED_BUILDS)
+        .filter(|build| jobs.iter().any(|job| job.program == build.hash));
     builds.map(|build| build.elf.to_vec()).collect()
 }
 
@@ -123,7 +138,36 @@ impl Workload {
 
     /// Creates the job that runs this workload and pays `beneficiary` at most `limit`.
     pub fn create_job_spec(&self, name: String, beneficiary: String, limit: Amount) -> JobSpec {
-        let Build { hash, iteration_steps, .. } = *self.kernel.get_build();
+        self.create_spec_of_build(self.kernel.get_build(), name, beneficiary, limit)
+    }
+
+    /// Like [`Self::create_job_spec`], for a batch of a release before protocol version 6. Those
+    /// ran a workload on machine version 1 if its result fitted.
+    pub fn create_released_spec(
+        &self,
+        name: String,
+        beneficiary: String,
+        limit: Amount,
+    ) -> JobSpec {
+        let build = RELEASED_BUILDS
+            .get(self.kernel as usize)
+            .filter(|_| self.result_bytes <= v1::MAX_RESULT_BYTES);
+        self.create_spec_of_build(
+            build.unwrap_or(self.kernel.get_build()),
+            name,
+            beneficiary,
+            limit,
+        )
+    }
+
+    fn create_spec_of_build(
+        &self,
+        build: &Build,
+        name: String,
+        beneficiary: String,
+        limit: Amount,
+    ) -> JobSpec {
+        let Build { hash, iteration_steps, .. } = *build;
         let output_steps =
             self.result_bytes.min(MAX_RESULT_BYTES).div_ceil(8) * STEPS_PER_RESULT_WORD;
         let expected_steps = self.steps.max(output_steps + iteration_steps);

@@ -5,7 +5,7 @@ use gerdt_client::files::read_file;
 use gerdt_dataset::{
     LISTING_NAME, MAX_LISTING_BYTES, Sha256Digest, find_listed_digest, validate_digest,
 };
-use gerdt_sample::build_model;
+use gerdt_sample::{build_migrated_model, build_model};
 use gerdt_types::Genesis;
 use gerdt_vm::{DATA_PATH, Declarations, JobFiles, MAX_DATA_BYTES, MAX_ELF_BYTES, SharedData};
 use std::{
@@ -76,10 +76,24 @@ impl ModelArguments {
 
     /// Returns the model of the ELF file at `path`. The process must have its amount format by now.
     pub fn load_model(&self, path: &Path, files: &JobFiles) -> Result<Vec<u8>> {
+        build_model(
+            &read_file(path, MAX_ELF_BYTES)?,
+            self.load_declarations()?,
+            files.data.as_deref(),
+        )
+        .with_context(|| format!("cannot load {}", path.display()))
+    }
+
+    /// Like [`Self::load_model`], for a batch that was created before the chain's migration.
+    pub fn load_migrated_model(&self, path: &Path) -> Result<Vec<u8>> {
+        Ok(build_migrated_model(&read_file(path, MAX_ELF_BYTES)?, self.load_declarations()?))
+    }
+
+    fn load_declarations(&self) -> Result<Declarations> {
         let default_payout =
             self.default_payout.as_deref().map(gerdt_jobs_file::parse_amount).transpose();
         let optional_paths = self.optional_paths.iter().cloned();
-        let declarations = Declarations {
+        Ok(Declarations {
             default_payout: default_payout.context("--default-payout")?.map(|amount| amount.0),
             handles_nans: self.handles_nans,
             optional_paths: optional_paths.chain(self.no_data.then(|| DATA_PATH.into())).collect(),
@@ -91,9 +105,7 @@ impl ModelArguments {
                 .as_deref()
                 .map(|path| read_file(path, MAX_ELF_BYTES))
                 .transpose()?,
-        };
-        build_model(&read_file(path, MAX_ELF_BYTES)?, declarations, files.data.as_deref())
-            .with_context(|| format!("cannot load {}", path.display()))
+        })
     }
 }
 

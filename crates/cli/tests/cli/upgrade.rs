@@ -5,7 +5,7 @@ use crate::support::*;
 use gerdt_client::Client;
 use gerdt_devnet::NodeRole;
 use gerdt_store::Store;
-use gerdt_types::tables::{Accounts, Claims};
+use gerdt_types::tables::{Accounts, Claims, JobSpecs};
 use gerdt_types::{AccountId, Amount, ChainPhase, Changes, Claim, JobId, KeyRange, StateRead};
 use std::path::{Path, PathBuf};
 use std::{collections::BTreeMap, fs, net::UdpSocket};
@@ -143,6 +143,7 @@ impl StoredNetwork {
         };
         assert!(rows.iter().any(has_ended_dispute), "{rows:?}");
         assert_settled_batch_is_unchanged(network).await;
+        assert_submissions_repeat(network, &self.client).await;
         for batch_id in ["own", "pending", "settled"] {
             network
                 .run_command(&format!("evidence export {batch_id} --output {batch_id}.bin"))
@@ -267,6 +268,22 @@ async fn assert_settled_batch_is_unchanged(network: &TestNetwork) {
         network.run_command(&arguments).await;
         assert_eq!(read_file("result"), read_file(&format!("job-{index}.result")));
     }
+}
+
+/// A new batch of either file would have other programs.
+async fn assert_submissions_repeat(network: &TestNetwork, client: &Client) {
+    let spec = client.get_row::<JobSpecs>(&JobId { batch: 0, index: 0 }).await.unwrap().value;
+    let program = client.fetch_program(&spec.unwrap().program).await.unwrap();
+    fs::write(network.get_file_path("own.elf"), program).unwrap();
+    let own_arguments = "batch submit own.csv --batch-id own --program own.elf --data own.data";
+    for arguments in ["batch submit pending.csv --batch-id pending", own_arguments] {
+        let output = network.run_command(arguments).await;
+        assert!(output.contains("is saved at height"), "{output}");
+    }
+    let message = network.run_failing_command("batch submit settled.csv --batch-id pending").await;
+    assert!(message.contains("already exists with different jobs"), "{message}");
+    // A declaration that the stored jobs lack is not ignored.
+    network.run_failing_command(&format!("{own_arguments} --handles-nans")).await;
 }
 
 async fn assert_exported_jobs_are_not_paid_again(network: &TestNetwork) {

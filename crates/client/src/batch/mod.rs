@@ -160,6 +160,22 @@ impl Client {
         number.ok_or_else(|| BatchError::UnknownBatch { owner, name: name.to_owned() })
     }
 
+    /// Returns whether a release before protocol version 6 has created the batch `name` of `owner`.
+    pub async fn is_migrated_batch(
+        &self,
+        owner: AccountId,
+        name: &str,
+    ) -> Result<bool, BatchError> {
+        if self.get_genesis().protocol_version == gerdt_types::PROTOCOL_VERSION {
+            return Ok(false);
+        }
+        match self.find_batch(owner, name).await {
+            Err(BatchError::UnknownBatch { .. }) => Ok(false),
+            number => Ok(self.fetch_batch(number?).await?.spec.machine_version
+                < gerdt_vm::MachineVersion::V4 as u32),
+        }
+    }
+
     /// Returns a batch whose number came from [`Client::find_batch`] or [`Client::submit_batch`].
     pub async fn fetch_batch(&self, number: BatchNumber) -> Result<Batch, ClientError> {
         self.get_required_row::<Batches>(&number).await

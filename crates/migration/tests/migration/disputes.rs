@@ -1,9 +1,9 @@
 //! Windows across the upgrade, and the transactions that validators hold meanwhile.
 
-use crate::chain::{TestChain, recode_value};
+use crate::chain::{TestChain, create_transaction, recode_value};
 use crate::old_chain::*;
 use gerdt_legacy::types as old;
-use gerdt_types::tables::{Accounts, Claims, Jobs, Replays};
+use gerdt_types::tables::{Accounts, Batches, Claims, JobSpecs, Jobs, Replays};
 use gerdt_types::{Amount, Job, JobId, JobStatus, ReplayTarget};
 
 const JOB: old::JobId = old::JobId { batch: 0, index: 0 };
@@ -204,6 +204,21 @@ fn a_claim_of_machine_2_that_agrees_with_the_outcome_of_machine_3_is_refused() {
     let challenge = chain.create_old_transaction(OUTSIDER, create_claim_of_machine_3(99));
     chain.apply_saved_transaction(&challenge);
     assert_eq!((chain.get_job().status, chain.get_job().claim_count), (JobStatus::Disputed, 2));
+}
+
+#[test]
+fn a_partial_batch_takes_its_missing_job_after_the_migration() {
+    let mut chain = TestChain::start_old_chain(5);
+    chain.create_batch(&[create_spec("first", 10)], 1);
+    chain.migrate_chain();
+    let first = chain.find_row::<JobSpecs>(&recode_value(&JOB)).unwrap();
+    let jobs = vec![gerdt_types::JobSpec { name: "second".into(), ..first }];
+    let action = gerdt_types::Action::AddJobs { batch: 0, first_index: 1, jobs };
+    let mut transaction = create_transaction(recode_value(&OWNER), action);
+    transaction.body.expiry = Some(gerdt_types::Expiry { height: chain.height + 1, salt: 0 });
+    chain.apply_transactions(vec![transaction]);
+    assert_eq!(chain.find_row::<Batches>(&0).unwrap().added_count, 2);
+    chain.assert_funds();
 }
 
 #[test]

@@ -124,7 +124,10 @@ impl JobsFileArguments {
     ) -> Result<(JobList, JobFiles)> {
         let files = self.model.load_files(genesis)?;
         let program = self.program.as_deref().map(|path| {
-            let elf = self.model.load_model(path, &files)?;
+            let elf = match options.is_migrated_batch {
+                true => self.model.load_migrated_model(path)?,
+                false => self.model.load_model(path, &files)?,
+            };
             add_path_context(path, || {
                 Ok(ProgramOptions::new(elf, files.get_data_commitment())?
                     .with_dataset(files.get_dataset_root()))
@@ -139,6 +142,8 @@ impl JobsFileArguments {
             Ok(list)
         })?;
         match self.program {
+            // The batch has fixed its jobs, and the sample would run them on another machine version.
+            Some(_) if options.is_migrated_batch => {}
             Some(_) => validate_sample(&list, &files, allows_failures)?,
             None => print_message("no --program: these jobs run built-in test workloads"),
         }

@@ -48,8 +48,10 @@ impl SubmissionArguments {
         client: &Client,
     ) -> Result<Submission> {
         let (signer, genesis) = (config.load_signer()?, client.get_genesis());
+        let is_migrated_batch =
+            client.is_migrated_batch(signer.get_account(), &self.batch_id).await?;
         let (list, files) = self.input.load_jobs(
-            JobsFileOptions::for_chain(genesis),
+            JobsFileOptions { is_migrated_batch, ..JobsFileOptions::for_chain(genesis) },
             Some(genesis),
             self.allow_failures,
         )?;
