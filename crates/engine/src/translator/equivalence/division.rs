@@ -171,15 +171,19 @@ pub fn prove_division(
         while case.host.address != end_address {
             cases.extend(case.execute_instruction(code, terms)?);
         }
-        let predicted = case.find_predicted_result(hint, [dividend, divisor], terms);
+        let predicted =
+            hint.expected_divisor.filter(|&expected| expected >= 2).and_then(|expected| {
+                case.find_predicted_result(hint.operation, [dividend, divisor], expected, terms)
+            });
         // A predicted divisor is at least 2, so neither side faults.
         let expected_causes = cause.filter(|_| predicted.is_none());
         require(
             case.fault_causes == expected_causes.as_slice(),
             "a division faults otherwise than the guest's",
         )?;
-        let special =
-            case.find_special_result(hint, [dividend, divisor], terms).filter(|_| cause.is_none());
+        let special = case
+            .find_special_result(hint.operation, [dividend, divisor], terms)
+            .filter(|_| cause.is_none());
         let expected = special.or(predicted).unwrap_or(result);
         let actual = case.host.read_location(RAX.into(), code)?;
         let is_equal = terms.truncate_word(actual, width) == terms.truncate_word(expected, width);
@@ -269,11 +273,11 @@ impl Case {
     /// Returns the result if the divisor is 0 or -1 on this path.
     fn find_special_result(
         &self,
-        hint: DivisionHint,
+        operation: Operation,
         [dividend, divisor]: [Word; 2],
         terms: &mut Terms,
     ) -> Option<Word> {
-        let (operation, width) = (hint.operation, get_operand_width(hint.operation));
+        let width = get_operand_width(operation);
         let mut has_divisor =
             |value| self.decide_equality(divisor, value, width, terms) == Some(true);
         match operation {
@@ -289,16 +293,16 @@ impl Case {
     /// Returns the result if the divisor is the expected one on this path, and the dividend is not negative.
     fn find_predicted_result(
         &self,
-        hint: DivisionHint,
+        operation: Operation,
         [dividend, divisor]: [Word; 2],
+        expected: i32,
         terms: &mut Terms,
     ) -> Option<Word> {
-        let (operation, width) = (hint.operation, get_operand_width(hint.operation));
+        let width = get_operand_width(operation);
         // This is -1 for a negative dividend, and otherwise the divisor.
         let extended = terms.extend_sign(dividend, width);
         let sign = terms.apply_constant(Sra, extended, 63);
         let guard = terms.apply_or(sign, divisor);
-        let expected = hint.expected_divisor.filter(|&divisor| divisor >= 2)?;
         self.decide_equality(guard, expected.into(), width, terms)?
             .then(|| terms.divide_non_negative(operation, dividend, expected as u64))
     }
