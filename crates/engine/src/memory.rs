@@ -129,7 +129,8 @@ impl GuestMemory {
 
     /// Whether the nodes above any of the writable `page_indices` are stale.
     pub fn has_dirty_page(&self, page_indices: &Range<u64>) -> bool {
-        self.is_page_dirty[page_indices.start as usize..page_indices.end as usize].contains(&true)
+        let indices = page_indices.start as usize..page_indices.end as usize;
+        !self.dirty_page_indices.is_empty() && self.is_page_dirty[indices].contains(&true)
     }
 
     /// Replaces the tree by `nodes`, which are those of the current bytes.

@@ -15,6 +15,8 @@ use crate::memory::GuestMemory;
 
 pub(crate) const CHUNK_BYTES: u64 = 64 << 10;
 const CHUNK_LEVEL: u32 = get_level(CHUNK_BYTES);
+/// A group has 2 to this power of chunks.
+const GROUP_BITS: u32 = 6;
 
 pub(crate) struct Chunk {
     hash: Hash,
@@ -43,12 +45,21 @@ fn list_chunks(cpu: &Cpu) -> impl Iterator<Item = (u64, Range<u64>)> + use<> {
 
 /// Yields the chunks of `memory` that are dirty or differ from the initial memory, with their cached hashes.
 fn list_changed_chunks(memory: &GuestMemory) -> impl Iterator<Item = (u64, Range<u64>, Hash)> {
+    let is_changed =
+        move |level, index| memory.get_node(level, index) != memory.initial.get_node(level, index);
+    // Most of a large memory is never written, and one lookup shows that for a whole group.
+    let mut group = (u64::MAX, false);
     list_chunks(memory.initial.get_cpu())
-        .map(|(index, page_indices)| (index, page_indices, memory.get_node(CHUNK_LEVEL, index)))
-        .filter(|(index, page_indices, hash)| {
-            memory.has_dirty_page(page_indices)
-                || *hash != memory.initial.get_node(CHUNK_LEVEL, *index)
+        .filter(move |&(index, ref page_indices)| {
+            if group.0 != index >> GROUP_BITS {
+                group = (
+                    index >> GROUP_BITS,
+                    is_changed(CHUNK_LEVEL + GROUP_BITS, index >> GROUP_BITS),
+                );
+            }
+            memory.has_dirty_page(page_indices) || group.1 && is_changed(CHUNK_LEVEL, index)
         })
+        .map(|(index, page_indices)| (index, page_indices, memory.get_node(CHUNK_LEVEL, index)))
 }
 
 fn find_chunk<'a>(

@@ -176,7 +176,7 @@ impl Builder {
         }
         let (block_index, position) =
             self.find_first_load(&Vec::from_iter(origins.iter().map(|origin| origin.0)))?;
-        let source = self.create_value(Expression::Load {
+        let source = self.tree.create_value(Expression::Load {
             address,
             byte_count: origins.len() as u8,
             is_signed,

@@ -10,6 +10,7 @@ use gerdt_vm::float::{FloatOperation, Format};
 use gerdt_vm::instruction::register::F0;
 use gerdt_vm::instruction::{Condition, FloatInstruction, Operation};
 
+use super::known_bits::compute_known_bits;
 use super::x86::{Bitwise, Predicate};
 
 /// The integer registers, and then the floating-point ones.
@@ -255,6 +256,8 @@ pub struct Block {
 pub struct Tree {
     /// Whether each instruction that needs a declaration of NaNs must raise the invalid flag of the host.
     pub checks_nans: bool,
+    /// Whether it faults on every NaN in arithmetic or in a comparison of two values. It implies `checks_nans`.
+    pub assumes_numbers: bool,
     pub expressions: Vec<Expression>,
     pub known_bits: Vec<KnownBits>,
     /// By value: a cheaper one with the same lower half, other than the source of an extension.
@@ -402,6 +405,38 @@ impl Edge {
 }
 
 impl Tree {
+    /// Returns a value that belongs to no block.
+    pub fn create_value(&mut self, expression: Expression) -> Value {
+        let index = self.expressions.len().try_into().expect("a tree's steps are bounded");
+        self.known_bits.push(compute_known_bits(self, expression));
+        self.expressions.push(expression);
+        self.lower_halves.push(None);
+        self.raw_values.push(None);
+        self.is_float.push(false);
+        Value(index)
+    }
+
+    /// Returns each block with its descendants.
+    pub fn compute_subtree_masks(&self) -> Vec<BlockMask> {
+        let mut masks = vec![0; self.blocks.len()];
+        for (index, block) in self.blocks.iter().enumerate().rev() {
+            masks[index] =
+                block.children.iter().fold(1 << index, |mask, &child| mask | masks[child]);
+        }
+        masks
+    }
+
+    /// Whether `value` can change the guest's exception flags.
+    pub fn changes_flags(&self, value: Value) -> bool {
+        match self.expressions[value] {
+            Expression::RaiseFlags(_) => !self.checks_nans,
+            expression @ (Expression::Float { .. } | Expression::Wide { .. }) => {
+                expression.has_effect()
+            }
+            expression => matches!(expression, Expression::WriteFlags(_)),
+        }
+    }
+
     pub fn get_constant(&self, value: Value) -> Option<u64> {
         match self.expressions[value] {
             Expression::Constant(constant) => Some(constant),

@@ -28,6 +28,8 @@ pub struct Lowering<'a> {
     pub partition: &'a Partition,
     /// The registers that translated code holds.
     pub register_mask: RegisterMask,
+    /// See [`Tree::assumes_numbers`].
+    pub assumes_numbers: bool,
 }
 
 /// The guest's state on one path from the root.
@@ -49,6 +51,7 @@ pub fn lower_tree(inputs: &Lowering, tree_index: usize, signature: &Signature) -
     let node = &inputs.nodes[root.node_index];
     let mut builder = Builder::default();
     builder.tree.checks_nans = inputs.code.listing.checks_nans;
+    builder.tree.assumes_numbers = inputs.assumes_numbers;
     builder.tree.blocks.push(Block { weight: root.weight, ..Block::default() });
     let path = Path { registers: add_parameters(&mut builder, signature), step_count: 0 };
     let mut lowering = TreeLowering { inputs, builder, path };
@@ -71,11 +74,11 @@ fn add_parameters(builder: &mut Builder, signature: &Signature) -> [Value; REGIS
     let mut values = signature.facts.map(|fact| match fact {
         Fact::Constant(constant) => builder.add_constant(constant),
         Fact::Bits(bits) => {
-            let value = builder.create_value(Expression::Parameter);
+            let value = builder.tree.create_value(Expression::Parameter);
             builder.tree.known_bits[value] = bits;
             value
         }
-        Fact::Float(_) => builder.create_value(Expression::Parameter),
+        Fact::Float(_) => builder.tree.create_value(Expression::Parameter),
     });
     builder.tree.is_float[F0.into()..].fill(true);
     for (value, fact) in values.iter_mut().zip(signature.facts) {

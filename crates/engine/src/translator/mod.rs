@@ -6,7 +6,7 @@
 //! 1. [`graph`], with [`inlining`], [`if_conversion`] and [`duplication`], and its [`partition`];
 //! 2. [`lowering`] to the [`ir`] through the [`simplifier`], until the [`signatures`] are stable;
 //! 3. [`liveness`], [`addressing`], [`sinking`], [`float::load_folding`], [`load_narrowing`],
-//!    [`metering`] and [`usage`];
+//!    [`float::nan_checks`], [`metering`] and [`usage`];
 //! 4. the [`emitter`], with [`selection`], the [`allocator`] and [`conventions`], and the [`layout`];
 //! 5. the proof of [`equivalence`], without which no code runs.
 //!
@@ -249,7 +249,7 @@ impl Translator {
                 .iter()
                 .for_each(|step| accesses.record_step(&self.code.instructions[step.index], step));
         }
-        self.tiering.lock().record_fault(cpu.step_count);
+        self.tiering.lock().record_fault(cpu);
         Ok(result?)
     }
 
@@ -350,6 +350,7 @@ impl Run<'_, '_> {
                     false => activation.run_steps(self.sandbox, self.cpu, budget),
                 };
                 if let RunEnd::MemoryFault { .. } = end {
+                    self.translator.tiering.lock().has_nan_fault |= activation.has_nan_fault();
                     return Ok(end);
                 }
                 if (start_step + 1..end_step).contains(&self.cpu.step_count)

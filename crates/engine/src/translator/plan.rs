@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use super::bounded_accesses::BoundedAccesses;
 use super::float::load_folding::fold_loads;
+use super::float::nan_checks::insert_nan_checks;
 use super::graph::{Node, build_graph};
 use super::ir::{INTEGER_REGISTERS, RegisterMask, Tree};
 use super::lowering::Lowering;
@@ -25,6 +26,8 @@ pub struct TranslationPlan<'a> {
     pub tier: Tier,
     /// The registers that translated code holds: all integer ones, and the others that it accesses.
     pub register_mask: RegisterMask,
+    /// See [`Tree::assumes_numbers`].
+    pub assumes_numbers: bool,
     pub bounded_accesses: BoundedAccesses,
     pub nodes: Vec<Node>,
     pub roots: Vec<Root>,
@@ -47,12 +50,14 @@ impl<'a> TranslationPlan<'a> {
             profile.list_executed_indices().fold(INTEGER_REGISTERS, |mask, index| {
                 mask | liveness::get_accessed_mask(code.instructions[index])
             });
+        let assumes_numbers = code.listing.checks_nans && !profile.computes_nans;
         let (mut trees, signatures) = lower_trees(&Lowering {
             code,
             profile,
             nodes: &nodes,
             partition: &partition,
             register_mask,
+            assumes_numbers,
         });
         liveness::remove_dead_arguments(&mut trees);
         for tree in &mut trees {
@@ -60,12 +65,16 @@ impl<'a> TranslationPlan<'a> {
             sinking::sink_values(tree);
             fold_loads(tree);
             load_narrowing::narrow_loads(tree, &signatures);
+            if assumes_numbers {
+                insert_nan_checks(tree);
+            }
         }
         let (usages, block_usages) = estimate_usages(&trees, tier);
         Self {
             code,
             tier,
             register_mask,
+            assumes_numbers,
             bounded_accesses: profile.bounded_accesses.clone(),
             pending_steps: metering::plan_metering(&trees, &partition.roots),
             usages,

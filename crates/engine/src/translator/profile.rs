@@ -29,6 +29,8 @@ pub struct Profile {
     /// Where the interpreter has long found no entry point.
     pub root_indices: BTreeSet<usize>,
     pub bounded_accesses: BoundedAccesses,
+    /// Whether a translation has faulted on a NaN that does not fail the job.
+    pub computes_nans: bool,
     /// `None` if the divisor has varied or an operand was out of range.
     divisors: BTreeMap<usize, Option<i32>>,
     /// The instructions of trees that have failed their proof. Each gets a tree of its own, which prevents fusion.
@@ -75,6 +77,7 @@ impl Profile {
         self.root_indices.len()
             + self.isolated_indices.len()
             + self.excluded_indices.len()
+            + usize::from(self.computes_nans)
             + self.bounded_accesses.get_revisions().iter().sum::<usize>()
     }
 

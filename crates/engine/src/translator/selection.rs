@@ -7,8 +7,7 @@ use super::frame::BUDGET;
 use super::ir::{Comparison, ComparisonKind, Expression, Operator, Sum, Value};
 use super::x86::Source::Immediate;
 use super::x86::{
-    Arithmetic, ConditionCode, HostRegister, Location, MemoryOperand, Predicate, Shift, Source,
-    Unary,
+    Arithmetic, ConditionCode, HostRegister, Location, MemoryOperand, Shift, Source, Unary,
 };
 
 impl BlockEmitter<'_> {
@@ -280,15 +279,7 @@ impl BlockEmitter<'_> {
     pub fn emit_comparison(&mut self, comparison: Comparison) -> ConditionCode {
         let operands = comparison.get_operands();
         if let ComparisonKind::Float(predicate) = comparison.kind {
-            if self.state.flags.replace(operands) != Some(operands) {
-                self.emit_float_comparison(comparison, predicate);
-            }
-            let code = match predicate {
-                Predicate::Equal if comparison.left == comparison.right => !ConditionCode::PARITY,
-                Predicate::Equal => !ConditionCode::EQUAL,
-                Predicate::Less => ConditionCode::ABOVE,
-                Predicate::LessOrEqual => !ConditionCode::BELOW,
-            };
+            let code = self.emit_float_comparison(operands, predicate);
             return if comparison.condition == Condition::Ne { code } else { !code };
         }
         let is_swapped = self.tree.get_constant(comparison.left).is_some();

@@ -44,6 +44,11 @@ impl Fact {
         }
     }
 
+    fn forbid_raw_value(self) -> Self {
+        let Self::Float(form) = self else { return self };
+        FloatForm::new(form.format, false).map_or(Self::UNKNOWN, Self::Float)
+    }
+
     fn find_form(self) -> Option<FloatForm> {
         match self {
             Self::Constant(bits) => FloatForm::from_constant(bits),
@@ -125,7 +130,10 @@ pub fn lower_trees(lowering: &Lowering) -> (Vec<Tree>, Vec<Signature>) {
     while let Some(&index) = pending_indices.range(cursor..).next().or(pending_indices.first()) {
         pending_indices.remove(&index);
         cursor = index;
-        let signature = states[index].create_signature(roots[index].weight);
+        let mut signature = states[index].create_signature(roots[index].weight);
+        if lowering.assumes_numbers {
+            signature.facts = signature.facts.map(Fact::forbid_raw_value);
+        }
         if states[index].lowering_count > 0 && signature == signatures[index] {
             continue;
         }

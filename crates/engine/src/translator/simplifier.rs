@@ -9,7 +9,6 @@ use gerdt_vm::instruction::{Condition, Operation};
 use super::ir::{
     Block, Comparison, ComparisonKind, Expression, Operator, Sum, Tree, Value, get_byte_mask,
 };
-use super::known_bits::compute_known_bits;
 
 #[derive(Default)]
 pub struct Builder {
@@ -44,25 +43,14 @@ impl Builder {
         })
     }
 
-    /// Returns a value that belongs to no block.
-    pub fn create_value(&mut self, expression: Expression) -> Value {
-        let index = self.tree.expressions.len().try_into().expect("a tree's steps are bounded");
-        self.tree.known_bits.push(compute_known_bits(&self.tree, expression));
-        self.tree.expressions.push(expression);
-        self.tree.lower_halves.push(None);
-        self.tree.raw_values.push(None);
-        self.tree.is_float.push(false);
-        Value(index)
-    }
-
     pub fn add_value(&mut self, expression: Expression) -> Value {
-        let value = self.create_value(expression);
+        let value = self.tree.create_value(expression);
         self.get_block().values.push(value);
         value
     }
 
     pub fn add_constant(&mut self, constant: u64) -> Value {
-        self.create_value(Expression::Constant(constant))
+        self.tree.create_value(Expression::Constant(constant))
     }
 
     pub fn add_operation(

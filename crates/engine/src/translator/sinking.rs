@@ -25,13 +25,17 @@ pub fn sink_values(tree: &mut Tree) {
     let mut write_mask: BlockMask = 0;
     for (index, block) in tree.blocks.iter().enumerate().rev() {
         block.list_outputs().for_each(|value| user_masks[value] |= 1 << index);
+        let mut are_flags_final = true;
         for &value in block.values.iter().rev() {
             let expression = tree.expressions[value];
             write_mask |= BlockMask::from(matches!(expression, Expression::WriteFlags(_))) << index;
             let is_pinned = expression.find_float_comparison().is_some()
                 && user_masks[value] != 0
                 && write_mask & sinker.subtree_masks[index] != 0;
-            let mask = if expression.has_effect() || is_pinned {
+            are_flags_final &= !tree.changes_flags(value);
+            let mask = if expression == Expression::ReadFlags {
+                sinker.choose_flag_readers(index, user_masks[value], are_flags_final)
+            } else if expression.has_effect() || is_pinned {
                 1 << index
             } else {
                 sinker.choose_blocks(index, user_masks[value]).0
@@ -48,16 +52,31 @@ pub fn sink_values(tree: &mut Tree) {
 
 impl<'a> Sinker<'a> {
     fn new(tree: &'a Tree) -> Self {
-        let (mut subtree_masks, mut probabilities) =
-            (vec![0; tree.blocks.len()], vec![1.0; tree.blocks.len()]);
-        for (index, block) in tree.blocks.iter().enumerate().rev() {
-            subtree_masks[index] = 1 << index;
+        let mut probabilities = vec![1.0; tree.blocks.len()];
+        for block in &tree.blocks {
             for &child in &block.children {
-                subtree_masks[index] |= subtree_masks[child];
                 probabilities[child] = tree.compute_probability(block)(tree.blocks[child].weight);
             }
         }
-        Self { tree, subtree_masks, probabilities }
+        Self { tree, subtree_masks: tree.compute_subtree_masks(), probabilities }
+    }
+
+    /// Returns where a read of the exception flags in the block at `index` runs. If `are_flags_final`,
+    /// they still have that value at the start of its children.
+    fn choose_flag_readers(
+        &self,
+        index: usize,
+        user_mask: BlockMask,
+        are_flags_final: bool,
+    ) -> BlockMask {
+        if user_mask >> index & 1 != 0 || user_mask != 0 && !are_flags_final {
+            return 1 << index;
+        }
+        let children = self.tree.blocks[index].children.iter();
+        children
+            .filter(|&&child| user_mask & self.subtree_masks[child] != 0)
+            .map(|child| 1 << child)
+            .sum()
     }
 
     /// Returns where the subtree at `index` computes a value, and the probability that it uses the value.

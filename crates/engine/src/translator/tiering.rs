@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use gerdt_vm::{Cpu, Status};
+
 use super::profile::Profile;
 use super::translation::Translation;
 
@@ -46,6 +48,8 @@ pub struct Tiering {
     pub rejection_count: u64,
     /// That of the next translation.
     pub tier: Tier,
+    /// Whether a fault on a NaN awaits its diagnosis.
+    pub has_nan_fault: bool,
     /// Whether a thread is translating. The others carry on meanwhile.
     is_translating: bool,
     /// Whether to replace a rejected or discarded translation without waiting for misses.
@@ -76,6 +80,7 @@ impl Tiering {
             profile,
             rejection_count: 0,
             tier: Tier::Baseline,
+            has_nan_fault: false,
             is_translating: false,
             should_retry: false,
             translated_size: (0, 0),
@@ -183,12 +188,16 @@ impl Tiering {
         self.should_retry = self.rejection_count <= MAX_RETRY_COUNT;
     }
 
-    /// Discards the translation after a fault at `step_count`, if it lacks a known bounded access.
-    pub fn record_fault(&mut self, step_count: u64) {
-        let accesses = &mut self.profile.bounded_accesses;
-        let discarded = self
-            .translation
-            .take_if(|code| accesses.record_fault(code.bounded_revisions, step_count));
+    /// Discards the translation after a fault that `cpu` has since passed, if it lacks a known bounded access or
+    /// wrongly assumes numbers.
+    pub fn record_fault(&mut self, cpu: &Cpu) {
+        let Profile { bounded_accesses, computes_nans, .. } = &mut self.profile;
+        *computes_nans |=
+            std::mem::take(&mut self.has_nan_fault) && !matches!(cpu.status, Status::Trapped(_));
+        let discarded = self.translation.take_if(|code| {
+            bounded_accesses.record_fault(code.bounded_revisions, cpu.step_count)
+                || code.assumes_numbers && *computes_nans
+        });
         self.should_retry |= discarded.is_some();
     }
 

@@ -49,6 +49,8 @@ pub struct Translation {
     has_entry_point: Vec<bool>,
     /// The revisions of the bounded accesses that the code resolves.
     pub bounded_revisions: [usize; 2],
+    /// See [`TranslationPlan::assumes_numbers`].
+    pub assumes_numbers: bool,
 }
 
 /// A translation with one thread's frame for it.
@@ -85,6 +87,7 @@ impl Translation {
             fault_exit_address: start_address + image.get_offset(trampoline.fault_exit),
             entry_points,
             has_entry_point,
+            assumes_numbers: plan.assumes_numbers,
             bounded_revisions: plan.bounded_accesses.get_revisions(),
             register_mask: plan.register_mask & !(1 << PC),
             frame_layout: machine_code.frame,
@@ -118,6 +121,11 @@ impl Activation {
     /// Returns the index of the jump with which the last run ended, if the profile lacks that edge.
     pub fn get_exit_source(&mut self) -> Option<usize> {
         (*self.frame.get_word(EXIT_SOURCE) as i64).try_into().ok()
+    }
+
+    /// Whether the last run has faulted on a NaN.
+    pub fn has_nan_fault(&mut self) -> bool {
+        has_trapped(&mut self.frame, &self.translation.listing)
     }
 
     /// Runs at most `budget + MAX_OVERRUN_STEPS` steps, and none if `cpu` is at no entry point.

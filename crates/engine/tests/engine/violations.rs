@@ -2,7 +2,7 @@
 
 use gerdt_fuzz::riscv::{convert_to_float_access, encode_csr, generate_operands, list_float_words};
 use gerdt_vm::assembler::*;
-use gerdt_vm::float::Rounding;
+use gerdt_vm::float::{NAN_BOX, Rounding};
 use gerdt_vm::{Declarations, Instruction, MachineVersion, Status, Violation};
 use rand::RngExt;
 
@@ -120,6 +120,46 @@ fn every_instruction_agrees_on_a_late_nan() {
             trap_count += usize::from(violation.is_some());
         }
         assert!(2 * trap_count > list_float_words().len(), "{trap_count}");
+    });
+}
+
+/// A quiet NaN may pass through arithmetic, which replaces its bits. The translation before it has assumed numbers.
+#[test]
+fn a_late_quiet_nan_in_arithmetic_agrees() {
+    for_each_seed(60, |rng| {
+        let format = rng.random_range(0..2);
+        let encode_float = |funct5: u32, funct3: u32, [rd, rs1, rs2]: [u8; 3]| {
+            let registers = u32::from(rs2) << 20 | u32::from(rs1) << 15 | u32::from(rd) << 7;
+            funct5 << 27 | format << 25 | funct3 << 12 | registers | 0x53
+        };
+        let generate_group = |_| {
+            let [rd, rs1, rs2] = [(); 3].map(|()| rng.random_range(A1..=A3));
+            let group = match rng.random_range(0..10) {
+                // fadd, fmul, fdiv and fsqrt keep the numbers positive.
+                0..4 => vec![encode_float([0, 2, 3][rng.random_range(0..3)], 7, [rd, rs1, rs2])],
+                4 => vec![encode_float(0x0b, 7, [rd, rs1, 0])],
+                // fabs, fmv.x and feq.
+                5 => vec![encode_float(4, 2, [rd, rs1, rs1])],
+                6 => vec![encode_float(0x1c, 0, [T0, rs1, 0]), add(S2, S2, T0)],
+                7 => vec![encode_float(0x14, 2, [T0, rs1, rs2]), add(S2, S2, T0)],
+                _ => vec![convert_to_float_access(sd(rs1, SP, 0)), ld(T0, SP, 0), add(S2, S2, T0)],
+            };
+            let skip = rng.random_ratio(1, 5).then(|| bltu(A1, A2, 4 + 4 * group.len() as i32));
+            skip.into_iter().chain(group)
+        };
+        let body = Vec::from_iter((0..5).flat_map(generate_group));
+        let nan = [0xffff_ffff_ffc0_1234, 0xfff8_0000_0000_1234][format as usize];
+        let nan_index = rng.random_range(0..3);
+        let mut generate_numbers = || {
+            [(); 3].map(|()| match format {
+                0 => NAN_BOX | u64::from(rng.random_range(1f32..2.0).to_bits()),
+                _ => rng.random_range(1f64..2.0).to_bits(),
+            })
+        };
+        let mut last = generate_numbers();
+        last[nan_index] = nan;
+        let status = compare_engines(&body, std::iter::repeat_with(generate_numbers), last);
+        assert_eq!(status, Status::StepLimit);
     });
 }
 

@@ -180,6 +180,7 @@ impl Contract {
             };
             require(is_implied, "a register contradicts the signature of a tree")?;
         }
+        require(host.unchecked_results.is_empty(), "a result may be an unnoticed NaN")?;
         require(guest.unchecked_steps <= self.unchecked_steps, "a budget check is missing")?;
         let is_return = guest.registers[PC] == guest.registers[usize::from(RA)];
         require(is_return || !self.is_after_return, "the host returns and the guest does not")?;

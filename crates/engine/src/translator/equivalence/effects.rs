@@ -19,10 +19,10 @@ struct Access {
 }
 
 /// An access to state that is neither in a register nor in memory.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum StatusAccess {
-    ReadFlags,
-    WriteFlags(Word),
+#[derive(Clone, PartialEq, Eq)]
+enum StatusAccess {
+    /// With the causes before it.
+    WriteFlags(Word, BTreeSet<Bit>),
     ExchangeReservation(Word),
 }
 
@@ -39,9 +39,12 @@ pub struct Effects {
     /// The operations that have raised their exception flags since the last write. Their order does not matter.
     /// A division that can fault is one too: both sides must have executed it before they are compared.
     flag_causes: BTreeSet<Bit>,
-    /// The status accesses since the last comparison, each with the causes before it if it accesses the flags.
-    status_accesses: Vec<(StatusAccess, BTreeSet<Bit>)>,
-    status_access_count: u32,
+    /// The comparisons that trap or fault instead of raising a flag. The host may have more than the guest.
+    nan_checks: BTreeSet<Bit>,
+    /// The status accesses since the last comparison.
+    status_accesses: Vec<StatusAccess>,
+    flag_write_count: u32,
+    exchange_count: u32,
 }
 
 impl Effects {
@@ -49,16 +52,30 @@ impl Effects {
         self.flag_causes.insert(cause);
     }
 
-    /// Returns the value that `access` reads.
-    pub fn access_status(&mut self, access: StatusAccess, terms: &mut Terms) -> Word {
-        let (causes, bit_count) = match access {
-            StatusAccess::ReadFlags => (self.flag_causes.clone(), 5),
-            StatusAccess::WriteFlags(_) => (std::mem::take(&mut self.flag_causes), 0),
-            StatusAccess::ExchangeReservation(_) => (BTreeSet::new(), 64),
-        };
-        self.status_accesses.push((access, causes));
-        self.status_access_count += 1;
-        terms.read_atom(Atom::Status(self.status_access_count), bit_count)
+    pub fn add_nan_check(&mut self, cause: Bit) {
+        self.nan_checks.insert(cause);
+    }
+
+    /// Returns `fflags`, which depends only on the last write and the operations since.
+    pub fn read_flags(&self, terms: &mut Terms) -> Word {
+        let state = (self.flag_write_count, self.flag_causes.clone());
+        let (index, _) = terms.flag_states.insert_full(state);
+        terms.read_atom(Atom::Flags(index), 5)
+    }
+
+    pub fn write_flags(&mut self, flags: Word, terms: &mut Terms) {
+        if flags != self.read_flags(terms) {
+            let causes = std::mem::take(&mut self.flag_causes);
+            self.status_accesses.push(StatusAccess::WriteFlags(flags, causes));
+            self.flag_write_count += 1;
+        }
+    }
+
+    /// Returns the previous reservation.
+    pub fn exchange_reservation(&mut self, address: Word, terms: &mut Terms) -> Word {
+        self.status_accesses.push(StatusAccess::ExchangeReservation(address));
+        self.exchange_count += 1;
+        terms.read_atom(Atom::Reservation(self.exchange_count), 64)
     }
 
     pub fn count_steps_if(&mut self, condition: Bit, step_count: i64) {
@@ -122,7 +139,7 @@ impl Effects {
 
     /// Proves that both sides have had the same accesses and conditional steps since the last comparison.
     ///
-    /// By induction, the memory of each version is then the same, and one side faults only if the other does.
+    /// By induction, the memory of each version is then the same, and `other` faults if this side does.
     pub fn prove_equal(&mut self, other: &mut Self, terms: &Terms) -> Proof {
         require(
             self.conditional_steps == other.conditional_steps,
@@ -136,6 +153,7 @@ impl Effects {
             self.status_accesses == other.status_accesses && self.flag_causes == other.flag_causes,
             "the exception flags or the reservation differ",
         )?;
+        require(self.nan_checks.is_subset(&other.nan_checks), "the host omits a comparison")?;
         for effects in [self, other] {
             effects.status_accesses.clear();
             effects.conditional_steps.clear();

@@ -2,6 +2,7 @@
 //!
 //! An operation is an uninterpreted function of its operands, in which all quiet NaNs are equivalent.
 //! The host's result is an [`Atom::Raw`], which equals no word of the guest until it is canonicalized.
+//! In code that assumes numbers it is the guest's word instead, and each path must fault if it is a NaN.
 
 use gerdt_vm::float::{FloatOperation, Format, IntegerType, NAN_BOX, Rounding};
 
@@ -30,6 +31,15 @@ impl Terms {
     /// Records its exceptions in `effects`.
     pub fn apply_float(&mut self, term: FloatTerm, effects: &mut Effects) -> Word {
         let term = self.normalize_float(term);
+        if self.checks_nans
+            && matches!(
+                term.operation,
+                FloatOperation::Eq | FloatOperation::Lt | FloatOperation::Le
+            )
+        {
+            let bit = self.compare_numbers(term, effects);
+            return self.widen_bit(bit);
+        }
         let atom = self.create_float_atom(term);
         let cause = match term.operation {
             FloatOperation::Classify => None,
@@ -49,6 +59,28 @@ impl Terms {
             }
             FloatOperation::ToInteger(_) => self.read_atom(atom, 64),
             _ => self.read_atom(atom, count_bits(term.format)),
+        }
+    }
+
+    /// Returns the result of a comparison whose invalid flag is a trap, so that an ordered one gets no NaN.
+    fn compare_numbers(&mut self, term: FloatTerm, effects: &mut Effects) -> Bit {
+        let [left, right, _] = term.operands;
+        let mut compare = |operation, left, right| {
+            let atom = self.create_float_atom(FloatTerm {
+                operation,
+                operands: [left, right, ZERO],
+                ..term
+            });
+            self.intern_atom(atom)
+        };
+        let is_quiet = term.operation == FloatOperation::Eq;
+        let operation = if is_quiet { FloatOperation::Eq } else { FloatOperation::Lt };
+        let cause = compare(operation, left.min(right), left.max(right));
+        effects.add_nan_check(cause);
+        match term.operation {
+            FloatOperation::Lt => compare(operation, left, right),
+            FloatOperation::Le => invert_bit(compare(operation, right, left)),
+            _ => cause,
         }
     }
 
@@ -95,7 +127,7 @@ impl Terms {
     }
 
     /// Returns the atom from which `word` has every bit of `format` but the sign, and that atom's first bit.
-    fn find_magnitude(&self, word: Word, format: Format) -> Option<(Atom, Bit)> {
+    pub fn find_magnitude(&self, word: Word, format: Format) -> Option<(Atom, Bit)> {
         let bits = self.get_bits(word);
         let first = split_bit(bits[0]).0 & !1;
         let is_whole = (0..count_bits(format) as usize - 1)

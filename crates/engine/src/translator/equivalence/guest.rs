@@ -182,16 +182,7 @@ impl Guest {
             Instruction::Float(instruction) => {
                 require(instruction.sources.into_iter().all(is_held), MESSAGE)?;
                 let sources = instruction.sources.map(|source| self.read_register(source));
-                (
-                    instruction.rd,
-                    execute_float(
-                        instruction,
-                        sources,
-                        code.program.checks_nans(),
-                        &mut self.effects,
-                        terms,
-                    ),
-                )
+                (instruction.rd, execute_float(instruction, sources, &mut self.effects, terms))
             }
             Instruction::Csr(instruction) => {
                 let source = self.read_register(instruction.rs1);

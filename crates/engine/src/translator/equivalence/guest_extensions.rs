@@ -6,7 +6,7 @@ use gerdt_vm::instruction::{
     AtomicOperation, Condition, Csr, CsrInstruction, CsrOperation, FloatInstruction, Operation,
 };
 
-use super::effects::{Effects, StatusAccess};
+use super::effects::Effects;
 use super::float_terms::{FloatTerm, count_bits};
 use super::terms::{Atom, Bit, Gate, Terms, Word, ZERO, invert_bit};
 use super::{Proof, require};
@@ -15,7 +15,6 @@ use super::{Proof, require};
 pub fn execute_float(
     instruction: FloatInstruction,
     sources: [Word; 3],
-    checks_nans: bool,
     effects: &mut Effects,
     terms: &mut Terms,
 ) -> Word {
@@ -27,7 +26,7 @@ pub fn execute_float(
         FloatOperation::Convert => terms.unbox_word(source, format.get_other()),
         _ => terms.unbox_word(source, format),
     });
-    if checks_nans && instruction.copies_sign() {
+    if terms.checks_nans && instruction.copies_sign() {
         // This comparison raises the invalid flag, and so faults, exactly if the instruction traps.
         let (operation, operands) = (FloatOperation::Lt, [operands[1]; 3]);
         terms.apply_float(FloatTerm { operation, format, rounding, operands }, effects);
@@ -60,11 +59,7 @@ pub fn execute_csr(
     if csr == Csr::Frm {
         return Ok(rounding);
     }
-    let flags = if is_write && rd == 0 {
-        ZERO
-    } else {
-        effects.access_status(StatusAccess::ReadFlags, terms)
-    };
+    let flags = if is_write && rd == 0 { ZERO } else { effects.read_flags(terms) };
     if is_write || rs1 != 0 || immediate != 0 {
         let operand = terms.apply_constant(Operation::And, operand, mask);
         let value = match operation {
@@ -75,7 +70,7 @@ pub fn execute_csr(
                 terms.apply_gate(Gate::And, flags, kept_mask)
             }
         };
-        effects.access_status(StatusAccess::WriteFlags(value), terms);
+        effects.write_flags(value, terms);
     }
     let rounding = terms.apply_constant(Operation::Sll, rounding, mask.count_ones().into());
     Ok(if csr == Csr::Fflags { flags } else { terms.apply_or(rounding, flags) })
@@ -113,11 +108,11 @@ pub fn execute_atomic(
         AtomicOperation::And => terms.apply_operation(Operation::And, old, source),
         AtomicOperation::Or => terms.apply_or(old, source),
         AtomicOperation::Lr => {
-            effects.access_status(StatusAccess::ExchangeReservation(reservation), terms);
+            effects.exchange_reservation(reservation, terms);
             return old;
         }
         AtomicOperation::Sc => {
-            let reserved = effects.access_status(StatusAccess::ExchangeReservation(ZERO), terms);
+            let reserved = effects.exchange_reservation(ZERO, terms);
             let is_reserved = terms.test_equality(reserved, reservation);
             result = terms.widen_bit(invert_bit(is_reserved));
             terms.apply_gate(Gate::Select(is_reserved), source, old)

@@ -7,6 +7,7 @@
 use std::ops::{Index, IndexMut};
 
 use gerdt_vm::Program;
+use gerdt_vm::float::Format;
 use iced_x86::{Decoder, DecoderOptions, EncodingKind, Instruction, OpKind, Register};
 
 use super::effects::Effects;
@@ -16,6 +17,7 @@ use super::{Proof, require};
 use crate::address_space::MIRROR_DISTANCE;
 use crate::translator::frame::{FrameLayout, FrameWord};
 use crate::translator::ir::RegisterMask;
+use crate::translator::plan::TranslationPlan;
 use crate::translator::x86::{HOST_REGISTER_COUNT, HostRegister, Location, RBP};
 
 pub const UNDEFINED: &str = "the host reads an undefined value";
@@ -29,6 +31,8 @@ pub struct HostCode<'a> {
     pub program: &'a Program,
     /// The guest registers that the host holds.
     pub register_mask: RegisterMask,
+    /// Selects the model of arithmetic. Either is sound if the program checks NaNs.
+    pub assumes_numbers: bool,
     /// The instructions and table entries that all proofs together may still visit.
     work_budget: usize,
 }
@@ -38,8 +42,8 @@ pub struct HostCode<'a> {
 pub enum Flags {
     /// It has compared two zero-extended operands of `width` bits.
     Comparison { operands: [Word; 2], width: u32 },
-    /// It has compared two floating-point values. Only these two conditions exclude a NaN.
-    FloatComparison { is_above: Bit, is_not_below: Bit },
+    /// It has compared two floating-point values. The first two conditions exclude a NaN, and the third needs a fault to.
+    FloatComparison { is_above: Bit, is_not_below: Bit, is_equal: Option<Bit> },
     /// It has compared a floating-point value with itself.
     SelfComparison { is_ordered: Bit },
     /// It has subtracted steps from the budget.
@@ -56,6 +60,8 @@ pub struct Host {
     frame_words: Vec<Option<Word>>,
     pub flags: Option<Flags>,
     pub effects: Effects,
+    /// The first bits of the results that stand for the guest's, although they may be NaNs without a fault.
+    pub unchecked_results: Vec<(Bit, Format)>,
 }
 
 #[derive(Clone, Copy)]
@@ -73,13 +79,14 @@ impl<'a> HostCode<'a> {
     pub fn new(
         bytes: &'a [u8],
         frame: &'a FrameLayout,
-        program: &'a Program,
-        register_mask: RegisterMask,
+        plan: &'a TranslationPlan,
         work_budget: usize,
     ) -> Self {
+        let (program, register_mask) = (&plan.code.program, plan.register_mask);
+        let assumes_numbers = plan.assumes_numbers && program.checks_nans();
         // Intel ignores an operand-size prefix on a branch. Decoded as on AMD, such a branch fails the proof.
         let decoder = Decoder::new(64, bytes, DecoderOptions::AMD);
-        Self { decoder, bytes, frame, program, register_mask, work_budget }
+        Self { decoder, bytes, frame, program, register_mask, assumes_numbers, work_budget }
     }
 
     pub fn charge_work(&mut self, amount: usize) -> Proof {
@@ -151,8 +158,15 @@ impl IndexMut<HostRegister> for Host {
 
 impl Host {
     pub fn new(address: u64) -> Self {
-        let (frame_words, effects) = Default::default();
-        Self { address, registers: [None; _], frame_words, flags: None, effects }
+        let (frame_words, effects, unchecked_results) = Default::default();
+        Self { address, registers: [None; _], frame_words, flags: None, effects, unchecked_results }
+    }
+
+    /// Records that a NaN among `operands` causes a fault, or makes a new unchecked result one.
+    pub fn consume_results(&mut self, operands: &[Word], format: Format, terms: &Terms) {
+        for (_, first) in operands.iter().filter_map(|&word| terms.find_magnitude(word, format)) {
+            self.unchecked_results.retain(|&result| result != (first, format));
+        }
     }
 
     /// Decodes the next instruction and advances past it.

@@ -60,9 +60,11 @@ impl Host {
             (Flags::Comparison { operands, width }, _) => (operands, width),
             (Flags::FloatComparison { is_above: bit, .. }, ConditionCode::a)
             | (Flags::FloatComparison { is_not_below: bit, .. }, ConditionCode::ae)
+            | (Flags::FloatComparison { is_equal: Some(bit), .. }, ConditionCode::e)
             | (Flags::SelfComparison { is_ordered: bit }, ConditionCode::np) => return Ok(bit),
             (Flags::FloatComparison { is_above: bit, .. }, ConditionCode::be)
             | (Flags::FloatComparison { is_not_below: bit, .. }, ConditionCode::b)
+            | (Flags::FloatComparison { is_equal: Some(bit), .. }, ConditionCode::ne)
             | (Flags::SelfComparison { is_ordered: bit }, ConditionCode::p) => {
                 return Ok(invert_bit(bit));
             }

@@ -107,7 +107,15 @@ impl Step<'_, '_> {
                     .map(|&index| self.read_operand(index))
                     .collect::<Proof<Vec<_>>>()?;
                 let exact = self.apply_float(operation, format, &operands);
-                self.terms.create_raw(exact, format)
+                if self.code.assumes_numbers {
+                    let is_conversion = operation == FloatOperation::Convert;
+                    let source_format = if is_conversion { format.get_other() } else { format };
+                    self.host.consume_results(&operands, source_format, self.terms);
+                    self.host.unchecked_results.push((self.terms.get_bits(exact)[0], format));
+                    self.terms.forget_upper_bits(exact, count_bits(format))
+                } else {
+                    self.terms.create_raw(exact, format)
+                }
             }
         };
         self.host.set_content(destination, Some(word))
@@ -148,7 +156,12 @@ impl Step<'_, '_> {
         }
         let [is_above, is_not_below] = [FloatOperation::Lt, FloatOperation::Le]
             .map(|operation| self.compare_floats(operation, format, operands));
-        Ok(Flags::FloatComparison { is_above, is_not_below })
+        self.host.consume_results(&operands, format, self.terms);
+        let is_equal = self
+            .code
+            .assumes_numbers
+            .then(|| self.compare_floats(FloatOperation::Eq, format, operands));
+        Ok(Flags::FloatComparison { is_above, is_not_below, is_equal })
     }
 
     /// Reads the low 8 bytes of an operand of 16. Further fields of the frame follow each constant.

@@ -81,8 +81,7 @@ pub fn list_rejections(
 ) -> Vec<Rejection> {
     let MachineCode { image, trampoline, frame, contracts } = machine_code;
     let work_budget = WORK_PER_CODE_BYTE * image.code.len() + bytes.len();
-    let host_code =
-        HostCode::new(bytes, frame, &plan.code.program, plan.register_mask, work_budget);
+    let host_code = HostCode::new(bytes, frame, plan, work_budget);
     let get_address = |label| host_code.get_address(image.get_offset(label));
     let mut starts: Vec<_> =
         contracts.iter().map(|(index, _)| vec![get_address(Label(*index))]).collect();

@@ -13,7 +13,7 @@ use super::jump_table::TableLookup;
 use super::templates::execute_template;
 use super::terms::{Bit, FALSE, TRUE, Terms, Word, invert_bit};
 use super::{Hint, Proof, require};
-use crate::translator::ir::{PC, RegisterMask};
+use crate::translator::ir::PC;
 use crate::translator::partition::MAX_OVERRUN_STEPS;
 use crate::translator::x86::RAX;
 
@@ -63,8 +63,9 @@ pub struct Prover<'a> {
 }
 
 /// The registers outside `register_mask` are never read, so they share one variable.
-fn create_terms(register_mask: RegisterMask) -> (Terms, Variables) {
+fn create_terms(&GuestCode { code, register_mask, .. }: &GuestCode) -> (Terms, Variables) {
     let mut terms = Terms::default();
+    terms.checks_nans = code.program.checks_nans();
     let unread_variable = terms.create_variable();
     let variables = std::array::from_fn(|register| match register_mask >> register & 1 {
         0 => [unread_variable; _],
@@ -92,7 +93,7 @@ impl<'a> Prover<'a> {
         host_code: HostCode<'a>,
         annotations: &'a Annotations<'a>,
     ) -> Self {
-        let (terms, variables) = create_terms(guest_code.register_mask);
+        let (terms, variables) = create_terms(&guest_code);
         let (pending_paths, obligations, previous_switch) = Default::default();
         Self {
             guest_code,
@@ -109,7 +110,7 @@ impl<'a> Prover<'a> {
     /// Proves the paths from `contract` at each of `addresses`, and then the new obligations.
     pub fn prove_contract(&mut self, contract: &Contract, addresses: &[u64]) -> Proof {
         if self.terms.get_size() > MAX_SHARED_TERM_COUNT {
-            (self.terms, self.variables) = create_terms(self.guest_code.register_mask);
+            (self.terms, self.variables) = create_terms(&self.guest_code);
         }
         self.terms.sums.clear_representatives();
         self.pending_paths.clear();

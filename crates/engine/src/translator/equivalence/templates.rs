@@ -8,7 +8,6 @@ use gerdt_vm::instruction::FloatInstruction;
 use iced_x86::{Instruction, Mnemonic as M, OpKind, Register};
 
 use self::Pattern::{Constant, Doubled, Field, Half, Immediate, Offset, Vector, Whole};
-use super::effects::StatusAccess;
 use super::float_terms::{FloatTerm, count_bits};
 use super::host::{Host, HostCode, UNDEFINED, convert_register, find_frame_location};
 use super::terms::{Atom, Terms, Word};
@@ -131,7 +130,7 @@ pub fn execute_template(
                 |_| Ok(()),
                 |matcher| matcher.match_call(READ_FLAGS_CALL, &[], true),
             )?;
-            matcher.host.effects.access_status(StatusAccess::ReadFlags, terms)
+            matcher.host.effects.read_flags(terms)
         }
         TemplateKind::WriteFlags => {
             require(terms.get_mask(previous?) <= MAX_FLAGS, "the host writes invalid flags")?;
@@ -141,17 +140,14 @@ pub fn execute_template(
                 |_| Ok(()),
                 |matcher| matcher.match_call(WRITE_FLAGS_CALL, &[result], false),
             )?;
-            matcher.host.effects.access_status(StatusAccess::WriteFlags(previous?), terms);
+            matcher.host.effects.write_flags(previous?, terms);
             previous?
         }
         TemplateKind::ExchangeReservation => {
             require(result != source, OVERLAP)?;
             matcher.expect(M::Mov, &[Whole(result), Field(RESERVATION)])?;
             matcher.expect(M::Mov, &[Field(RESERVATION), Whole(source)])?;
-            matcher
-                .host
-                .effects
-                .access_status(StatusAccess::ExchangeReservation(operands[0]?), terms)
+            matcher.host.effects.exchange_reservation(operands[0]?, terms)
         }
     };
     (host[scratch], host[template.vector_scratch], host.flags) = (None, None, None);
@@ -172,6 +168,14 @@ fn compute_result(
             terms.extend_integer(operands[0], integer) == operands[0],
             "an integer operand is not extended",
         )?;
+    }
+    if terms.checks_nans
+        && matches!(
+            operation,
+            FloatOperation::Min | FloatOperation::Max | FloatOperation::ToInteger(_)
+        )
+    {
+        host.consume_results(&operands[..operation.get_operand_count()], format, terms);
     }
     let word =
         terms.apply_float(FloatTerm { operation, format, rounding, operands }, &mut host.effects);

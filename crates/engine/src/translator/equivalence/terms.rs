@@ -3,6 +3,8 @@
 //! Each bit of a word is a constant or a bit of an [`Atom`], so shifts, extensions, masks and byte swaps
 //! only rearrange bits and need no rewrite rules. Words that compare unequal may still have the same value.
 
+use std::collections::BTreeSet;
+
 use foldhash::fast::RandomState;
 use gerdt_vm::float::Format;
 use indexmap::IndexSet;
@@ -78,8 +80,10 @@ pub enum Atom {
     },
     /// The single-precision operand in a register with this content.
     Unboxed(Word),
-    /// The result of the access to the flags or the reservation that has this index on its path.
-    Status(u32),
+    /// The result of the exchange of the reservation that has this index on its path.
+    Reservation(u32),
+    /// `fflags` in the state with this index in [`Terms::flag_states`].
+    Flags(usize),
     /// `frm`.
     Rounding,
 }
@@ -92,6 +96,10 @@ pub struct Terms {
     atoms: IndexSet<Atom, RandomState>,
     pub sums: Sums,
     pub float_terms: IndexSet<FloatTerm, RandomState>,
+    /// A number of writes of the flags, and the operations that have raised flags since the last.
+    pub flag_states: IndexSet<(u32, BTreeSet<Bit>), RandomState>,
+    /// Whether the invalid flag of the host is a fault, and the guest traps where it would raise that flag.
+    pub checks_nans: bool,
 }
 
 impl Default for Terms {
@@ -103,6 +111,8 @@ impl Default for Terms {
             atoms,
             sums: Sums::default(),
             float_terms: IndexSet::default(),
+            flag_states: IndexSet::default(),
+            checks_nans: false,
         }
     }
 }

@@ -22,7 +22,7 @@ pub fn is_canonical_constant(bits: u64, format: Format) -> bool {
 
 impl FloatForm {
     /// Returns `None` for a double that need not be canonical, of which nothing is known.
-    fn new(format: Format, is_canonical: bool) -> Option<Self> {
+    pub fn new(format: Format, is_canonical: bool) -> Option<Self> {
         (is_canonical || format == Format::Single).then_some(Self { format, is_canonical })
     }
 

@@ -20,6 +20,19 @@ pub fn writes_rounding(instruction: CsrInstruction) -> bool {
     csr != Csr::Fflags && (operation == CsrOperation::Write || has_operand)
 }
 
+/// Returns a comparison that raises the invalid flag if one of its operands is a NaN.
+pub fn create_nan_check([left, right]: [Value; 2], format: Format) -> Expression {
+    let (width, kind) = (format.get_byte_count(), ComparisonKind::Float(Predicate::Less));
+    Expression::RaiseFlags(Comparison { condition: Condition::Ne, width, left, right, kind })
+}
+
+/// Whether the host computes `instruction` with one of its own, which passes on the bits of a NaN.
+pub fn has_raw_result(instruction: FloatInstruction) -> bool {
+    use FloatOperation::{Add, Convert, Div, Mul, MulAdd, Sqrt, Sub};
+    matches!(instruction.operation, Add | Sub | Mul | Div | Sqrt | MulAdd { .. } | Convert)
+        && uses_host_rounding(instruction)
+}
+
 impl Builder {
     fn add_float_value(&mut self, expression: Expression) -> Value {
         let value = self.add_value(expression);
@@ -138,16 +151,7 @@ impl Builder {
             | FloatOperation::XorSign => {
                 let [left, right] = [0, 1].map(|index| self.add_unboxing(sources[index], format));
                 if self.tree.checks_nans && instruction.copies_sign() {
-                    let (sign, kind) =
-                        (self.tree.get_raw_value(right), ComparisonKind::Float(Predicate::Less));
-                    let comparison = Comparison {
-                        condition: Condition::Ne,
-                        width,
-                        left: sign,
-                        right: sign,
-                        kind,
-                    };
-                    self.add_value(Expression::RaiseFlags(comparison));
+                    self.add_value(create_nan_check([self.tree.get_raw_value(right); 2], format));
                 }
                 let value = self.add_sign_injection(operation, format, left, right);
                 return self.add_boxing(value, format);
@@ -191,7 +195,7 @@ impl Builder {
             _ if operation.writes_integer() => self.add_value(expression),
             _ => {
                 let mut value = self.add_float_value(expression);
-                if !has_canonical_result(operation) {
+                if !has_canonical_result(operation) && !self.tree.assumes_numbers {
                     value = self.add_canonicalization(value, format);
                 }
                 self.add_boxing(value, format)
@@ -203,9 +207,10 @@ impl Builder {
     fn add_transfer(&mut self, source: Value, format: Format) -> Value {
         let (width, is_from_float) = (format.get_byte_count(), self.tree.is_float[source]);
         let source = self.tree.narrow_value(source, width);
-        let value = match self.tree.get_constant(source) {
-            Some(bits) => self.add_constant(bits),
-            None => self.add_value(Expression::Transfer { source, width }),
+        let value = match self.tree.expressions[source] {
+            Expression::Constant(bits) => self.add_constant(bits),
+            Expression::Transfer { source, width: 8 } if width == 8 => source,
+            _ => self.add_value(Expression::Transfer { source, width }),
         };
         self.tree.is_float[value] = !is_from_float;
         if is_from_float {
@@ -256,6 +261,16 @@ impl Builder {
         }
     }
 
+    /// Whether `value` has read the exception flags, and nothing has changed them since.
+    fn holds_current_flags(&self, value: Value) -> bool {
+        let earlier_values = self.list_earlier_values().map(|(_, value)| value);
+        self.tree.expressions[value] == Expression::ReadFlags
+            && earlier_values
+                .take(MAX_SEARCH_DISTANCE)
+                .take_while(|&earlier| !self.tree.changes_flags(earlier))
+                .any(|earlier| earlier == value)
+    }
+
     /// Returns the value of `rd` after `instruction`, which does not write `frm`. `rs1` holds `source`.
     pub fn add_csr_instruction(&mut self, instruction: CsrInstruction, source: Value) -> Value {
         let CsrInstruction { operation, csr, rd, rs1, immediate } = instruction;
@@ -278,7 +293,9 @@ impl Builder {
                     self.add_operation(Operation::And, [flags, kept_mask], None)
                 }
             };
-            self.flags_write = Some(self.add_value(Expression::WriteFlags(value)));
+            if !self.holds_current_flags(value) {
+                self.flags_write = Some(self.add_value(Expression::WriteFlags(value)));
+            }
         }
         if csr == Csr::Fflags {
             return flags;

@@ -5,10 +5,13 @@
 //!
 //! - RISC-V produces one canonical NaN. A *raw* value may hold any quiet NaN in its place.
 //! - RISC-V sets the upper half of a single-precision value. The host leaves it undefined.
+//!
+//! Most models never compute with a NaN. Their translations have no raw values, and [`nan_checks`] instead.
 
 #[allow(unsafe_code)]
 pub mod environment;
 pub mod forms;
 pub mod load_folding;
 pub mod lowering;
+pub mod nan_checks;
 pub mod selection;

@@ -153,19 +153,44 @@ impl BlockEmitter<'_> {
         code
     }
 
-    /// Sets the flags for `comparison`, which has `predicate`.
-    pub fn emit_float_comparison(&mut self, comparison: Comparison, predicate: Predicate) {
-        let format = Format::from_byte_count(comparison.width);
-        if predicate == Predicate::Equal && comparison.left != comparison.right {
-            // `vucomisd` would need a test of two flags.
-            let (mask, scratch) =
-                (self.emit_comparison_mask(comparison, predicate), self.allocate_scratch(None));
-            self.assembler.emit_move(4, scratch, mask);
-            return self.assembler.emit_test(4, scratch.into(), scratch.into());
+    /// Sets the flags for `comparison` unless they are set, and returns the code that holds if `predicate` does.
+    pub fn emit_float_comparison(
+        &mut self,
+        comparison: Comparison,
+        predicate: Predicate,
+    ) -> ConditionCode {
+        let Comparison { width, left, right, .. } = comparison;
+        let is_quiet =
+            predicate == Predicate::Equal && (left == right || !self.tree.assumes_numbers);
+        // Only the second operand can be in memory. After a fault on a NaN, any order is right.
+        let is_swapped = self.tree.checks_nans && self.tree.get_constant(right).is_some();
+        if self.state.flags.replace(comparison) != Some(comparison) {
+            if is_quiet && left != right {
+                // `vucomisd` would need a test of two flags.
+                let (mask, scratch) =
+                    (self.emit_comparison_mask(comparison, predicate), self.allocate_scratch(None));
+                self.assembler.emit_move(4, scratch, mask);
+                self.assembler.emit_test(4, scratch.into(), scratch.into());
+            } else {
+                let (first, second) = if is_swapped { (left, right) } else { (right, left) };
+                let (first, second) = (self.prepare_register(first), self.prepare_location(second));
+                self.assembler.emit_scalar_comparison(
+                    !is_quiet,
+                    Format::from_byte_count(width),
+                    first,
+                    second,
+                );
+            }
         }
-        let (right, left) =
-            (self.prepare_register(comparison.right), self.prepare_location(comparison.left));
-        self.assembler.emit_scalar_comparison(predicate != Predicate::Equal, format, right, left);
+        match (predicate, is_swapped) {
+            (Predicate::Equal, _) if left == right => !ConditionCode::PARITY,
+            (Predicate::Equal, _) if is_quiet => !ConditionCode::EQUAL,
+            (Predicate::Equal, _) => ConditionCode::EQUAL,
+            (Predicate::Less, false) => ConditionCode::ABOVE,
+            (Predicate::Less, true) => ConditionCode::BELOW,
+            (Predicate::LessOrEqual, false) => !ConditionCode::BELOW,
+            (Predicate::LessOrEqual, true) => !ConditionCode::ABOVE,
+        }
     }
 
     fn emit_comparison_mask(
