@@ -1,7 +1,7 @@
 """The verifying client of the Gerdt ledger. All proofs are checked by the Rust client."""
 
 from gerdt import errors
-from gerdt._client import Client, verify_evidence, verify_policy_evidence
+from gerdt._client import Client, verify_evidence, verify_policy_evidence, verify_receipt
 from gerdt._jobs import ProgramJob, WorkloadJob
 from gerdt._records import (
     AbortedBatch,
@@ -22,6 +22,7 @@ from gerdt._records import (
     PaymentFile,
     PaymentRun,
     PaymentState,
+    PayoutReceipt,
     ReportRow,
     Rows,
     RunReview,
@@ -60,6 +61,7 @@ __all__ = [
     "PaymentFile",
     "PaymentRun",
     "PaymentState",
+    "PayoutReceipt",
     "PolicyJob",
     "PolicyStatement",
     "ProgramJob",
@@ -75,4 +77,5 @@ __all__ = [
     "errors",
     "verify_evidence",
     "verify_policy_evidence",
+    "verify_receipt",
 ]

@@ -29,6 +29,7 @@ from gerdt._records import (
     Payment,
     PaymentFile,
     PaymentRun,
+    PayoutReceipt,
     Record,
     ReportRow,
     Rows,
@@ -516,11 +517,51 @@ class Client:
         """Return the evidence bundle of a settled batch, for `verify_evidence`."""
         return self._native.export_evidence(batch_id)
 
+    def export_receipt(self, batch_id: str, job_id: str) -> bytes:
+        """Return the proof of one settled job's payout, for `verify_receipt`."""
+        return self._native.export_receipt(batch_id, job_id)
+
 
 def select_ids(job_ids: Sequence[str]) -> dict[str, list[str]]:
     if isinstance(job_ids, str):
         raise TypeError("job_ids is a str, expected a sequence of job ids")
     return {"ids": list(job_ids)}
+
+
+def validate_model_files(
+    program: bytes | None,
+    payout_routine: bytes | None,
+    data: bytes | None,
+    data_directory: FilePath | None,
+) -> None:
+    if payout_routine is not None and program is None:
+        raise InvalidInputError("payout_routine requires program")
+    if data is not None and data_directory is not None:
+        raise InvalidInputError("data_directory excludes data")
+
+
+def verify_receipt(
+    receipt: bytes,
+    genesis_path: FilePath,
+    *,
+    program: bytes | None = None,
+    payout_routine: bytes | None = None,
+    data: bytes | None = None,
+    data_directory: FilePath | None = None,
+) -> PayoutReceipt:
+    """Verify `receipt` offline against the genesis, or raise `VerificationError`.
+
+    Any account's job has a valid receipt, so check the `owner`, `batch_id` and `job_id`.
+    The keyword arguments are those of `verify_evidence`.
+    """
+    validate_model_files(program, payout_routine, data, data_directory)
+    reply = _native.verify_receipt(
+        receipt, Path(genesis_path), (program, payout_routine), (data, data_directory)
+    )
+    values = decode_json(reply)
+    spec = {"arguments": []} | values["spec"]
+    spec |= {"job_id": spec["name"], "input": bytes.fromhex(spec["input"])}
+    return create_record(PayoutReceipt, spec | values)
 
 
 def verify_evidence(
@@ -543,12 +584,9 @@ def verify_evidence(
     Every job must have run `program` and had `data` or `data_directory`, if they are given.
     With `program`, it must have run `payout_routine` too, or no routine.
     """
-    if payout_routine is not None and program is None:
-        raise InvalidInputError("payout_routine requires program")
     if debtor is not None and bank_details_path is None:
         raise InvalidInputError("debtor requires bank_details_path")
-    if data is not None and data_directory is not None:
-        raise InvalidInputError("data_directory excludes data")
+    validate_model_files(program, payout_routine, data, data_directory)
     reply = _native.verify_evidence(
         bundle,
         Path(genesis_path),

@@ -4,7 +4,7 @@ from typing import Self, final
 
 from gerdt._jobs import FilePath, JobTable
 
-__all__ = ["NativeClient", "verify_evidence", "verify_policy_evidence"]
+__all__ = ["NativeClient", "verify_evidence", "verify_policy_evidence", "verify_receipt"]
 
 @final
 class NativeClient:
@@ -39,6 +39,7 @@ class NativeClient:
     def reconcile_payments(self, request_json: str) -> str: ...
     def fetch_policy(self, reference: str, from_batch: str | None) -> str: ...
     def export_policy_evidence(self, reference: str, from_batch: str | None) -> bytes: ...
+    def export_receipt(self, batch_id: str, job_id: str) -> bytes: ...
     def export_evidence(self, batch_id: str) -> bytes: ...
 
 def verify_evidence(
@@ -50,3 +51,9 @@ def verify_evidence(
     data: tuple[bytes | None, FilePath | None],
 ) -> str: ...
 def verify_policy_evidence(bundle: bytes, genesis_path: Path) -> str: ...
+def verify_receipt(
+    receipt: bytes,
+    genesis_path: Path,
+    programs: tuple[bytes | None, bytes | None],
+    data: tuple[bytes | None, FilePath | None],
+) -> str: ...

@@ -327,6 +327,31 @@ class Model:
 
 
 @dataclass(frozen=True, slots=True)
+class PayoutReceipt:
+    """The settled payout of one job. It says nothing about a payment or a later correction."""
+
+    chain_id: str
+    is_test_network: bool
+    owner: str
+    batch_id: str
+    job_id: str
+    beneficiary: str
+    limit: Decimal
+    program: str
+    input: bytes
+    arguments: list[str]
+    status: JobStatus
+    payout: Decimal
+    currency: str
+    is_capped: bool
+    is_verified: bool
+    failure: str | None
+    settled_height: int
+    step_count: int
+    result_root: str
+
+
+@dataclass(frozen=True, slots=True)
 class Dataset:
     """A dataset's files, and by path the SHA-256 digests that its providers have published."""
 

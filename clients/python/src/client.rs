@@ -455,6 +455,19 @@ impl NativeClient {
         })
     }
 
+    fn export_receipt(
+        &self,
+        py: Python<'_>,
+        batch_id: String,
+        job_id: String,
+    ) -> PyResult<Vec<u8>> {
+        let context = self.context.clone();
+        self.runtime.run_future(py, async move {
+            let owner = context.config.resolve_batch_owner()?;
+            Ok(gerdt_evidence::export_receipt(&context.client, owner, &batch_id, &job_id).await?)
+        })
+    }
+
     fn upload_dataset(
         &self,
         py: Python<'_>,

@@ -24,7 +24,7 @@ pub fn verify_evidence(
     programs: (Option<Vec<u8>>, Option<Vec<u8>>),
     data: (Option<Vec<u8>>, Option<PathBuf>),
 ) -> PyResult<String> {
-    let ((bank_details_path, debtor), (data, data_directory)) = (accounts, data);
+    let (bank_details_path, debtor) = accounts;
     let [program, routine] = <[_; 2]>::from(programs).map(|elf| elf.as_deref().map(hash_program));
     let format = load_amount_format(&genesis_path).map_err(Error::new::<ConfigError>)?;
     Runtime::new(format)?.run_future(py, async move {
@@ -41,13 +41,7 @@ pub fn verify_evidence(
             PaymentChecks { paths: payment_paths, bank_details_path, debtor, conversion: None };
         let reconciliation =
             evidence.reconcile_files(&checks).map_err(Error::new::<VerificationError>)?;
-        let data =
-            data.map(SharedData::new).transpose().map_err(Error::new::<InvalidInputError>)?;
-        let directory = data_directory.as_deref().map(Directory::scan).transpose();
-        let directory = directory.map_err(Error::new::<InvalidInputError>)?;
-        let dataset =
-            directory.map(|directory| DataName::Dataset(directory.into_dataset().get_root()));
-        let data = data.map(|data| DataName::File(data.get_commitment())).or(dataset);
+        let data = compute_data_name(data)?;
         (evidence.validate_model(program, routine, data))
             .map_err(Error::new::<VerificationError>)?;
         let statements = PayerStatement::list_statements(&evidence.payments);
@@ -71,4 +65,35 @@ pub fn verify_policy_evidence(
         let statement = gerdt_evidence::verify_policy_evidence(&bundle, &genesis);
         Ok(encode_json(&statement.map_err(Error::new::<VerificationError>)?))
     })
+}
+
+/// Returns the payout that `receipt` proves.
+#[pyfunction]
+pub fn verify_receipt(
+    py: Python<'_>,
+    receipt: Vec<u8>,
+    genesis_path: PathBuf,
+    programs: (Option<Vec<u8>>, Option<Vec<u8>>),
+    data: (Option<Vec<u8>>, Option<PathBuf>),
+) -> PyResult<String> {
+    let format = load_amount_format(&genesis_path).map_err(Error::new::<ConfigError>)?;
+    Runtime::new(format)?.run_future(py, async move {
+        let genesis = load_genesis(&genesis_path).map_err(Error::new::<ConfigError>)?;
+        let receipt = gerdt_evidence::verify_receipt(&receipt, &genesis)
+            .map_err(Error::new::<VerificationError>)?;
+        let ((program, routine), data) = (programs, compute_data_name(data)?);
+        (receipt.validate_model(program.as_deref(), routine.as_deref(), data))
+            .map_err(Error::new::<VerificationError>)?;
+        Ok(encode_json(&receipt))
+    })
+}
+
+fn compute_data_name(
+    (data, data_directory): (Option<Vec<u8>>, Option<PathBuf>),
+) -> Result<Option<DataName>, Error> {
+    let data = data.map(SharedData::new).transpose().map_err(Error::new::<InvalidInputError>)?;
+    let directory = data_directory.as_deref().map(Directory::scan).transpose();
+    let directory = directory.map_err(Error::new::<InvalidInputError>)?;
+    let dataset = directory.map(|directory| DataName::Dataset(directory.into_dataset().get_root()));
+    Ok(data.map(|data| DataName::File(data.get_commitment())).or(dataset))
 }

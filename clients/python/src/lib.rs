@@ -15,6 +15,6 @@ mod _native {
     #[pymodule_export]
     use crate::{
         client::NativeClient,
-        evidence::{verify_evidence, verify_policy_evidence},
+        evidence::{verify_evidence, verify_policy_evidence, verify_receipt},
     };
 }

@@ -5,7 +5,7 @@ import json
 import pytest
 from conftest import REPOSITORY, TIMEOUT_S, create_job
 
-from gerdt import Client, errors, verify_evidence
+from gerdt import Client, errors, verify_evidence, verify_receipt
 
 
 @pytest.fixture(scope="module")
@@ -52,3 +52,21 @@ def test_other_genesis_is_rejected(bundle, devnet, tmp_path):
     genesis_path.write_text(json.dumps(genesis | {"chain_name": "other"}))
     with pytest.raises(errors.VerificationError, match="is from chain"):
         verify_evidence(bundle, genesis_path)
+
+
+def test_receipt_proves_one_payout_and_is_no_bundle(bundle, client, devnet):
+    genesis_path, row = devnet.directory / "genesis.json", client.fetch_report("audited")[1]
+    program = (REPOSITORY / "guests/elf/stencil.v2.elf").read_bytes()
+    receipt = client.export_receipt("audited", row.job_id)
+    payout = verify_receipt(receipt, genesis_path, program=program)
+    assert (payout.batch_id, payout.job_id, payout.payout) == ("audited", row.job_id, row.payout)
+    assert payout.limit >= payout.payout > 0
+    with pytest.raises(errors.VerificationError, match=payout.program):
+        verify_receipt(receipt, genesis_path, program=program + b"\0")
+    for altered in [bundle, receipt[:-1], receipt.replace(b"policy", b"forged", 1)]:
+        with pytest.raises(errors.VerificationError):
+            verify_receipt(altered, genesis_path)
+    with pytest.raises(errors.VerificationError, match="one payout"):
+        verify_evidence(receipt, genesis_path)
+    with pytest.raises(errors.NotFoundError):
+        client.export_receipt("audited", "absent")

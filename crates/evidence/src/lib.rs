@@ -9,6 +9,7 @@ mod legacy;
 mod model;
 mod payment_files;
 mod policy;
+mod receipt;
 mod records;
 mod transcript;
 
@@ -16,14 +17,16 @@ pub use datasets::DatasetSummary;
 pub use model::{ModelMismatch, ModelSummary};
 pub use payment_files::{PaymentChecks, Reconciliation};
 pub use policy::{export_policy_evidence, verify_policy_evidence};
+pub use receipt::{PayoutReceipt, export_receipt, is_receipt, verify_receipt};
 pub use records::{BatchEvidence, EvidenceSummary, JobEvidence, RunEvidence, RunSummary};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::FutureExt;
 use gerdt_client::{BatchError, Client, ClientError, TransferError};
 use gerdt_types::{
-    AccountId, ChainId, DecodeError, Genesis,
+    AccountId, ChainId, DecodeError, Genesis, JobStatus,
     api::QueryReply,
+    archive::RowProofError,
     certificate::{FinalityError, FinalityProof},
     decode, encode,
     limits::MAX_BUNDLE_BYTES,
@@ -43,6 +46,8 @@ const MAGIC: &[u8; 15] = b"gerdt evidence\n";
 const FORMAT_VERSION: u32 = 4;
 /// That of the bundles of [`export_policy_evidence`].
 const POLICY_FORMAT_VERSION: u32 = 1001;
+/// That of the files of [`export_receipt`].
+const RECEIPT_FORMAT_VERSION: u32 = 2001;
 
 /// A bundle could not be exported, or is invalid.
 #[derive(Debug, thiserror::Error)]
@@ -55,6 +60,8 @@ pub enum EvidenceError {
     Transfer(#[from] TransferError),
     #[error("only {settled_count} of {job_count} jobs are settled; wait for the batch")]
     Unsettled { settled_count: u32, job_count: u32 },
+    #[error("job {job_id:?} is {status}, so it has no final payout")]
+    NoSettlement { job_id: String, status: JobStatus },
     #[error("the file is not an evidence bundle")]
     UnknownFormat,
     #[error("the bundle is about {0}")]
@@ -69,6 +76,8 @@ pub enum EvidenceError {
     InvalidCertificate(#[from] FinalityError),
     #[error("invalid evidence: {0}")]
     InvalidProof(#[from] ProofError),
+    #[error("invalid evidence: {0}")]
+    InvalidRowProof(#[from] RowProofError),
     #[error("invalid evidence: {0}")]
     Inconsistent(String),
 }
@@ -159,10 +168,27 @@ fn split_version(bytes: &[u8]) -> Result<(u32, &[u8]), EvidenceError> {
     Ok((u32::from_le_bytes(*version), body))
 }
 
+/// Returns the error for a file of format `version`, where one of another kind is expected.
+fn create_subject_error(version: u32) -> EvidenceError {
+    EvidenceError::OtherSubject(match version {
+        POLICY_FORMAT_VERSION => "a policy; use `policy verify`",
+        RECEIPT_FORMAT_VERSION => {
+            "one payout, and proves no batch or payment; use `evidence verify` or `verify_receipt`"
+        }
+        _ => "a batch; use `evidence verify`",
+    })
+}
+
+/// Returns what follows the format version in `bytes`, which must be `expected_version`.
+fn get_body(bytes: &[u8], expected_version: u32) -> Result<&[u8], EvidenceError> {
+    let (version, body) = split_version(bytes)?;
+    if version == expected_version { Ok(body) } else { Err(create_subject_error(version)) }
+}
+
 fn decode_bundle(bytes: &[u8]) -> Result<(u32, Bundle, Vec<Vec<u8>>), EvidenceError> {
     let (version, body) = split_version(bytes)?;
     match version {
-        POLICY_FORMAT_VERSION => Err(EvidenceError::OtherSubject("a policy; use `policy verify`")),
+        POLICY_FORMAT_VERSION | RECEIPT_FORMAT_VERSION => Err(create_subject_error(version)),
         version @ 1..FORMAT_VERSION => Ok((version, decode(body)?, Vec::new())),
         FORMAT_VERSION => Ok(decode(&bytes[MAGIC.len()..])?),
         version => Err(EvidenceError::UnsupportedVersion(version)),

@@ -65,26 +65,34 @@ impl crate::BatchEvidence {
         let elf_hashes: HashMap<_, _> =
             self.programs.iter().map(|(hash, model)| (*hash, hash_elf(model))).collect();
         for job in self.jobs.iter().filter(|job| !job.is_placeholder).map(|job| &job.spec) {
-            let (elf_hash, routine_hash) =
-                *elf_hashes.get(&job.program).unwrap_or(&(job.program, None));
-            let (actual, expected) = match program {
-                Some(hash) if hash != job.program && hash != elf_hash => {
-                    (format!("program {}", job.program), format!("program {hash}"))
-                }
-                Some(hash)
-                    if routine != routine_hash && (hash != job.program || routine.is_some()) =>
-                {
-                    (format_routine(routine_hash), format_routine(routine))
-                }
-                _ if data.is_some() && data != job.list_data_names().next() => {
-                    (format_data(job.list_data_names().next()), format_data(data))
-                }
-                _ => continue,
-            };
-            return Err(ModelMismatch { job_id: job.name.clone(), actual, expected });
+            let file_hashes = *elf_hashes.get(&job.program).unwrap_or(&(job.program, None));
+            validate_job_model(job, file_hashes, program, routine, data)?;
         }
         Ok(())
     }
+}
+
+/// `elf_hash` and `routine_hash` are those of the files in the model of `job`.
+pub(crate) fn validate_job_model(
+    job: &JobSpec,
+    (elf_hash, routine_hash): (Hash, Option<Hash>),
+    program: Option<Hash>,
+    routine: Option<Hash>,
+    data: Option<DataName>,
+) -> Result<(), ModelMismatch> {
+    let (actual, expected) = match program {
+        Some(hash) if hash != job.program && hash != elf_hash => {
+            (format!("program {}", job.program), format!("program {hash}"))
+        }
+        Some(hash) if routine != routine_hash && (hash != job.program || routine.is_some()) => {
+            (format_routine(routine_hash), format_routine(routine))
+        }
+        _ if data.is_some() && data != job.list_data_names().next() => {
+            (format_data(job.list_data_names().next()), format_data(data))
+        }
+        _ => return Ok(()),
+    };
+    Err(ModelMismatch { job_id: job.name.clone(), actual, expected })
 }
 
 fn format_routine(hash: Option<Hash>) -> String {

@@ -1,7 +1,7 @@
 //! Bundles that prove the statement of one beneficiary or policy.
 
 use crate::{
-    Bundle, EvidenceError, MAGIC, POLICY_FORMAT_VERSION, split_version,
+    Bundle, EvidenceError, MAGIC, POLICY_FORMAT_VERSION, get_body,
     transcript::{Recorder, Replayer},
 };
 use futures::FutureExt;
@@ -34,9 +34,7 @@ pub fn verify_policy_evidence(
     bytes: &[u8],
     genesis: &Genesis,
 ) -> Result<PolicyStatement, EvidenceError> {
-    let (POLICY_FORMAT_VERSION, body) = split_version(bytes)? else {
-        return Err(EvidenceError::OtherSubject("a batch; use `evidence verify`"));
-    };
+    let body = get_body(bytes, POLICY_FORMAT_VERSION)?;
     let (mut bundle, pages, first_batch_id): (Bundle, _, Option<String>) = decode(body)?;
     let mut replayer = Replayer::new(genesis, &mut bundle, Some(pages))?;
     let Bundle { chain_id, owner, subject, data_files, .. } = bundle;

@@ -275,7 +275,7 @@ fn validate_jobs(genesis: &Genesis, batch: &Batch, rows: &[SavedJob]) -> Result<
 }
 
 /// Returns the job's payout if it follows from the outcome and the limit (C2).
-fn validate_settlement(
+pub(crate) fn validate_settlement(
     genesis: &Genesis,
     spec: &JobSpec,
     job: &Job,

@@ -3,10 +3,10 @@
 use crate::{Bundle, EvidenceError, validate_equal};
 use gerdt_client::{Client, RowSource, Verified};
 use gerdt_types::{
-    AccountId, Genesis, Hash, Height, KeyRange,
+    AccountId, ChainId, Genesis, Hash, Height, KeyRange,
     api::QueryReply,
     archive::{PageReference, hash_page},
-    certificate::{FinalityError, FinalityVerifier},
+    certificate::{FinalityError, FinalityProof, FinalityVerifier},
     proof::VerifiedRange,
 };
 use std::collections::BTreeMap;
@@ -26,6 +26,21 @@ pub(crate) struct Replayer {
     /// By hash, each with whether it has been read. The formats of earlier releases have none.
     archive_pages: Option<BTreeMap<Hash, (Vec<u8>, bool)>>,
     page_count: usize,
+}
+
+/// Returns the verifier for a file that names the chain `actual`, and has its validator `changes`.
+pub(crate) fn create_verifier(
+    genesis: &Genesis,
+    actual: ChainId,
+    changes: Vec<FinalityProof>,
+) -> Result<FinalityVerifier, EvidenceError> {
+    let expected = genesis.compute_chain_id();
+    if actual != expected {
+        return Err(EvidenceError::WrongChain { expected, actual });
+    }
+    let mut verifier = FinalityVerifier::new(genesis).map_err(FinalityError::from)?;
+    changes.into_iter().try_for_each(|change| verifier.add_change(change))?;
+    Ok(verifier)
 }
 
 impl<'a> Recorder<'a> {
@@ -59,12 +74,8 @@ impl Replayer {
         bundle: &mut Bundle,
         pages: Option<Vec<Vec<u8>>>,
     ) -> Result<Self, EvidenceError> {
-        let (expected, actual) = (genesis.compute_chain_id(), bundle.chain_id);
-        if actual != expected {
-            return Err(EvidenceError::WrongChain { expected, actual });
-        }
-        let mut verifier = FinalityVerifier::new(genesis).map_err(FinalityError::from)?;
-        bundle.validator_changes.drain(..).try_for_each(|change| verifier.add_change(change))?;
+        let changes = std::mem::take(&mut bundle.validator_changes);
+        let verifier = create_verifier(genesis, bundle.chain_id, changes)?;
         let page_count = pages.as_ref().map_or(0, Vec::len);
         let index_page = |bytes: Vec<u8>| (hash_page(&bytes), (bytes, false));
         let archive_pages = pages.map(|pages| pages.into_iter().map(index_page).collect());

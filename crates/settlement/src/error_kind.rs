@@ -3,6 +3,7 @@
 use crate::{ExportError, SubmissionError};
 use gerdt_client::{BatchError, ClientError, PaymentError, TransferError, WriteError};
 use gerdt_evidence::EvidenceError;
+use gerdt_types::JobStatus;
 
 /// The `kind` of an error in JSON, and its exception class in Python.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -112,7 +113,10 @@ impl HasErrorKind for EvidenceError {
             EvidenceError::Read(error) => error.get_kind(),
             EvidenceError::Batch(error) => error.get_kind(),
             EvidenceError::Transfer(error) => error.get_kind(),
-            EvidenceError::Unsettled { .. } => ErrorKind::NotReady,
+            EvidenceError::NoSettlement { status: JobStatus::Aborted, .. } => ErrorKind::NotFound,
+            EvidenceError::Unsettled { .. } | EvidenceError::NoSettlement { .. } => {
+                ErrorKind::NotReady
+            }
             _ => ErrorKind::Verification,
         }
     }

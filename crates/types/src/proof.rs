@@ -143,6 +143,18 @@ pub(crate) fn decode_proofs(reader: &mut impl io::Read) -> io::Result<Vec<RangeP
     Ok(proofs)
 }
 
+impl ProofNode {
+    /// Returns `None` for a branch, whose hash depends on other nodes.
+    fn compute_hash(&self) -> Option<Hash> {
+        match self {
+            Self::Branch => None,
+            Self::Pruned(hash) => Some(*hash),
+            Self::Neighbor { key, value_hash } => Some(compute_leaf_hash(key, value_hash)),
+            Self::Row { key, value } => Some(compute_leaf_hash(key, &compute_value_hash(value))),
+        }
+    }
+}
+
 impl RangeProof {
     /// Checks the proof against a trusted `root` and the `range` that the caller requested.
     /// Time and memory are linear in the proof's size, and nothing recurses.
@@ -154,18 +166,46 @@ impl RangeProof {
         self.extract_rows(range)
     }
 
-    fn compute_root(&self) -> Result<Hash, ProofError> {
+    /// Returns a balanced tree that reveals all of `rows`, which are in key order.
+    pub fn from_rows(rows: &[Row]) -> Self {
+        let mut nodes = Vec::new();
+        for (count, (key, value)) in (1usize..).zip(rows) {
+            nodes.push(ProofNode::Row { key: key.clone(), value: value.clone() });
+            nodes.extend((0..count.trailing_zeros()).map(|_| ProofNode::Branch));
+        }
+        nodes.extend((1..rows.len().count_ones()).map(|_| ProofNode::Branch));
+        Self { nodes }
+    }
+
+    /// Returns the proof with the same root that reveals only the row at `key`, and one hash for
+    /// each level above it. It names no neighbor, so it cannot prove an absence.
+    pub fn prune_to_row(&self, key: &[u8]) -> Self {
+        use ProofNode::{Branch, Pruned};
+        let mut nodes = Vec::new();
+        for node in &self.nodes {
+            let pruned_node = match (node, &nodes[..]) {
+                (ProofNode::Row { key: row_key, .. }, _) if row_key == key => node.clone(),
+                (Branch, &[.., Pruned(left), Pruned(right)]) => {
+                    nodes.truncate(nodes.len() - 2);
+                    Pruned(compute_branch_hash(&left, &right))
+                }
+                _ => node.compute_hash().map_or(Branch, Pruned),
+            };
+            nodes.push(pruned_node);
+        }
+        Self { nodes }
+    }
+
+    pub fn compute_root(&self) -> Result<Hash, ProofError> {
         let mut stack = Vec::new();
         for node in &self.nodes {
-            let hash = match node {
-                ProofNode::Branch => {
+            let hash = match node.compute_hash() {
+                Some(hash) => hash,
+                None => {
                     let (right, left) =
                         stack.pop().zip(stack.pop()).ok_or(ProofError::MalformedTree)?;
                     compute_branch_hash(&left, &right)
                 }
-                ProofNode::Pruned(hash) => *hash,
-                ProofNode::Neighbor { key, value_hash } => compute_leaf_hash(key, value_hash),
-                ProofNode::Row { key, value } => compute_leaf_hash(key, &compute_value_hash(value)),
             };
             stack.push(hash);
         }

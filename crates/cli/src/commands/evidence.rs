@@ -4,6 +4,7 @@ use super::batch::{BatchArgument, add_path_context, print_report};
 use super::dataset::scan_directory;
 use super::model::load_data_file;
 use super::payment::{print_payments, print_statements};
+use super::receipt::{describe_model_checks, print_receipt};
 use crate::context::{Context, block_on};
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{
@@ -13,7 +14,8 @@ use gerdt_client::{
 use gerdt_engine::{Cancellation, Engine, LoadedProgram};
 use gerdt_evidence::{
     BatchEvidence, EvidenceError, EvidenceSummary, JobEvidence, ModelSummary, PaymentChecks,
-    Reconciliation, RunSummary, export_evidence, read_bundle, verify_evidence,
+    Reconciliation, RunSummary, export_evidence, export_receipt, is_receipt, read_bundle,
+    verify_evidence, verify_receipt,
 };
 use gerdt_payments::{RunState, UnitConversion};
 use gerdt_reference::compute_output;
@@ -31,11 +33,14 @@ pub enum Command {
     Export {
         #[command(flatten)]
         batch: BatchArgument,
+        /// Write a receipt for this job_id's payout instead, which holds no row of another job
+        #[arg(long, value_name = "JOB_ID")]
+        job: Option<String>,
         /// The bundle to write. It appears complete and verified, or not at all
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
-    /// Check offline that every job has one outcome and every payment one final job
+    /// Check a receipt offline, or that every job of a bundle has one outcome and every payment one final job
     Verify {
         #[command(flatten)]
         bundle: BundleArguments,
@@ -120,8 +125,8 @@ struct Checks {
 impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
-            Self::Export { batch, output } => {
-                block_on(export_bundle(context, &batch.batch_id, &output))
+            Self::Export { batch, job, output } => {
+                block_on(export_bundle(context, &batch.batch_id, job.as_deref(), &output))
             }
             Self::Verify {
                 bundle,
@@ -133,7 +138,24 @@ impl Command {
                 payout_routine,
                 data,
             } => {
-                let (evidence, genesis) = (bundle.load_evidence()?, load_genesis(&bundle.genesis)?);
+                let elf = program.map(|path| read_file(&path, MAX_ELF_BYTES)).transpose()?;
+                let routine =
+                    payout_routine.map(|path| read_file(&path, MAX_ELF_BYTES)).transpose()?;
+                let data = data.as_deref().map(compute_data_name).transpose()?;
+                let genesis = load_genesis(&bundle.genesis)?;
+                let bytes = add_path_context(&bundle.file, || Ok(read_bundle(&bundle.file)?))?;
+                if is_receipt(&bytes) {
+                    ensure!(
+                        payments.is_empty(),
+                        "a receipt proves no payment run, so --payments needs the batch's bundle"
+                    );
+                    let receipt =
+                        add_path_context(&bundle.file, || Ok(verify_receipt(&bytes, &genesis)?))?;
+                    receipt.validate_model(elf.as_deref(), routine.as_deref(), data)?;
+                    return print_receipt(context, receipt, elf.is_some(), data.is_some());
+                }
+                let evidence =
+                    add_path_context(&bundle.file, || Ok(verify_evidence(&bytes, &genesis)?))?;
                 let conversion = payout_unit
                     .map(|unit| UnitConversion::new(&genesis, Some(unit)))
                     .transpose()?;
@@ -143,10 +165,6 @@ impl Command {
                     debtor,
                     conversion,
                 };
-                let elf = program.map(|path| read_file(&path, MAX_ELF_BYTES)).transpose()?;
-                let routine =
-                    payout_routine.map(|path| read_file(&path, MAX_ELF_BYTES)).transpose()?;
-                let data = data.as_deref().map(compute_data_name).transpose()?;
                 let checks = Checks {
                     reconciliation: evidence.reconcile_files(&files)?,
                     is_program_checked: elf.is_some(),
@@ -255,11 +273,22 @@ impl RerunArguments {
     }
 }
 
-async fn export_bundle(context: &Context, batch_id: &str, output: &Path) -> Result<()> {
+async fn export_bundle(
+    context: &Context,
+    batch_id: &str,
+    job_id: Option<&str>,
+    output: &Path,
+) -> Result<()> {
     let file = AtomicFile::create(output)?;
     let config = context.load_client_config()?;
-    let client = config.create_client()?;
-    let bytes = export_evidence(&client, config.resolve_batch_owner()?, batch_id).await?;
+    let (client, owner) = (config.create_client()?, config.resolve_batch_owner()?);
+    if let Some(job_id) = job_id {
+        let bytes = export_receipt(&client, owner, batch_id, job_id).await?;
+        let receipt = verify_receipt(&bytes, client.get_genesis())?;
+        file.commit(|file| file.write_all(&bytes))?;
+        return print_receipt(context, receipt, false, false);
+    }
+    let bytes = export_evidence(&client, owner, batch_id).await?;
     let evidence = verify_evidence(&bytes, client.get_genesis())?;
     file.commit(|file| file.write_all(&bytes))?;
     print_summary(context, evidence.summary, Checks::default())
@@ -281,12 +310,7 @@ impl SummaryView {
         writeln!(output, "chain      {}", summary.chain_id)?;
         writeln!(output, "owner      {}", summary.owner)?;
         let Checks { reconciliation, is_program_checked, is_data_checked } = &self.checks;
-        let model_note = match (is_program_checked, is_data_checked) {
-            (true, true) => "; both match the given files",
-            (true, false) => "; the program matches the given file",
-            (false, true) => "; the data matches the given file",
-            (false, false) => "",
-        };
+        let model_note = describe_model_checks(*is_program_checked, *is_data_checked);
         for model in &summary.models {
             writeln!(output, "model      {model}{model_note}")?;
         }

@@ -20,6 +20,7 @@ mod model;
 mod monitor;
 mod payment;
 mod policy;
+mod receipt;
 mod result;
 mod rules;
 mod sdk;

@@ -55,6 +55,15 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
     network.change_validators(1, "--remove validator-0 --add new/validator.json").await;
     network.run_command("evidence export night --output night.bin").await;
     let summary: Value = network.run_json("evidence export own --output own.bin").await;
+    let receipt: Value =
+        network.run_json("evidence export own --job capped --output receipt.bin").await;
+    network
+        .run_command(
+            "batch submit own.csv --batch-id declared --program elf --data data --handles-nans --event other",
+        )
+        .await;
+    network.run_command("batch wait declared").await;
+    network.run_command("evidence export declared --job fails --output declared.bin").await;
     let report = network.run_command("batch report night").await;
     let payments = network.run_command("payment list own").await;
     network.devnet.kill_nodes(|_| true).unwrap();
@@ -62,6 +71,11 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
 
     let add_genesis = |arguments: &str| format!("evidence {arguments} --genesis genesis.json");
     assert_eq!(network.run_json::<Value>(&add_genesis("verify own.bin")).await, summary);
+    assert_eq!(network.run_json::<Value>(&add_genesis("verify receipt.bin")).await, receipt);
+    assert!(receipt["payout"] == "0.30" && receipt["is_capped"] == true, "{receipt}");
+    let text =
+        network.run_command(&add_genesis("verify declared.bin --program elf --data data")).await;
+    assert!(text.contains("both match") && text.contains("status       failed"), "{text}");
     assert_eq!(summary["failed_count"], 1);
     assert_eq!(summary["runs"][0]["total"], "0.73");
     assert_eq!(network.run_command(&add_genesis("report night.bin")).await, report);
@@ -104,6 +118,14 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
     assert_rejected(b"other", "verify own.bin --program altered", "ran with program").await;
     assert_rejected(&[7; 5001], "verify own.bin --data altered", "(5001 bytes)").await;
     assert_rejected(&[7; 5000], "verify night.bin --data altered", "no data file").await;
+    for (arguments, expected) in [
+        ("verify receipt.bin --program altered", "ran with program"),
+        ("verify receipt.bin --data altered", "(5 bytes)"),
+        ("verify receipt.bin --payments paid.csv", "proves no payment run"),
+        ("report receipt.bin", "one payout"),
+    ] {
+        assert_rejected(b"other", arguments, expected).await;
+    }
     let bundle = fs::read(network.get_file_path("own.bin")).unwrap();
     let name_offset = bundle.windows(6).position(|bytes| bytes == b"capped").unwrap();
     for (offset, expected) in [

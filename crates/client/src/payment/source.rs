@@ -190,10 +190,20 @@ impl Client {
         &self,
         ranges: &[KeyRange],
     ) -> Result<(QueryReply, Verified<Vec<VerifiedRange>>), ClientError> {
+        self.fetch_certified_rows(ranges, 0).await
+    }
+
+    /// Like [`Client::fetch_certified_page`], with all rows of the first `complete_count` ranges.
+    pub async fn fetch_certified_rows(
+        &self,
+        ranges: &[KeyRange],
+        complete_count: usize,
+    ) -> Result<(QueryReply, Verified<Vec<VerifiedRange>>), ClientError> {
         let (shared, mut attempt_count) = (&self.shared, 0);
         let page = loop {
             attempt_count += 1;
-            let page = self.query_page(ranges, WaitCondition::None).await?;
+            let page =
+                self.query_complete_page(ranges, WaitCondition::None, complete_count).await?;
             // A query skips the certificate of a cached header.
             let result = shared.certificates.lock().verifier.verify(&page.reply.finality).map(drop);
             match result {

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 const RETENTION_BLOCKS: u64 = 700;
 
-fn create_short_genesis() -> Genesis {
+pub fn create_short_genesis() -> Genesis {
     let mut genesis = create_genesis();
     (genesis.parameters.retention_blocks, genesis.parameters.result_retention_blocks) =
         (RETENTION_BLOCKS / 2, RETENTION_BLOCKS);
@@ -20,7 +20,7 @@ fn create_short_genesis() -> Genesis {
 }
 
 /// Stops the chain, and extends it until the archive has rows of `T`. Returns that height.
-fn seal_table<T: Table>(network: &Network) -> Height {
+pub fn seal_table<T: Table>(network: &Network) -> Height {
     let mut chain = network.chain.lock();
     chain.is_stopped = true;
     while chain.get_state().get_row::<ArchiveRoots>(&T::ID).unwrap().is_none() {

@@ -24,6 +24,7 @@ mod payout_units;
 mod policies;
 mod proofs;
 mod random_declarations;
+mod receipts;
 mod saved_writes;
 mod settle;
 mod slow_links;

@@ -6,11 +6,13 @@
 
 mod page;
 mod reader;
+mod row_proof;
 #[cfg(test)]
 mod tests;
 
 pub use page::{PageWriter, visit_page_rows};
 pub use reader::ArchiveReader;
+pub use row_proof::{ArchivePath, RowProof, RowProofError};
 
 use crate::tables::{self as live, Table};
 use crate::{Changes, DecodeError, Hash, Height, decode, encode, hash_value};
@@ -68,6 +70,9 @@ wire_types! {
         pub first_key: Vec<u8>,
         /// Inclusive.
         pub last_key: Vec<u8>,
+        /// Of a page of `Jobs` or `JobSpecs`, the root of [`crate::proof::RangeProof::from_rows`].
+        /// It proves one row without the others.
+        pub row_root: Option<Hash>,
     }
 }
 
@@ -129,6 +134,7 @@ pub fn append_root(roots: &mut Vec<PageReference>, reference: PageReference) -> 
                 .min()
                 .expect("not empty"),
             last_key: children.into_iter().map(|child| child.last_key).max().expect("not empty"),
+            row_root: None,
         });
         pages.push(bytes);
     }

@@ -5,7 +5,8 @@
 //! repeats the previous one. Many rows are little more than a key, and this shortens them fivefold.
 
 use super::{FULL_PAGE_BYTES, MAX_PAGE_ROW_COUNT, PageReference, hash_page};
-use crate::{DecodeError, Height, Row};
+use crate::tables::{JobSpecs, Jobs, Table};
+use crate::{DecodeError, Height, Row, proof::RangeProof};
 use borsh::BorshSerialize;
 
 /// Collects the rows of one page.
@@ -38,8 +39,11 @@ impl PageWriter {
     pub fn finish_page(self, height: Height) -> Option<(PageReference, Vec<u8>, Vec<Row>)> {
         let (first_key, last_key) = (self.rows.first()?.0.clone(), self.rows.last()?.0.clone());
         let (hash, length_bytes) = (hash_page(&self.bytes), self.bytes.len() as u32);
+        let row_root = matches!(first_key[0], Jobs::ID | JobSpecs::ID).then(|| {
+            RangeProof::from_rows(&self.rows).compute_root().expect("the rows form one tree")
+        });
         Some((
-            PageReference { hash, length_bytes, level: 0, height, first_key, last_key },
+            PageReference { hash, length_bytes, level: 0, height, first_key, last_key, row_root },
             self.bytes,
             self.rows,
         ))

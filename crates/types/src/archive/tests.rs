@@ -122,3 +122,38 @@ fn fuzzed_pages_decode_or_are_refused() {
     assert_eq!((&reference.first_key[..], &reference.last_key[..]), (&b"ab"[..], &b"ad"[..]));
     fuzz_decoder(2000, &[bytes], |bytes| visit_page_rows(bytes, |_, _| {}).is_ok());
 }
+
+#[test]
+fn a_row_proof_opens_one_row_below_index_pages_and_reveals_no_other() {
+    use crate::proof::{ProofNode, RangeProof};
+    crate::define_tables! { Numbers = 13: u32 => u32; }
+    let (mut archive, mut next_key) = (Archive::default(), 0u32);
+    for row_count in 1..=INDEX_FANOUT as u32 + 2 {
+        let keys = next_key..next_key + row_count;
+        next_key = keys.end;
+        archive.seal_rows(keys.map(|key| (Numbers::encode_key(&key), encode(&!key))).collect(), 1);
+    }
+    let roots_row = (live::ArchiveRoots::encode_key(&Numbers::ID), encode(&archive.roots));
+    let roots = RangeProof::from_rows(&[roots_row]);
+    let (state_root, index_page) =
+        (roots.compute_root().unwrap(), &archive.pages[&archive.roots[0].hash]);
+    let children = archive.roots[0].list_children(index_page).unwrap();
+    let leaves = children.iter().map(|page| (page, vec![index_page.clone()]));
+    let leaves = Vec::from_iter(leaves.chain(archive.roots[1..].iter().map(|page| (page, vec![]))));
+    for key in 0..next_key {
+        let create_proof = |(page, index_pages): &(&PageReference, Vec<Vec<u8>>)| {
+            let path = ArchivePath { roots: roots.clone(), index_pages: index_pages.clone() };
+            RowProof::from_page(path, &archive.pages[&page.hash], &Numbers::encode_key(&key))
+        };
+        let mut proof = leaves.iter().find_map(|leaf| create_proof(leaf).unwrap()).unwrap();
+        assert_eq!(proof.verify::<Numbers>(&state_root, &key), Ok(!key));
+        assert!(proof.verify::<Numbers>(&state_root, &(key + 1)).is_err());
+        assert!(proof.row.nodes.len() <= 13, "{} nodes for key {key}", proof.row.nodes.len());
+        let is_revealing =
+            |node: &&mut ProofNode| !matches!(node, ProofNode::Branch | ProofNode::Pruned(_));
+        let mut revealed = Vec::from_iter(proof.row.nodes.iter_mut().filter(is_revealing));
+        let [ProofNode::Row { value, .. }] = &mut revealed[..] else { panic!("key {key}") };
+        value[0] ^= 1;
+        assert!(proof.verify::<Numbers>(&state_root, &key).is_err());
+    }
+}

@@ -75,6 +75,7 @@ fn an_unusable_page_voids_completeness_and_keeps_its_file() {
         height: 1,
         first_key: vec![],
         last_key: vec![],
+        row_root: None,
     }];
     pages.write_pages(&[bytes]).unwrap();
     assert!(pages.mark_complete(&roots, 0) && pages.select_incomplete(roots.clone()).is_empty());
