@@ -39,6 +39,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [Cancellation, transfers and the price of a replay](escrow-and-prices.md)
 - [Ledger money and bank money](money-supply.md)
 - [Changing the validator set](validator-changes.md)
+- [A follower](follower.md)
 - [Changing the rules of a running chain](upgrades.md)
 
 ## Disputes

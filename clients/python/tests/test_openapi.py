@@ -58,6 +58,10 @@ EXCHANGES = {
     "/v1/shards/download": ([2**40], 503),
     "/v1/data/download": (CHUNK, 404),
     "/v1/archive/download": ([HASH], 200),
+    "/v1/blocks": (1, 200),
+    "/v1/state-sync": ([], 200),
+    "/healthz": (None, 200),
+    "/readyz": (None, 200),
     "/metrics": (None, 200),
     "/v1/openapi.json": (None, 200),
 }

@@ -1,8 +1,8 @@
 //! Certificate checks, which follow validator set changes from the genesis.
 
-use crate::{Client, ClientError, ReplyError};
+use crate::{Client, ClientError, ReplyError, height::ChainPosition};
 use gerdt_types::{
-    Genesis, Header, ValidatorSet,
+    Genesis, Header, Height, ValidatorSet,
     api::VALIDATOR_CHANGES_PATH,
     certificate::{FinalityError, FinalityProof, FinalityVerifier},
     decode, encode,
@@ -55,6 +55,20 @@ impl Client {
         let count_changes = || self.shared.certificates.lock().verifier.get_changes().len();
         while self.fetch_validator_changes(url, count_changes()).await? {}
         Ok(())
+    }
+
+    /// Adopts the validator set of `verifier` and the final `height`, which the caller has verified.
+    pub async fn adopt_position(
+        &self,
+        verifier: &FinalityVerifier,
+        height: Height,
+    ) -> Result<(), ClientError> {
+        self.update_verifier(|own_verifier| {
+            if own_verifier.get_changes().len() < verifier.get_changes().len() {
+                own_verifier.clone_from(verifier);
+            }
+        });
+        Ok(self.raise_floor(ChainPosition { height, ..Default::default() }).await?)
     }
 
     /// Returns the last header of `proof` if it is final. The validator at `url`, which sent the

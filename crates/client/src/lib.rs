@@ -43,6 +43,7 @@ pub use error::{ClientError, ReplyError};
 pub use external_signer::ExternalSigner;
 pub use gerdt_payments::{Payment, PaymentError, PaymentState};
 pub use payment::*;
+pub use progress::run_with_idle_timeout;
 pub use read::{RangeWatch, Verified, Watch, decode_rows};
 pub use send::{Delivery, split_by_size};
 pub use start_state::{OfferHistory, StateSource};

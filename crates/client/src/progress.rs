@@ -49,7 +49,7 @@ pub(crate) fn compute_upload_timeout(period: Duration, size_bytes: usize) -> Dur
 }
 
 /// Runs `request` until it completes, or until a `period` passes without progress of its reply.
-pub(crate) async fn run_with_idle_timeout<T>(
+pub async fn run_with_idle_timeout<T>(
     period: Duration,
     request: impl Future<Output = T>,
 ) -> Result<T, Elapsed> {

@@ -10,10 +10,11 @@ use gerdt_types::certificate::{ConsensusKey, FinalityProof, FinalityVerifier};
 use gerdt_types::{ChainId, Genesis, Height, PublicKey, ValidatorSet};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
-use std::{num::NonZeroU64, sync::Arc, time::Duration};
+use std::sync::{Arc, OnceLock, Weak};
+use std::{num::NonZeroU64, time::Duration};
 use tokio::sync::Notify;
 
-/// Accesses the state of a running [`crate::Consensus`]. Clones are cheap and no method blocks.
+/// Accesses the state of a running [`crate::Consensus`]. Clones are cheap and no method blocks a thread.
 #[derive(Clone)]
 pub struct ConsensusHandle(pub(crate) Arc<SharedState>);
 
@@ -29,6 +30,7 @@ impl ConsensusHandle {
         matches!(
             status.voting,
             VotingState::Voting
+                | VotingState::Following
                 | VotingState::Recovering
                 | VotingState::Stalled
                 | VotingState::Lagging
@@ -98,6 +100,8 @@ pub(crate) struct SharedState {
     /// The decoded form of the validator sets in use, by index.
     committees: Mutex<BTreeMap<u32, Arc<Committee>>>,
     pub tip: Mutex<Tip>,
+    /// The block archive, while it runs.
+    pub marshal: OnceLock<Weak<crate::archive::Marshal>>,
     /// The peers whose latest survey reply named no validator set change that this node lacks.
     pub backfill_peers: Mutex<BTreeSet<PeerKey>>,
     pub peer_clocks: PeerClocks,
@@ -128,6 +132,7 @@ impl SharedState {
             verifier: Mutex::new(FinalityVerifier::new(genesis)?.into()),
             committees: Mutex::default(),
             tip: Mutex::default(),
+            marshal: OnceLock::new(),
             backfill_peers: Mutex::default(),
             peer_clocks: PeerClocks::default(),
             block_timeout_count: Mutex::default(),

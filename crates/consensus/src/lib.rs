@@ -27,6 +27,7 @@ mod engine;
 mod epoch_router;
 mod epochs;
 mod error;
+mod follower;
 mod guard;
 mod handle;
 mod hooks;
@@ -58,6 +59,7 @@ mod wrapped_context;
 
 pub use application::{Application, Payload};
 pub use error::ConsensusError;
+pub use follower::FollowerState;
 pub use handle::ConsensusHandle;
 pub use hooks::{ConsensusHooks, PublishedVote};
 pub use network::MAX_PEER_MESSAGE_BYTES;

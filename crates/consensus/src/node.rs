@@ -122,6 +122,8 @@ impl<E: Runtime> Consensus<E> {
             delivery_queue: DeliveryQueue { shared: shared.clone(), sender },
         };
         let (marshal, archive_task) = start_archive(&context, archive_config).await?;
+        let shared_marshal = Arc::new(marshal.clone());
+        shared.marshal.get_or_init(|| Arc::downgrade(&shared_marshal));
         let delivery = Delivery {
             context: context.child("delivery"),
             application: application.clone(),

@@ -75,6 +75,8 @@ pub enum VotingState {
     /// The engine runs, but a write to its disk has timed out.
     DiskTimeout,
     Voting,
+    /// The node is a follower, and has executed the blocks that a quorum has reported.
+    Following,
 }
 
 impl fmt::Display for VotingState {
@@ -102,6 +104,7 @@ impl fmt::Display for VotingState {
             Self::Lagging => write!(formatter, "not voting: lags behind its peers; check its disk"),
             Self::DiskTimeout => write!(formatter, "not voting: a write to its disk has timed out"),
             Self::Voting => write!(formatter, "voting"),
+            Self::Following => write!(formatter, "following"),
         }
     }
 }

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 const DEFAULT_PEER_PORT: u16 = 7600;
 const DEFAULT_RPC_PORT: u16 = 7601;
 
-/// Where a validator finds its chain, keys and data, and where it listens.
+/// Where a validator or follower finds its chain, keys and data, and where it listens.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ValidatorConfig {
@@ -17,7 +17,8 @@ pub struct ValidatorConfig {
     pub genesis: PathBuf,
     /// The file of the key that authenticates peer connections and signs attestations.
     pub operator_key_file: PathBuf,
-    /// The file of the key that signs votes.
+    /// The file of the key that signs votes. A follower does not read it.
+    #[serde(default = "get_default_consensus_key_file")]
     pub consensus_key_file: PathBuf,
     /// Holds votes, blocks, state and shards. It is created if it does not exist.
     pub data_dir: PathBuf,
@@ -48,6 +49,10 @@ pub struct ValidatorConfig {
 
 fn get_loopback_address<const PORT: u16>() -> SocketAddr {
     (Ipv4Addr::LOCALHOST, PORT).into()
+}
+
+fn get_default_consensus_key_file() -> PathBuf {
+    "consensus.key".into()
 }
 
 fn get_default_retained_block_count() -> u64 {

@@ -41,6 +41,8 @@ pub(crate) struct StateWriter {
     pub publisher: Publisher,
     pub metrics: BlockMetrics,
     pub retained_states: Mutex<RetainedStates>,
+    /// Separate, so that no follower can displace the state that a validator downloads.
+    pub follower_states: Mutex<RetainedStates>,
     /// The latest durable state. The mempool has already moved to it.
     pub executed_state: watch::Sender<Snapshot>,
     /// Signals each change of `executed_state`.
@@ -125,6 +127,7 @@ impl StateWriter {
             publisher: Publisher::default(),
             metrics: BlockMetrics::new(),
             retained_states: Mutex::default(),
+            follower_states: Mutex::default(),
             executed_state: watch::Sender::new(state.clone()),
             execution_signal: Notify::new(),
             write_lock: Mutex::new(()),
@@ -201,6 +204,7 @@ impl StateWriter {
         self.publisher
             .withdraw_state(state.get_height().saturating_sub(MAX_CERTIFICATE_AGE_BLOCKS));
         self.retained_states.lock().record_execution(&state);
+        self.follower_states.lock().record_execution(&state);
         self.executed_state.send_replace(state);
         self.update_liveness()?;
         self.execution_signal.notify_waiters();

@@ -10,7 +10,7 @@
 //!
 //! [`start_node`] starts everything but the HTTP server on any [`gerdt_consensus::Runtime`] and
 //! returns a [`Node`], through which services and tests follow the certified state and submit
-//! transactions. [`run_validator`] adds files, Tokio and HTTP.
+//! transactions. [`run_validator`] adds files, Tokio and HTTP. [`run_follower`] runs the same node without consensus.
 
 mod application;
 mod archive;
@@ -23,6 +23,8 @@ mod execution;
 #[cfg(test)]
 #[path = "../tests/validator/fixture.rs"]
 mod fixture;
+mod follower;
+mod health;
 mod hooks;
 mod mempool;
 mod metrics;
@@ -41,7 +43,9 @@ mod upgrade;
 
 pub use certified::CertifiedState;
 pub use config::ValidatorConfig;
+pub use follower::run_follower;
 pub use gerdt_consensus::{Payload, runtime::describe_panic};
+pub use health::{HEALTH_PATH, READINESS_PATH, create_health_routes};
 pub use hooks::ValidatorHooks;
 pub use metrics::{METRICS_PATH, Metrics};
 pub use next_key::get_next_key_path;

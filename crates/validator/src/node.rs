@@ -5,11 +5,11 @@ use crate::execution::StateWriter;
 use crate::hooks::HonestHooks;
 use crate::mempool::{Mempool, Origin};
 use crate::results::SharedInputs;
-use crate::{CertifiedState, NodeConfig, ValidatorHooks};
+use crate::{CertifiedState, ValidatorHooks};
 use anyhow::ensure;
 use gerdt_client::{Client, ClientError, ClientOptions};
 use gerdt_consensus::{ConsensusHandle, VotingState, describe_clock_offset};
-use gerdt_store::{Snapshot, Store};
+use gerdt_store::{Disk, Snapshot, Store};
 use gerdt_types::api::{Admission, ComponentStates, NodeStatus, Query, QueryReply};
 use gerdt_types::{
     Action, ChainId, Genesis, Hash, Height, PROTOCOL_VERSION, PendingReceipt, SecretKey,
@@ -40,6 +40,15 @@ pub enum Unavailable {
 #[derive(Clone)]
 pub struct Node(Arc<NodeState>);
 
+/// What a validator and a follower both have.
+pub(crate) struct NodeParts {
+    pub genesis: Arc<Genesis>,
+    pub operator_key: SecretKey,
+    pub store: Arc<Store>,
+    pub archive_disk: Arc<dyn Disk>,
+    pub hooks: Option<Arc<dyn ValidatorHooks>>,
+}
+
 struct NodeState {
     genesis: Arc<Genesis>,
     chain_id: ChainId,
@@ -55,11 +64,12 @@ struct NodeState {
 
 impl Node {
     pub(crate) fn new(
-        config: NodeConfig,
+        config: impl Into<NodeParts>,
         consensus: ConsensusHandle,
         faults: mpsc::Sender<anyhow::Error>,
     ) -> anyhow::Result<Self> {
-        let genesis = config.consensus.genesis;
+        let config = config.into();
+        let genesis = config.genesis;
         gerdt_ledger::validate_genesis(&genesis)?;
         ensure!(
             config.hooks.is_none() || genesis.is_test_network,
@@ -75,7 +85,7 @@ impl Node {
                 hooks.clone(),
             )?,
             genesis,
-            operator_key: config.consensus.operator_key,
+            operator_key: config.operator_key,
             hooks,
             consensus,
             component_statuses: Mutex::default(),
@@ -248,7 +258,7 @@ impl Node {
         &*self.0.hooks
     }
 
-    fn validate_admission(&self) -> Result<(), Unavailable> {
+    pub(crate) fn validate_admission(&self) -> Result<(), Unavailable> {
         self.get_served_state()?;
         if self.is_live() { Ok(()) } else { Err(Unavailable::Upgrading) }
     }

@@ -12,7 +12,14 @@ use gerdt_client::files::{load_genesis, read_consensus_key, read_key};
 use gerdt_consensus::ConsensusConfig;
 use gerdt_consensus::runtime::{Spawner, Supervisor, run_on_tokio};
 use gerdt_store::{Store, SystemDisk};
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
+
+/// Opens the state and the archive. The store's lock also keeps a second process away from the votes.
+pub(crate) fn open_data_dir(data_dir: &Path) -> anyhow::Result<(Arc<Store>, Arc<SystemDisk>)> {
+    let store = Store::open(data_dir.join("state"))
+        .with_context(|| format!("cannot open data_dir {}", data_dir.display()))?;
+    Ok((store.into(), SystemDisk::open(&data_dir.join("archive"))?.into()))
+}
 
 /// Runs a validator until a fatal error. Call it outside any asynchronous runtime.
 ///
@@ -42,13 +49,11 @@ pub fn run_validator_until(
         consensus_key: read_consensus_key(&config.consensus_key_file)?,
         listen_address: peer_address,
     };
-    // The store's lock also keeps a second process away from the votes.
-    let store = Store::open(data_dir.join("state"))
-        .with_context(|| format!("cannot open data_dir {}", data_dir.display()))?;
+    let (store, archive_disk) = open_data_dir(&data_dir)?;
     let node_config = NodeConfig {
         consensus,
-        store: Arc::new(store),
-        archive_disk: Arc::new(SystemDisk::open(&data_dir.join("archive"))?),
+        store,
+        archive_disk,
         thread_count,
         retained_block_count: config.retained_block_count,
         hooks,
@@ -69,10 +74,12 @@ pub fn run_validator_until(
             data_dir.clone(),
             min_free_bytes,
         )?;
+        let follower_routes = crate::follower::create_routes(running.node.clone());
         server.serve_node(
             running.node.clone(),
             config.api,
-            running.service_routes.clone().merge(routes),
+            running.service_routes.clone().merge(routes).merge(follower_routes),
+            None,
         );
         let height = running.node.get_executed_state().get_height();
         tracing::info!(height, %peer_address, %rpc_address, "the validator started");

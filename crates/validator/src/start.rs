@@ -4,7 +4,7 @@ use crate::application::LedgerApplication;
 use crate::execution::run_checkpoints;
 use crate::mempool::start_dissemination;
 use crate::sync::{MIN_RETAINED_BLOCK_COUNT, start_sync};
-use crate::{Node, ValidatorHooks};
+use crate::{Node, ValidatorHooks, node::NodeParts};
 use gerdt_consensus::{Consensus, ConsensusConfig, Runtime};
 use gerdt_store::{Disk, Store};
 use std::{num::NonZeroUsize, sync::Arc};
@@ -29,6 +29,13 @@ pub struct NodeConfig {
     pub retained_block_count: u64,
     /// Absent on an honest validator.
     pub hooks: Option<Arc<dyn ValidatorHooks>>,
+}
+
+impl From<NodeConfig> for NodeParts {
+    fn from(NodeConfig { consensus, store, archive_disk, hooks, .. }: NodeConfig) -> Self {
+        let ConsensusConfig { genesis, operator_key, .. } = consensus;
+        Self { genesis, operator_key, store, archive_disk, hooks }
+    }
 }
 
 /// A validator whose tasks run until the task that owns their context ends.

@@ -30,7 +30,9 @@ const EARLY_RETRY_INDEXES: [u64; 2] = [4, 16];
 /// Leaders of earlier versions filled their blocks by lower estimates.
 const MIN_COST_LIMIT_VERSION: u32 = 5;
 /// The endpoints that decode no row whose layout has changed.
-const VERSION_INDEPENDENT_PATHS: [&str; 6] = [
+const VERSION_INDEPENDENT_PATHS: [&str; 8] = [
+    crate::follower::BLOCKS_PATH,
+    crate::follower::STATE_SYNC_PATH,
     QUERY_PATH,
     STATUS_PATH,
     CONNECTION_PATH,

@@ -56,6 +56,8 @@ pub enum KeyRole {
     },
     /// operator.key, consensus.key, validator.toml and the public validator.json
     Validator(ValidatorArguments),
+    /// operator.key, which signs only credentials, and follower.toml
+    Follower(OutputArguments),
 }
 
 #[derive(clap::Args)]
@@ -93,6 +95,11 @@ impl Command {
             Self::Show { key_file } => read_key(&key_file)?.get_public_key(),
             Self::Sign { key_file } => return print_signature(&read_key(&key_file)?),
             Self::Generate(KeyRole::Validator(arguments)) => arguments.generate_files()?,
+            Self::Generate(KeyRole::Follower(output)) => {
+                let config = json!({ "operator_key_file": "operator.key", "data_dir": "data" });
+                output.create_config("follower.toml", config)?;
+                output.create_key("operator.key", SecretKey::generate())?
+            }
             Self::Generate(KeyRole::Account { output, account }) => {
                 let mut config = json!({ "key_file": "account.key" });
                 if let Some(account) = account {

@@ -12,6 +12,7 @@ mod dataset;
 mod demo;
 mod devnet;
 mod evidence;
+mod follower;
 mod genesis;
 mod help_markdown;
 mod job;
@@ -100,6 +101,9 @@ pub enum Command {
     /// Order blocks and serve proofs
     #[command(subcommand)]
     Validator(validator::Command),
+    /// Execute final blocks and serve proofs, without voting
+    #[command(subcommand)]
+    Follower(follower::Command),
     /// Execute leased jobs, claim their results and defend them
     #[command(subcommand)]
     Executor(worker::Command),
@@ -135,7 +139,9 @@ pub enum Command {
 impl Command {
     fn install_signal_handlers(&self) -> Result<()> {
         match self {
-            Self::Validator(_) | Self::Monitor(_) | Self::Dashboard(_) => exit_on_signal(0),
+            Self::Validator(_) | Self::Follower(_) | Self::Monitor(_) | Self::Dashboard(_) => {
+                exit_on_signal(0)
+            }
             // These clean up or drain first.
             #[cfg(feature = "adversaries")]
             Self::Demo(_) | Self::Bench(_) => Ok(()),
@@ -151,6 +157,7 @@ impl Command {
             self,
             Self::Validator(validator::Command::Run { .. })
                 | Self::Devnet(devnet::Command::Watcher { .. })
+                | Self::Follower(_)
                 | Self::Executor(_)
                 | Self::Watcher(_)
                 | Self::Watch(_)
@@ -184,6 +191,7 @@ impl Command {
             Self::Fortran(arguments) => arguments.run("gfortran"),
             Self::Sdk(arguments) => arguments.run(),
             Self::Validator(command) => command.run(context),
+            Self::Follower(command) => command.run(context),
             Self::Executor(command) => block_on(command.run(context, Role::Executor)),
             Self::Watcher(command) => block_on(command.run(context, Role::Watcher)),
             // On one thread, the files and memory mappings of many short jobs delay every poll.

@@ -23,6 +23,7 @@ mod disputes;
 mod evidence;
 mod first_night;
 mod floating_point;
+mod follower;
 mod handover;
 mod https;
 mod limits;

@@ -5,9 +5,10 @@
 
 use super::Service;
 use crate::archive::list_roots;
+use gerdt_client::StorageClient;
 use gerdt_store::Snapshot;
 use gerdt_types::archive::{PageReference, group_downloads};
-use gerdt_types::{Hash, Height};
+use gerdt_types::{Hash, Height, TableRead, tables::ShardHolders};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -99,9 +100,12 @@ async fn load_pages(
         pages.push(service.read_archive_page(reference.hash).await?);
     }
     let were_missing = Vec::from_iter(pages.iter().map(Option::is_none));
-    if let (Some(holders), None) = (service.load_holders(state)?, service.find_disk_shortage()?) {
+    let holders = state.get_row::<ShardHolders>(&())?.unwrap_or_default();
+    if !holders.is_empty() && service.find_disk_shortage()?.is_none() {
+        let urls = holders.into_iter().map(|holder| holder.rpc_url).collect();
+        let endpoints = StorageClient::new(service.client.clone(), urls);
         // Each group has another order of the validators, so that they share the load.
-        holders.endpoints.download_archive_pages(group, &mut pages, group[0].hash).await;
+        endpoints.download_archive_pages(group, &mut pages, group[0].hash).await;
     }
     let copies = pages.iter().zip(were_missing).filter(|(_, was_missing)| *was_missing);
     let copies = Vec::from_iter(copies.filter_map(|(page, _)| page.clone()));

@@ -116,22 +116,7 @@ pub(crate) fn start_storage(
     data_dir: &Path,
     config: StorageConfig,
 ) -> anyhow::Result<axum::Router> {
-    let open_disk = |name| SystemDisk::open(&data_dir.join(name)).map(Arc::new);
-    let service = Arc::new(Service {
-        node: node.clone(),
-        config,
-        data_dir: data_dir.to_owned(),
-        client: node.create_client()?,
-        shard_window: Semaphore::new(uploads::SHARD_WINDOW_BYTES).into(),
-        shard_reservations: Reservations::default(),
-        result_reservations: Reservations::default(),
-        dispersal_count: AtomicU64::default(),
-        shards: ShardStore::open(open_disk("shards")?).context("cannot open the shard log")?,
-        data_files: DataFileStore::open(open_disk("data_files")?)?,
-        read_permits: Semaphore::new(CONCURRENT_READ_COUNT),
-        download_queue: FairQueue::new(CONCURRENT_READ_COUNT),
-        holders: Mutex::default(),
-    });
+    let service = open_service(node, data_dir, config)?;
     let inputs = Arc::new(SharedInputs::new(service.client.clone(), runtime.handle().clone()));
     runtime.spawn(node.get_shared_inputs().get_or_init(|| inputs).clone().run_eviction());
     let routes = routes::create_routes(service.clone(), runtime.handle().clone());
@@ -149,6 +134,49 @@ pub(crate) fn start_storage(
         service.node.report_fault(error.context("result storage failed"));
     });
     Ok(routes)
+}
+
+/// Like [`start_storage`], for a follower: it holds and serves the archive, and no shard.
+pub(crate) fn start_archive_service(
+    runtime: &Runtime,
+    node: &Node,
+    data_dir: &Path,
+    config: StorageConfig,
+) -> anyhow::Result<axum::Router> {
+    let service = open_service(node, data_dir, config)?;
+    let routes = routes::create_archive_routes((service.clone(), runtime.handle().clone()));
+    runtime.spawn(async move {
+        service.node.wait_until_live().await;
+        let error = tokio::select! {
+            error = run_until_fault(|| archive_repair::run_archive_repair(&service)) => error,
+            error = run_until_fault(|| archive_repair::run_archive_scrub(&service)) => error,
+        };
+        service.node.report_fault(error.context("the archive failed"));
+    });
+    Ok(routes)
+}
+
+fn open_service(
+    node: &Node,
+    data_dir: &Path,
+    config: StorageConfig,
+) -> anyhow::Result<Arc<Service>> {
+    let open_disk = |name| SystemDisk::open(&data_dir.join(name)).map(Arc::new);
+    Ok(Arc::new(Service {
+        node: node.clone(),
+        config,
+        data_dir: data_dir.to_owned(),
+        client: node.create_client()?,
+        shard_window: Semaphore::new(uploads::SHARD_WINDOW_BYTES).into(),
+        shard_reservations: Reservations::default(),
+        result_reservations: Reservations::default(),
+        dispersal_count: AtomicU64::default(),
+        shards: ShardStore::open(open_disk("shards")?).context("cannot open the shard log")?,
+        data_files: DataFileStore::open(open_disk("data_files")?)?,
+        read_permits: Semaphore::new(CONCURRENT_READ_COUNT),
+        download_queue: FairQueue::new(CONCURRENT_READ_COUNT),
+        holders: Mutex::default(),
+    }))
 }
 
 async fn run_acknowledgement(service: &Arc<Service>) -> anyhow::Result<Infallible> {

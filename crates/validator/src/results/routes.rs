@@ -121,11 +121,13 @@ pub(super) fn create_routes(service: Arc<Service>, runtime: Handle) -> Router {
             SHARD_DOWNLOAD_PATH,
             create_route(context.clone(), UNMETERED_BYTES, handle_shard_download),
         )
-        .route(
-            PAGE_DOWNLOAD_PATH,
-            create_route(context.clone(), UNMETERED_BYTES, handle_page_download),
-        )
+        .merge(create_archive_routes(context.clone()))
         .route(CHUNK_DOWNLOAD_PATH, create_route(context, UNMETERED_BYTES, handle_chunk_download))
+}
+
+pub(super) fn create_archive_routes(context: (Arc<Service>, Handle)) -> Router {
+    Router::new()
+        .route(PAGE_DOWNLOAD_PATH, create_route(context, UNMETERED_BYTES, handle_page_download))
 }
 
 /// Reads a request on the HTTP threads, and runs `handle_request` on the service's thread.

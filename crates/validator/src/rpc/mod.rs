@@ -27,7 +27,8 @@ pub(crate) use request::Caller;
 pub(crate) use routes::wait_for_min_height;
 pub use tls::TlsConfig;
 
-use crate::Node;
+use crate::health::{create_health_routes, validate_readiness};
+use crate::{Node, follower::Forwarder};
 use anyhow::Context;
 use axum::Router;
 use axum::http::{Method, StatusCode, Uri};
@@ -72,9 +73,9 @@ impl RpcServer {
         let work_thread_count = 4 * thread_count.get() + thread_count.get().div_ceil(2);
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(thread_count.get())
-            // One more serves metrics. Unlimited, the pool grows threefold, and each of its threads
+            // One more serves metrics, and one followers. Unlimited, the pool grows threefold, and each of its threads
             // keeps megabytes of free memory (journal/validator-memory.md).
-            .max_blocking_threads(work_thread_count + STATE_CHUNK_THREAD_COUNT.get() + 1)
+            .max_blocking_threads(work_thread_count + STATE_CHUNK_THREAD_COUNT.get() + 2)
             .thread_name("rpc")
             // Linux applies this to the calling thread. It fails only if the priority is lower already.
             .on_thread_start(|| _ = rustix::process::setpriority_process(None, RPC_NICENESS))
@@ -86,8 +87,14 @@ impl RpcServer {
         Ok(Self { runtime, listener: Some(listener), acceptor, thread_count, max_connection_count })
     }
 
-    /// Starts serving the API of `node` and `service_routes`.
-    pub fn serve_node(&mut self, node: Node, config: ApiConfig, service_routes: Router) {
+    /// Starts serving the API of `node` and `service_routes`. Only a follower has a `forwarder`.
+    pub fn serve_node(
+        &mut self,
+        node: Node,
+        config: ApiConfig,
+        mut service_routes: Router,
+        forwarder: Option<Forwarder>,
+    ) {
         let state_node = node.clone();
         let verifier = credentials::CredentialVerifier::new(
             node.get_genesis().clone(),
@@ -100,14 +107,19 @@ impl RpcServer {
             self.max_connection_count,
             self.thread_count,
         );
-        let router = routes::create_routes(node.clone(), self.thread_count)
-            .merge(moves::create_routes(node.clone(), self.thread_count))
+        if forwarder.is_none() {
+            service_routes =
+                service_routes.merge(moves::create_routes(node.clone(), self.thread_count));
+        }
+        let health_node = node.clone();
+        let router = routes::create_routes(node.clone(), self.thread_count, forwarder)
             .merge(service_routes)
             .route_layer(axum::middleware::from_fn_with_state(
                 node,
                 crate::upgrade::require_live_chain,
             ))
             .merge(openapi::create_routes())
+            .merge(create_health_routes(move || validate_readiness(&health_node)))
             .fallback(async |uri: Uri| {
                 ApiError(StatusCode::NOT_FOUND, format!("there is no endpoint {:?}", uri.path()))
             })

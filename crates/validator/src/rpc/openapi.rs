@@ -178,6 +178,39 @@ const ENDPOINTS: &[Endpoint] = &[
         reply_description: "The Borsh encoding of `Vec<Option<Vec<u8>>>`, with one item per hash",
     },
     Endpoint {
+        path: crate::follower::BLOCKS_PATH,
+        operation_id: "download_blocks",
+        summary: "Download the final blocks from the given height, waiting up to 2 s for the first",
+        request: Some(describe_either_encoding::<gerdt_types::Height>),
+        reply: describe_binary,
+        reply_description: "The Borsh encoding of `Vec<(Vec<Vec<u8>>, Certificate)>`: runs of \
+            encoded blocks, each with the certificate of its last",
+    },
+    Endpoint {
+        path: crate::follower::STATE_SYNC_PATH,
+        operation_id: "sync_state",
+        summary: "Send a follower's encoded request for offers of states, or for a part of one",
+        request: Some(describe_either_encoding::<Vec<u8>>),
+        reply: describe_binary,
+        reply_description: "The Borsh encoding of `Option<(Vec<u8>, Signature)>`",
+    },
+    Endpoint {
+        path: crate::HEALTH_PATH,
+        operation_id: "check_health",
+        summary: "Check that this process runs",
+        request: None,
+        reply: describe_text,
+        reply_description: "`ok`",
+    },
+    Endpoint {
+        path: crate::READINESS_PATH,
+        operation_id: "check_readiness",
+        summary: "Check that this node answers queries, and votes or follows",
+        request: None,
+        reply: describe_text,
+        reply_description: "`ok`",
+    },
+    Endpoint {
         path: METRICS_PATH,
         operation_id: "get_metrics",
         summary: "Get this validator's Prometheus metrics",
@@ -249,6 +282,10 @@ fn describe_endpoint(endpoint: &Endpoint, generator: &mut SchemaGenerator) -> Va
 
 fn describe_json<T: JsonSchema>(generator: &mut SchemaGenerator) -> Value {
     json!({ JSON_CONTENT_TYPE: { "schema": generator.subschema_for::<T>() } })
+}
+
+fn describe_text(_: &mut SchemaGenerator) -> Value {
+    json!({ "text/plain": { "schema": { "type": "string" } } })
 }
 
 fn describe_binary(_: &mut SchemaGenerator) -> Value {

@@ -2,6 +2,7 @@
 
 use super::slots::{EvictionOrder, SharedSlotTable, Slot, SlotTable};
 use super::{ApiError, connection::Connection, identity::Identity};
+use crate::follower::{BLOCKS_PATH, STATE_SYNC_PATH};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, body::Body};
 use bytes::Bytes;
@@ -33,8 +34,15 @@ const EVICTION_DELAY: Duration = Duration::from_secs(1);
 /// connections, one closes after such a body.
 const MAX_BULK_CONNECTION_COUNT: usize = 512;
 /// The endpoints that `api.public_reads` controls.
-const READ_PATHS: [&str; 5] =
-    [QUERY_PATH, MAILBOX_PATH, PAGE_DOWNLOAD_PATH, CHUNK_DOWNLOAD_PATH, SHARD_DOWNLOAD_PATH];
+const READ_PATHS: [&str; 7] = [
+    QUERY_PATH,
+    BLOCKS_PATH,
+    STATE_SYNC_PATH,
+    MAILBOX_PATH,
+    PAGE_DOWNLOAD_PATH,
+    CHUNK_DOWNLOAD_PATH,
+    SHARD_DOWNLOAD_PATH,
+];
 
 /// The sender of a request, and an extension of it.
 #[derive(Clone)]

@@ -3,8 +3,8 @@
 use super::body::{Encoding, UNMETERED_BYTES, decode_request};
 use super::budget::{EvictionScope, MemoryBudget, Reservation};
 use super::{ApiError, Caller, WorkQueue};
-use crate::Node;
 use crate::bootstrap::{adopt_changes, select_change_page};
+use crate::{Node, follower::Forwarder};
 use axum::extract::{Request, State};
 use axum::response::Response;
 use axum::routing::{get, post};
@@ -39,6 +39,8 @@ const UNMETERED_RANGE_COUNT: usize = 4;
 
 struct ApiState {
     node: Node,
+    /// Replaces the mempool on a follower.
+    forwarder: Option<Forwarder>,
     request_budget: MemoryBudget,
     /// Separate, because a query keeps its reservation while it waits.
     query_budget: MemoryBudget,
@@ -51,9 +53,20 @@ struct ApiState {
     watched_ranges: Semaphore,
 }
 
-pub fn create_routes(node: Node, thread_count: NonZeroUsize) -> Router {
+pub fn create_routes(
+    node: Node,
+    thread_count: NonZeroUsize,
+    forwarder: Option<Forwarder>,
+) -> Router {
+    let validator_routes = match forwarder {
+        Some(_) => Router::new(),
+        None => Router::new()
+            .route(RECEIPT_PATH, post(handle_receipt))
+            .route(VALIDATOR_CHANGES_UPLOAD_PATH, post(handle_change_upload)),
+    };
     let state = ApiState {
         node,
+        forwarder,
         request_budget: MemoryBudget::new(REQUEST_BUDGET_BYTES),
         query_budget: MemoryBudget::new(REQUEST_BUDGET_BYTES),
         reply_budget: MemoryBudget::new(REPLY_BUDGET_BYTES),
@@ -63,12 +76,10 @@ pub fn create_routes(node: Node, thread_count: NonZeroUsize) -> Router {
         large_proofs: WorkQueue::new(thread_count.div_ceil(NonZeroUsize::new(2).unwrap())),
         watched_ranges: Semaphore::new(MAX_WATCHED_RANGE_COUNT),
     };
-    Router::new()
+    validator_routes
         .route(QUERY_PATH, post(handle_query))
         .route(TRANSACTIONS_PATH, post(handle_submission))
-        .route(RECEIPT_PATH, post(handle_receipt))
         .route(VALIDATOR_CHANGES_PATH, post(handle_validator_changes))
-        .route(VALIDATOR_CHANGES_UPLOAD_PATH, post(handle_change_upload))
         .route(CONNECTION_PATH, get(async || Vec::<u8>::new()))
         .route(STATUS_PATH, get(handle_status))
         .with_state(Arc::new(state))
@@ -209,6 +220,11 @@ async fn handle_submission(
         decode_request(request, &mut reservation).await?;
     validate_limit("transaction count", transactions.len(), MAX_SUBMISSION_TRANSACTION_COUNT)?;
     wait_for_min_height(&api.node, &reservation, min_height, EXECUTION_TIMEOUT).await?;
+    if let Some(forwarder) = &api.forwarder {
+        let forwarding = forwarder.forward_transactions(&caller, &transactions, min_height);
+        let admissions = reservation.run_evictable_wait(forwarding).await??;
+        return encoding.create_response(&admissions, reservation).await;
+    }
 
     let has_claim = transactions.iter().any(|transaction| transaction.body.action.concerns_jobs());
     let queue = if has_claim { &api.claim_admissions } else { &api.admissions };

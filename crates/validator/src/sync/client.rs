@@ -4,10 +4,10 @@ use super::download::{BYTES_PER_MEGABYTE, Download};
 use super::import::Importer;
 use super::message::{Offer, SyncReply, SyncRequest};
 use super::offers::OfferTable;
-use super::{MIN_LAG_BLOCKS, PartId};
+use super::{MIN_LAG_BLOCKS, PartId, SyncTransport};
 use crate::Node;
 use gerdt_consensus::runtime::run_blocking;
-use gerdt_consensus::{PeerMessage, PeerReceiver, PeerSender, Runtime};
+use gerdt_consensus::{PeerMessage, Runtime};
 use gerdt_types::{Height, PublicKey, decode, encode};
 use std::time::{Duration, SystemTime};
 use std::{convert::Infallible, pin::pin};
@@ -34,10 +34,9 @@ struct ReceivedPart {
     bytes: Vec<u8>,
 }
 
-pub(super) struct SyncClient {
+pub(super) struct SyncClient<T> {
     node: Node,
-    requests: PeerSender,
-    replies: PeerReceiver,
+    transport: T,
     offers: OfferTable,
     /// The status while there is nothing to sync.
     idle_status: Option<String>,
@@ -48,12 +47,11 @@ pub(super) struct SyncClient {
     has_switched_offer: bool,
 }
 
-impl SyncClient {
-    pub fn new(node: Node, requests: PeerSender, replies: PeerReceiver) -> Self {
+impl<T: SyncTransport> SyncClient<T> {
+    pub fn new(node: Node, transport: T) -> Self {
         Self {
             node,
-            requests,
-            replies,
+            transport,
             offers: OfferTable::default(),
             idle_status: None,
             round_bytes: [None; 2],
@@ -138,7 +136,7 @@ impl SyncClient {
             let message = tokio::select! {
                 biased;
                 () = &mut poll_timer => return,
-                message = self.replies.receive() => message,
+                message = self.transport.receive_reply() => message,
             };
             self.receive_reply(message, context.current());
         }
@@ -157,7 +155,7 @@ impl SyncClient {
             for (peer, id) in
                 download.plan_requests(&self.offers.list_peers(&download.offer), context.current())
             {
-                self.requests.send(&peer, encode(&SyncRequest::Part { height, id }));
+                self.transport.send_request(&peer, encode(&SyncRequest::Part { height, id }));
             }
             tokio::select! {
                 biased;
@@ -179,7 +177,7 @@ impl SyncClient {
                     self.report_progress(download);
                     poll_timer.set(context.sleep(POLL_INTERVAL));
                 }
-                message = self.replies.receive(), if importer.has_capacity() => {
+                message = self.transport.receive_reply(), if importer.has_capacity() => {
                     if let Some(part) = self.receive_reply(message, context.current())
                         && part.height == height
                         && let Some(commitment) = download.start_import(part.peer, part.id, context.current())
@@ -194,7 +192,7 @@ impl SyncClient {
     }
 
     fn request_offers(&self, min_height: Height) {
-        self.requests.broadcast(encode(&SyncRequest::Offers { min_height }));
+        self.transport.broadcast_request(encode(&SyncRequest::Offers { min_height }));
     }
 
     async fn install_state(

@@ -22,9 +22,11 @@ mod server;
 
 pub use message::{Offer, PartId, SyncReply};
 pub(crate) use retention::RetainedStates;
+pub(crate) use server::SyncServer;
 
 use crate::Node;
-use gerdt_consensus::{PeerReceiver, PeerSender, Runtime};
+use gerdt_consensus::{PeerMessage, PeerReceiver, PeerSender, Runtime};
+use gerdt_types::PublicKey;
 
 /// States are retained at the multiples of this height.
 const SNAPSHOT_INTERVAL_BLOCKS: u64 = 8;
@@ -45,9 +47,37 @@ pub(crate) fn start_sync(
     context
         .child("sync_server")
         .spawn(|context| server::serve_requests(context, server_node, requests, reply_sender));
-    let node = node.clone();
+    start_sync_client(context, node.clone(), (request_sender, replies));
+}
+
+/// Carries requests to the validators, and their authenticated replies. Either may be lost.
+pub(crate) trait SyncTransport: Send + 'static {
+    fn send_request(&self, peer: &PublicKey, bytes: Vec<u8>);
+
+    fn broadcast_request(&self, bytes: Vec<u8>);
+
+    /// Dropping the future loses no reply.
+    fn receive_reply(&mut self) -> impl Future<Output = PeerMessage> + Send;
+}
+
+impl SyncTransport for (PeerSender, PeerReceiver) {
+    fn send_request(&self, peer: &PublicKey, bytes: Vec<u8>) {
+        self.0.send(peer, bytes);
+    }
+
+    fn broadcast_request(&self, bytes: Vec<u8>) {
+        self.0.broadcast(bytes);
+    }
+
+    async fn receive_reply(&mut self) -> PeerMessage {
+        self.1.receive().await
+    }
+}
+
+/// Starts to sync whenever `node` is behind.
+pub(crate) fn start_sync_client(context: &impl Runtime, node: Node, transport: impl SyncTransport) {
     context.child("sync_client").spawn(|context| async move {
-        let mut client = client::SyncClient::new(node.clone(), request_sender, replies);
+        let mut client = client::SyncClient::new(node.clone(), transport);
         let Err(error) = client.run(&context).await;
         node.report_fault(error);
     });

@@ -1,12 +1,14 @@
 //! Serves retained states to peers at a limited rate.
 
+use super::RetainedStates;
 use super::message::{SyncReply, SyncRequest};
-use crate::Node;
+use crate::{Node, execution::StateWriter};
 use gerdt_consensus::runtime::run_blocking;
 use gerdt_consensus::{PeerReceiver, PeerSender, Runtime};
 use gerdt_store::StoreError;
-use gerdt_types::{decode, encode};
-use std::time::Duration;
+use gerdt_types::{Height, decode, encode};
+use parking_lot::Mutex;
+use std::time::{Duration, SystemTime};
 
 /// The limit for all peers together: a third of a 1 Gbit/s link.
 const MAX_BYTES_PER_SECOND: u32 = 40 << 20;
@@ -16,6 +18,45 @@ const MIN_CHARGED_BYTES: usize = 32 << 10;
 /// may be waiting for the validator that needs it.
 const HALT_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Answers the requests of either validators or followers.
+pub(crate) struct SyncServer {
+    node: Node,
+    get_states: fn(&StateWriter) -> &Mutex<RetainedStates>,
+    /// The executed height at the latest request, and when the chain counts as halted at it.
+    halt: Option<(Height, SystemTime)>,
+}
+
+impl SyncServer {
+    pub fn new(node: Node, get_states: fn(&StateWriter) -> &Mutex<RetainedStates>) -> Self {
+        Self { node, get_states, halt: None }
+    }
+
+    /// Returns the blocking task that computes the encoded reply to `message`, unless it has none.
+    pub fn accept_request(
+        &mut self,
+        message: &[u8],
+        now: SystemTime,
+    ) -> Option<impl FnOnce() -> Result<Option<Vec<u8>>, StoreError> + use<>> {
+        let (node, get_states) = (self.node.clone(), self.get_states);
+        let block_interval = Duration::from_millis(node.get_genesis().parameters.block_interval_ms);
+        let height = node.get_executed_state().get_height();
+        self.halt.take_if(|(last_height, _)| *last_height != height);
+        let is_halted =
+            now > self.halt.get_or_insert((height, now + block_interval + HALT_TIMEOUT)).1;
+        let request = decode(message).ok()?;
+        if matches!(request, SyncRequest::Offers { min_height } if min_height > height) {
+            return None;
+        }
+        Some(move || {
+            let reply = answer_request(&node, get_states(node.get_writer()), request, is_halted)?;
+            Ok(reply
+                .and_then(|reply| node.get_hooks().alter_sync_reply(reply))
+                .as_ref()
+                .map(encode))
+        })
+    }
+}
+
 /// Serves one request at a time. The channel yields the peers' requests round-robin.
 pub(super) async fn serve_requests(
     context: impl Runtime,
@@ -23,29 +64,20 @@ pub(super) async fn serve_requests(
     mut requests: PeerReceiver,
     replies: PeerSender,
 ) {
-    let block_interval = Duration::from_millis(node.get_genesis().parameters.block_interval_ms);
-    let (mut last_height, mut halt_time) = (None, context.current());
+    let mut server = SyncServer::new(node.clone(), |writer| &writer.retained_states);
     loop {
         let message = requests.receive().await;
-        let (height, start) = (node.get_executed_state().get_height(), context.current());
-        if last_height.replace(height) != Some(height) {
-            halt_time = start + block_interval + HALT_TIMEOUT;
-        }
-        let (blocking_node, is_halted) = (node.clone(), start > halt_time);
-        let result = match decode(&message.bytes) {
-            Ok(SyncRequest::Offers { min_height }) if min_height > height => Ok(None),
-            Ok(request) => {
-                run_blocking(&context, move || answer_request(&blocking_node, request, is_halted))
-                    .await
-            }
-            Err(_) => Ok(None),
+        let start = context.current();
+        let result = match server.accept_request(&message.bytes, start) {
+            Some(task) => run_blocking(&context, task).await,
+            None => Ok(None),
         };
         let reply = match result {
-            Ok(reply) => reply.and_then(|reply| node.get_hooks().alter_sync_reply(reply)),
+            Ok(reply) => reply,
             Err(error) => return node.report_fault(error),
         };
         let mut charged_bytes = MIN_CHARGED_BYTES;
-        if let Some(bytes) = reply.as_ref().map(encode) {
+        if let Some(bytes) = reply {
             charged_bytes = charged_bytes.max(bytes.len());
             replies.send(&message.sender, bytes);
         }
@@ -58,11 +90,12 @@ pub(super) async fn serve_requests(
 /// Blocking.
 fn answer_request(
     node: &Node,
+    states: &Mutex<RetainedStates>,
     request: SyncRequest,
     is_halted: bool,
 ) -> Result<Option<SyncReply>, StoreError> {
     let executed_state = node.get_executed_state();
-    let mut retained = node.get_writer().retained_states.lock();
+    let mut retained = states.lock();
     retained.record_demand(executed_state.get_height());
     if is_halted {
         retained.retain_state(executed_state);
