@@ -8,13 +8,21 @@ use gerdt_types::{
     StorageError, TableRead, TableRow, ValidatorIndex, ValidatorSet, hash_value,
 };
 
-/// A backup's replay yields to the replays of its own committees that were requested up to this
-/// many blocks later, plus a pseudorandom number below it. In a backlog most backup work is then
-/// cancelled before it starts, and yet a steady stream of requests cannot starve a replay whose
-/// first committee has a faulty member.
-const BACKUP_DELAY_BLOCKS: u64 = 1024;
-/// Each pending replay of a job puts its next one this many blocks later in the queue.
-const ROUND_ROBIN_BLOCKS: u64 = 16;
+// The queue's delays count later requests and not blocks, because a storm requests thousands of
+// replays in a few blocks. `journal/storm-order.md` has the measurements behind these values.
+
+/// A backup first serves its own committees among this many later requests, so that the first
+/// committee's attestations are on the ledger by then. A steady stream cannot starve it.
+const BACKUP_DELAY_COUNT: u64 = 512;
+/// A pseudorandom further delay is below this. The backups that start while one attestation travels
+/// to the ledger are wasted, so a smaller range ends the median dispute sooner and the last later.
+const BACKUP_SPREAD_COUNT: u64 = 2048;
+/// A replay yields to one later request per this many steps by which that one is shorter.
+const STEPS_PER_DELAY: u64 = 1 << 15;
+/// Replays of more steps count as equal, which bounds that delay.
+const MAX_RANKED_STEPS: u64 = 1 << 28;
+/// Each pending replay of a job delays its next one by this many requests.
+const ROUND_ROBIN_COUNT: u64 = 64;
 const MAX_ROUND_INDEX: usize = 32;
 
 /// This validator's part in one replay.
@@ -55,7 +63,13 @@ impl ReplayAssignment {
         let earlier_replays =
             KeyRange { end: Some(Replays::encode_key(&key)), ..Replays::get_prefix_range(&key.0) };
         let round_index = state.scan_bytes(&earlier_replays, MAX_ROUND_INDEX)?.len() as u64;
-        let (start_height, rank) = compute_schedule(key, &replay, validators, index);
+        let terms = genesis.compute_job_terms(&spec);
+        let max_steps = match key.1 {
+            ReplayTarget::Segment { .. } => terms.stride.min(spec.step_limit),
+            ReplayTarget::Job => spec.step_limit,
+        };
+        let delay_count = compute_length_delay(max_steps) + round_index * ROUND_ROBIN_COUNT;
+        let (start_height, rank) = compute_schedule(key, &replay, validators, index, delay_count);
         let max_state_bytes = matches!(key.1, ReplayTarget::Segment { segment_index: 1.., .. })
             .then(|| {
                 let version = gerdt_vm::MachineVersion::for_batch(batch.spec.machine_version);
@@ -63,12 +77,12 @@ impl ReplayAssignment {
             });
         Ok(Some(Self {
             key,
-            terms: genesis.compute_job_terms(&spec),
+            terms,
             owner: batch.owner,
             step_limit: spec.step_limit,
             memory_bytes: spec.memory_bytes,
             start_height,
-            rank: rank + round_index * ROUND_ROBIN_BLOCKS,
+            rank,
             follows_segment: round_index > 0,
             max_state_bytes,
         }))
@@ -79,7 +93,13 @@ impl ReplayAssignment {
     }
 }
 
-/// Returns the start height and the rank of `replay` at the validator `index`.
+/// Returns by how many requests a replay of `max_steps` is delayed, so that short ones end first.
+fn compute_length_delay(max_steps: u64) -> u64 {
+    max_steps.min(MAX_RANKED_STEPS) / STEPS_PER_DELAY
+}
+
+/// Returns the start height of `replay` at the validator `index`, and its rank, which is that of
+/// a replay at least `delay_count` requests later.
 ///
 /// Any validator's attestation counts, so those outside the widened committee join after twice the
 /// expected time. Each orders its backup work differently. In one common order, all backups would
@@ -89,19 +109,24 @@ fn compute_schedule(
     replay: &Replay,
     validators: &ValidatorSet,
     index: ValidatorIndex,
+    delay_count: u64,
 ) -> (Height, u64) {
-    let &Replay { requested_height, widening_height, .. } = replay;
+    let &Replay { requested_height, widening_height, rotation_offset, .. } = replay;
+    // Each request advances the offset by f+1.
+    let committee_size = validators.get_max_faulty_count() as u64 + 1;
+    let compute_rank =
+        |backup_count| rotation_offset + (delay_count + backup_count) * committee_size;
     let is_member_at = |height| replay.get_replay_committee(validators, height).contains(&index);
     let start_height = if is_member_at(requested_height) {
-        return (requested_height, requested_height);
+        return (requested_height, compute_rank(0));
     } else if is_member_at(widening_height) {
         widening_height
     } else {
         2 * widening_height - requested_height
     };
     let [low_byte, high_byte, ..] = hash_value("backup order", &(key, index)).0;
-    let offset = u64::from(u16::from_le_bytes([low_byte, high_byte])) % BACKUP_DELAY_BLOCKS;
-    (start_height, requested_height + BACKUP_DELAY_BLOCKS + offset)
+    let offset = u64::from(u16::from_le_bytes([low_byte, high_byte])) % BACKUP_SPREAD_COUNT;
+    (start_height, compute_rank(BACKUP_DELAY_COUNT + offset))
 }
 
 #[cfg(test)]

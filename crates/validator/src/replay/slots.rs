@@ -47,9 +47,13 @@ impl Slots {
         slot
     }
 
-    pub async fn wait_for_free_urgent_slot(&self) {
-        let has_free_slot = || self.state.lock().queue.has_free_slot(Class::Urgent);
-        wait_for_condition(&self.spare_slot_signal, has_free_slot).await;
+    /// Waits until [`Class::Urgent`] and `class` each have a free slot.
+    pub async fn wait_for_free_slots(&self, class: Class) {
+        let has_free_slots = || {
+            let queue = &self.state.lock().queue;
+            queue.has_free_slot(Class::Urgent) && queue.has_free_slot(class)
+        };
+        wait_for_condition(&self.spare_slot_signal, has_free_slots).await;
     }
 
     fn update_state(&self, update: impl FnOnce(&mut State)) {
@@ -106,9 +110,22 @@ mod tests {
         drop(acquisitions.remove(1));
         results.clear();
         let last_slot = acquisitions.remove(1).now_or_never().unwrap();
-        let mut wait = slots.wait_for_free_urgent_slot().boxed();
+        let mut wait = slots.wait_for_free_slots(Class::Urgent).boxed();
         assert_eq!((&mut wait).now_or_never(), None);
         drop(last_slot);
+        assert_eq!(wait.now_or_never(), Some(()));
+    }
+
+    #[test]
+    fn a_running_segment_delays_only_the_work_that_waits_for_its_class() {
+        let (slots, owner) = (Slots::new(1), gerdt_types::PublicKey([1; 32]));
+        let class = Class::Segment;
+        let entry = Entry { class, owner, rank: 0, is_large: false, id: 0, restart_count: 0 };
+        let slot = slots.acquire_slot(entry).now_or_never().unwrap();
+        assert_eq!(slots.wait_for_free_slots(Class::Urgent).now_or_never(), Some(()));
+        let mut wait = slots.wait_for_free_slots(class).boxed();
+        assert_eq!((&mut wait).now_or_never(), None);
+        drop(slot);
         assert_eq!(wait.now_or_never(), Some(()));
     }
 }

@@ -1,7 +1,7 @@
 //! One replay: obtain the start state, execute, attest, and pass the state on.
 
 use super::assignment::ReplayAssignment;
-use super::queue::{Entry, MAX_SMALL_MEMORY_BYTES};
+use super::queue::{Class, Entry, MAX_SMALL_MEMORY_BYTES};
 use super::runner::{Operation, ReplayOutput};
 use super::state_storage::StartState;
 use super::{ReplayService, inbox::StateRequest, request::load_request};
@@ -81,7 +81,7 @@ impl<E: Runtime> ReplayService<E> {
                 result = self.replay_supplied_state(assignment, start_hash, request) => result.map(|(hash, state)| (hash, Some(state)))?,
                 result = async {
                     self.sleep_blocks(self.get_widening_blocks() / 2).await;
-                    self.wait_for_spare_core().await;
+                    self.wait_for_spare_core(Class::Urgent).await;
                     recompute_segment().await
                 } => (result?, None),
             },
@@ -92,21 +92,22 @@ impl<E: Runtime> ReplayService<E> {
         tokio::try_join!(self.attest_statement(statement), relay).map(drop)
     }
 
-    /// Waits until urgent work leaves a core idle. Work that is probably redundant calls this
-    /// first, because it would get its share of the cores at once.
-    async fn wait_for_spare_core(&self) {
+    /// Waits until urgent work and `class` leave a core idle. Work that is probably redundant calls
+    /// this first, because it would get its share of the cores at once.
+    async fn wait_for_spare_core(&self, class: Class) {
         tokio::select! {
             biased;
-            () = self.slots.wait_for_free_urgent_slot() => {}
+            () = self.slots.wait_for_free_slots(class) => {}
             () = self.sleep_blocks(SPARE_CORE_TIMEOUT_BLOCKS) => {}
         }
     }
 
     /// Executes the whole job (D6).
     async fn replay_job(&self, mut assignment: ReplayAssignment) -> Result<ReplayStatement> {
-        // R expires whatever the backlog, but the pending segment usually decides the job.
+        // R expires whatever the backlog, but the pending segment usually decides the job, and even its
+        // recomputation is shorter.
         if assignment.follows_segment {
-            self.wait_for_spare_core().await;
+            self.wait_for_spare_core(Class::Segment).await;
             assignment.rank += REDUNDANT_JOB_RANK_OFFSET;
         }
         let output =
@@ -226,7 +227,7 @@ impl<E: Runtime> ReplayService<E> {
         for round_index in 0..RELAY_ROUND_COUNT {
             self.sleep_blocks(RETRY_DELAY_BLOCKS << round_index).await;
             // In a backlog a replay stays open although its suppliers are alive.
-            self.wait_for_spare_core().await;
+            self.wait_for_spare_core(Class::Urgent).await;
             let load_state = std::future::ready(Some(bytes.clone()));
             let offer = self.client.offer_start_state(
                 self.node.get_operator_key(),

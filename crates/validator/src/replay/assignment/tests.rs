@@ -32,14 +32,14 @@ fn list_queue(validators: &ValidatorSet, validator_index: ValidatorIndex) -> Vec
             attestations: Vec::new(),
         };
         let key = (JobId { batch: 0, index: index as u32 }, ReplayTarget::Job);
-        compute_schedule(key, &replay, validators, validator_index).1
+        compute_schedule(key, &replay, validators, validator_index, 0).1
     });
     queue
 }
 
-/// Returns the ticks until every replay is certified, if each validator from `faulty_count` on
-/// executes one replay per tick.
-fn simulate_storm(faulty_count: ValidatorIndex) -> usize {
+/// Returns the ticks until `certified_count` replays are certified, if each validator from
+/// `faulty_count` on executes one replay per tick.
+fn simulate_storm(faulty_count: ValidatorIndex, certified_count: usize) -> usize {
     let validators = create_validators();
     let mut queues = Vec::from_iter(
         (faulty_count..VALIDATOR_COUNT).map(|index| list_queue(&validators, index).into_iter()),
@@ -52,7 +52,7 @@ fn simulate_storm(faulty_count: ValidatorIndex) -> usize {
         for index in in_flight.pop_front().unwrap() {
             attestation_counts[index] += 1;
         }
-        attestation_counts.iter().all(|&count| count >= THRESHOLD)
+        attestation_counts.iter().filter(|&&count| count >= THRESHOLD).count() >= certified_count
     };
     (1..2 * REPLAY_COUNT).find(run_tick).expect("a replay was never certified")
 }
@@ -61,8 +61,24 @@ fn simulate_storm(faulty_count: ValidatorIndex) -> usize {
 fn storm_is_shared_evenly_among_the_validators_that_attest() {
     for faulty_count in [0, 10, 33] {
         let min_ticks = REPLAY_COUNT * THRESHOLD / usize::from(VALIDATOR_COUNT - faulty_count);
-        let ticks = simulate_storm(faulty_count);
+        let ticks = simulate_storm(faulty_count, REPLAY_COUNT);
         println!("faulty_count={faulty_count} ticks={ticks} min_ticks={min_ticks}");
         assert!(ticks <= min_ticks * 105 / 100);
     }
+}
+
+#[test]
+fn half_of_a_storm_ends_long_before_its_last_replay() {
+    for faulty_count in [0, 10, 33] {
+        let [median_ticks, last_ticks] =
+            [REPLAY_COUNT / 2, REPLAY_COUNT].map(|count| simulate_storm(faulty_count, count));
+        println!("faulty_count={faulty_count} median_ticks={median_ticks} last_ticks={last_ticks}");
+        assert!(median_ticks <= last_ticks * 62 / 100);
+    }
+}
+
+#[test]
+fn a_short_replay_passes_a_bounded_number_of_longer_ones() {
+    let delays = [1 << 20, 1 << 27, 1 << 28, u64::MAX].map(compute_length_delay);
+    assert_eq!(delays, [32, 4096, 8192, 8192]);
 }
