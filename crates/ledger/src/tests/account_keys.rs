@@ -1,6 +1,8 @@
 //! Roles and votes. A seeded adversary signs every kind of action with every key, and a checker that
 //! has only the accepted transactions decides whether each change had the signatures that it needs.
 
+mod model;
+
 use super::payments::{create_chunk, create_decision, create_declaration, create_run_start};
 use super::{Fault, PLANTED_FAULT, support::*};
 use KeyRole::{Admin, Approver, Reviewer, Submitter};
@@ -38,6 +40,7 @@ fn create_run(needs_approval: bool) -> LogChange {
     start
 }
 
+#[derive(Clone)]
 struct Exchange(TestChain);
 
 impl Exchange {
@@ -235,7 +238,7 @@ fn the_largest_policy_and_run_cost_no_more_than_estimated() {
 }
 
 /// The latest accepted proposal of each key, and its latest accepted vote on each run.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Checker {
     proposals: BTreeMap<PublicKey, KeyPolicy>,
     votes: BTreeMap<(PaymentSequence, PublicKey), RunVote>,

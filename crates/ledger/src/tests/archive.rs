@@ -1,5 +1,7 @@
 //! Sealing (A1 to A3). Its property is that a chain differs from one without it only in where rows are.
 
+mod model;
+
 use super::payments::{create_paid_key, create_run_start};
 use super::random_blocks::RandomChain;
 use super::support::*;

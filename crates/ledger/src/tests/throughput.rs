@@ -153,7 +153,7 @@ impl MeasuredStore {
 }
 
 /// Creates a chain with funded accounts, whose keys are as random as real ones.
-fn create_chain(account_count: usize) -> (TestChain, Vec<AccountId>) {
+fn create_chain(account_count: usize, steps_per_block: u64) -> (TestChain, Vec<AccountId>) {
     let create_account = |index| PublicKey(hash_value("account", &index).0);
     let accounts = Vec::from_iter((0..account_count).map(create_account));
     let mut genesis =
@@ -163,6 +163,7 @@ fn create_chain(account_count: usize) -> (TestChain, Vec<AccountId>) {
     }
     genesis.balances.extend(accounts.iter().map(|&account| (account, INITIAL_BALANCE)));
 
+    genesis.parameters.steps_per_block = steps_per_block;
     genesis.parameters.base_lease_blocks = 1000;
     // One account in six is a watcher with 16 cores. Fewer cores would lengthen the windows (C6).
     genesis.parameters.watch_cores = account_count as u64 / 6 * 16;
@@ -253,7 +254,7 @@ fn create_admissions(chain: &mut TestChain, actions: &mut Vec<Action>) -> Vec<Tr
 #[test]
 fn store_and_memory_agree_after_an_admission() {
     let job_count = 2000 * read_setting("GERDT_SCALE", 1) as usize;
-    let (mut chain, _) = create_chain(6);
+    let (mut chain, _) = create_chain(6, 1000);
     let (mut admissions, _) = create_night(&mut chain, job_count);
     let mut store = MeasuredStore::new(&chain);
     while !admissions.is_empty() {
@@ -270,7 +271,7 @@ fn store_and_memory_agree_after_a_night() {
     let job_count = read_setting("GERDT_JOB_COUNT", 2000 * scale as u64) as usize;
     // A core finishes a job, and a validator acknowledges shards, once in this many blocks.
     let turn_blocks = read_setting("GERDT_TURN_BLOCKS", 5) as usize;
-    let (mut chain, workers) = create_chain(120 * scale);
+    let (mut chain, workers) = create_chain(120 * scale, 1000);
     let (executors, watchers) = workers.split_at(100 * scale);
     for &executor in executors {
         chain.apply_action(executor, create_registration(Role::Executor, 16, 1));
@@ -305,9 +306,52 @@ fn store_and_memory_agree_after_a_night() {
     store.print_and_compare(chain, job_count);
 }
 
+/// Returns the groups in which a worker claims every job that it may.
+fn create_groups(chain: &mut TestChain, id: WorkerId, trace: &Trace) -> Vec<Transaction> {
+    let tasks = chain.list_rows::<Tasks>(&id).into_iter();
+    let members = Vec::from_iter(tasks.filter_map(|((_, job, _), task)| {
+        let Task::Execute { is_claimable: true, leading_trace, .. } = task else { return None };
+        let create_full = || TraceReference::Full(trace.clone().into());
+        let trace = leading_trace.map_or_else(create_full, TraceReference::Digest);
+        Some(ClaimMember { job, trace, shards: None })
+    }));
+    let account = chain.get_row::<Workers>(&id).account;
+    let groups = members.chunks(limits::MAX_CLAIM_MEMBER_COUNT);
+    let actions = groups.map(|members| Action::ClaimJobs { members: members.to_vec() });
+    actions.map(|action| chain.create_transaction(account, id, action)).collect()
+}
+
+/// Jobs without compute or results, whose workers claim them in the block after their leases.
+#[test]
+fn store_and_memory_agree_after_tiny_jobs() {
+    let job_count = 2000 * read_setting("GERDT_SCALE", 1) as usize;
+    let (mut chain, workers) = create_chain(96, 100_000_000);
+    let (executors, watchers) = workers.split_at(64);
+    for &executor in executors {
+        chain.apply_action(executor, create_registration(Role::Executor, 256, 256));
+    }
+    for &watcher in watchers {
+        chain.add_worker(SUBMITTER, watcher, create_registration(Role::Watcher, 1024, 1024));
+    }
+    let (mut admissions, mut trace) = create_night(&mut chain, job_count);
+    trace.terminal_state.result_bytes = 0;
+    let mut store = MeasuredStore::new(&chain);
+    while (chain.get_row::<Batches>(&0).settled_count as usize) < job_count {
+        let groups = workers.iter().flat_map(|&worker| create_groups(&mut chain, worker, &trace));
+        let mut transactions = Vec::from_iter(groups);
+        for _ in 0..4 {
+            transactions.extend(create_admissions(&mut chain, &mut admissions));
+        }
+        store.execute_block(&mut chain, transactions);
+    }
+    let jobs = chain.list_rows::<Jobs>(&());
+    assert!(jobs.into_iter().all(|(_, job)| job.settlement.unwrap().is_verified));
+    store.print_and_compare(chain, job_count);
+}
+
 #[test]
 fn store_and_memory_agree_after_transfers() {
-    let (mut chain, accounts) = create_chain(10_000);
+    let (mut chain, accounts) = create_chain(10_000, 1000);
     let mut store = MeasuredStore::new(&chain);
     let mut indexes = 0..;
     for _ in 0..8 * read_setting("GERDT_SCALE", 1) {

@@ -16,6 +16,7 @@ use super::support::*;
 use faulty_watcher::{FAULTY_KEY, HONEST_KEY};
 use state::ModelState;
 use stateright::{Checker, Expectation, HasDiscoveries, Model, Property};
+use std::fmt::Debug;
 use transitions::ModelAction;
 
 /// The role of the honest account.
@@ -237,7 +238,27 @@ fn assert_properties_hold(role: HonestRole) {
     }
 }
 
-fn assert_model_holds(model: LedgerModel) {
+/// A model whose search runs on several threads, and can print a counterexample.
+pub trait SearchModel:
+    Model<
+        State: Clone + Debug + std::hash::Hash + PartialEq + Send + Sync,
+        Action: Clone + Debug + PartialEq,
+    > + Send
+    + Sync
+    + 'static
+{
+}
+
+impl SearchModel for LedgerModel {}
+
+/// Panics unless a state of `model` violates `property`.
+pub fn find_counterexample(model: impl SearchModel, property: &'static str) {
+    let builder = model.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
+    let counterexample = builder.spawn_bfs().join().assert_any_discovery(property);
+    println!("{} actions violate {property}", counterexample.into_actions().len());
+}
+
+pub fn assert_model_holds(model: impl SearchModel) {
     let builder = model.checker().threads(read_setting("GERDT_MODEL_THREAD_COUNT", 2) as usize);
     // A breadth-first frontier of whole ledger states takes gigabytes.
     let checker = builder.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
@@ -262,9 +283,7 @@ fn assert_fault_violates(fault: Fault, property: &'static str) {
         }
         _ => LedgerModel::new(HonestRole::Watcher, Some(fault), 2, 1),
     };
-    let builder = model.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
-    let counterexample = builder.spawn_bfs().join().assert_any_discovery(property);
-    println!("{fault:?} violates {property} in {} actions", counterexample.into_actions().len());
+    find_counterexample(model, property);
 }
 
 #[test]
