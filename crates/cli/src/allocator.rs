@@ -8,9 +8,10 @@ use anyhow::{Result, anyhow};
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Few arenas share their free memory among all threads. Huge pages would inflate small heaps.
+/// Without a threshold, the buffers of a large block are reused instead of faulted in again.
 #[allow(unsafe_code, reason = "jemalloc reads this symbol as a pointer to a C string")]
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static OPTIONS: &[u8; 20] = b"narenas:2,thp:never\0";
+static OPTIONS: &[u8; 41] = b"narenas:2,thp:never,oversize_threshold:0\0";
 
 /// Returns free memory to the operating system even while the process is idle. It is for nodes
 /// only: a replay process must have one thread when it confines itself.

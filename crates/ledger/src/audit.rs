@@ -21,7 +21,7 @@ pub fn audit_supply(genesis: &Genesis, state: &dyn StateRead) -> Result<(), Audi
         + sum_rows::<IssuedTotals, _>(state, |total| [total])?;
     let actual = sum_rows::<Accounts, _>(state, |account| [account.balance, account.bonded])?
         + sum_rows::<Batches, _>(state, |batch| [batch.escrow])?
-        + sum_rows::<JobStates, _>(state, |job| [job.signer_reward, job.claimant_reward])?
+        + sum_rows::<JobStates, _>(state, |job| [job.0.signer_reward, job.0.claimant_reward])?
         + sum_rows::<UnpaidFees, _>(state, |fee| [fee.amount])?
         + sum_rows::<ChainStates, _>(state, |chain| [chain.burned])?;
     if actual == expected { Ok(()) } else { Err(AuditError::WrongSupply { expected, actual }) }

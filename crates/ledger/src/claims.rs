@@ -163,8 +163,11 @@ impl Ledger<'_> {
         request: ClaimRequest,
     ) -> Result<()> {
         let (id, index, digest) = (job.id, job.record.claim_count, claim.trace_digest);
+        let leading_digest = job.state.get_leading_digest();
         let trace = match request.trace {
-            TraceReference::Full(trace) => Cow::Borrowed(&**trace),
+            TraceReference::Full(trace) => Some(Cow::Borrowed(&**trace)),
+            // A confirmation without a result needs nothing of its trace.
+            _ if leading_digest == Some(digest) && request.shards.is_none() => None,
             TraceReference::Digest(_) => {
                 // A certificate may refute a trace that had fallen before it.
                 if !job.state.certificates.is_empty()
@@ -172,15 +175,14 @@ impl Ledger<'_> {
                 {
                     self.request_review(&mut job);
                 }
-                Cow::Owned(self.get_trace(id, digest)?)
+                Some(Cow::Owned(self.get_trace(id, digest)?))
             }
         };
-        self.record_claimed_execution(&mut job, &claim, &trace, request.shards)?;
+        self.record_claimed_execution(&mut job, &claim, trace.as_deref().zip(request.shards))?;
         self.change_bond(&claim.account, Amount::ZERO, claim.bond)?;
         self.open_backed_claim(id, &claim)?;
         self.count_claim(&mut job, claim.account);
-        let leading_digest = job.state.get_leading_digest();
-        if leading_digest != Some(digest) {
+        if let Some(trace) = trace.filter(|_| leading_digest != Some(digest)) {
             match index {
                 0 => self.put_row::<Traces>(&(id, digest), &trace),
                 _ => self.ensure_row::<Traces>(&(id, digest), &trace)?,
@@ -219,8 +221,7 @@ impl Ledger<'_> {
         &mut self,
         job: &mut JobEntry,
         claim: &Claim,
-        trace: &Trace,
-        shards: Option<ShardCommitment>,
+        result: Option<(&Trace, ShardCommitment)>,
     ) -> Result<()> {
         let &Claim { account, worker, trace_digest, .. } = claim;
         let (uploader, index) = (Uploader { account, worker }, job.record.claim_count);
@@ -231,8 +232,8 @@ impl Ledger<'_> {
             && !is_verifier
             && self.is_executor(worker)?
             && self.count_standing_claims(job, trace_digest)? == 0;
-        if let Some(shards) =
-            shards.filter(|_| is_lease_holder || is_rival_execution || is_verifier)
+        if let Some((trace, shards)) =
+            result.filter(|_| is_lease_holder || is_rival_execution || is_verifier)
         {
             self.commit_result(job, uploader, is_verifier, &trace.terminal_state, shards)?;
         }

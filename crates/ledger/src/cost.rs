@@ -5,6 +5,7 @@
 
 use crate::job_sets::is_same_page;
 use crate::ledger::{Ledger, Result};
+use crate::packed::Packed;
 use crate::scheduler::{Pool, Run};
 use crate::schema::JobStates;
 use crate::settlement::IMMEDIATE_CLAIM_COUNT;
@@ -15,8 +16,8 @@ use gerdt_types::tables::{
     Traces, WorkerStates,
 };
 use gerdt_types::{
-    AccountId, Action, Hash, Job, JobId, Lane, MAX_VALIDATOR_COUNT, TraceReference, Transaction,
-    TransactionBody, get_encoded_length,
+    AccountId, Action, ClaimMember, Hash, Job, JobId, Lane, MAX_VALIDATOR_COUNT, TraceReference,
+    Transaction, TransactionBody, get_encoded_length,
 };
 use gerdt_types::{Registration, TaskKey, tables::Tasks};
 use gerdt_vm::{Program, compute_stride};
@@ -32,6 +33,12 @@ const VERIFIER_RUN_US: u64 = 4;
 const CLAIM_US: u64 = 70;
 /// The same in a group, after a member with which it shares the rows of its batch and bitmaps.
 const NEIGHBOR_CLAIM_US: u64 = 36;
+/// The same after the member of the previous job, whose rows are on the same pages.
+const ADJACENT_CLAIM_US: u64 = 18;
+/// What a result's encoding adds to that.
+const ADJACENT_RESULT_US: u64 = 10;
+/// Admitting one job of a run of consecutive ones.
+const ADDED_JOB_US: u64 = 9;
 /// Each further lease that a claim ends.
 const ENDED_LEASE_US: u64 = 30;
 /// Starting a game, without the bytes of the job's traces and input.
@@ -91,14 +98,17 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
                         + PROGRAM_PAGE_US * Program::get_max_page_count(elf_bytes)
                 })
         }
-        Action::AddJobs { jobs, .. } => 40 + 14 * jobs.len() as u64,
+        Action::AddJobs { jobs, .. } => 45 + ADDED_JOB_US * jobs.len() as u64,
         Action::ReleaseSlots { jobs } | Action::ReturnLeases { jobs, .. } => {
             10 + MAX_WORKER_US + 2 * jobs.len() as u64
         }
         Action::Claim { .. } | Action::ExtendWindow { .. } => CLAIM_US,
         Action::ClaimJobs { members } => {
-            let pages = members.chunk_by(|left, right| is_same_page(left.job, right.job));
-            pages.map(|members| CLAIM_US + NEIGHBOR_CLAIM_US * (members.len() as u64 - 1)).sum()
+            CLAIM_US
+                + members
+                    .windows(2)
+                    .map(|pair| estimate_member_us(pair[0].job, &pair[1]))
+                    .sum::<u64>()
         }
         Action::RegisterData(encodings) => 30 + ENCODING_US * encodings.len() as u64,
         // It reads the approval of every validator.
@@ -116,6 +126,15 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         }
     };
     action_us + get_encoded_length(transaction) as u64 / BYTES_PER_US
+}
+
+/// Returns the cost of `member` after that of the job `previous`.
+fn estimate_member_us(previous: JobId, member: &ClaimMember) -> u64 {
+    match (is_same_page(previous, member.job), member.job.index.wrapping_sub(previous.index)) {
+        (false, _) => CLAIM_US,
+        (true, 1) => ADJACENT_CLAIM_US + member.shards.map_or(0, |_| ADJACENT_RESULT_US),
+        (true, _) => NEIGHBOR_CLAIM_US,
+    }
 }
 
 /// The lane does not tell that for a verifier's claim (W1).
@@ -186,7 +205,7 @@ impl Ledger<'_> {
             let Some(record) = self.get_row::<Jobs>(id)? else { continue };
             total_us +=
                 worker_us + self.estimate_settlement_us(id, &record, &body.get_account())?;
-            if let Some(state) = self.get_row::<JobStates>(id)? {
+            if let Some(Packed(state)) = self.get_row::<JobStates>(id)? {
                 let own_pool = Pool::Watchers(body.get_account());
                 let is_ended = |run: &&Run| [Pool::Executors, own_pool].contains(&run.pool);
                 let runs = state.schedule.runs.iter().filter(is_ended);

@@ -1,6 +1,7 @@
 //! A job's record, and how it is created, loaded and saved.
 
 use crate::ledger::{Ledger, PlanError, Result, is_planted, require_condition};
+use crate::packed::Packed;
 use crate::replays::SegmentCertificate;
 use crate::review::Review;
 use crate::scheduler::{EXECUTOR_RUN, Schedule};
@@ -180,7 +181,13 @@ impl Ledger<'_> {
 
     /// Adds `change_ms` to the backlog of a job's owner. Returns what the job waits for without it.
     pub fn add_outstanding_work(&mut self, job: &Schedule, change_ms: i64) -> Result<u64> {
-        let mut backlog = self.load_backlog(&job.owner)?;
+        let mut backlog = match job.priority {
+            0 => {
+                let total_ms = self.get_row::<OutstandingWork>(&job.owner)?.unwrap_or(0);
+                Backlog { total_ms, urgent_ms: 0 }
+            }
+            _ => self.load_backlog(&job.owner)?,
+        };
         let wait_ms = backlog.get_wait_ms(job.priority);
         backlog.add_job(job.priority, change_ms);
         let Backlog { total_ms, urgent_ms } = backlog;
@@ -281,7 +288,7 @@ impl Ledger<'_> {
     }
 
     fn load_job_state(&self, id: JobId, record: Job) -> Result<JobEntry> {
-        let state = self.get_existing_row::<JobStates>(&id)?;
+        let Packed(state) = self.get_existing_row::<JobStates>(&id)?;
         let stored = Some((record.clone(), state.clone()));
         Ok(JobEntry { id, stored, record, state })
     }
@@ -298,13 +305,15 @@ impl Ledger<'_> {
         if old_record != Some(&record) {
             self.put_row::<Jobs>(&id, &record);
         }
-        if old_state != Some(&state) {
-            self.put_row::<JobStates>(&id, &state);
+        let row = Packed(state);
+        let state = &row.0;
+        if old_state != Some(state) {
+            self.put_row::<JobStates>(&id, &row);
         }
         if record.has_ended() && old_record.is_some_and(|old| !old.has_ended()) {
             self.add_outstanding_work(&state.schedule, -(state.admission.check_ms as i64))?;
         }
-        self.replace_job_rows(id, old_record.zip(old_state), (&record, &state))
+        self.replace_job_rows(id, old_record.zip(old_state), (&record, state))
     }
 
     /// Appends to the job's timeline.

@@ -40,6 +40,7 @@ mod lanes;
 mod late_close;
 mod ledger;
 mod overlay;
+mod packed;
 mod payments;
 mod programs;
 mod pruning;
@@ -79,6 +80,7 @@ pub use validators::find_approved_validators;
 pub mod internals {
     pub use crate::job::{AdmissionTerms, JobEntry, JobState};
     pub use crate::ledger::Ledger;
+    pub use crate::packed::Packed;
     pub use crate::review::Challenge;
     pub use crate::schema::*;
     pub use crate::stage::Stage;

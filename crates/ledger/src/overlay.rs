@@ -97,7 +97,8 @@ impl TableWrites {
             prefix[..length].copy_from_slice(&key[..length]);
             (u128::from_be_bytes(prefix), write)
         }));
-        entries.sort_unstable_by(|left, right| {
+        // This sort merges the ascending runs in which a block writes.
+        entries.sort_by(|left, right| {
             left.0
                 .cmp(&right.0)
                 .then_with(|| self.get_change(left.1).0.cmp(self.get_change(right.1).0))

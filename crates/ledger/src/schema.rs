@@ -2,6 +2,7 @@
 
 use crate::job::JobState;
 use crate::job_sets::{JobBitmap, PageIndex};
+use crate::packed::Packed;
 use crate::programs::Upload;
 use crate::replays::SegmentRequest;
 use crate::review::Challenge;
@@ -37,7 +38,7 @@ define_tables! {
     Uploads = 131: (Hash, AccountId) => Upload;
     /// The escrow of an incomplete batch that no job's limit has taken yet.
     UnallocatedLimits = 132: BatchNumber => Amount;
-    JobStates = 133: JobId => JobState;
+    JobStates = 133: JobId => Packed<JobState>;
     /// The traces that have stopped standing, each with the segment in which a certificate refuted it.
     FallenTraces = 24: (JobId, Hash) => Option<u32>;
     /// The jobs with an open claim that the bond of a verifier's key backs (W1).

@@ -12,6 +12,8 @@ use gerdt_types::{
 
 /// The timers, reviewed claims or pruned rows after which a queue waits for the next block.
 const QUEUE_BUDGET: usize = 4096;
+/// That of unchallenged windows, which limits the jobs that a block settles.
+const WINDOW_BUDGET: usize = 8192;
 /// The claims or rows that one job may take from that budget before the next job's turn.
 const JOB_BUDGET: usize = 1024;
 /// A lease is late this multiple of `base_lease_blocks` after its deadline even if a lane is held,
@@ -131,10 +133,11 @@ impl Ledger<'_> {
                 let max_wait_blocks = MAX_LATENESS_WAIT_FACTOR * self.rules.base_lease_blocks;
                 end_height = end_height.max(self.height.saturating_sub(max_wait_blocks));
             }
+            let budget = if queue == TimerQueue::Window { WINDOW_BUDGET } else { QUEUE_BUDGET };
             let mut work_count = 0;
-            for timer in self.list_timers(queue, end_height, QUEUE_BUDGET)? {
+            for timer in self.list_timers(queue, end_height, budget)? {
                 // An earlier timer of this block may have cancelled this one.
-                if work_count < QUEUE_BUDGET && self.has_timer(&timer)? {
+                if work_count < budget && self.has_timer(&timer)? {
                     work_count += self.fire_timer(timer)?;
                 }
             }

@@ -4,7 +4,7 @@ use crate::frozen::convert_error;
 use crate::payments::BatchPayments;
 use crate::steps::{JOB_BUDGET, Migrator, decode_rows};
 use crate::{Result, old_tables as old, recode_value};
-use gerdt_ledger::internals::{AdmissionTerms, JobEntry, JobStates, Stage, TraceClaims};
+use gerdt_ledger::internals::{AdmissionTerms, JobEntry, JobStates, Packed, Stage, TraceClaims};
 use gerdt_legacy::JobState as OldJobState;
 use gerdt_legacy::types::{Job as OldJob, JobSpec as OldJobSpec};
 use gerdt_types::limits::{MAX_EXTENSION_COUNT, UNINDEXED_CLAIM_COUNT};
@@ -245,7 +245,7 @@ pub fn restart_windows(migrator: &mut Migrator, rows: &[Row]) -> Result<()> {
     let last_height = ledger.height + progress.job_state_count / JOB_BUDGET as u64;
     let start_height = last_height + compute_grace_blocks(ledger.genesis);
     progress.job_state_count -= rows.len() as u64;
-    for (id, state) in decode_rows::<JobStates>(rows)? {
+    for (id, Packed(state)) in decode_rows::<JobStates>(rows)? {
         if state.stage == Stage::Settled {
             continue;
         }

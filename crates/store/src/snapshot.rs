@@ -143,7 +143,18 @@ impl Snapshot {
         if is_before_range {
             return Ok(());
         }
-        match &*self.pages.load_content(node)? {
+        self.collect_content(&*self.pages.load_content(node)?, range, max_rows, rows)
+    }
+
+    #[inline]
+    pub(crate) fn collect_content(
+        &self,
+        content: &Content,
+        range: &KeyRange,
+        max_rows: usize,
+        rows: &mut Vec<Row>,
+    ) -> Result<()> {
+        match content {
             Content::Rows(bytes) => {
                 prefetch_slice(bytes);
                 let matches = list_rows(bytes)

@@ -1,7 +1,7 @@
 //! Applies each block at most once, whether a proposal or final execution asks first.
 
 use gerdt_migration::apply_block;
-use gerdt_store::{PreparedCommit, Snapshot};
+use gerdt_store::{PreparedCommit, Snapshot, SnapshotReader};
 use gerdt_types::{Block, Genesis, Hash, Height, StorageError};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -43,7 +43,10 @@ impl BlockApplier {
             Some(applied) if applied.commit.is_based_on(parent_state) => return Ok(applied.clone()),
             // A checkpoint has replaced the parent's nodes.
             Some(applied) => (applied.commit.get_changes().clone(), applied.execution_time),
-            None => (apply_block(&self.genesis, parent_state, block)?.into(), start.elapsed()),
+            None => {
+                let reader = SnapshotReader::new(parent_state.clone());
+                (apply_block(&self.genesis, &reader, block)?.into(), start.elapsed())
+            }
         };
         let tree_start = Instant::now();
         let commit = parent_state.prepare_commit(block.header.height, changes)?;

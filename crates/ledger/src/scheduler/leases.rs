@@ -29,8 +29,7 @@ impl Ledger<'_> {
         self.rules.base_lease_blocks.div_ceil(2)
     }
 
-    /// Leases a run to `worker`, which has `wait_ms` of work ahead of it. The caller saves
-    /// `worker` and then `job`.
+    /// Leases a run to `worker`, which has `wait_ms` of work ahead of it. The caller saves both.
     pub(super) fn start_lease(
         &mut self,
         job: &mut JobEntry,

@@ -16,8 +16,13 @@ use gerdt_types::tables::{AccountWorkers, Accounts, DefaultOwners, Table};
 use gerdt_types::{Account, Amount, KeyRange, Role, StateRead, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The jobs that are leased or marked as unserved in one block.
+/// The jobs that are leased or marked as unserved in one block. An adjacent lease counts as half.
 pub const JOB_BUDGET: usize = 8192;
+/// One visit gives a worker up to this many jobs, until their declared time reaches the next limit.
+const MAX_VISIT_LEASE_COUNT: usize = 32;
+const MAX_VISIT_MS: u64 = 64;
+/// With fewer jobs of one class and batch it gets one, so that they spread over all workers.
+const MIN_LONG_QUEUE_LENGTH: usize = 256;
 /// The shares of each tier that one block visits, in rotation.
 pub const SHARE_BUDGET: usize = 512;
 /// The pairs of a worker and a share that one block passes over. Each tier's groups divide it.
@@ -125,6 +130,36 @@ impl Ledger<'_> {
             self.set_row::<ShareCursors>(&tier, last_id);
         }
         Ok(shares)
+    }
+
+    /// Follows a lease of `total_ms` to the worker `id` with further ones, while they are short and
+    /// `queue` is long. Returns their number. Their rows share pages and cache lines in every later
+    /// block (journal/tiny-job-cost.md).
+    fn lease_adjacent_jobs(
+        &mut self,
+        queue: &mut ShareQueue,
+        id: WorkerId,
+        mut total_ms: u64,
+    ) -> Result<usize> {
+        if total_ms >= MAX_VISIT_MS || !queue.has_jobs(self, MIN_LONG_QUEUE_LENGTH)? {
+            return Ok(0);
+        }
+        let old = self.load_worker(id)?.expect("a worker with a lease is registered");
+        let (mut worker, mut lease_count) = (old.clone(), 0);
+        while lease_count + 1 < MAX_VISIT_LEASE_COUNT
+            && total_ms < MAX_VISIT_MS
+            && let Some((wait_ms, ..)) = self.compute_worker_rank(&worker)
+            && wait_ms <= self.rules.compute_prefetch_ms()
+            && let Some(offer) = create_offer(self, queue.id, (id, &worker))?
+            && let Some(mut job) = queue.take_job(self, &offer)?
+        {
+            self.start_lease(&mut job, queue.id.0, &offer, &mut worker, wait_ms)?;
+            total_ms += job.state.schedule.declared_ms;
+            lease_count += 1;
+            // A new lease makes no run obsolete, so this does not change the row of `worker`.
+            self.save_job(job)?;
+        }
+        self.save_worker(id, Some(old), worker).map(|()| lease_count)
     }
 
     /// Lets any account claim the first jobs of `queue` that have waited too long for an executor, and
@@ -271,9 +306,10 @@ impl Matching {
             let wait_ms = loan_wait_ms.unwrap_or(rank.0);
             ledger.start_lease(&mut job, queue.id.0, &offer, &mut worker, wait_ms)?;
             worker.record.is_shared = indexes.len() > 1 || worker.state.owner_loads.len() > 1;
+            let declared_ms = job.state.schedule.declared_ms;
             ledger.save_worker(id, Some(old), worker)?;
             ledger.save_job(job)?;
-            self.job_count += 1;
+            self.job_count += 1 + ledger.lease_adjacent_jobs(queue, id, declared_ms)? / 2;
             queue.share.lease_order = (ledger.height, self.job_count as u32);
             queue.load = ledger.get_existing_row::<ShareLoads>(&queue.id)?;
             return Ok((true, skip_count - 1));

@@ -156,6 +156,11 @@ impl ShareQueue {
             .map(|position| (get_job_id(position), position.0.0)))
     }
 
+    /// Returns whether the queue's first class and batch have `count` jobs.
+    pub fn has_jobs(&mut self, ledger: &Ledger, count: usize) -> Result<bool> {
+        self.front.has_jobs(ledger, count)
+    }
+
     pub fn remove_first_job(&mut self) {
         self.front.remove_first_job();
     }

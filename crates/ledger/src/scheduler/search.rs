@@ -65,7 +65,7 @@ impl Section {
         ledger: &Ledger,
         index: usize,
     ) -> Result<Option<(QueuePosition, Amount)>> {
-        while index == self.jobs.len()
+        while index >= self.jobs.len()
             && let Some((((_, rank), page_index), bitmap)) =
                 ledger.take_row::<JobQueues>(&mut self.rows)?
         {
@@ -127,6 +127,11 @@ impl Search {
             }
         }
         Ok(None)
+    }
+
+    pub fn has_jobs(&mut self, ledger: &Ledger, count: usize) -> Result<bool> {
+        let Some(section) = self.sections.first_mut() else { return Ok(false) };
+        Ok(section.get_job(ledger, count - 1)?.is_some())
     }
 
     pub fn remove_first_job(&mut self) {

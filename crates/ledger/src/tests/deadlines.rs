@@ -159,7 +159,7 @@ fn burst_of_40000_windows_and_5000_escalations_is_spread_over_blocks() {
             chain.get_row::<Batches>(&0).settled_count as usize,
             chain.list_rows::<Replays>(&()).len(),
         );
-        assert_eq!(counts, ((block_count * 4096).min(40_000), (block_count * 4096).min(5000)));
+        assert_eq!(counts, ((block_count * 8192).min(40_000), (block_count * 4096).min(5000)));
         chain.advance_blocks(1);
     }
     chain.assert_invariants();

@@ -107,7 +107,7 @@ fn run_history(seed: u64, is_extended: bool) {
     chain.advance_blocks(2 * chain.genesis.parameters.result_retention_blocks);
 
     assert_eq!(chain.list_rows::<Replays>(&()), []);
-    let states = chain.list_rows::<JobStates>(&());
+    let states = chain.list_job_states();
     assert_eq!(Vec::from_iter(states.iter().map(|row| chain.get_row::<Jobs>(&row.0))), []);
     chain.assert_derived_rows();
     chain.assert_no_storage_rows();

@@ -6,7 +6,7 @@
 use super::support::*;
 use crate::apply_block;
 use crate::schema::{JobStates, Timers};
-use gerdt_store::{Snapshot, Store};
+use gerdt_store::{SnapshotReader, Store};
 use gerdt_types::storage::{MAX_ACKNOWLEDGED_GROUP_COUNT, ShardCommitment};
 use rustix::time::{ClockId, clock_gettime};
 use std::{cell::Cell, time::Duration};
@@ -67,7 +67,7 @@ impl TableCounts {
 }
 
 /// A state that counts its reads.
-struct CountedState<'a>(Snapshot, &'a TableCounts);
+struct CountedState<'a>(SnapshotReader, &'a TableCounts);
 
 impl StateRead for CountedState<'_> {
     fn get_bytes(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
@@ -111,7 +111,7 @@ impl MeasuredStore {
 
     fn execute_block(&mut self, chain: &mut TestChain, transactions: Vec<Transaction>) {
         let block = chain.create_block(chain.get_proposer(), ALL_DRAINED, transactions);
-        let state = CountedState(self.store.get_snapshot(), &self.counts);
+        let state = CountedState(SnapshotReader::new(self.store.get_snapshot()), &self.counts);
         let (changes, execution_time) =
             measure_cpu_time(|| apply_block(&chain.genesis, &state, &block).unwrap());
         drop(state);

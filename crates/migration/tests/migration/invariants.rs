@@ -44,7 +44,7 @@ impl TestChain {
     pub fn assert_funds(&self) {
         gerdt_ledger::audit_supply(&self.genesis, &self.state).unwrap();
         let (mut bonds, mut escrows) = (BTreeMap::<_, Amount>::new(), BTreeMap::<_, Amount>::new());
-        for (id, state) in self.list_rows::<JobStates>(&()) {
+        for (id, gerdt_ledger::internals::Packed(state)) in self.list_rows::<JobStates>(&()) {
             if !self.find_row::<Jobs>(&id).unwrap().has_ended() {
                 *escrows.entry(id.batch).or_default() += state.limit + state.terms.execution_fee;
                 for (_, claim) in self.list_rows::<Claims>(&id) {

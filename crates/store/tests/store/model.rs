@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, thread};
 
-use gerdt_store::{Disk, MemoryDisk, Snapshot, Store, StoreError};
+use gerdt_store::{Disk, MemoryDisk, Snapshot, SnapshotReader, Store, StoreError};
 use gerdt_types::{Changes, KeyRange, StateRead, limits::MAX_KEY_BYTES};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -22,6 +22,20 @@ fn assert_range_matches(snapshot: &Snapshot, model: &Model, range: &KeyRange, ma
         resume_key = verified.resume_key;
     }
     assert_eq!(rows, model.scan_bytes(range, usize::MAX).unwrap(), "{range:?}");
+}
+
+/// Mixes stored keys, their neighbors and random ones, so that each read starts on another's path.
+fn assert_reader_matches(mut rng: ChaCha8Rng, snapshot: &Snapshot, model: &Model) {
+    let (reader, rng) = (SnapshotReader::new(snapshot.clone()), &mut rng);
+    for key in model.keys().skip(rng.random_range(0..=model.len())).take(8) {
+        for key in [key.clone(), [&key[..], &[0]].concat(), generate_key(rng), key.clone()] {
+            assert_eq!(reader.get_bytes(&key), model.get_bytes(&key));
+            let prefix = key[..rng.random_range(0..=key.len())].to_vec();
+            for range in [KeyRange::from_prefix(prefix), generate_range(rng)] {
+                assert_eq!(reader.scan_bytes(&range, 3), model.scan_bytes(&range, 3), "{range:?}");
+            }
+        }
+    }
 }
 
 #[test]
@@ -52,6 +66,7 @@ fn random_history_matches_model() {
             history.push_front((snapshot, state.clone()));
             history.truncate(30);
             for (snapshot, model) in [&history[0], &history[history.len() - 1]] {
+                assert_reader_matches(rng.clone(), snapshot, model);
                 for _ in 0..5 {
                     let key = generate_key(rng);
                     assert_eq!(snapshot.get_bytes(&key), model.get_bytes(&key));

@@ -1,6 +1,6 @@
 //! The part of the state on which a verdict depends.
 
-use gerdt_store::Snapshot;
+use gerdt_store::{Snapshot, SnapshotReader};
 use gerdt_types::tables::{Accounts, Table};
 use gerdt_types::{Changes, KeyRange, Row, StateRead, StorageError};
 use std::cell::{Cell, RefCell};
@@ -50,7 +50,7 @@ impl ReadSet {
 
 /// A state that records its reads.
 pub struct RecordingState {
-    pub snapshot: Snapshot,
+    pub snapshot: SnapshotReader,
     reads: RefCell<ReadSet>,
     /// The approximate time of all reads so far, by their number and size.
     pub work_us: Cell<u64>,
@@ -58,7 +58,11 @@ pub struct RecordingState {
 
 impl RecordingState {
     pub fn new(snapshot: Snapshot) -> Self {
-        Self { snapshot, reads: RefCell::default(), work_us: Cell::new(0) }
+        Self {
+            snapshot: SnapshotReader::new(snapshot),
+            reads: RefCell::default(),
+            work_us: Cell::new(0),
+        }
     }
 
     /// Adds one read of `byte_count` bytes to `work_us`.

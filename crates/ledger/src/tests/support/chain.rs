@@ -349,7 +349,7 @@ impl TestChain {
     }
 
     pub fn find_job_state(&self, id: JobId) -> Option<JobState> {
-        self.find_row::<JobStates>(&id)
+        self.find_row::<JobStates>(&id).map(|row| row.0)
     }
 
     #[track_caller]
@@ -358,7 +358,7 @@ impl TestChain {
     }
 
     pub fn list_job_states(&self) -> Vec<(JobId, JobState)> {
-        self.list_rows::<JobStates>(&())
+        self.list_rows::<JobStates>(&()).into_iter().map(|(id, row)| (id, row.0)).collect()
     }
 
     pub fn get_job(&self) -> Job {
