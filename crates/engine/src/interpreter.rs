@@ -248,8 +248,8 @@ impl Interpreter {
         Ok(())
     }
 
-    /// Runs 1 to `max_steps` steps, fewer than remain to the step limit, and replaces `observations` by them.
-    /// It stops once `should_stop` holds for a step and the registers after it.
+    /// Runs 1 to `max_steps` steps, fewer than remain to the step limit, and appends them to `observations`.
+    /// It stops once `should_stop` holds for the index and the registers after a step.
     #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
     pub fn observe_steps(
         &self,
@@ -257,13 +257,12 @@ impl Interpreter {
         memory: &mut GuestMemory,
         max_steps: u64,
         observations: &mut Vec<Observation>,
-        mut should_stop: impl FnMut(Observation, &[u64]) -> bool,
+        mut should_stop: impl FnMut(usize, &[u64]) -> bool,
     ) -> Result<(), StepError> {
-        observations.clear();
         let step_count =
             self.run_ordinary_steps(cpu, memory, max_steps, |observation, registers| {
                 observations.push(observation);
-                should_stop(observation, registers)
+                should_stop(observation.next_index, registers)
             });
         if step_count == 0 {
             execute_steps(cpu, memory, max_steps)?;

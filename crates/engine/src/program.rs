@@ -84,9 +84,11 @@ impl LoadedProgram {
         }
     }
 
-    /// Optimizes every translation, so that even a short test reaches all of the translator's passes.
-    pub fn skip_baseline_tier(&self) {
-        self.translator.iter().for_each(Translator::skip_baseline_tier);
+    /// Translates sooner than that pays, so that even a short test reaches all of the translator's passes.
+    pub fn translate_eagerly(&self, skips_baseline_tier: bool) {
+        self.translator
+            .iter()
+            .for_each(|translator| translator.translate_eagerly(skips_baseline_tier));
     }
 
     /// Makes every translated access check both kinds of bounds, as otherwise only many faults do.

@@ -31,6 +31,12 @@ pub struct AccessSet {
     lost_steps: u64,
 }
 
+/// Whether an access relative to `base` is worth recording. It errs only if an offset crosses a region's start.
+#[inline(always)]
+pub fn may_need_bound(base: u64) -> bool {
+    (base & BOUNDED_FLAG != 0) | (base as u32 as u64 / MAX_DATA_BYTES == DATA_BASE / MAX_DATA_BYTES)
+}
+
 impl AccessSet {
     pub fn contains(&self, index: usize) -> bool {
         self.lost_steps > MAX_LOST_STEPS || self.indices.contains(&index)

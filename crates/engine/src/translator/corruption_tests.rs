@@ -55,9 +55,7 @@ fn flip_random_bit(
 /// Returns the output and the number of rejected translations.
 fn run_program(elf: &[u8], engine: Engine, skips_baseline_tier: bool) -> (JobOutput, u64) {
     let program = LoadedProgram::load(elf, engine).unwrap();
-    if skips_baseline_tier {
-        program.skip_baseline_tier();
-    }
+    program.translate_eagerly(skips_baseline_tier);
     let config = MachineConfig {
         step_limit: 600_000,
         memory_bytes: generator::MEMORY_BYTES,

@@ -145,6 +145,11 @@ impl Frame {
         &mut self.words[self.base_index.wrapping_add_signed(get_offset(location) / 8)]
     }
 
+    pub fn get_register_slots(&mut self) -> &mut [u64; REGISTER_COUNT] {
+        let first_index = self.base_index.wrapping_add_signed(FIRST_SLOT_OFFSET as isize / 8);
+        self.words[first_index..].first_chunk_mut().expect("a frame has a slot for each register")
+    }
+
     pub fn get_base_pointer(&mut self) -> *mut u64 {
         self.words.as_mut_ptr().wrapping_add(self.base_index)
     }

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use gerdt_vm::Instruction;
 use gerdt_vm::instruction::register::RA;
+use indexmap::IndexSet;
 use petgraph::unionfind::UnionFind;
 
 use super::if_conversion::{Diamond, find_diamond};
@@ -83,7 +84,9 @@ struct GraphBuilder<'a> {
     /// By instruction index, whether some node has it.
     is_covered: Vec<bool>,
     /// Joins each indirect jump with its targets, so that a threaded interpreter gets one switch.
+    /// Its elements are positions in `switch_indices`.
     switch_groups: UnionFind<usize>,
+    switch_indices: IndexSet<usize>,
     /// The target counts of each group.
     switch_targets: HashMap<usize, BTreeMap<usize, f32>>,
     nodes: Vec<Node>,
@@ -111,7 +114,8 @@ pub fn build_graph(
         inliner: Inliner::new(code, profile, tier),
         is_jump_target: vec![false; code.len()],
         is_covered: vec![false; code.len()],
-        switch_groups: UnionFind::new(code.len()),
+        switch_groups: UnionFind::new_empty(),
+        switch_indices: IndexSet::new(),
         switch_targets: HashMap::new(),
         nodes: Vec::new(),
         code_nodes: HashMap::new(),
@@ -152,16 +156,25 @@ impl GraphBuilder<'_> {
     }
 
     fn group_switches(&mut self) {
-        let jumps = (self.profile.indirect_targets.iter())
-            .filter(|(index, _)| !matches!(self.code[**index], Instruction::Jalr { rd: RA, .. }))
+        let Self { code, profile, .. } = *self;
+        let jumps = (profile.indirect_targets.iter())
+            .filter(|(index, _)| !matches!(code[**index], Instruction::Jalr { rd: RA, .. }))
             .flat_map(|(&index, targets)| targets.iter().map(move |target| (index, target)));
         for (index, (&target, _)) in jumps.clone() {
-            self.switch_groups.union(index, target);
+            let groups = [index, target].map(|index| self.find_switch_group(index));
+            self.switch_groups.union(groups[0], groups[1]);
         }
         for (index, (&target, &count)) in jumps {
-            let targets =
-                self.switch_targets.entry(self.switch_groups.find_mut(index)).or_default();
+            let group = self.find_switch_group(index);
+            let targets = self.switch_targets.entry(group).or_default();
             *targets.entry(target).or_default() += count as f32;
+        }
+    }
+
+    fn find_switch_group(&mut self, index: usize) -> usize {
+        match self.switch_indices.insert_full(index) {
+            (_, true) => self.switch_groups.new_set(),
+            (position, false) => self.switch_groups.find_mut(position),
         }
     }
 
@@ -355,7 +368,7 @@ impl GraphBuilder<'_> {
     }
 
     fn ensure_switch(&mut self, context: usize, index: usize) -> usize {
-        let group = self.switch_groups.find_mut(index);
+        let group = self.find_switch_group(index);
         if let Some(&node) = self.switch_nodes.get(&(context, group)) {
             return node;
         }

@@ -17,8 +17,6 @@ use super::{Code, addressing, duplication, liveness, load_narrowing, metering, s
 
 /// Real programs have at most about this many values per edge of the profile.
 const VALUES_PER_EDGE: usize = 8;
-/// This many instructions cost as much as an edge even if they never run.
-const INSTRUCTIONS_PER_EDGE: usize = 256;
 
 /// All vectors but `nodes` are indexed by tree.
 pub struct TranslationPlan<'a> {
@@ -98,8 +96,7 @@ impl<'a> TranslationPlan<'a> {
     /// Returns the estimated time of this translation, in edges of an ordinary profile.
     pub fn estimate_cost(&self) -> u64 {
         let value_count: usize = self.trees.iter().map(|tree| tree.expressions.len()).sum();
-        (value_count / VALUES_PER_EDGE + self.code.instructions.len() / INSTRUCTIONS_PER_EDGE)
-            as u64
+        (value_count / VALUES_PER_EDGE) as u64
     }
 
     /// Returns the instructions of the trees at `tree_indices`.

@@ -46,7 +46,7 @@ impl Translator {
         match *self {}
     }
 
-    pub fn skip_baseline_tier(&self) {
+    pub fn translate_eagerly(&self, _: bool) {
         match *self {}
     }
 

@@ -44,9 +44,7 @@ pub fn assert_no_rejection(job: &JobDefinition) {
 pub fn load_program(elf: &[u8], engine: Engine) -> std::sync::Arc<LoadedProgram> {
     let program = LoadedProgram::load(elf, engine).unwrap();
     let checksum = elf.iter().fold(0, |checksum, byte| checksum ^ byte);
-    if checksum % 4 != 0 {
-        program.skip_baseline_tier();
-    }
+    program.translate_eagerly(checksum % 4 != 0);
     if checksum / 4 % 8 == 0 {
         program.bound_all_accesses();
     }

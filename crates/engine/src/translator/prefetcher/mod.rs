@@ -22,8 +22,8 @@ use parking_lot::Mutex;
 
 use self::address_slice::AddressSlice;
 use self::routine::Routine;
+use super::activation::Activation;
 use super::sandbox::Sandbox;
-use super::translation::Activation;
 use crate::instance::RunEnd;
 use crate::interpreter::{Interpreter, Observation};
 use crate::listing::Listing;

@@ -578,6 +578,12 @@ impl Assembler {
         self.emit_relative(&opcode, 4, label, addend);
     }
 
+    /// Adds the 8 bytes at `label` to `destination`.
+    pub fn emit_word_addition(&mut self, destination: HostRegister, label: Label) {
+        let opcode = [0x48 | destination.0 >> 3 << 2, 0x03, (destination.0 & 7) << 3 | 5];
+        self.emit_relative(&opcode, 4, label, 0);
+    }
+
     fn emit_relative(&mut self, opcode: &[u8], width: u8, target: Label, addend: i32) {
         self.bytes.extend(opcode);
         self.emit_immediate(width, 0);

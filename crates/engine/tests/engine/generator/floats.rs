@@ -73,6 +73,14 @@ pub fn generate_float_program(rng: &mut ChaCha8Rng) -> Vec<u8> {
                 andi(rs1, rs1, 0x63),
                 rename(*list_csr_words().choose(rng).unwrap(), rd, rs1) & !(1 << 17),
             ],
+            // A write of the rounding mode, which seldom changes it.
+            12 if rng.random() => vec![
+                encode_csr(2, T1, 2, ZERO),
+                andi(T2, rs1, 0xff),
+                sltiu(T2, T2, 1),
+                xor(T1, T1, T2),
+                encode_csr(1, ZERO, 2, T1),
+            ],
             12 => vec![encode_csr(2, rd, rng.random_range(1..4), ZERO)],
             13 => {
                 let atomics =
