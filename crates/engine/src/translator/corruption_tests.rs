@@ -126,8 +126,10 @@ fn no_bit_of_a_table_lookup_changes_the_result() {
     let (expected, _) = run_program(&elf, Engine::Interpreter, false);
     for index in 0..2 * LOOKUP_BITS {
         CORRUPTION.set(Some(Box::new(move |MachineCode { image, .. }, bytes| {
-            let mut lookups =
-                image.hints.iter().filter(|(_, hint)| matches!(hint, Hint::TableLookup));
+            let mut lookups = image
+                .hints
+                .iter()
+                .filter(|(_, hint)| matches!(hint, Hint::TableLookup | Hint::TableCall(_)));
             let (offset, _) = lookups.nth(index / LOOKUP_BITS).unwrap();
             bytes[offset + index % LOOKUP_BITS / 8] ^= 1 << (index % 8);
             false

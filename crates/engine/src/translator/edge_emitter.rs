@@ -7,10 +7,10 @@ use super::conventions::{Argument, Convention};
 use super::frame::{BUDGET, CALL_SOURCE, EXIT_SOURCE, STACK_LIMIT, Trampoline, emit_trampoline};
 use super::graph::Boundary;
 use super::ir::Target;
-use super::layout::{Ending, JumpTable, Layout};
+use super::layout::{CallTable, Ending, Layout};
 use super::plan::TranslationPlan;
 use super::x86::Source::Immediate;
-use super::x86::{Arithmetic, Assembler, ConditionCode, Label, Location, RAX, RDX, RSP, Unary};
+use super::x86::{Arithmetic, Assembler, ConditionCode, Label, Location, RAX, RSP};
 
 /// An edge whose target's convention may not be chosen yet.
 pub struct PendingEdge {
@@ -29,7 +29,7 @@ struct EdgeEmitter<'a> {
     conventions: &'a [Option<Convention>],
     layout: &'a mut Layout,
     trampoline: Trampoline,
-    function_table: JumpTable,
+    function_table: CallTable,
 }
 
 /// Returns the label of the exit for an exhausted budget, which expects the convention of the tree at `tree_index`.
@@ -61,7 +61,7 @@ pub fn emit_edges(
         }
     }
     let trampoline = emit_trampoline(layout, continuations);
-    let function_table = layout.add_table(functions, trampoline.unknown_callee_exit);
+    let function_table = layout.add_call_table(functions, RAX, trampoline.unknown_callee_exit);
     let mut emitter = EdgeEmitter { plan, conventions, layout, trampoline, function_table };
     edges.iter().for_each(|edge| emitter.emit_edge(edge));
     trampoline
@@ -128,10 +128,7 @@ impl EdgeEmitter<'_> {
         code.emit_branch(ConditionCode::BELOW, exit, false);
         match callee {
             Some(callee) => code.emit_call(Label(callee)),
-            None => {
-                let entry = self.function_table.emit_lookup(code, RAX, RDX);
-                code.emit_unary(Unary::Call, 4, entry);
-            }
+            None => self.function_table.emit_call(code),
         }
     }
 }

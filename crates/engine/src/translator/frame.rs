@@ -185,9 +185,7 @@ pub fn emit_trampoline(layout: &mut Layout, continuations: Vec<(u64, Label)>) ->
     layout.define_fragment(fault_exit, 0.0, emit_epilogue(true), Ending::Indirect);
 
     let mut assembler = Assembler::default();
-    let table = layout.add_table(continuations, return_exit);
-    let target = table.emit_lookup(&mut assembler, return_address, RDX);
-    assembler.emit_unary(Unary::Call, 4, target);
+    layout.add_call_table(continuations, return_address, return_exit).emit_call(&mut assembler);
     layout.define_fragment(stack_bottom, 0.0, assembler, Ending::Jump(stack_bottom));
 
     let mut assembler = Assembler::default();

@@ -8,6 +8,7 @@ use gerdt_vm::instruction::register::RA;
 use indexmap::IndexSet;
 use petgraph::unionfind::UnionFind;
 
+use super::float::lowering::is_rounding_guard;
 use super::if_conversion::{Diamond, find_diamond};
 use super::inlining::{Inliner, ROOT_CONTEXT};
 use super::profile::Profile;
@@ -36,7 +37,7 @@ pub enum Transfer {
     Exit,
     Return,
     Jump,
-    /// The last instruction is a branch. The first successor is its target.
+    /// The last instruction is a branch or a rounding guard. The first successor is its target.
     Branch,
     /// The last instruction is a branch, and the only successor is the diamond's join.
     Diamond(Diamond),
@@ -240,6 +241,7 @@ impl GraphBuilder<'_> {
         use Instruction::{Branch, Jal, Jalr};
         let mut index = start_index;
         while !matches!(self.code[index], Branch { .. } | Jal { .. } | Jalr { .. })
+            && !is_rounding_guard(self.code[index])
             && index + 1 - start_index < MAX_NODE_STEPS
             && self.profile.get_count(index + 1) > 0.0
             && !self.is_jump_target[index + 1]
@@ -262,6 +264,10 @@ impl GraphBuilder<'_> {
         let successor = match self.code[index] {
             Instruction::Branch { offset, .. } => {
                 return self.create_branch(context, index, offset);
+            }
+            instruction if is_rounding_guard(instruction) => {
+                let unchanged = self.create_edge(context, index + 1, weight);
+                return (Transfer::Branch, vec![unchanged, self.add_exit(None, Some(index))]);
             }
             RETURN if context == ROOT_CONTEXT => return (Transfer::Return, Vec::new()),
             RETURN => self.add_return_guard(inlined_call.parent, inlined_call.return_index, weight),

@@ -1,10 +1,14 @@
 //! Orders fragments of machine code so that frequent paths fall through, and links them.
 
+use std::collections::BTreeMap;
+
 use petgraph::unionfind::UnionFind;
 
 use super::equivalence::Hint;
 use super::x86::Source::Immediate;
-use super::x86::{Assembler, ConditionCode, HostRegister, Label, Location, MemoryOperand};
+use super::x86::{
+    Arithmetic, Assembler, ConditionCode, HostRegister, Label, Location, MemoryOperand, RDX, Unary,
+};
 
 /// A jump to at most this much code that ends in an indirect jump becomes a copy, which is predicted separately.
 const MAX_COPIED_BYTES: usize = 64;
@@ -12,6 +16,9 @@ const MAX_COPIED_BYTES: usize = 64;
 const MAX_JUMP_CHAIN_LENGTH: usize = 6;
 /// The size of a conditional and an unconditional jump with 32-bit displacements.
 const MAX_ENDING_BYTES: usize = 11;
+
+/// Keeps most chains of a [`CallTable`] at one comparison.
+const ENTRIES_PER_TARGET: usize = 8;
 
 /// Scales the weight of a jump, where falling through saves a whole instruction.
 const JUMP_FACTOR: f32 = 1.5;
@@ -51,17 +58,28 @@ pub struct JumpTable {
     default: Label,
 }
 
+/// Leads from a guest address to its label. Unlike a [`JumpTable`], its size does not depend on their distances.
+/// Each entry starts a chain of comparisons. The word before the entries holds their address.
+#[derive(Clone, Copy)]
+pub struct CallTable {
+    label: Label,
+    pc: HostRegister,
+    entry_count: usize,
+}
+
 #[derive(Default)]
 pub struct Layout {
     /// By label. `None` for a table and for an unreachable tree.
     fragments: Vec<Option<Fragment>>,
     tables: Vec<(JumpTable, Vec<(u64, Label)>)>,
+    call_tables: Vec<(Label, Vec<Label>)>,
 }
 
 /// Machine code, followed by jump tables.
 pub struct Image {
     pub code: Vec<u8>,
     tables: Vec<(JumpTable, Vec<(u64, Label)>)>,
+    call_tables: Vec<(Label, Vec<Label>)>,
     offsets: Vec<usize>,
     /// By offset.
     pub hints: Vec<(usize, Hint)>,
@@ -95,6 +113,23 @@ impl JumpTable {
     }
 }
 
+impl CallTable {
+    /// Calls the label for the guest address in the table's register. It overwrites `rdx`.
+    pub fn emit_call(&self, assembler: &mut Assembler) {
+        assembler.add_hint(Hint::TableCall(self.pc));
+        let offset = MemoryOperand { index: Some(self.pc), shift: 2, ..MemoryOperand::default() };
+        assembler.emit_lea(4, RDX, offset);
+        assembler.emit_arithmetic(
+            Arithmetic::And,
+            4,
+            RDX,
+            Immediate(8 * (self.entry_count as i32 - 1)),
+        );
+        assembler.emit_word_addition(RDX, self.label);
+        assembler.emit_unary(Unary::Call, 4, Location::from_offset(RDX, 0));
+    }
+}
+
 impl Layout {
     pub fn create_label(&mut self) -> Label {
         self.fragments.push(None);
@@ -105,7 +140,7 @@ impl Layout {
         self.fragments[label.0] = Some(Fragment { code, ending, weight });
     }
 
-    /// Adds a table of `targets` by pc. Of several for one pc, the last counts.
+    /// Adds a table of `targets` by pc.
     pub fn add_table(&mut self, targets: Vec<(u64, Label)>, default: Label) -> JumpTable {
         let pcs = targets.iter().map(|(pc, _)| *pc);
         let first_pc = pcs.clone().min().unwrap_or(0);
@@ -116,6 +151,33 @@ impl Layout {
             JumpTable { label: self.create_label(), first_pc, stride, entry_count, default };
         self.tables.push((table, targets));
         table
+    }
+
+    /// Adds a table of `targets` by the guest address in `pc`. Of several for one address, the last counts.
+    pub fn add_call_table(
+        &mut self,
+        targets: Vec<(u64, Label)>,
+        pc: HostRegister,
+        default: Label,
+    ) -> CallTable {
+        let entry_count = (ENTRIES_PER_TARGET * targets.len()).next_power_of_two();
+        let mut entries = vec![default; entry_count];
+        for (address, target) in BTreeMap::from_iter(targets) {
+            let (label, mut code) = (self.create_label(), Assembler::default());
+            code.emit_arithmetic(Arithmetic::Cmp, 8, pc, Immediate(address as i32));
+            let next = std::mem::replace(&mut entries[address as usize / 2 % entry_count], label);
+            // The comparison falls through to its target unless another fragment does.
+            let successors = [(target, f32::MIN_POSITIVE), (next, 0.0)];
+            self.define_fragment(
+                label,
+                0.0,
+                code,
+                Ending::Branch(ConditionCode::EQUAL, successors),
+            );
+        }
+        let label = self.create_label();
+        self.call_tables.push((label, entries));
+        CallTable { label, pc, entry_count }
     }
 
     /// Yields `label` and the targets of the unconditional jumps from there.
@@ -270,11 +332,16 @@ impl Layout {
             offsets[table.label.0] = size_bytes;
             size_bytes += 8 * table.entry_count;
         }
+        for (label, entries) in &self.call_tables {
+            offsets[label.0] = size_bytes;
+            size_bytes += 8 * (1 + entries.len());
+        }
         let offsets: Vec<_> = aliases.iter().map(|alias| offsets[alias.0]).collect();
         let hints = std::mem::take(&mut assembler.hints);
         Image {
             code: assembler.link_code(&offsets),
             tables: self.tables,
+            call_tables: self.call_tables,
             offsets,
             hints,
             size_bytes,
@@ -321,6 +388,17 @@ impl Image {
         let start_address = memory.as_ptr().addr();
         let encode_address = |label| (start_address + self.get_offset(label)).to_le_bytes();
         memory[..self.code.len()].copy_from_slice(&self.code);
+        for &(label, ref entries) in &self.call_tables {
+            let (offset, targets) =
+                (self.get_offset(label), entries.iter().copied().map(encode_address));
+            let words = [(start_address + offset + 8).to_le_bytes()].into_iter().chain(targets);
+            memory[offset..]
+                .as_chunks_mut()
+                .0
+                .iter_mut()
+                .zip(words)
+                .for_each(|(slot, word)| *slot = word);
+        }
         for (table, targets) in &self.tables {
             let entries =
                 &mut memory[self.get_offset(table.label)..].as_chunks_mut().0[..table.entry_count];

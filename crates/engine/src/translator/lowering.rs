@@ -8,6 +8,7 @@ use gerdt_vm::layout::{DATA_BASE, DATA_LENGTH_ADDRESS, INPUT_BASE, PROGRAM_BASE}
 use gerdt_vm::{BOUNDED_FLAG, Instruction};
 
 use super::Code;
+use super::float::lowering::is_rounding_guard;
 use super::graph::{Boundary, Node, Transfer};
 use super::if_conversion::Diamond;
 use super::ir::{
@@ -187,6 +188,13 @@ impl TreeLowering<'_> {
 
     fn lower_condition(&mut self, node: &Node) -> Comparison {
         let instruction = self.inputs.code.instructions[node.instruction_indices.end - 1];
+        if let Instruction::Csr(write) = instruction {
+            let source = self.read_register(write.rs1);
+            let source = self.builder.apply_constant(Operation::Or, source, write.immediate.into());
+            let mode = self.builder.apply_constant(Operation::And, source, 7);
+            let rounding = self.builder.add_value(Expression::ReadRounding);
+            return self.builder.create_comparison(Condition::Eq, mode, rounding);
+        }
         let Instruction::Branch { condition, rs1, rs2, .. } = instruction else {
             unreachable!("a node with a condition ends in a branch");
         };
@@ -198,12 +206,14 @@ impl TreeLowering<'_> {
     /// comparison, that register is a constant on each.
     fn split_path(&mut self, node: &Node) -> [Path; 2] {
         let mut paths = [self.path; 2];
+        let instruction = self.inputs.code.instructions[node.instruction_indices.end - 1];
+        paths[1].step_count -= i32::from(is_rounding_guard(instruction));
         if let Instruction::Branch {
             condition: condition @ (Condition::Eq | Condition::Ne),
             rs1: rs1 @ 1..,
             rs2,
             ..
-        } = self.inputs.code.instructions[node.instruction_indices.end - 1]
+        } = instruction
             && self.builder.tree.is_float_flag(self.path.registers[usize::from(rs1)])
             && (rs2 == 0
                 || self.builder.tree.get_constant(self.path.registers[usize::from(rs2)]) == Some(0))

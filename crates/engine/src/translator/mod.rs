@@ -70,7 +70,7 @@ use gerdt_vm::{AbsentBytes, Cpu, Instruction, Program, Status, Trap, Violation};
 use parking_lot::Mutex;
 
 use self::equivalence::Rejection;
-use self::float::lowering::writes_rounding;
+use self::float::lowering::{is_rounding_guard, writes_rounding};
 use self::ir::RegisterMask;
 use self::liveness::CONVERGENCE_STEPS;
 use self::partition::MAX_OVERRUN_STEPS;
@@ -125,7 +125,11 @@ impl Translator {
         // The interpreter runs each change of the rounding mode.
         let instructions =
             Vec::from_iter(listing.instructions.iter().map(|&instruction| match instruction {
-                Instruction::Csr(csr) if writes_rounding(csr) => Instruction::Illegal,
+                Instruction::Csr(csr)
+                    if writes_rounding(csr) && !is_rounding_guard(instruction) =>
+                {
+                    Instruction::Illegal
+                }
                 _ => instruction,
             }));
         let tiering = Tiering::new(&instructions).into();

@@ -68,8 +68,8 @@ impl Profiler {
         self.profile.step_count += weight * steps.len() as u64;
         let flag_mask = HAS_DETAILS | IS_EXCLUDED | if weight == 1 { IS_NOT_RECENT } else { 0 };
         for step @ &Observation { index, next_index, operands } in steps {
-            let flags =
-                self.flags[index] & (flag_mask | u8::from(may_need_bound(operands[0])) * IS_ACCESS);
+            let flags = self.flags[index]
+                & (flag_mask | (u8::from(may_need_bound(operands[0])) * IS_ACCESS));
             let count = &mut self.profile.edge_counts[index][usize::from(next_index != index + 1)];
             if (flags == 0) & (*count >= MIN_HOT_COUNT) {
                 *count += weight;

@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use gerdt_vm::float::Format;
 use gerdt_vm::instruction::register::F0;
-use gerdt_vm::instruction::{Condition, Operation, Register};
+use gerdt_vm::instruction::{Condition, Csr, CsrInstruction, CsrOperation, Operation, Register};
 use gerdt_vm::layout::v2::STACK_BASE;
 use gerdt_vm::layout::{DATA_BASE, DATA_LENGTH_ADDRESS, INPUT_BASE, PROGRAM_BASE};
 use gerdt_vm::{BOUNDED_FLAG, Instruction};
@@ -44,6 +44,8 @@ pub struct Branch {
     pub targets: [Word; 2],
     /// The register, if any, that holds the result of a floating-point comparison, and its value at each target.
     pub flag: Option<(usize, [Word; 2])>,
+    /// Whether the instruction has not run after all if `condition` does not hold.
+    pub is_guard: bool,
 }
 
 /// Equals [`gerdt_vm::MachineVersion::resolve_pointer`] modulo 2^32.
@@ -75,7 +77,8 @@ impl Guest {
             self.get_index(code.code).filter(|_| self.effects.step_count < step_count)
         {
             if let Some(branch) = self.execute_instruction(index, code, terms)? {
-                let Some(&join_index) = code.join_indices.get(&index) else {
+                let Some(&join_index) = code.join_indices.get(&index).filter(|_| !branch.is_guard)
+                else {
                     return Ok(Some(branch));
                 };
                 self.merge_arms(branch, join_index, code, terms)?;
@@ -151,6 +154,7 @@ impl Guest {
                             condition,
                             targets: [offset, 4].map(get_target),
                             flag,
+                            is_guard: false,
                         }));
                     }
                 }
@@ -183,6 +187,22 @@ impl Guest {
                 require(instruction.sources.into_iter().all(is_held), MESSAGE)?;
                 let sources = instruction.sources.map(|source| self.read_register(source));
                 (instruction.rd, execute_float(instruction, sources, &mut self.effects, terms))
+            }
+            Instruction::Csr(CsrInstruction {
+                operation: CsrOperation::Write,
+                csr: Csr::Frm,
+                rd: 0,
+                rs1,
+                immediate,
+            }) => {
+                let source =
+                    terms.apply_constant(Operation::Or, self.read_register(rs1), immediate.into());
+                let (mode, rounding) =
+                    (terms.truncate_word(source, 3), terms.read_atom(Atom::Rounding, 3));
+                let (condition, targets) =
+                    (terms.test_equality(mode, rounding), [4, 0].map(get_target));
+                let guard = Branch { condition, targets, flag: None, is_guard: true };
+                return Ok((condition != TRUE).then_some(guard));
             }
             Instruction::Csr(instruction) => {
                 let source = self.read_register(instruction.rs1);

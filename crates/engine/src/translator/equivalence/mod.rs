@@ -41,7 +41,7 @@ pub use self::templates::{Template, TemplateKind};
 use super::emitter::MachineCode;
 use super::graph::Transfer;
 use super::plan::TranslationPlan;
-use super::x86::Label;
+use super::x86::{HostRegister, Label};
 
 /// Keeps the time of all proofs linear. Many paths visit the instructions of one exit.
 const WORK_PER_CODE_BYTE: usize = 8;
@@ -58,6 +58,8 @@ fn require(condition: bool, reason: &'static str) -> Proof {
 pub enum Hint {
     Division(DivisionHint),
     TableLookup,
+    /// An indirect call, or a return to an empty host stack, of the guest address in this register.
+    TableCall(HostRegister),
     Template(Template),
     /// It repeats the code at this label.
     Copy(Label),

@@ -9,13 +9,13 @@ use super::contract::{Contract, Variables};
 use super::division::prove_division;
 use super::guest::{Guest, GuestCode};
 use super::host::{Flags, Host, HostCode, UNDEFINED};
-use super::jump_table::TableLookup;
+use super::jump_table::{TableCall, TableLookup};
 use super::templates::execute_template;
 use super::terms::{Bit, FALSE, TRUE, Terms, Word, invert_bit};
 use super::{Hint, Proof, require};
 use crate::translator::ir::PC;
 use crate::translator::partition::MAX_OVERRUN_STEPS;
-use crate::translator::x86::RAX;
+use crate::translator::x86::{HostRegister, RAX};
 
 /// Bounds the guest's steps between two contracts.
 const MAX_PATH_STEPS: i64 = 2 * MAX_OVERRUN_STEPS as i64;
@@ -30,7 +30,7 @@ enum Obligation {
     /// A `call` has pushed this address.
     Return(u64),
     /// All indirect calls share one table, whose entries are so checked only once.
-    CallTable(TableLookup),
+    CallTable(TableCall, HostRegister),
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -74,8 +74,8 @@ fn create_terms(&GuestCode { code, register_mask, .. }: &GuestCode) -> (Terms, V
     (terms, variables)
 }
 
-fn get_call_contract(lookup: &TableLookup) -> &'static Contract {
-    if lookup.pc == RAX { &Contract::CALL } else { &Contract::RETURN }
+fn get_call_contract(pc: HostRegister) -> &'static Contract {
+    if pc == RAX { &Contract::CALL } else { &Contract::RETURN }
 }
 
 impl Path {
@@ -134,7 +134,7 @@ impl<'a> Prover<'a> {
                     self.pending_paths.push(Path { has_stack_space: true, is_stack_empty, ..path });
                     self.prove_pending_paths()?;
                 }
-                Some(&Obligation::CallTable(lookup)) => self.prove_call_table(lookup)?,
+                Some(&Obligation::CallTable(call, pc)) => self.prove_call_table(call, pc)?,
                 None => break,
             }
         }
@@ -161,14 +161,9 @@ impl<'a> Prover<'a> {
         self.prove_pending_paths()
     }
 
-    fn prove_call_table(&mut self, lookup: TableLookup) -> Proof {
-        let targets = lookup
-            .list_targets(&mut self.host_code)?
-            .into_iter()
-            .map(|(pc, address)| (Some(pc), address));
-        for (pc, address) in targets.chain([(None, lookup.default_address)]) {
-            let mut path = self.create_path(get_call_contract(&lookup), address)?;
-            pc.into_iter().for_each(|pc| path.substitute_pc(Word::Constant(pc)));
+    fn prove_call_table(&mut self, call: TableCall, pc: HostRegister) -> Proof {
+        for address in call.list_targets(&mut self.host_code)? {
+            let path = self.create_path(get_call_contract(pc), address)?;
             self.pending_paths.push(path);
             self.prove_pending_paths()?;
         }
@@ -194,6 +189,12 @@ impl<'a> Prover<'a> {
         match self.annotations.hints.get(&path.host.address) {
             Some(Hint::Exit) => return self.prove_exit(path).map(|()| false),
             Some(Hint::TableLookup) => return self.follow_table(path).map(|()| false),
+            Some(&Hint::TableCall(pc)) => {
+                let call = TableCall::decode(&mut path.host, &mut self.host_code)?;
+                self.push_return_address(path)?;
+                self.obligations.insert(Obligation::CallTable(call, pc));
+                return self.prove_end(path, get_call_contract(pc)).map(|()| false);
+            }
             Some(&Hint::Division(hint)) => {
                 return prove_division(hint, &mut path.host, &mut self.host_code, &mut self.terms)
                     .map(|()| true);
@@ -300,6 +301,7 @@ impl<'a> Prover<'a> {
         let mut other = path.clone();
         let guest_condition = if let Some(branch) = branch {
             [other.guest.registers[PC], path.guest.registers[PC]] = branch.targets;
+            path.guest.effects.step_count -= i64::from(branch.is_guard);
             if let Some((register, values)) = branch.flag {
                 [other.guest.registers[register], path.guest.registers[register]] = values;
             }
@@ -324,12 +326,6 @@ impl<'a> Prover<'a> {
         const MESSAGE: &str = "a table lookup does not use the guest's pc";
         let lookup = TableLookup::decode(&mut path.host, &mut self.host_code)?;
         let pc = path.host[lookup.pc].ok_or(UNDEFINED)?;
-        if lookup.is_call {
-            self.push_return_address(path)?;
-            self.prove_end(path, get_call_contract(&lookup))?;
-            self.obligations.insert(Obligation::CallTable(lookup));
-            return require(pc == path.guest.registers[PC], MESSAGE);
-        }
         path.host.address = lookup.default_address;
         if let Word::Constant(pc) = pc {
             path.host.address = lookup.find_target(pc, &self.host_code)?;

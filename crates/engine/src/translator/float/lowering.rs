@@ -1,5 +1,6 @@
 //! Converts floating-point and CSR instructions to the intermediate representation.
 
+use gerdt_vm::Instruction;
 use gerdt_vm::float::{FloatOperation, Format, IntegerType, NAN_BOX};
 use gerdt_vm::instruction::{
     Condition, Csr, CsrInstruction, CsrOperation, FloatInstruction, Operation,
@@ -31,6 +32,20 @@ pub fn has_raw_result(instruction: FloatInstruction) -> bool {
     use FloatOperation::{Add, Convert, Div, Mul, MulAdd, Sqrt, Sub};
     matches!(instruction.operation, Add | Sub | Mul | Div | Sqrt | MulAdd { .. } | Convert)
         && uses_host_rounding(instruction)
+}
+
+/// Whether `instruction` only sets the rounding mode, as libgfortran does twice for each number that it reads.
+/// It becomes a branch, which continues if that changes nothing, and otherwise exits before the instruction.
+pub fn is_rounding_guard(instruction: Instruction) -> bool {
+    matches!(
+        instruction,
+        Instruction::Csr(CsrInstruction {
+            operation: CsrOperation::Write,
+            csr: Csr::Frm,
+            rd: 0,
+            ..
+        })
+    )
 }
 
 impl Builder {
