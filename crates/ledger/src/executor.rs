@@ -152,6 +152,7 @@ impl<'a> BlockExecutor<'a> {
         ledger.prune_receipts()?;
 
         ledger.record_block_time(header);
+        ledger.record_night_openings(header)?;
         ledger.seal_rows()?;
 
         // A validator never commits a block that activates rules which it lacks.

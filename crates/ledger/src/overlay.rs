@@ -176,6 +176,17 @@ impl<'a> Overlay<'a> {
         self.tables.get(usize::from(table_id)).is_some_and(|table| !table.writes.is_empty())
     }
 
+    /// Returns the keys that this block has written to a table without toggles, in order of writing.
+    pub fn list_written_keys(&self, table_id: u8) -> impl Iterator<Item = &[u8]> {
+        let table = self.tables.get(usize::from(table_id)).into_iter();
+        table.flat_map(|table| table.writes.iter().map(|write| table.get_change(write).0))
+    }
+
+    /// Returns the state before this block.
+    pub fn get_base(&self) -> &'a dyn StateRead {
+        self.base
+    }
+
     pub fn into_changes(self) -> Changes {
         let write_count = self.tables.iter().map(|table| table.writes.len()).sum();
         let mut changes = Vec::with_capacity(write_count);

@@ -12,6 +12,7 @@ use std::collections::HashSet;
 
 /// Where a job's payment stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(schemars::JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum PaymentState {
     Unsettled,
@@ -48,6 +49,7 @@ impl std::fmt::Display for PaymentState {
 
 /// The payment of one job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(schemars::JsonSchema)]
 pub struct Payment {
     pub job_id: String,
     pub beneficiary: String,

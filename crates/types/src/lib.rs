@@ -28,6 +28,7 @@ pub mod late_close;
 mod limited_list;
 pub mod limits;
 mod names;
+mod night;
 mod payment;
 mod payout;
 pub mod proof;
@@ -63,6 +64,7 @@ pub use inclusion::{
 };
 pub use job::*;
 pub use keys::*;
+pub use night::*;
 pub use names::*;
 pub use payment::*;
 pub use payout::settle_outcome;

@@ -169,6 +169,13 @@ async fn independent_watcher_defends_only_its_beneficiary() {
         let rows = rows.iter().filter(|row| kinds.contains(&row["kind"].as_str().unwrap()));
         rows.map(|row| row["amount"].as_str().unwrap().parse::<Amount>().unwrap()).sum()
     };
+    let nights: Vec<Value> =
+        network.run_json(&format!("account statement {liar} --by-night")).await;
+    let slashes = nights.iter().map(|row| row["slashed"].as_str().unwrap().parse().unwrap());
+    assert_eq!(slashes.sum::<Amount>(), sum_amounts(&["slashed_bond"]));
+    let time = rows[0]["time"].as_str().unwrap().parse::<jiff::Timestamp>().unwrap();
+    assert!(jiff::Timestamp::now().duration_since(time).as_secs() < 3600);
+    assert!(nights.iter().any(|row| row["night"].is_string() && row["night"] == rows[0]["night"]));
     let initial_balance = network.devnet.create_client().unwrap().get_genesis().balances[&liar];
     assert_eq!(
         initial_balance + sum_amounts(&["total_earnings"]),

@@ -7,6 +7,7 @@ use serde::Serialize;
 
 /// How far a batch has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(schemars::JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum BatchState {
     /// Its submission was interrupted, or is still under way.
@@ -22,6 +23,7 @@ pub enum BatchState {
 
 /// One row of [`Client::list_batches`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(schemars::JsonSchema)]
 pub struct BatchRow {
     pub batch_id: String,
     pub state: BatchState,
@@ -48,7 +50,7 @@ impl BatchRow {
         "escrow",
     ];
 
-    fn new(batch: Batch) -> Self {
+    pub fn new(batch: Batch) -> Self {
         let Batch {
             spec,
             created_height,
@@ -87,10 +89,21 @@ impl Client {
         &self,
         owner: AccountId,
     ) -> Result<Verified<Vec<BatchRow>>, ClientError> {
+        let Verified { height, value } = self.fetch_batches(owner).await?;
+        Ok(Verified { height, value: value.into_iter().map(|row| BatchRow::new(row.1)).collect() })
+    }
+
+    /// Like [`Client::list_batches`], with the number and the whole row of each.
+    pub async fn fetch_batches(
+        &self,
+        owner: AccountId,
+    ) -> Result<Verified<Vec<(BatchNumber, Batch)>>, ClientError> {
         let Verified { height, value: names } = self.scan_rows::<BatchNames>(&owner).await?;
         let mut numbers: Vec<BatchNumber> = names.into_iter().map(|(_, number)| number).collect();
         numbers.sort_unstable();
-        let batches = self.get_rows::<Batches>(&numbers).await?.value.into_iter().flatten();
-        Ok(Verified { height, value: batches.map(BatchRow::new).collect() })
+        let batches = self.get_rows::<Batches>(&numbers).await?.value;
+        let rows = numbers.into_iter().zip(batches);
+        let value = rows.filter_map(|(number, batch)| Some((number, batch?))).collect();
+        Ok(Verified { height, value })
     }
 }

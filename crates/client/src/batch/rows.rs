@@ -6,6 +6,7 @@ use gerdt_types::tables::{BlockTimes, Claims, JobSpecs, Jobs, Penalties, Table};
 use gerdt_types::{
     AccountId, Batch, BatchNumber, Height, Job, JobId, JobSpec, KeyRange, Penalty, TableRow,
 };
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// A large batch is read in pages of this many jobs, several at a time, because a page costs a
@@ -47,7 +48,7 @@ impl Client {
         Ok(!rows.value[0].is_empty())
     }
 
-    /// Returns the `timestamp_ms` of those blocks in `heights` that created a batch or settled a job.
+    /// Returns the `timestamp_ms` of those blocks in `heights` that have one on the ledger.
     pub async fn fetch_block_times(
         &self,
         heights: Range<Height>,
@@ -55,6 +56,17 @@ impl Client {
         let [start, end] =
             [heights.start, heights.end].map(|height| BlockTimes::encode_key(&height));
         Ok(self.scan_range::<BlockTimes>(KeyRange { start, end: Some(end) }).await?.value)
+    }
+
+    /// Like [`Client::fetch_block_times`], for single `heights`.
+    pub async fn fetch_times_of_heights(
+        &self,
+        heights: impl IntoIterator<Item = Height>,
+    ) -> Result<BTreeMap<Height, u64>, ClientError> {
+        let heights = Vec::from_iter(BTreeSet::from_iter(heights));
+        let times = self.get_rows::<BlockTimes>(&heights).await?.value;
+        let rows = heights.into_iter().zip(times);
+        Ok(rows.filter_map(|(height, time_ms)| Some((height, time_ms?))).collect())
     }
 
     /// Returns the `timestamp_ms` of the block that created `batch`. Release 0.3.0 did not record it.

@@ -7,6 +7,7 @@ use serde::Serialize;
 
 /// One line of a job's history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(schemars::JsonSchema)]
 pub struct TimelineEntry {
     pub height: Height,
     pub description: String,

@@ -4,9 +4,9 @@ use super::support::{
     EXECUTOR, INITIAL_BALANCE, PAYOUT, SUBMITTER, TestChain, WATCHER, create_claim, create_genesis,
     create_job_spec, create_program, create_range_refusal, get_validator,
 };
-use gerdt_types::tables::Batches;
+use gerdt_types::tables::{Batches, BlockTimes, NightOpenings};
 use gerdt_types::{
-    AccountId, Action, Amount, EntryKind, Issuance, JobId, Refusal, Statement, hash_program,
+    AccountId, Action, Amount, EntryKind, Issuance, JobId, LifetimeTotals, NightOpening, Refusal, Statement, hash_program,
 };
 
 impl TestChain {
@@ -94,4 +94,22 @@ fn a_quorum_issues_money_once() {
     }
     chain.advance_blocks(1);
     chain.assert_reconciles(WATCHER);
+}
+
+#[test]
+fn only_the_first_change_of_a_night_records_the_totals_before_it() {
+    let (mut chain, mut expected) = (TestChain::new(create_genesis(0)), Vec::new());
+    for (time_h, night) in [(12, Some(0)), (35, None), (36, Some(1)), (100, Some(3))] {
+        let totals = LifetimeTotals::load(&chain.state, &SUBMITTER).unwrap();
+        let opening = NightOpening { height: chain.height, totals };
+        expected.extend(night.map(|night| ((SUBMITTER, night), opening)));
+        let action = Action::Transfer { recipient: WATCHER, amount: Amount(time_h) };
+        let transaction = chain.create_transaction(SUBMITTER, SUBMITTER, action);
+        let mut block = chain.create_block(0, [true; 4], vec![transaction]);
+        block.header.timestamp_ms = time_h * 3_600_000;
+        chain.commit_block(crate::apply_block(&chain.genesis, &chain.state, &block).unwrap());
+        assert_eq!(chain.get_row::<BlockTimes>(&opening.height), time_h * 3_600_000);
+    }
+    assert_eq!(chain.list_rows::<NightOpenings>(&()), expected);
+    assert!(expected[2].1.totals.transaction_fees > expected[1].1.totals.transaction_fees);
 }

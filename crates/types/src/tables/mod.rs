@@ -110,8 +110,11 @@ define_tables! {
     VerifierBonds = 22: (AccountId, WorkerId) => crate::VerifierBond;
     /// Absent before the first rule change. See [`crate::Genesis::load_protocol_parameters`].
     ActiveProtocolParameters = 23: () => crate::ProtocolParameters;
-    /// The `timestamp_ms` of each block that created a batch or settled a job, since version 4.
+    /// The `timestamp_ms` of each block that changed an account, a job or a dispute. Versions 4 and 5
+    /// recorded only those that created a batch or settled a job.
     BlockTimes = 47: Height => u64;
+    /// The nights in which an account's totals have changed, since version 6.
+    NightOpenings = 117: (AccountId, crate::NightNumber) => crate::NightOpening;
 }
 
 define_tables! {

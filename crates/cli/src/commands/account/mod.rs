@@ -26,6 +26,9 @@ pub enum Command {
         /// End with the totals and funds that reconcile the statement
         #[arg(long)]
         totals: bool,
+        /// Print the earnings, fees and slashes of each night instead, from noon to noon in UTC
+        #[arg(long, conflicts_with = "totals")]
+        by_night: bool,
     },
     /// Move funds to another account; safe to interrupt and repeat
     Transfer(transfer::TransferArguments),
@@ -82,7 +85,10 @@ impl Command {
             Self::Show(argument) => {
                 statement::print_account(context, client, argument.resolve_account(context)?).await
             }
-            Self::Statement { argument, totals } => {
+            Self::Statement { argument, by_night: true, .. } => {
+                statement::print_nights(context, client, argument.resolve_account(context)?).await
+            }
+            Self::Statement { argument, totals, .. } => {
                 let account = argument.resolve_account(context)?;
                 statement::print_statement(context, client, account, totals).await
             }

@@ -2,13 +2,11 @@
 
 use crate::{context::Context, output::warn_without_quorum};
 use anyhow::Result;
-use gerdt_client::{Client, Verified, decode_rows};
+use gerdt_client::{Client, DatedEntry, NightRow, Verified, decode_rows};
 use gerdt_jobs_file::write_csv;
 use gerdt_types::tables::{Accounts, SubmitterAuthorizations, Table, VerifierBonds};
 use gerdt_types::{Account, AccountId, Amount, Conviction, Height, Statement, WorkerId};
 use serde::Serialize;
-
-const COLUMNS: [&str; 5] = ["height", "kind", "amount", "reference", "counterparty"];
 
 #[derive(Serialize)]
 struct AccountView {
@@ -83,12 +81,22 @@ pub async fn print_statement(
     account: AccountId,
     has_totals: bool,
 ) -> Result<()> {
-    let Verified { height, value: Statement { items: mut rows, totals } } =
+    let Verified { height, value: Statement { items, totals } } =
         client.fetch_statement(account).await?;
+    let mut rows = client.date_entries(items).await?;
     if has_totals {
-        rows.extend(totals);
+        rows.extend(totals.into_iter().map(|entry| DatedEntry::new(entry, None)));
     }
-    context.print_data(&rows, |stdout| write_csv(stdout, &COLUMNS, &rows))?;
+    let records = rows.iter().map(|row| (&row.entry, &row.time, &row.night));
+    context.print_data(&rows, |stdout| write_csv(stdout, &DatedEntry::COLUMNS, records))?;
+    context.print_height(height);
+    warn_without_quorum(client).await;
+    Ok(())
+}
+
+pub async fn print_nights(context: &Context, client: &Client, account: AccountId) -> Result<()> {
+    let Verified { height, value: rows } = client.fetch_nights(account).await?;
+    context.print_data(&rows, |stdout| write_csv(stdout, &NightRow::COLUMNS, &rows))?;
     context.print_height(height);
     warn_without_quorum(client).await;
     Ok(())
