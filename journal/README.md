@@ -74,6 +74,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [Minor units of a currency](currencies.md)
 - [Evidence bundles and the dashboard](audit.md)
 - [Certified times in the dashboard](dashboard-times.md)
+- [Accounts by night, the JSON API and events](views-and-events.md)
 
 ## Consensus and mempool
 

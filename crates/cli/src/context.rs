@@ -64,6 +64,15 @@ impl Context {
     }
 }
 
+/// Runs `future` on a new runtime with `thread_count` threads.
+pub fn block_on_threads(
+    thread_count: usize,
+    future: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(thread_count).enable_all().build()?.block_on(future)
+}
+
 /// Runs `future` on a new single-threaded runtime.
 pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)

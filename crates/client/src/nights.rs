@@ -159,7 +159,8 @@ mod tests {
         let actual = Vec::from_iter(rows.iter().map(|row| {
             (row.night.as_deref(), row.earnings.0, row.execution_fees.0, row.refunded_fees.0)
         }));
-        let expected = [(None, 5, 0, 0), (Some("1970-01-02"), 2, 9, 0), (Some("1970-01-04"), 1, 0, 3)];
+        let expected =
+            [(None, 5, 0, 0), (Some("1970-01-02"), 2, 9, 0), (Some("1970-01-04"), 1, 0, 3)];
         assert_eq!(actual, expected);
     }
 }

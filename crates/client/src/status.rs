@@ -45,8 +45,7 @@ pub struct NetworkStatus {
 }
 
 /// The result of probing one validator.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-#[derive(schemars::JsonSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, schemars::JsonSchema)]
 pub struct ValidatorHealth {
     pub name: String,
     /// The height that it proved with a certificate.

@@ -91,7 +91,8 @@ impl Client {
         )?;
         let registered = registered.value.into_iter().map(|(key, ())| key.2);
         let ids = authorized.into_iter().map(|(key, ())| key.1).chain(registered);
-        let (ids, bonds) = (Vec::from_iter(BTreeSet::from_iter(ids)), BTreeMap::from_iter(bonds.value));
+        let (ids, bonds) =
+            (Vec::from_iter(BTreeSet::from_iter(ids)), BTreeMap::from_iter(bonds.value));
         let (records, states, tasks) = tokio::try_join!(
             self.get_rows::<Workers>(&ids),
             self.get_rows::<WorkerStates>(&ids),
@@ -101,7 +102,9 @@ impl Client {
             let record = records.value[index].as_ref().filter(|record| record.account == account);
             let conviction = bonds.get(&(account, id)).and_then(|bond| bond.conviction);
             WorkerRow {
-                late_count: record.and(states.value[index].as_ref()).map_or(0, |row| row.late_count),
+                late_count: record
+                    .and(states.value[index].as_ref())
+                    .map_or(0, |row| row.late_count),
                 barred_by: conviction.map(|conviction| conviction.job.to_string()),
                 ..WorkerRow::new(id, record, tasks[index].len())
             }

@@ -1,23 +1,45 @@
 // The job list and the selected job's timeline.
 
 import {
+  BANK_LABELS,
+  FILTER_NAMES,
+  createAccountLink,
   createBadge,
   createElement,
+  createLink,
   createMutedText,
   formatAmount,
+  formatCode,
   formatCount,
+  formatLabel,
   formatRoute,
   formatTime,
+  patchChildren,
   setChildren,
 } from "./dom.js";
 
 function createPaymentBadge({ payment }) {
-  return createBadge(payment, payment.replace("_", " "));
+  return createBadge(payment, formatLabel(payment));
 }
 
-function describePaymentSource({ payment, payment_source }) {
-  if (payment_source === null) return "";
-  return `${payment === "exported" ? "run" : "paid in"} ${payment_source}`;
+function describePaymentSource({ payment, payment_source, bank_status }) {
+  // The other batch of these states has decided the payment, and may have paid nothing.
+  const prefixes = { exported: "run", held: "by", superseded: "by", ambiguous: "see" };
+  const source = payment_source && `${prefixes[payment] ?? "paid in"} ${payment_source}`;
+  const answer = bank_status !== "unanswered" && BANK_LABELS[bank_status];
+  return [source, answer].filter(Boolean).join(" · ");
+}
+
+/** The heading of the payouts sorts them: descending, then ascending, then no longer. */
+function renderSortLink(route) {
+  const [sort, order, arrow] = {
+    payout: ["payout_ascending", "descending", " ↓"],
+    payout_ascending: [undefined, "ascending", " ↑"],
+  }[route.sort] ?? ["payout", "none", " ↕"];
+  const link = createLink({ ...route, sort, page: undefined, job: undefined }, `Payout${arrow}`);
+  link.dataset.key = "sort";
+  setChildren("sort", link);
+  document.getElementById("sort").ariaSort = order;
 }
 
 function createJobRow(route, row) {
@@ -36,9 +58,9 @@ function createJobRow(route, row) {
 
 export function renderJobPage(route, { rows, match_count, hidden_count, page_index, page_count }) {
   const pageLabel = `page ${formatCount(page_index + 1)} of ${formatCount(page_count)}`;
-  const filters = ["filter", "payment", "run"]
-    .filter((name) => route[name] !== undefined && (name !== "filter" || route.filter !== "all"))
-    .map((name) => `${name} ${route[name]}`);
+  const filters = FILTER_NAMES.filter(
+    (name) => route[name] !== undefined && (name !== "filter" || route.filter !== "all"),
+  ).map((name) => `${name} ${route[name]}`);
   if (hidden_count > 0) filters.push(`${formatCount(hidden_count)} hidden`);
   const summary = [`${formatCount(match_count)} matching`, ...filters, pageLabel].join(" · ");
   const links = Object.entries({ Previous: page_index - 1, Next: page_index + 1 }).map(
@@ -49,17 +71,22 @@ export function renderJobPage(route, { rows, match_count, hidden_count, page_ind
       return createElement("a", attributes, label);
     },
   );
+  renderSortLink(route);
   setChildren("jobs", ...rows.map((row) => createJobRow(route, row)));
   setChildren("pages", createElement("span", { class: "muted" }, summary), ...links);
 }
 
-function createTimelineItem({ height, description, disputed_steps }, maxSteps) {
-  // Backticks enclose a disassembled instruction.
-  const parts = description
-    .split("`")
-    .map((text, index) => (index % 2 ? createElement("code", {}, text) : text));
-  const label = createElement("span", { class: "muted", title: "Height" }, formatCount(height));
-  const item = createElement("li", {}, label, createElement("span", {}, ...parts));
+function createTimelineItem({ height, time_s, description, disputed_steps }, maxSteps) {
+  const block = `block ${formatCount(height)}`;
+  const title = time_s === null ? "The ledger has no time" : `${formatTime(time_s)}, ${block}`;
+  const time = time_s === null ? block : formatTime(time_s).replace(/ \d{4},| UTC/g, "");
+  const label = createElement("time", { class: "muted", title }, time);
+  const item = createElement(
+    "li",
+    {},
+    label,
+    createElement("span", {}, ...formatCode(description)),
+  );
   if (disputed_steps) {
     const bar = createElement("div", { class: "interval", title: "Disputed steps, logarithmic" });
     bar.style.width = `${(100 * Math.log(disputed_steps)) / Math.log(maxSteps + 1)}%`;
@@ -69,15 +96,16 @@ function createTimelineItem({ height, description, disputed_steps }, maxSteps) {
 }
 
 function createSideItem(side, isSettled, currency) {
-  const { party, claim_count, payout, failure, refutation, slashed } = side;
-  const claimants = claim_count > 1 ? `${party} and ${formatCount(claim_count - 1)} more` : party;
+  const { party, account, claim_count, payout, failure, refutation, slashed } = side;
+  const others = claim_count > 1 ? ` and ${formatCount(claim_count - 1)} more` : "";
+  const claimants = [`${party} `, createAccountLink(account), `${others} claimed `];
   const outcome =
     payout === null ? (failure ?? "another outcome") : `${formatAmount(payout)} ${currency}`;
   const standing = isSettled ? ["ok", "upheld"] : ["warning", "stands"];
   const badge = createBadge(...(refutation ? ["error", "refuted"] : standing));
   const penalty = slashed === null ? "" : `, and slashed ${formatAmount(slashed)} ${currency}`;
   const decision = refutation ? ` ${refutation}${penalty}.` : "";
-  const text = [`${claimants} claimed `, createElement("b", {}, outcome), `.${decision}`];
+  const text = [...claimants, createElement("b", {}, outcome), `.${decision}`];
   return createElement(
     "li",
     {},
@@ -102,7 +130,7 @@ function createDisputeSummary({ row, sides, claim_count, eliminated_count }, cur
 export function renderAbsentJob(route, { hidden_count }) {
   const isHidden = route.job === undefined && hidden_count > 0;
   const text = route.job === undefined ? "No job matches." : "The batch has no such job.";
-  const href = formatRoute({ batch: route.batch, search: route.search });
+  const href = formatRoute({ batch: route.batch, number: route.number, search: route.search });
   const content = isHidden
     ? [
         `The filter hides ${formatCount(hidden_count)} matching job(s). `,
@@ -112,30 +140,36 @@ export function renderAbsentJob(route, { hidden_count }) {
   setChildren("job", createElement("p", { class: "muted" }, ...content));
 }
 
+function createTransferItem({ run_id, amount, bank_status, bank_reason }, currency) {
+  const reason = bank_reason === null ? "" : ` (${bank_reason})`;
+  const badge = createBadge(bank_status, BANK_LABELS[bank_status] + reason);
+  return createElement("div", {}, `${formatAmount(amount)} ${currency} in run ${run_id} `, badge);
+}
+
+/** Every field that a running job will get is there from the start, so that its history stays put. */
 export function renderJob(details, currency) {
-  const { row, failure, settled_ms, storage, timeline } = details;
+  const { row, failure, settled_s, storage, transfers, timeline } = details;
   const payout = row.payout === null ? "not settled" : formatAmount(row.payout);
   const fields = {
     Beneficiary: [row.beneficiary],
     Payout: [`${payout} (limit ${formatAmount(row.limit)} ${currency})`],
+    Payment: [createPaymentBadge(row), ` ${describePaymentSource({ ...row, bank_status: null })}`],
+    Bank: transfers.length > 0 ? transfers.map((row) => createTransferItem(row, currency)) : ["–"],
+    Settled: [settled_s === null ? "–" : formatTime(settled_s)],
+    Result: [storage],
     Failure: failure && [failure],
     Warning: row.status === "unverified" && ["No verifier confirmed it. It may be false."],
-    Payment: row.payment !== "unsettled" && [
-      createPaymentBadge(row),
-      ` ${describePaymentSource(row)}`,
-    ],
-    Settled: settled_ms && [formatTime(settled_ms / 1000)],
-    Result: [storage],
   };
   const definitions = Object.entries(fields).flatMap(([name, value]) =>
     value ? [createElement("dt", {}, name), createElement("dd", {}, ...value)] : [],
   );
   const maxSteps = timeline.reduce((max, entry) => Math.max(max, entry.disputed_steps ?? 0), 1);
-  setChildren(
+  patchChildren(
     "job",
     createElement("h2", {}, `${row.job_id} `, createBadge(row.status, row.status)),
     createElement("dl", {}, ...definitions),
-    ...createDisputeSummary(details, currency),
+    createElement("h3", {}, "History ", createMutedText("UTC")),
     createElement("ol", {}, ...timeline.map((entry) => createTimelineItem(entry, maxSteps))),
+    ...createDisputeSummary(details, currency),
   );
 }

@@ -1,13 +1,17 @@
-// Totals by status and payment state, the projected finish and validator health.
+// Totals by status and payment state, the blockers and the projected finish.
 
 import {
+  BANK_LABELS,
+  createAccountLink,
   createBadge,
   createElement,
   createFilterLink,
   createMutedText,
   createSvgElement,
   formatAmount,
+  formatCode,
   formatCount,
+  formatLabel,
   formatTime,
   setChildren,
 } from "./dom.js";
@@ -36,7 +40,15 @@ const PAYMENT_STATES = [
   "failed",
   "no_payout",
   "aborted",
+  "unsettled",
 ];
+const PARTY_NAMES = {
+  owner: "Owner",
+  approvers: "Approvers of",
+  validators: "The validators' operators",
+  executors: "The executors' operators",
+  verifier: "Verifier",
+};
 const VERDICT_BADGES = {
   settled: ["ok", "settled"],
   settled_late: ["error", "settled late"],
@@ -54,8 +66,6 @@ const VERDICT_BADGES = {
   checking: ["warning", "checking payments"],
   stale: ["warning", "unknown"],
 };
-/** A longer time without a new block is no longer shown as progress. */
-const MAX_BLOCK_DELAY_S = 2;
 const CHART = { top: 16, bottom: 182 };
 /** A cut-off beyond this multiple of the batch's duration would flatten the chart. */
 const MAX_CHART_SPAN_FACTOR = 4;
@@ -101,29 +111,53 @@ function renderPayments(route, { payments, runs }, formatValue) {
       createElement("span", { class: "number" }, formatCount(count)),
       createElement("span", { class: "number" }, formatValue(value)),
     );
-  const runRows = Object.entries(runs).map(([run, total]) =>
-    createRow({ run }, "run", `run ${run}`, total),
+  const rows = PAYMENT_STATES.filter((state) => payments[state]).map((payment) =>
+    createRow({ payment }, payment, formatLabel(payment), payments[payment]),
   );
-  const rows = PAYMENT_STATES.filter((state) => payments[state]).flatMap((payment) => {
-    const row = createRow({ payment }, payment, payment.replace("_", " "), payments[payment]);
-    return payment === "exported" ? [row, ...runRows] : [row];
+  const runRows = runs.flatMap(({ run_id: run, state, total, answers }) => {
+    const label = `run ${run}${state === "recorded" ? "" : ` · ${formatLabel(state)}`}`;
+    const answerRows = Object.entries(answers).map(([bank, total]) =>
+      createRow({ run, bank }, `answer ${bank}`, BANK_LABELS[bank], total),
+    );
+    return [createRow({ run }, "run", label, total), ...answerRows];
   });
-  setChildren("payments", ...(rows.length > 0 ? rows : [createMutedText("No job is settled.")]));
+  const content =
+    rows.length > 0 ? [...rows, ...runRows] : [createMutedText("No job is submitted.")];
+  setChildren("payments", ...content);
+}
+
+function createBlockerItem(blocker, className, nowS, formatValue) {
+  const { problem, amount, party, account, action, deadline, deadline_s } = blocker;
+  const time = deadline_s === null ? "" : ` ${formatTime(deadline_s)}`;
+  const verb = deadline_s !== null && deadline_s < nowS ? "Was due" : "Due";
+  const due =
+    deadline === "cutoff"
+      ? `${verb} by the cut-off${time}`
+      : `Due by about${time}, when the first job settles unverified`;
+  const who = [PARTY_NAMES[party], ...(account ? [" ", createAccountLink(account)] : [])];
+  return createElement(
+    "li",
+    { class: className },
+    createElement("b", {}, formatAmount(problem)),
+    createElement("b", { class: "number" }, amount === null ? "" : formatValue(amount)),
+    createElement("span", {}, ...who, ": ", ...formatCode(action)),
+    createMutedText(due),
+  );
 }
 
 function renderProjection(overview, formatValue) {
-  const { projection, job_count, settled_count, unsettled_count, blockers } = overview;
+  const { projection, job_count, settled_count, unsettled_count, now_s } = overview;
   const { finish_s, cutoff_s, late, overdue } = projection;
   const parts = [`${formatCount(settled_count)} of ${formatCount(job_count)} settled`];
-  const { aborted, failed } = overview.totals;
+  const { aborted } = overview.totals;
   if (aborted) parts.push(`${formatCount(aborted.count)} aborted`);
   if (finish_s !== null) {
     parts.push(`${unsettled_count > 0 ? "finish about" : "finished"} ${formatTime(finish_s)}`);
   }
   if (cutoff_s !== null) parts.push(`cut-off ${formatTime(cutoff_s)}`);
   if (overview.retry_of !== null) parts.push(`retry of ${overview.retry_of}`);
-  const problems = [...blockers];
-  const unpaidTotals = { "are overdue": overdue, "were aborted": aborted, failed };
+  const problems = [];
+  const unpaidTotals = { "are overdue": overdue, "were aborted": aborted };
   for (const [outcome, total] of Object.entries(unpaidTotals)) {
     if (!total?.count) continue;
     problems.push(
@@ -135,19 +169,20 @@ function renderProjection(overview, formatValue) {
       `The batch was cancelled: jobs with limits of ${formatValue(overview.cancelled_limit)} never ran.`,
     );
   }
-  const { payable } = overview.payments;
-  if (payable && unsettled_count === 0) {
-    problems.push(
-      `${formatCount(payable.count)} job(s) paying ${formatValue(payable.value)} are not exported.`,
-    );
-  }
   if (late.count > 0) {
     problems.push(
       `${formatCount(late.count)} job(s) paying ${formatValue(late.value)} settled after the cut-off.`,
     );
   }
   setChildren("projection", parts.join(" · "));
-  setChildren("blockers", ...problems.map((text) => createElement("li", {}, text)));
+  setChildren(
+    "blockers",
+    ...problems.map((text) =>
+      createElement("li", { class: "error" }, createElement("b", {}, text)),
+    ),
+    ...overview.blockers.map((blocker) => createBlockerItem(blocker, "error", now_s, formatValue)),
+    ...overview.tasks.map((task) => createBlockerItem(task, "warning", now_s, formatValue)),
+  );
 }
 
 /** Stale data proves nothing about jobs that were unsettled, so it cannot keep them on time. */
@@ -199,35 +234,4 @@ function renderChart({ history, finish_s, cutoff_s }, jobCount) {
     shapes.push(createLabel(cutoff_s, top - 5, "cut-off"));
   }
   setChildren("chart", ...shapes);
-}
-
-function classifyValidator({ height, is_voting, error }) {
-  if (height === null) return { rank: 0, className: "error", suffix: ": no proof" };
-  if (error !== null) return { rank: 1, className: "warning", suffix: ": behind" };
-  if (!is_voting) return { rank: 1, className: "warning", suffix: ": not voting" };
-  return { rank: 2, className: "ok", suffix: "" };
-}
-
-export function renderNetwork(network) {
-  const { chain_name, height, has_quorum, quorum_count, block_interval_s } = network;
-  const validators = network.validators
-    .map((validator) => ({ ...validator, ...classifyValidator(validator) }))
-    .toSorted((left, right) => left.rank - right.rank);
-  const badges = validators.map((validator) => {
-    const title = validator.error ?? `proves height ${formatCount(validator.height)}`;
-    return createBadge(validator.className, validator.name + validator.suffix, title);
-  });
-  const healthyCount = validators.filter(({ className }) => className === "ok").length;
-  const reachableCount = validators.filter(({ height }) => height !== null).length;
-  // Without a quorum an intact validator stops voting too, so its health is unknown.
-  const state = healthyCount === reachableCount ? "healthy" : "reachable";
-  const parts = [`${reachableCount} of ${validators.length} ${state}`, `quorum ${quorum_count}`];
-  if (has_quorum && block_interval_s) parts.push(`${block_interval_s.toFixed(2)} s per block`);
-  setChildren("validators", ...badges);
-  setChildren("validator-summary", parts.join(" · "));
-  setChildren("chain", `${chain_name} · verified at height ${formatCount(height)}`);
-  const progress =
-    network.outage_s > MAX_BLOCK_DELAY_S ? ["warning", "awaiting a block"] : ["ok", "finalizing"];
-  setChildren("quorum", createBadge(...(has_quorum ? progress : ["error", "no quorum"])));
-  setChildren("network-error", has_quorum ? "" : "No quorum: no block is proven to become final.");
 }

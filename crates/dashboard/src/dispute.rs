@@ -2,8 +2,8 @@
 
 use gerdt_client::{Client, ClientError, JobDetails};
 use gerdt_types::{
-    Amount, Batch, Claim, ClaimIndex, DisputeEventKind, Evidence, JobStatus, Trace, settle_outcome,
-    tables::Traces,
+    AccountId, Amount, Batch, Claim, ClaimIndex, DisputeEventKind, Evidence, JobStatus, Trace,
+    settle_outcome, tables::Traces,
 };
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,10 +12,11 @@ use std::collections::{BTreeMap, BTreeSet};
 const MAX_SIDE_COUNT: usize = 6;
 
 /// The claims on one trace that had the same end.
-#[derive(Serialize)]
+#[derive(Serialize, schemars::JsonSchema)]
 pub struct DisputeSide {
-    /// The role and account of the first claimant.
-    party: String,
+    /// The role of the first claimant, whose account follows.
+    party: &'static str,
+    account: AccountId,
     claim_count: usize,
     /// The payout up to the limit. Absent if the trace is pruned or claims a failure.
     payout: Option<Amount>,
@@ -97,7 +98,8 @@ fn create_side(
     let outcome = trace.and_then(|trace| trace.terminal_state.get_outcome().ok());
     let settlement = outcome.as_ref().map(|row| settle_outcome(row, details.spec.limit));
     DisputeSide {
-        party: format!("{role} {account:.8}"),
+        party: role,
+        account: *account,
         claim_count: claims.len(),
         payout: settlement.filter(|row| row.0 == JobStatus::Final).map(|row| row.1),
         failure: outcome.and_then(|row| row.get_payout().err()).map(|failure| failure.to_string()),

@@ -1,14 +1,22 @@
 //! One page of a batch's jobs.
 
-use crate::snapshot::{BatchSnapshot, DisplayStatus, JobView};
+use crate::{
+    error::ApiError,
+    search::SearchText,
+    snapshot::{BatchSnapshot, DisplayStatus, JobView},
+};
+use axum::http::StatusCode;
 use gerdt_client::PaymentState;
-use gerdt_types::{Amount, Job, JobStatus};
+use gerdt_payments::BankStatus;
+use gerdt_types::{Amount, Height, Job, JobStatus, validate_range};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::HashSet};
 
-const PAGE_SIZE: usize = 12;
+const DEFAULT_PAGE_SIZE: u64 = 100;
+const MAX_PAGE_SIZE: u64 = 10_000;
 
-#[derive(Clone, Copy, Deserialize)]
+#[derive(Clone, Copy, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 enum JobFilter {
     All,
@@ -19,47 +27,68 @@ enum JobFilter {
     Status(DisplayStatus),
 }
 
-/// The fields of the page's route.
-#[derive(Deserialize)]
-pub struct JobQuery {
-    filter: JobFilter,
-    payment: Option<PaymentState>,
-    run: Option<String>,
-    /// A part of the job id or beneficiary, in any letter case.
-    search: String,
-    #[serde(rename = "page")]
-    page_index: usize,
+#[derive(Clone, Copy, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+enum JobOrder {
+    /// Disputed jobs, then the other unsettled ones, each by descending limit.
+    Urgency,
+    /// By descending payout. Unsettled jobs are last.
+    Payout,
+    /// By ascending payout. Unsettled jobs are last.
+    PayoutAscending,
+    /// In order of submission, which is the only order that never changes.
+    Index,
 }
 
-#[derive(Serialize)]
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct JobQuery {
+    filter: Option<JobFilter>,
+    payment: Option<PaymentState>,
+    /// Only the jobs that have a payment in the run with this id.
+    run: Option<String>,
+    /// Only the jobs that have a payment with this answer, in `run` if that is given.
+    bank: Option<BankStatus>,
+    /// A part of the job id or beneficiary, in any letter case. Exact matches are first.
+    search: Option<String>,
+    /// The default is `urgency`.
+    sort: Option<JobOrder>,
+    /// From 0. A page beyond the end is the last one.
+    #[schemars(range(max = u32::MAX))]
+    page: Option<u32>,
+    /// The default is 100.
+    #[schemars(range(min = 1, max = MAX_PAGE_SIZE))]
+    page_size: Option<u64>,
+}
+
+#[derive(Serialize, JsonSchema)]
 pub struct JobRow {
     index: u32,
     job_id: String,
     beneficiary: String,
     status: DisplayStatus,
     limit: Amount,
+    /// Absent until the job has settled.
     payout: Option<Amount>,
+    /// What the job waits for, or how it settled.
     description: String,
     payment: PaymentState,
+    /// The run of an exported job, or the other batch that is the reason for `payment`.
     payment_source: Option<String>,
+    /// The bank's answer to the job's latest payment.
+    bank_status: Option<BankStatus>,
 }
 
-#[derive(Serialize)]
+/// One page of the jobs that match.
+#[derive(Serialize, JsonSchema)]
 pub struct JobPage {
+    height: Height,
     match_count: usize,
     /// The jobs that match a non-empty search, but not the filter.
     hidden_count: usize,
     page_index: usize,
     page_count: usize,
     rows: Vec<JobRow>,
-}
-
-/// How well a name matches a search, best first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum MatchRank {
-    Exact,
-    OtherCase,
-    Partial,
 }
 
 impl JobRow {
@@ -73,45 +102,70 @@ impl JobRow {
             payout: view.job.settlement.as_ref().map(|settlement| settlement.payout),
             description: describe_job(view.job, snapshot),
             payment: view.payment,
-            payment_source: view.payment_source.cloned(),
+            payment_source: view.get_payment_source().cloned(),
+            bank_status: view.payment_row.and_then(|row| row.bank_status),
+        }
+    }
+}
+
+impl JobOrder {
+    fn compute_key(self, view: &JobView) -> (bool, bool, Reverse<u64>) {
+        let (job, is_unsettled) = (view.job, view.job.settlement.is_none());
+        match self {
+            Self::Urgency => {
+                (job.has_ended(), job.status != JobStatus::Disputed, Reverse(view.spec.limit.0))
+            }
+            Self::Payout => (is_unsettled, false, Reverse(view.get_payout().0)),
+            Self::PayoutAscending => (is_unsettled, false, Reverse(!view.get_payout().0)),
+            Self::Index => Default::default(),
         }
     }
 }
 
 impl JobQuery {
-    /// Lists exact matches first. Then come disputed jobs and the other unsettled ones, each by
-    /// descending limit.
+    pub fn validate_page_size(&self) -> Result<(), ApiError> {
+        validate_range("page_size", self.page_size.unwrap_or(1), 1..=MAX_PAGE_SIZE)
+            .map_err(|error| ApiError(StatusCode::BAD_REQUEST, error.to_string()))
+    }
+
     pub fn select_page(&self, snapshot: &BatchSnapshot) -> JobPage {
-        let (search, lowercase_search) = (self.search.trim(), self.search.trim().to_lowercase());
-        let rank_name = |name: &str| match name.to_lowercase() {
-            _ if name == search => Some(MatchRank::Exact),
-            name if name == lowercase_search => Some(MatchRank::OtherCase),
-            name => name.contains(&lowercase_search).then_some(MatchRank::Partial),
-        };
-        let matches = snapshot.iter_jobs().filter_map(|view| {
-            let JobView { spec, job, .. } = view;
-            let name_rank = rank_name(&spec.name);
-            let rank = name_rank.into_iter().chain(rank_name(&spec.beneficiary)).min()?;
-            let is_beneficiary_match = rank != MatchRank::Partial && name_rank != Some(rank);
-            let urgency = (job.has_ended(), job.status != JobStatus::Disputed);
-            Some(((rank, is_beneficiary_match, urgency, Reverse(spec.limit)), view))
-        });
-        let mut jobs = Vec::from_iter(matches);
-        let filtered_count = jobs.extract_if(.., |(_, view)| !self.matches_job(view)).count();
-        let hidden_count = if search.is_empty() { 0 } else { filtered_count };
-        jobs.sort_by_key(|(order, _)| *order);
-        let page_count = jobs.len().div_ceil(PAGE_SIZE).max(1);
-        let page_index = self.page_index.min(page_count - 1);
-        let page = jobs.iter().skip(page_index * PAGE_SIZE).take(PAGE_SIZE);
-        let rows = page.map(|(_, view)| JobRow::new(view, snapshot)).collect();
-        JobPage { match_count: jobs.len(), hidden_count, page_index, page_count, rows }
+        let search = SearchText::new(self.search.as_deref().unwrap_or_default());
+        let (order, paid_indexes) =
+            (self.sort.unwrap_or(JobOrder::Urgency), self.list_paid_indexes(snapshot));
+        let (mut keys, mut hidden_count) = (Vec::new(), 0);
+        for (position, view) in snapshot.iter_jobs().enumerate() {
+            let Some(rank) = search.rank_job(&view.spec.name, &view.spec.beneficiary) else {
+                continue;
+            };
+            let is_paid = paid_indexes.as_ref().is_none_or(|indexes| indexes.contains(&view.index));
+            match is_paid && self.matches_job(&view) {
+                true => keys.push((rank, order.compute_key(&view), position)),
+                false => hidden_count += usize::from(!search.is_empty()),
+            }
+        }
+        let page_size = self.page_size.unwrap_or(DEFAULT_PAGE_SIZE) as usize;
+        let page_count = keys.len().div_ceil(page_size).max(1);
+        let page_index = (self.page.unwrap_or_default() as usize).min(page_count - 1);
+        let match_count = keys.len();
+        let page = sort_page(&mut keys, page_index * page_size, page_size).iter();
+        let rows = page.map(|key| JobRow::new(&snapshot.get_job(key.2), snapshot)).collect();
+        let height = snapshot.records.height;
+        JobPage { height, match_count, hidden_count, page_index, page_count, rows }
+    }
+
+    /// Returns the jobs that `run` and `bank` select, unless both are absent.
+    fn list_paid_indexes(&self, snapshot: &BatchSnapshot) -> Option<HashSet<u32>> {
+        let runs = (snapshot.get_runs().iter())
+            .filter(|run| self.run.as_ref().is_none_or(|id| *id == run.summary.run_id));
+        let transfers = (runs.flat_map(|run| &run.transfers))
+            .filter(|row| self.bank.is_none_or(|status| status == row.bank_status));
+        (self.run.is_some() || self.bank.is_some())
+            .then(|| transfers.map(|row| row.job_index).collect())
     }
 
     fn matches_job(&self, view: &JobView) -> bool {
-        let run_id = view.payment_source.filter(|_| view.payment == PaymentState::Exported);
         self.payment.is_none_or(|state| state == view.payment)
-            && (self.run.is_none() || self.run.as_ref() == run_id)
-            && match self.filter {
+            && match self.filter.unwrap_or(JobFilter::All) {
                 JobFilter::All => true,
                 JobFilter::Blocking => view.is_blocking(),
                 JobFilter::Fraud => view.job.eliminated_claim_count > 0,
@@ -120,9 +174,23 @@ impl JobQuery {
     }
 }
 
+/// Returns the up to `count` of `keys` that a sort would put at `start`, in linear time.
+fn sort_page<T: Ord>(keys: &mut [T], start: usize, count: usize) -> &[T] {
+    let end = keys.len().min(start + count);
+    if end < keys.len() {
+        keys.select_nth_unstable(end);
+    }
+    if start < end {
+        keys[..end].select_nth_unstable(start);
+    }
+    keys[start..end].sort_unstable();
+    &keys[start..end]
+}
+
 /// Says what `job` waits for, or how it settled.
 fn describe_job(job: &Job, snapshot: &BatchSnapshot) -> String {
-    let (height, has_verifier) = (snapshot.height, !snapshot.batch.spec.verifiers.is_empty());
+    let (height, has_verifier) =
+        (snapshot.records.height, !snapshot.get_batch().spec.verifiers.is_empty());
     if let Some(settlement) = &job.settlement {
         let verification =
             if settlement.is_verified { "verified" } else { "no verifier confirmed it" };
@@ -150,5 +218,23 @@ fn describe_job(job: &Job, snapshot: &BatchSnapshot) -> String {
             format!("window open for {}+ blocks", deadline - height)
         }
         _ => "awaits the close of its window".to_owned(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_page_is_that_of_a_whole_sort() {
+        for (length, count) in [(0, 3), (1, 1), (100, 7), (100, 100), (101, 10)] {
+            let keys = Vec::from_iter((0..length).map(|index| index * 37 % 101));
+            let mut sorted = keys.clone();
+            sorted.sort_unstable();
+            let starts = (0..length.max(1)).step_by(count);
+            let pages =
+                starts.flat_map(|start| sort_page(&mut keys.clone(), start, count).to_vec());
+            assert_eq!(Vec::from_iter(pages), sorted);
+        }
     }
 }

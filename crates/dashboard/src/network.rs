@@ -17,13 +17,18 @@ const SAMPLE_PERIOD: Duration = Duration::from_mins(1);
 /// A shorter sample is too imprecise to show.
 const MIN_SAMPLE_PERIOD: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Serialize)]
+/// The quorum and the health of each validator.
+#[derive(Clone, Serialize, schemars::JsonSchema)]
 pub struct NetworkView {
     chain_name: String,
-    height: Height,
+    pub height: Height,
+    /// Whether blocks are proven to become final.
     pub has_quorum: bool,
+    /// Whether any validator has sent a verified reply to the latest poll.
+    pub is_reachable: bool,
     /// When the block after the latest known one was due. It is sent as an age, which grows while
     /// a poll is waiting.
+    #[schemars(with = "f64", description = "The seconds for which the next block is overdue")]
     #[serde(rename = "outage_s", serialize_with = "serialize_age")]
     pub progress_time: Instant,
     pub has_stalled_lane: bool,
@@ -31,33 +36,35 @@ pub struct NetworkView {
     pub clock: LedgerClock,
     quorum_count: usize,
     block_interval_s: Option<f64>,
-    validators: Vec<ValidatorHealth>,
+    #[serde(skip)]
+    min_block_interval_s: f64,
+    pub validators: Vec<ValidatorHealth>,
 }
 
 fn serialize_age<S: Serializer>(time: &Instant, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_f64(time.elapsed().as_secs_f64())
 }
 
-/// Returns the current view, which background tasks then update. The probes have their own task,
-/// because one silent validator delays them by seconds.
-pub async fn start_polling(client: Client) -> watch::Receiver<NetworkView> {
+/// Returns the current view, which a background task then updates.
+pub async fn start_polling(client: Client) -> watch::Sender<NetworkView> {
     let (status, mut samples) = (client.fetch_status().await.ok(), VecDeque::new());
     let mut view = NetworkView {
         chain_name: client.get_genesis().chain_name.clone(),
         height: 0,
         has_quorum: false,
+        is_reachable: false,
         progress_time: Instant::now(),
         has_stalled_lane: false,
         clock: LedgerClock::default(),
         quorum_count: 0,
         block_interval_s: None,
+        min_block_interval_s: client.get_genesis().parameters.block_interval_ms as f64 / 1000.0,
         validators: Vec::new(),
     };
     view.apply_status(&client, status, &mut samples);
-    view.validators = client.probe_validators().await;
-    let (sender, receiver) = watch::channel(view);
+    let sender = watch::Sender::new(view);
     synchronize_clock(&client, &sender).await;
-    tokio::spawn(poll_validators(client.clone(), sender.clone()));
+    let network = sender.clone();
     tokio::spawn(async move {
         loop {
             let status = client.fetch_status().await.ok();
@@ -66,7 +73,7 @@ pub async fn start_polling(client: Client) -> watch::Receiver<NetworkView> {
             tokio::time::sleep(STATUS_INTERVAL).await;
         }
     });
-    receiver
+    network
 }
 
 async fn synchronize_clock(client: &Client, sender: &watch::Sender<NetworkView>) {
@@ -77,15 +84,27 @@ async fn synchronize_clock(client: &Client, sender: &watch::Sender<NetworkView>)
     }
 }
 
-async fn poll_validators(client: Client, sender: watch::Sender<NetworkView>) {
-    loop {
-        tokio::time::sleep(PROBE_INTERVAL).await;
-        let validators = client.probe_validators().await;
-        sender.send_modify(|view| view.validators = validators);
-    }
+/// Adds the validators' health to `network`. It has its own task, because one silent validator
+/// delays the probes by seconds.
+pub async fn start_probing(client: Client, network: watch::Sender<NetworkView>) {
+    let validators = client.probe_validators().await;
+    network.send_modify(|view| view.validators = validators);
+    tokio::spawn(async move {
+        loop {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            let validators = client.probe_validators().await;
+            network.send_modify(|view| view.validators = validators);
+        }
+    });
 }
 
 impl NetworkView {
+    /// Returns the Unix time of `height` if no block is slower than the chain's block interval.
+    pub fn estimate_time_s(&self, height: Height) -> f64 {
+        let block_count = height.saturating_sub(self.height);
+        self.clock.get_time_s() + block_count as f64 * self.min_block_interval_s
+    }
+
     fn apply_status(
         &mut self,
         client: &Client,
@@ -94,6 +113,7 @@ impl NetworkView {
     ) {
         self.quorum_count = client.get_validators().get_quorum_count();
         self.has_quorum = status.as_ref().is_some_and(|status| status.has_quorum);
+        self.is_reachable = status.is_some();
         let Some(status) = status else { return };
         let now = Instant::now();
         if !status.has_quorum {

@@ -3,10 +3,11 @@
 use crate::overview::Total;
 use gerdt_types::Amount;
 use jiff::civil::Time;
+use schemars::JsonSchema;
 use serde::Serialize;
 
 /// The period whose settlement rate is extrapolated, as in the alert `GerdtCutoffAtRisk`.
-const PROJECTION_WINDOW_S: f64 = 30.0 * 60.0;
+pub const PROJECTION_WINDOW_S: f64 = 30.0 * 60.0;
 /// A batch of 20-minute jobs settles none for this long, so until then that is no sign of a fault.
 const FIRST_SETTLEMENT_S: f64 = 90.0 * 60.0;
 const DAY_S: f64 = 86_400.0;
@@ -32,9 +33,9 @@ pub struct Progress {
     pub has_pending_lookup: bool,
 }
 
-#[derive(Debug, Default, PartialEq, Serialize)]
+#[derive(Debug, Default, PartialEq, Serialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
-enum Verdict {
+pub enum Verdict {
     #[default]
     Untimed,
     Unknown,
@@ -52,23 +53,35 @@ enum Verdict {
     SettledLate,
 }
 
-#[derive(Default, Serialize)]
+/// Times are Unix seconds.
+#[derive(Default, Serialize, JsonSchema)]
 pub struct Projection {
-    verdict: Verdict,
-    finish_s: Option<f64>,
-    cutoff_s: Option<f64>,
+    pub verdict: Verdict,
+    pub finish_s: Option<f64>,
+    pub cutoff_s: Option<f64>,
     /// The payouts that settled after the cut-off.
-    late: Total,
+    pub late: Total,
     /// The limits that are unsettled after the cut-off.
     overdue: Total,
     /// Times at which jobs settled, with the number settled by then, and the two ends of the chart.
+    #[schemars(with = "Vec<[f64; 2]>")]
     history: Vec<(f64, usize)>,
+}
+
+impl Progress {
+    /// Returns the first occurrence of `cutoff` after the submission.
+    pub fn compute_cutoff_s(&self, cutoff: Time) -> Option<f64> {
+        let offset_s = cutoff.duration_since(Time::midnight()).as_secs_f64();
+        let start_s = self.first_attempt_s.unwrap_or(self.created_s?);
+        Some(((start_s - offset_s) / DAY_S).ceil() * DAY_S + offset_s)
+    }
 }
 
 impl Projection {
     pub fn new(progress: &Progress, now_s: f64, cutoff: Time) -> Self {
         let &Progress { ref settlements, unsettled_count, is_blocked, .. } = progress;
-        let Some(created_s) = progress.created_s else {
+        let Some((created_s, cutoff_s)) = progress.created_s.zip(progress.compute_cutoff_s(cutoff))
+        else {
             let verdict = match (is_blocked, progress.has_pending_lookup) {
                 (true, _) => Verdict::Blocked,
                 (_, true) => Verdict::Checking,
@@ -77,9 +90,6 @@ impl Projection {
             return Self { verdict, ..Self::default() };
         };
         let count_settled = |time_s| settlements.partition_point(|row| row.0 <= time_s);
-        let cutoff_offset_s = cutoff.duration_since(Time::midnight()).as_secs_f64();
-        let start_s = progress.first_attempt_s.unwrap_or(created_s);
-        let cutoff_s = ((start_s - cutoff_offset_s) / DAY_S).ceil() * DAY_S + cutoff_offset_s;
         let last_s = settlements.last().map_or(created_s, |row| row.0.max(created_s));
         let now_s = now_s.max(last_s);
 

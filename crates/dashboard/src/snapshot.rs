@@ -1,32 +1,32 @@
-//! The jobs, payments and block times of recently viewed batches, shared by all browsers.
+//! The jobs and payments of recently viewed batches, shared by all browsers.
 
-use crate::routes::ApiError;
-use axum::http::StatusCode;
-use gerdt_client::{
-    Client, ClientError, Payment, PaymentState, SubmissionState, Verified, WaitReason,
-};
+use crate::{error::ApiError, records::BatchRecords, runs::RunView};
+use gerdt_client::{Client, ClientError, Payment, PaymentState, SubmissionState, WaitReason};
 use gerdt_payments::{EventHistory, JobFacts, JobOutcome, has_later_correction};
-use gerdt_types::{
-    Amount, Batch, BatchNumber, Height, Job, JobId, JobSpec, JobStatus, tables::Batches,
-};
+use gerdt_types::{Amount, Batch, BatchNumber, Job, JobSpec, JobStatus};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::VecDeque,
     sync::Arc,
     time::{Duration, Instant},
 };
 use tokio::{
     sync::{Mutex, watch},
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 const MAX_AGE: Duration = Duration::from_secs(2);
 /// After a lookup has run this long, requests get the snapshot without its result.
 const MAX_LOOKUP_WAIT: Duration = Duration::from_secs(8);
+/// After a refresh has run this long, requests get the previous snapshot, unless that is older than
+/// [`MAX_FALLBACK_AGE`]. A large batch takes seconds, which would delay every click.
+const MAX_REFRESH_WAIT: Duration = Duration::from_millis(100);
+const MAX_FALLBACK_AGE: Duration = Duration::from_secs(30);
 const MAX_CACHED_BATCH_COUNT: usize = 4;
 
 /// A job's status, in which an outcome that nobody confirmed is neither final nor failed.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum DisplayStatus {
     Unverified,
@@ -40,53 +40,58 @@ pub struct JobView<'a> {
     pub spec: &'a JobSpec,
     pub job: &'a Job,
     pub payment: PaymentState,
-    /// The run of an exported job, or the batch that has paid a duplicate.
-    pub payment_source: Option<&'a String>,
-    /// The payout, or for a correction the difference that is paid, due or recoverable.
-    pub payment_amount: Amount,
+    /// Absent until the lookup has ended.
+    pub payment_row: Option<&'a Payment>,
+}
+
+/// The result of a lookup.
+pub struct BatchPayments {
+    history: EventHistory,
+    /// In the order of the jobs.
+    pub rows: Vec<Payment>,
+    /// Oldest first.
+    pub runs: Vec<RunView>,
 }
 
 #[derive(Clone)]
 pub struct BatchSnapshot {
-    pub fetch_time: Instant,
-    pub height: Height,
-    pub batch: Batch,
-    /// The id and the submission's Unix milliseconds of the batch that this one is a retry of.
-    pub first_attempt: Option<(String, u64)>,
-    /// Unix milliseconds of the batch's creation and settlements.
-    pub block_times: BTreeMap<Height, u64>,
+    pub records: BatchRecords,
     pub submission: SubmissionState,
     /// The workers and funds that unsettled jobs lack.
     pub shortages: Vec<WaitReason>,
-    specs: Arc<HashMap<JobId, JobSpec>>,
-    jobs: Arc<Vec<(JobId, Job)>>,
-    history: Option<Arc<EventHistory>>,
-    /// By job index. It is empty until the lookup has ended.
-    payments: Arc<HashMap<u32, Payment>>,
+    /// In the order of the jobs.
+    specs: Arc<Vec<JobSpec>>,
+    /// Absent until the lookup has ended.
+    pub payments: Option<Arc<BatchPayments>>,
 }
 
 #[derive(Clone, Default)]
 struct SnapshotSlot {
     /// Locked during a read, so that concurrent requests for one batch share it.
-    /// The time is the end of that read.
-    complete: Arc<Mutex<Option<TimedSnapshot>>>,
+    read_lock: Arc<Mutex<()>>,
+    /// The time is the end of its read.
+    complete: watch::Sender<Option<(Instant, Arc<BatchSnapshot>)>>,
     /// The snapshot whose lookup has exceeded [`MAX_LOOKUP_WAIT`].
     preliminary: watch::Sender<Option<Arc<BatchSnapshot>>>,
 }
-
-type TimedSnapshot = (Instant, Arc<BatchSnapshot>);
 
 /// The most recently requested batch is first.
 #[derive(Default)]
 pub struct SnapshotCache(Mutex<VecDeque<(BatchNumber, SnapshotSlot)>>);
 
-impl JobView<'_> {
-    pub fn get_status(&self) -> DisplayStatus {
-        match &self.job.settlement {
-            Some(settlement) if !settlement.is_verified => DisplayStatus::Unverified,
-            _ if self.job.has_failed() => DisplayStatus::Ledger(JobStatus::Failed),
-            _ => DisplayStatus::Ledger(self.job.status),
+impl DisplayStatus {
+    pub fn classify_job(job: &Job) -> Self {
+        match &job.settlement {
+            Some(settlement) if !settlement.is_verified => Self::Unverified,
+            _ if job.has_failed() => Self::Ledger(JobStatus::Failed),
+            _ => Self::Ledger(job.status),
         }
+    }
+}
+
+impl<'a> JobView<'a> {
+    pub fn get_status(&self) -> DisplayStatus {
+        DisplayStatus::classify_job(self.job)
     }
 
     /// Returns whether the job stays unpaid until its unconfirmed outcome is released.
@@ -104,39 +109,56 @@ impl JobView<'_> {
     pub fn get_payout(&self) -> Amount {
         self.job.settlement.as_ref().map_or(Amount::ZERO, |settlement| settlement.payout)
     }
+
+    /// Returns the run of an exported job, or the other batch that is the reason for its state.
+    pub fn get_payment_source(&self) -> Option<&'a String> {
+        match self.payment {
+            PaymentState::Exported => self.payment_row?.run_id.as_ref(),
+            PaymentState::Payable => None,
+            _ => self.payment_row?.paid_in_batch.as_ref(),
+        }
+    }
+
+    /// Returns the payout, or for a correction the difference that is paid, due or recoverable.
+    pub fn get_payment_amount(&self) -> Amount {
+        self.payment_row.map_or(self.job.get_payout(), |row| match row.state {
+            PaymentState::Exported => row.instructed,
+            PaymentState::Payable => row.due,
+            PaymentState::Overpaid => row.recoverable,
+            _ => row.payout,
+        })
+    }
 }
 
 impl BatchSnapshot {
-    /// Returns the submitted jobs in order.
-    pub fn iter_jobs(&self) -> impl Iterator<Item = JobView<'_>> {
-        self.jobs.iter().filter_map(|(id, job)| {
-            let (payment, payment_source, payment_amount) = match self.payments.get(&id.index) {
-                Some(row @ Payment { state: PaymentState::Exported, .. }) => {
-                    (row.state, row.run_id.as_ref(), row.instructed)
-                }
-                Some(row @ Payment { state: PaymentState::Payable, .. }) => {
-                    (row.state, None, row.due)
-                }
-                Some(row @ Payment { state: PaymentState::Overpaid, .. }) => {
-                    (row.state, row.paid_in_batch.as_ref(), row.recoverable)
-                }
-                Some(row) => (row.state, row.paid_in_batch.as_ref(), row.payout),
-                None if job.has_ended() => (PaymentState::Unexported, None, job.get_payout()),
-                None => (PaymentState::Unsettled, None, Amount::ZERO),
-            };
-            Some(JobView {
-                index: id.index,
-                spec: self.specs.get(id)?,
-                job,
-                payment,
-                payment_source,
-                payment_amount,
-            })
-        })
+    pub fn get_batch(&self) -> &Batch {
+        &self.records.header.batch
     }
 
-    pub fn is_settled(&self) -> bool {
-        self.batch.settled_count == self.batch.spec.job_count
+    /// Returns the submitted jobs in order.
+    pub fn iter_jobs(&self) -> impl Iterator<Item = JobView<'_>> {
+        (0..self.records.jobs.len()).map(|position| self.get_job(position))
+    }
+
+    pub fn find_job(&self, index: u32) -> Option<JobView<'_>> {
+        let position = self.records.jobs.binary_search_by_key(&index, |(id, _)| id.index).ok()?;
+        Some(self.get_job(position))
+    }
+
+    /// Returns the job at `position` in [`Self::iter_jobs`].
+    pub fn get_job(&self, position: usize) -> JobView<'_> {
+        let (id, job) = &self.records.jobs[position];
+        let payment_row = self.payments.as_ref().map(|payments| &payments.rows[position]);
+        let payment = match payment_row {
+            Some(row) => row.state,
+            None if job.has_ended() => PaymentState::Unexported,
+            None => PaymentState::Unsettled,
+        };
+        JobView { index: id.index, spec: &self.specs[position], job, payment, payment_row }
+    }
+
+    pub fn get_runs(&self) -> &[RunView] {
+        self.payments.as_ref().map_or(&[], |payments| &payments.runs)
     }
 
     /// Reads what can have changed since `previous`, except for the lookup.
@@ -145,134 +167,123 @@ impl BatchSnapshot {
         number: BatchNumber,
         previous: Option<&Self>,
     ) -> Result<Self, ApiError> {
-        // The batch is read before the jobs, so they are settled whenever it says so.
-        let Verified { height, value: batch } = client.get_row::<Batches>(&number).await?;
-        let fetch_time = Instant::now();
-        let batch = batch.ok_or_else(|| {
-            ApiError(StatusCode::NOT_FOUND, format!("no batch has number {number}"))
-        })?;
-        let settled_snapshot = previous.filter(|snapshot| snapshot.is_settled());
-        let jobs = match settled_snapshot {
-            Some(snapshot) => snapshot.jobs.clone(),
-            None => Arc::new(client.fetch_job_records(number, &batch).await?),
-        };
+        let records = BatchRecords::fetch(client, number, previous.map(|row| &row.records)).await?;
+        let (batch, jobs) = (&records.header.batch, &records.jobs);
+        if let Some(previous) = previous.filter(|snapshot| snapshot.has_equal_jobs(&records)) {
+            return Ok(Self { records, payments: None, ..previous.clone() });
+        }
         // Specifications never change, and their inputs can be far larger than the other rows.
-        let specs = match previous.filter(|snapshot| snapshot.specs.len() >= jobs.len()) {
+        let specs = match previous.filter(|snapshot| snapshot.specs.len() == jobs.len()) {
             Some(snapshot) => snapshot.specs.clone(),
-            None => Arc::new(HashMap::from_iter(client.fetch_job_specs(number, &batch).await?)),
-        };
-        let (submission, shortages) = match settled_snapshot {
-            Some(snapshot) => (snapshot.submission, Vec::new()),
             None => {
-                let rows = Vec::from_iter(
-                    jobs.iter().filter_map(|(id, job)| Some((*id, specs.get(id)?, job))),
-                );
-                let shortages = client.fetch_shortages(number, &batch, &rows).await?;
-                let rows = rows.into_iter().map(|(_, spec, job)| (spec, job));
-                (SubmissionState::classify_batch(&batch, rows), shortages)
+                // They are read after the jobs, so each job has one.
+                let mut specs = client.fetch_job_specs(number, batch).await?.into_iter();
+                let specs = jobs.iter().map(|(id, _)| {
+                    let error = || ClientError::IncompatibleState(format!("job {id} has no spec"));
+                    specs.find(|row| row.0 == *id).map(|row| row.1).ok_or_else(error)
+                });
+                Arc::new(specs.collect::<Result<_, _>>()?)
             }
         };
-        let mut snapshot = Self {
-            fetch_time,
-            height,
-            batch,
-            first_attempt: fetch_first_attempt(client, number).await?,
-            block_times: previous.map(|snapshot| snapshot.block_times.clone()).unwrap_or_default(),
-            submission,
-            shortages,
-            specs,
-            jobs,
-            history: previous.and_then(|snapshot| snapshot.history.clone()),
-            payments: Arc::default(),
+        let rows = jobs.iter().zip(specs.iter()).map(|((id, job), spec)| (*id, spec, job));
+        let rows = Vec::from_iter(rows);
+        let shortages = client.fetch_shortages(number, batch, &rows).await?;
+        let rows = rows.into_iter().map(|(_, spec, job)| (spec, job));
+        // The classification hashes every specification.
+        let get_inputs = |batch: &Batch| (batch.added_count, batch.termination);
+        let submission = match previous {
+            Some(row)
+                if Arc::ptr_eq(&row.specs, &specs)
+                    && get_inputs(row.get_batch()) == get_inputs(batch) =>
+            {
+                row.submission
+            }
+            _ => SubmissionState::classify_batch(batch, rows),
         };
-        snapshot.extend_block_times(client).await?;
-        Ok(snapshot)
+        Ok(Self { records, submission, shortages, specs, payments: None })
     }
 
-    async fn extend_block_times(&mut self, client: &Client) -> Result<(), ClientError> {
-        let created_height = self.batch.created_height;
-        let heights = self.jobs.iter().filter_map(|(_, job)| Some(job.settlement.as_ref()?.height));
-        let end_height = heights.fold(created_height, Height::max) + 1;
-        let start_height = self.block_times.keys().last().map_or(created_height, |last| last + 1);
-        if start_height < end_height {
-            self.block_times.extend(client.fetch_block_times(start_height..end_height).await?);
-        }
-        Ok(())
+    /// Returns whether the batch had ended, and is still the same in the later `records`.
+    fn has_equal_jobs(&self, records: &BatchRecords) -> bool {
+        Arc::ptr_eq(&self.records.jobs, &records.jobs) && *self.get_batch() == records.header.batch
     }
 
-    /// Fills `payments`. A lookup takes two proofs per job, so its result is reused while it is valid.
+    /// A lookup takes two proofs per job, so that of `previous` is reused while it is valid.
     async fn find_payments(
-        mut self,
+        &self,
         client: &Client,
-        number: BatchNumber,
-    ) -> Result<Self, ClientError> {
-        let jobs = self
-            .jobs
-            .iter()
-            .filter_map(|(id, job)| Some(JobFacts::new(id.index, self.specs.get(id)?, Some(job))));
-        let (jobs, owner) = (Vec::from_iter(jobs), self.batch.owner);
-        let sequence = client.fetch_payment_sequence(owner).await?;
+        previous: Option<&Self>,
+    ) -> Result<Arc<BatchPayments>, ClientError> {
+        let (number, batch) = (self.records.header.number, self.get_batch());
+        let sequence = client.fetch_payment_sequence(batch.owner).await?;
         // The event's other jobs settle, and a correction is aborted, without a sequence number.
-        let previous = self.history.take().filter(|history| {
-            (history.sequence, history.get_batch().jobs.len()) == (sequence, jobs.len())
+        let valid_payments = previous.and_then(|row| row.payments.as_ref()).filter(|payments| {
+            let history = &payments.history;
+            (history.sequence, payments.rows.len()) == (sequence, self.specs.len())
                 && !has_later_correction(&history.batches, number)
                 && history.batches.iter().filter(|row| *row.0 != number).all(|(_, batch)| {
                     batch.jobs.iter().all(|job| job.outcome != JobOutcome::Unsettled)
                 })
         });
-        let history = match previous.map(Arc::unwrap_or_clone) {
-            Some(mut history) => {
-                let batch = history.get_batch_mut();
-                (batch.jobs, batch.is_aborted) = (jobs, self.batch.is_aborted());
+        let history = match valid_payments {
+            Some(payments) if previous.is_some_and(|row| row.has_equal_jobs(&self.records)) => {
+                return Ok(payments.clone());
+            }
+            Some(payments) => {
+                let mut history = payments.history.clone();
+                let own_batch = history.get_batch_mut();
+                own_batch.is_aborted = batch.is_aborted();
+                for (facts, view) in own_batch.jobs.iter_mut().zip(self.iter_jobs()) {
+                    if facts.outcome == JobOutcome::Unsettled && view.job.has_ended() {
+                        *facts = create_facts(view);
+                    }
+                }
                 history
             }
-            None => client.fetch_history_of_jobs(owner, number, jobs).await?,
+            None => {
+                let jobs = self.iter_jobs().map(create_facts).collect();
+                client.fetch_history_of_jobs(batch.owner, number, jobs).await?
+            }
         };
-        let indexes = history.get_batch().jobs.iter().map(|job| job.index);
-        self.payments = Arc::new(indexes.zip(history.list_payments()).collect());
-        self.history = Some(Arc::new(history));
-        Ok(self)
+        let runs = history.get_batch().runs.iter().map(RunView::new).collect();
+        Ok(Arc::new(BatchPayments { rows: history.list_payments(), runs, history }))
     }
 }
 
-async fn fetch_first_attempt(
-    client: &Client,
-    number: BatchNumber,
-) -> Result<Option<(String, u64)>, ClientError> {
-    let first_number = client.find_first_attempt(number).await?;
-    if first_number == number {
-        return Ok(None);
-    }
-    let batch = client.fetch_batch(first_number).await?;
-    let time_ms = client.fetch_creation_time(&batch).await?;
-    Ok(time_ms.map(|time_ms| (batch.spec.name, time_ms)))
+fn create_facts(view: JobView) -> JobFacts {
+    JobFacts::new(view.index, view.spec, Some(view.job))
 }
 
 impl SnapshotSlot {
+    fn get_recent_snapshot(&self, max_age: Duration) -> Option<Arc<BatchSnapshot>> {
+        let complete = self.complete.borrow();
+        complete.as_ref().filter(|(time, _)| time.elapsed() < max_age).map(|row| row.1.clone())
+    }
+
     async fn refresh_snapshot(
         self,
         client: Client,
         number: BatchNumber,
     ) -> Result<Arc<BatchSnapshot>, ApiError> {
-        let mut slot = self.complete.lock_owned().await;
-        if let Some((_, snapshot)) = slot.as_ref().filter(|(time, _)| time.elapsed() < MAX_AGE) {
-            return Ok(snapshot.clone());
+        let guard = self.read_lock.clone().lock_owned().await;
+        if let Some(snapshot) = self.get_recent_snapshot(MAX_AGE) {
+            return Ok(snapshot);
         }
         // In a task, the read continues after the browser's timeout, and serves the next request.
         let task = tokio::spawn(async move {
-            let previous = slot.as_ref().map(|(_, snapshot)| &**snapshot);
-            let snapshot = BatchSnapshot::fetch(&client, number, previous).await?;
-            let mut lookup = std::pin::pin!(snapshot.clone().find_payments(&client, number));
+            let (_guard, previous) = (guard, self.get_recent_snapshot(Duration::MAX));
+            let snapshot = BatchSnapshot::fetch(&client, number, previous.as_deref()).await?;
+            let mut lookup = std::pin::pin!(snapshot.find_payments(&client, previous.as_deref()));
             let result = match timeout(MAX_LOOKUP_WAIT, &mut lookup).await {
                 Ok(result) => result,
                 Err(_) => {
-                    self.preliminary.send_replace(Some(Arc::new(snapshot)));
+                    self.preliminary.send_replace(Some(Arc::new(snapshot.clone())));
                     lookup.await
                 }
             };
             self.preliminary.send_replace(None);
-            let snapshot = Arc::new(result?);
-            *slot = Some((Instant::now(), snapshot.clone()));
+            let snapshot = Arc::new(BatchSnapshot { payments: Some(result?), ..snapshot.clone() });
+            self.complete.send_replace(Some((Instant::now(), snapshot.clone())));
             Ok(snapshot)
         });
         task.await.expect("the read of a snapshot does not panic")
@@ -288,8 +299,13 @@ impl SnapshotCache {
         let slot = self.select_slot(number).await;
         let mut receiver = slot.preliminary.subscribe();
         let preliminary = async move { receiver.wait_for(Option::is_some).await.ok()?.clone() };
+        let fallback = async {
+            sleep(MAX_REFRESH_WAIT).await;
+            slot.get_recent_snapshot(MAX_FALLBACK_AGE)
+        };
         tokio::select! {
-            result = slot.refresh_snapshot(client.clone(), number) => result,
+            Some(snapshot) = fallback => Ok(snapshot),
+            result = slot.clone().refresh_snapshot(client.clone(), number) => result,
             Some(snapshot) = preliminary => Ok(snapshot),
         }
     }

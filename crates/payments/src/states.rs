@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
 
 /// Where a job's payment stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[derive(schemars::JsonSchema)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, schemars::JsonSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum PaymentState {
     Unsettled,
@@ -48,8 +49,7 @@ impl std::fmt::Display for PaymentState {
 }
 
 /// The payment of one job.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-#[derive(schemars::JsonSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, schemars::JsonSchema)]
 pub struct Payment {
     pub job_id: String,
     pub beneficiary: String,

@@ -64,8 +64,8 @@ pub use inclusion::{
 };
 pub use job::*;
 pub use keys::*;
-pub use night::*;
 pub use names::*;
+pub use night::*;
 pub use payment::*;
 pub use payout::settle_outcome;
 pub use refusal::*;

@@ -43,8 +43,7 @@ impl Issuance {
 }
 
 /// What a row of a statement records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[derive(schemars::JsonSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, schemars::JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum EntryKind {
     TransferIn,
@@ -65,8 +64,7 @@ pub enum EntryKind {
 }
 
 /// A row of a statement.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-#[derive(schemars::JsonSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, schemars::JsonSchema)]
 pub struct StatementEntry {
     pub height: Height,
     pub kind: EntryKind,

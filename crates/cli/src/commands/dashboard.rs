@@ -1,33 +1,48 @@
 //! `gerdt dashboard`.
 
+use super::events::EventArguments;
 use crate::context::Context;
 use anyhow::{Context as _, Result};
+use gerdt_dashboard::DashboardOptions;
 use gerdt_validator::serve_connections;
 use std::{net::SocketAddr, num::NonZeroUsize};
 use tokio::net::TcpListener;
 
+/// The read of a large batch computes for seconds, which must not delay the other requests.
+pub const RUNTIME_THREAD_COUNT: usize = 4;
 const MAX_CONNECTION_COUNT: usize = 256;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Where to serve the page
+    /// Where to serve the page and the API
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7611")]
     listen: SocketAddr,
-    /// The daily payment cut-off, in UTC. A batch is due at the first one after its submission
-    #[arg(long, value_name = "HH:MM", default_value = "06:00")]
-    cutoff: jiff::civil::Time,
+    /// The validator that the account's page shows [default: the one whose operator key is the account]
+    #[arg(long, value_name = "NAME")]
+    validator: Option<String>,
+    #[command(flatten)]
+    events: EventArguments,
 }
 
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let config = context.load_client_config()?;
         let (client, owner) = (config.create_client()?, config.resolve_batch_owner()?);
+        let key_account = config.load_signer().ok().map(|signer| signer.get_account());
+        let options = DashboardOptions {
+            owner,
+            account: config.account.or(key_account).unwrap_or(owner),
+            validator_name: self.validator,
+            cutoff: self.events.cutoff,
+            event_log: self.events.create_log(&config, &client, owner),
+        };
         let listener = TcpListener::bind(self.listen).await;
         let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
         let url = format!("http://{}/", listener.local_addr()?);
-        let router = gerdt_dashboard::create_router(client, owner, self.cutoff).await;
+        let router = gerdt_dashboard::create_router(client, options).await;
         context.print_server_url(url);
-        serve_connections(listener, router, MAX_CONNECTION_COUNT, NonZeroUsize::MIN).await;
+        let thread_count = NonZeroUsize::new(RUNTIME_THREAD_COUNT).expect("it is not zero");
+        serve_connections(listener, router, MAX_CONNECTION_COUNT, thread_count).await;
         Ok(())
     }
 }

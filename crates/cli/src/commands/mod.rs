@@ -11,6 +11,7 @@ mod dataset;
 #[cfg(feature = "adversaries")]
 mod demo;
 mod devnet;
+mod events;
 mod evidence;
 mod follower;
 mod genesis;
@@ -36,7 +37,7 @@ mod worker_metrics;
 
 pub use watch::UncoveredSettlements;
 
-use crate::context::{Context, block_on};
+use crate::context::{Context, block_on, block_on_threads};
 use crate::process::{disable_core_dumps, exit_on_panic, exit_on_signal};
 use anyhow::Result;
 use gerdt_types::Role;
@@ -132,8 +133,10 @@ pub enum Command {
     Bond(account::BondCommand),
     /// Serve verified Prometheus metrics of the chain and of the configured owner's batches
     Monitor(monitor::Arguments),
-    /// Serve a web page of the configured owner's batches, from verified data
+    /// Serve a web page and a JSON API of batches, payments and accounts, from verified data
     Dashboard(dashboard::Arguments),
+    /// Print or post what has happened: batch settled, cut-off at risk, fraud proven, quorum lost
+    Events(events::Arguments),
 }
 
 impl Command {
@@ -142,6 +145,7 @@ impl Command {
             Self::Validator(_) | Self::Follower(_) | Self::Monitor(_) | Self::Dashboard(_) => {
                 exit_on_signal(0)
             }
+            Self::Events(events::Arguments { follow: true, .. }) => exit_on_signal(0),
             // These clean up or drain first.
             #[cfg(feature = "adversaries")]
             Self::Demo(_) | Self::Bench(_) => Ok(()),
@@ -163,6 +167,7 @@ impl Command {
                 | Self::Watch(_)
                 | Self::Monitor(_)
                 | Self::Dashboard(_)
+                | Self::Events(events::Arguments { follow: true, .. })
         )
     }
 
@@ -195,18 +200,19 @@ impl Command {
             Self::Executor(command) => block_on(command.run(context, Role::Executor)),
             Self::Watcher(command) => block_on(command.run(context, Role::Watcher)),
             // On one thread, the files and memory mappings of many short jobs delay every poll.
-            Self::Watch(arguments) => tokio::runtime::Builder::new_multi_thread()
-                .worker_threads(watch::RUNTIME_THREAD_COUNT)
-                .enable_all()
-                .build()?
-                .block_on(arguments.run(context)),
+            Self::Watch(arguments) => {
+                block_on_threads(watch::RUNTIME_THREAD_COUNT, arguments.run(context))
+            }
             Self::Key(command) => command.run(context),
             Self::Genesis(command) => command.run(context),
             Self::ValidatorSet(command) => block_on(command.run(context)),
             Self::Rules(command) => block_on(command.run(context)),
             Self::Account(command) => block_on(command.run(context)),
             Self::Bond(command) => block_on(command.run(context)),
-            Self::Dashboard(arguments) => block_on(arguments.run(context)),
+            Self::Dashboard(arguments) => {
+                block_on_threads(dashboard::RUNTIME_THREAD_COUNT, arguments.run(context))
+            }
+            Self::Events(arguments) => block_on(arguments.run(context)),
             Self::Monitor(arguments) => block_on(arguments.run(context)),
             Self::Result(command) => block_on(command.run(context)),
             Self::Dataset(command) => block_on(command.run(context)),

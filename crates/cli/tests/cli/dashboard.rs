@@ -17,8 +17,10 @@ use tokio::{
     process::{Child, Command},
 };
 
+mod events;
 mod slow_link;
 mod verdicts;
+mod views;
 
 const MARKUP: &str = "<mark>a&b</mark>";
 const HEADER: &str = "job_id,beneficiary,limit,steps,result_bytes\n";
@@ -36,6 +38,15 @@ async fn spawn_dashboard(mut command: Command) -> (Child, String) {
     let mut server = command.stdout(Stdio::piped()).spawn().unwrap();
     let url = BufReader::new(server.stdout.take().unwrap()).lines().next_line().await.unwrap();
     (server, url.unwrap())
+}
+
+async fn send_request(url: &str, path: &str) -> reqwest::Response {
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    http.get(format!("{url}api/{path}")).send().await.unwrap()
+}
+
+async fn fetch_json(url: &str, path: &str) -> Value {
+    send_request(url, path).await.json().await.unwrap()
 }
 
 fn format_cutoff(delay_s: i64) -> String {
@@ -66,6 +77,8 @@ async fn dashboard_follows_a_disputed_batch_and_an_outage() {
     network.devnet.start_network().await.unwrap();
     let (mut server, url) = start_dashboard(&network, "07:30").await;
     let browser = Browser::open_page(&url, &network.get_file_path("")).await;
+    browser.wait_for_text("#identity", "Your account").await;
+    browser.click_element("#views a").await;
     browser.wait_for_text("#projection", "no batch").await;
     browser.wait_for_text("#validator-summary", "4 of 4 healthy").await;
 

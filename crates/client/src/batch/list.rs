@@ -6,8 +6,9 @@ use gerdt_types::{AccountId, Amount, Batch, BatchNumber, Height, Termination};
 use serde::Serialize;
 
 /// How far a batch has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[derive(schemars::JsonSchema)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, serde::Deserialize, schemars::JsonSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum BatchState {
     /// Its submission was interrupted, or is still under way.
@@ -22,8 +23,7 @@ pub enum BatchState {
 }
 
 /// One row of [`Client::list_batches`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-#[derive(schemars::JsonSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, schemars::JsonSchema)]
 pub struct BatchRow {
     pub batch_id: String,
     pub state: BatchState,

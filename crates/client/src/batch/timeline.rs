@@ -6,8 +6,7 @@ use gerdt_types::{Amount, DisputeEventKind, Evidence, Height, Interval, ReplayTa
 use serde::Serialize;
 
 /// One line of a job's history.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-#[derive(schemars::JsonSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, schemars::JsonSchema)]
 pub struct TimelineEntry {
     pub height: Height,
     pub description: String,

@@ -200,7 +200,6 @@ fn pruning_keeps_only_the_specification_settlement_and_record_of_lies() {
         [
             Claims::ID,
             DisputeEvents::ID,
-            BlockTimes::ID,
             NightOpenings::ID,
             ExecutionFeeTotals::ID,
             Penalties::ID,

@@ -6,7 +6,8 @@ use super::support::{
 };
 use gerdt_types::tables::{Batches, BlockTimes, NightOpenings};
 use gerdt_types::{
-    AccountId, Action, Amount, EntryKind, Issuance, JobId, LifetimeTotals, NightOpening, Refusal, Statement, hash_program,
+    AccountId, Action, Amount, EntryKind, Issuance, JobId, LifetimeTotals, NightOpening, Refusal,
+    Statement, hash_program,
 };
 
 impl TestChain {

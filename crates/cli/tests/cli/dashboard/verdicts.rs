@@ -1,6 +1,8 @@
 //! The dashboard is green only if the night is.
 
-use super::{create_dashboard_command, format_cutoff, spawn_dashboard, start_dashboard};
+use super::{
+    create_dashboard_command, fetch_json, format_cutoff, spawn_dashboard, start_dashboard,
+};
 use crate::browser::Browser;
 use crate::disputes::{UNREACHED_BLOCKS, create_network};
 use crate::support::{TestNetwork, wait_until};
@@ -13,11 +15,6 @@ use gerdt_types::{
 };
 use serde_json::Value;
 use std::time::Instant;
-
-async fn fetch_json(url: &str, path: &str) -> Value {
-    let http = reqwest::Client::builder().no_proxy().build().unwrap();
-    http.get(format!("{url}api/{path}")).send().await.unwrap().json().await.unwrap()
-}
 
 #[tokio::test]
 async fn aborted_and_cancelled_batches_are_incomplete() {
@@ -82,6 +79,14 @@ async fn an_overdue_verifier_without_a_watcher_blocks_a_batch() {
             && overview["blockers"].to_string().contains("has no running watcher")
     })
     .await;
+    let overview = fetch_json(&url, "batches/0").await;
+    let blocker = &overview["blockers"][0];
+    assert_eq!(
+        [&blocker["party"], &blocker["account"]],
+        ["verifier", &owner.get_account().to_string()]
+    );
+    let deadline_s = blocker["deadline_s"].as_f64().unwrap();
+    assert!(deadline_s <= overview["projection"]["cutoff_s"].as_f64().unwrap(), "{overview}");
 }
 
 #[tokio::test]
@@ -327,4 +332,23 @@ async fn a_pruned_history_keeps_the_elimination() {
         timeline.contains("claim 0 is eliminated")
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_run_that_needs_approval_blocks_its_batch() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    network.submit_jobs("night", 2, 1_000_000).await;
+    network.run_command("batch wait night").await;
+    let approver = gerdt_types::SecretKey::from_seed([1; 32]).get_public_key();
+    network
+        .run_command(&format!("account change-keys --grant {approver}=approver --approval-count 1"))
+        .await;
+    network.run_failing_command("payment export night --run-id morning --output morning.csv").await;
+    let (_server, url) = start_dashboard(&network, &format_cutoff(7200)).await;
+    let overview = fetch_json(&url, "batches/0").await;
+    assert_eq!(overview["projection"]["verdict"], "blocked");
+    let blocker = &overview["blockers"][0];
+    assert_eq!(blocker["party"], "approvers");
+    assert_eq!(blocker["amount"], overview["payments"]["exported"]["value"]);
 }

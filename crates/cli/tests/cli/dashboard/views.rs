@@ -1,0 +1,192 @@
+//! An account's page, nights side by side, the search across batches, and the bank's answers.
+
+use super::{
+    HEADER, MARKUP, fetch_json, format_cutoff, send_request, spawn_dashboard, start_dashboard,
+    sum_payouts, wait_for_amount,
+};
+use crate::bank_messages::{Booking, create_statement};
+use crate::browser::Browser;
+use crate::disputes::{UNREACHED_BLOCKS, create_network};
+use crate::support::{TestNetwork, wait_until};
+use gerdt_devnet::DevnetOptions;
+use gerdt_testkit::adversary::WorkerBehavior;
+use gerdt_types::{Amount, Parameters};
+use serde_json::Value;
+use std::fs;
+
+fn parse_amount(value: &Value) -> Amount {
+    value.as_str().unwrap().parse().unwrap()
+}
+
+async fn assert_fits_phone(browser: &Browser) {
+    browser.set_screen_width(360).await;
+    let script = "const sections = [...element.querySelectorAll('section')];
+        return Math.max(element.scrollWidth - 360,
+            ...sections.map((section) => section.scrollWidth - section.clientWidth))";
+    assert_eq!(browser.run_script("body", script).await, 0);
+    assert_eq!(browser.run_script("mark", "return element === null").await, true);
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn a_slashed_account_and_the_nights_agree_with_the_commands() {
+    let parameters = Parameters { base_game_blocks: UNREACHED_BLOCKS, ..Parameters::for_devnet() };
+    let mut network = create_network(parameters, &[WorkerBehavior::create_liar(1)]).await;
+    network.devnet.start_network().await.unwrap();
+    let mut reports = Vec::new();
+    for name in ["monday", "tuesday"] {
+        let text = format!("{HEADER}{name}-1,{MARKUP},1000,2000000,0\n{name}-2,b,9000,900000,0\n");
+        fs::write(network.get_file_path(&format!("{name}.csv")), text).unwrap();
+        network.run_command(&format!("batch submit {name}.csv --batch-id {name}")).await;
+        reports.push(network.assert_settles_correctly(name).await);
+    }
+    let liar = network.devnet.get_node("executor-0").unwrap().account;
+    let config = format!("genesis = \"genesis.json\"\nbatch_owner = \"{liar}\"\n");
+    fs::write(network.get_file_path("liar.toml"), config).unwrap();
+    let options = "--listen 127.0.0.1:0 --config liar.toml --validator validator-2";
+    let command = network.create_command(&format!("dashboard {options}"));
+    let (_liar_server, liar_url) = spawn_dashboard(command).await;
+    let (_server, url) = start_dashboard(&network, &format_cutoff(7200)).await;
+    let browser = Browser::open_page(&liar_url, &network.get_file_path("")).await;
+    let slashed =
+        parse_amount(&network.run_json::<Value>(&format!("account show {liar}")).await["slashed"]);
+    assert!(slashed > Amount::ZERO);
+    wait_until("the page shows the slashes", async || {
+        browser.get_text(".cards .slashed strong").await.replace(',', "") == slashed.to_string()
+    })
+    .await;
+    let entries: Vec<Value> = network.run_json(&format!("account statement {liar}")).await;
+    browser.wait_for_text("#account-nights", entries[0]["night"].as_str().unwrap()).await;
+    browser.wait_for_text("#statement", &entries[0]["time"].as_str().unwrap()[11..19]).await;
+    browser.wait_for_text("#own-validator", "validator-2").await;
+    browser.wait_for_text("#slashes", "was slashed in the night of").await;
+    browser.wait_for_text("#workers tbody", "executor").await;
+    assert_fits_phone(&browser).await;
+    browser.click_element("#statement tbody a").await;
+    browser.wait_for_text("#dispute li", &format!("refutedExecutor {liar:.8}")).await;
+    let script = "return [...element.querySelectorAll('time')].every((time) => /:\\d\\d$/.test(time.textContent))";
+    assert_eq!(browser.run_script("#job ol", script).await, true);
+    assert_fits_phone(&browser).await;
+
+    let operator = network.devnet.create_client().unwrap().get_validators().0[1].operator_key;
+    browser.load_url(&format!("{url}#view=account&account={operator}")).await;
+    browser.wait_for_text("#own-validator", "validator-1: voting").await;
+    network.devnet.kill_nodes(|node| node.name == "validator-1").unwrap();
+    browser.wait_for_text("#own-validator", "validator-1: no proof").await;
+
+    browser.click_element("#views a:nth-child(2)").await;
+    for (row_index, report) in [(2, &reports[0]), (1, &reports[1])] {
+        let fraud_count = report.iter().filter(|row| row.eliminated_claims > 0).count();
+        let row = format!("#nights tbody tr:nth-child({row_index})");
+        browser.wait_for_text(&row, "before the cut-off").await;
+        let payouts = browser.get_text(&format!("{row} td:last-child")).await.replace(',', "");
+        assert_eq!(payouts, sum_payouts(report).to_string());
+        let fraud = browser.get_text(&format!("{row} [data-label='Proven fraud']")).await;
+        assert!(fraud.starts_with(&fraud_count.to_string()), "{fraud}");
+    }
+    assert_fits_phone(&browser).await;
+
+    browser.click_element("#views a:nth-child(3)").await;
+    let script = "element.value = 'A&B'; element.dispatchEvent(new Event('input'))";
+    browser.run_script("#text", script).await;
+    browser.wait_for_text("#matches", "2 matching in 2 batch(es)").await;
+    assert_fits_phone(&browser).await;
+    browser.click_element("#matches tr + tr a").await;
+    browser.wait_for_text("#job h2", "monday-1").await;
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn the_banks_answers_are_listed_and_the_panel_stays_still() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    let write_file = |name: &str, text: &str| fs::write(network.get_file_path(name), text).unwrap();
+    let rows = [("b", "0.02"), ("c", "0.03"), ("a", "0.01")];
+    let rows = rows.map(|(name, limit)| format!("{name},acme,{limit},100000,0\n"));
+    write_file("jobs.csv", &(HEADER.to_owned() + &rows.concat()));
+    network.run_command("settle jobs.csv --batch-id night --run-id first --output first.csv").await;
+    let (_server, url) = start_dashboard(&network, &format_cutoff(7200)).await;
+    let browser = Browser::open_page(&url, &network.get_file_path("")).await;
+    wait_for_amount(&browser, "#payments .unanswered", Amount(6)).await;
+    for expected in ["cba", "abc"] {
+        browser.click_element("#sort a").await;
+        let script = "return element.ariaBusy + [...element.querySelectorAll('a')].map((link) => link.text).join('')";
+        wait_until(&format!("the order is {expected}"), async || {
+            browser.run_script("#jobs", script).await == format!("false{expected}")
+        })
+        .await;
+    }
+
+    // The panel's job then leaves the list, and its payment changes.
+    browser.click_element("#payments .unanswered").await;
+    browser.wait_for_text("#pages", "bank unanswered").await;
+    browser.run_script("#job ol", "getSelection().selectAllChildren(element)").await;
+    let get_selection = async || browser.run_script("body", "return String(getSelection())").await;
+    let selection = get_selection().await;
+    assert!(selection.as_str().unwrap().contains("final with payout 0.01"), "{selection}");
+    let text = fs::read_to_string(network.get_file_path("first.csv")).unwrap();
+    let get_payment_id = |name: &str| {
+        text.lines().find(|line| line.starts_with(name)).unwrap().split(',').nth(5).unwrap()
+    };
+    let bookings =
+        [Booking::Debit(get_payment_id("c,"), 3), Booking::Return(get_payment_id("a,"), 1, "AC04")];
+    write_file("statement.xml", &create_statement(false, &bookings));
+    network.run_command("payment reconcile statement.xml").await;
+    browser.wait_for_text("#job dl", "0.01 EUR in run first returned by the bank (AC04)").await;
+    browser.wait_for_text("#pages", "1 matching").await;
+    assert_eq!(get_selection().await, selection);
+    for (status, expected) in [("paid", 3), ("unanswered", 2), ("returned", 1)] {
+        wait_for_amount(&browser, &format!("#payments .{status}"), Amount(expected)).await;
+    }
+    for expected in ["returned by the bank", "Owner ", "gerdt payment export", "Due by the cut-off"]
+    {
+        browser.wait_for_text("#blockers", expected).await;
+    }
+    assert_fits_phone(&browser).await;
+}
+
+#[tokio::test]
+async fn the_api_agrees_with_the_commands_and_refuses_bad_parameters() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    network.submit_jobs("night", 5, 100_000).await;
+    let report = network.assert_settles_correctly("night").await;
+    network.run_command("payment export night --run-id morning --output morning.csv").await;
+    let (_server, url) = start_dashboard(&network, &format_cutoff(7200)).await;
+    let payments: Vec<Value> = network.run_json("payment list night").await;
+    assert_eq!(
+        fetch_json(&url, "batches/0/payments?start=2").await["payments"],
+        Value::from(&payments[2..])
+    );
+    let total = parse_amount(&fetch_json(&url, "batches/0/summary").await["verified"]["value"]);
+    assert_eq!(total, sum_payouts(&report));
+    let page = fetch_json(&url, "batches/0/jobs?sort=payout&page_size=2&page=2").await;
+    assert_eq!(
+        Some(parse_amount(&page["rows"][0]["payout"])),
+        report.iter().flat_map(|row| row.payout).min()
+    );
+    assert_eq!(fetch_json(&url, "search?text=POLICY-3").await["matches"][0]["job_id"], "job-3");
+    assert_eq!(fetch_json(&url, "search?text=job&before=0").await["match_count"], 0);
+
+    let owner = network.devnet.load_submitter().unwrap().get_account();
+    let account = fetch_json(&url, &format!("accounts/{owner}")).await;
+    let nights = account["nights"].as_array().unwrap().iter();
+    let fees: Amount = nights.map(|row| parse_amount(&row["execution_fees"])).sum();
+    assert!(fees > Amount::ZERO && fees == parse_amount(&account["execution_fees"]), "{account}");
+
+    for (path, expected) in [
+        ("batches/0/jobs?fitler=fraud", 400),
+        ("batches/0/jobs?page_size=0", 400),
+        ("batches/0/jobs?page_size=10001", 400),
+        ("batches/0/jobs?page=4294967295", 200),
+        ("batches/0/payments?start=4294967295", 200),
+        ("batches/night", 400),
+        ("accounts/xyz", 400),
+        ("events?after=12", 400),
+        ("batches/1/summary", 404),
+        ("batches/0/jobs/5", 404),
+        ("openapi.json", 200),
+    ] {
+        assert_eq!(send_request(&url, path).await.status(), expected, "{path}");
+    }
+}
