@@ -69,6 +69,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [Aggregate limits and the statement of a policy](policies.md)
 - [The nightly command, and the files of a run](nightly-command.md)
 - [A receipt for one payout](receipts.md)
+- [Enrolment keys](enrolment.md)
 - [Account keys and approvals](account-keys.md)
 - [Payment files that a bank executes](bank-files.md)
 - [Minor units of a currency](currencies.md)

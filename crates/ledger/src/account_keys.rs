@@ -2,7 +2,7 @@
 
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, is_planted, require_condition};
 use gerdt_types::tables::{
-    Authorizations, KeyFees, KeyPolicies, KeyProposals, PaymentEntries, PaymentLogs, RunTallies,
+    KeyFees, KeyPolicies, KeyProposals, PaymentEntries, PaymentLogs, RunTallies,
 };
 use gerdt_types::{
     AccountId, Action, Amount, Authority, DailyFees, Hash, KeyPolicy, KeyProposal, KeyRefusal,
@@ -50,7 +50,7 @@ impl Ledger<'_> {
                 self.get_key_policy(account)?.has_role(&signer, KeyRole::Admin)
                     || is_planted!(RevokedKeyWorks)
             }
-            false => self.has_row::<Authorizations>(&(account, signer))?,
+            false => self.is_authorized_worker(account, signer)?,
         };
         Ok(require_condition(is_authorized, Refusal::UnauthorizedWorker { account, signer })?)
     }

@@ -114,6 +114,7 @@ impl Ledger<'_> {
             require_condition(!self.has_claimed(job, account)?, Refusal::Duplicate)?;
             return Ok(job.state.terms.bond);
         };
+        self.validate_watcher_key(account, worker)?;
         // Only barring ends a verifier's claim, so no signed claim of it is ever valid twice.
         let key_bond = self.find_verifier_bond(&(account, worker))?;
         if let Some(index) = verifier.claim {

@@ -73,7 +73,7 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         Action::Barrier | Action::SetKeys { .. } => 30,
         // These read the proposals of every key, or hash a run with the most files.
         Action::ApproveKeys(_) | Action::VoteOnRun(_) => 600,
-        Action::AuthorizeWorker { .. } => 30 + MAX_WORKER_US,
+        Action::AuthorizeWorker { .. } | Action::EnrolWorker { .. } => 30 + MAX_WORKER_US,
         Action::CreateBatch(_)
         | Action::CancelBatch { .. }
         | Action::AllowLateClose { .. }

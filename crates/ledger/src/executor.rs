@@ -213,6 +213,7 @@ impl Ledger<'_> {
             Action::AuthorizeWorker { worker, is_authorized } => {
                 Self::plan_worker_authorization(account, worker, is_authorized)
             }
+            Action::EnrolWorker { worker } => self.plan_enrolment(account, body.signer, worker),
             Action::AuthorizeSubmitter { submitter, is_authorized } => {
                 Self::plan_submitter_authorization(account, submitter, is_authorized)
             }

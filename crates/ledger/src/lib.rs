@@ -28,6 +28,7 @@ mod cost;
 mod data;
 
 mod eliminations;
+mod enrolment;
 mod executor;
 mod extensions;
 mod games;

@@ -3,7 +3,7 @@
 use crate::ledger::{Ledger, Plan, PlanResult, Result, is_planted, require_condition};
 use gerdt_types::limits::{MAX_CORRECTED_BATCH_COUNT, MAX_SERVED_OWNER_COUNT, MAX_SLOT_COUNT};
 use gerdt_types::tables::{
-    AccountWorkers, Authorizations, Batches, SuspensionCounts, WorkerStates, Workers,
+    AccountWorkers, Authorizations, Batches, Enrolments, SuspensionCounts, WorkerStates, Workers,
 };
 use gerdt_types::{
     AccountId, Lane, Refusal, Registration, Role, TransactionBody, Worker, WorkerId, WorkerState,
@@ -41,6 +41,9 @@ impl Ledger<'_> {
     ) -> PlanResult<'static> {
         Ok(Plan::new(move |ledger| {
             ledger.set_row::<Authorizations>(&(account, id), is_authorized.then_some(&()));
+            if ledger.has_row::<Enrolments>(&(account, id))? {
+                ledger.delete_row::<Enrolments>(&(account, id));
+            }
             if is_authorized { Ok(()) } else { ledger.deregister_worker(account, id) }
         }))
     }
@@ -63,6 +66,9 @@ impl Ledger<'_> {
         self.validate_machine_version(machine_version)?;
         validate_registration(registration)?;
         let (account, id, height) = (body.get_account(), body.signer, self.height);
+        if role == Role::Watcher {
+            self.validate_watcher_key(account, id)?;
+        }
         let old = self.load_worker(id)?;
         let old_record = old.as_ref().map(|old| &old.record);
         let is_same = old_record.is_none_or(|old| (old.account, old.role) == (account, role));

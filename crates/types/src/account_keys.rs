@@ -28,6 +28,8 @@ pub(crate) mod tables {
         RunTallies = 112: (BatchNumber, PaymentSequence) => RunTally;
         /// By account and key, the latest day of each key with a fee limit.
         KeyFees = 113: (AccountId, PublicKey) => DailyFees;
+        /// By account and worker, the enroller that has authorized it. An admin's workers have no row.
+        Enrolments = 114: (AccountId, PublicKey) => PublicKey;
     }
 }
 
@@ -43,6 +45,8 @@ wire_types! {
         Reviewer,
         /// Votes on runs and on key policies.
         Approver,
+        /// Authorizes executors, which may act only while it has this role.
+        Enroller,
     }
 
     /// Everything that may sign for an account, apart from its workers.
@@ -52,7 +56,7 @@ wire_types! {
         /// The approvers that a run, its cancellation, or a change of the approvers needs. With 0,
         /// runs need no approval and one admin decides the rest.
         pub approval_count: u8,
-        /// The fees that each submitter or reviewer may cause in a day, unless it is an admin. Execution fees go to
+        /// The fees that each submitter, reviewer or enroller may cause in a day, unless it is an admin. Execution fees go to
         /// executors, so without it a submitter could transfer the balance to an accomplice.
         pub daily_fee_limit: Amount,
     }
@@ -108,6 +112,10 @@ wire_types! {
         TooFewApprovers { approval_count: u8, approver_count: u8 },
         #[error("the key's fees of this day would be {total}, above the account's daily_fee_limit of {limit}")]
         FeeLimit { total: Amount, limit: Amount },
+        #[error("an account that submits or verifies batches cannot enrol workers; use a separate bond account")]
+        NotBondAccount,
+        #[error("an enrolled key can only be an executor, and cannot claim for a verifier")]
+        EnrolledWatcher,
     }
 }
 
@@ -126,7 +134,7 @@ pub enum Authority {
 
 impl Action {
     pub fn get_authority(&self) -> Authority {
-        use KeyRole::{Admin, Approver, Reviewer, Submitter};
+        use KeyRole::{Admin, Approver, Enroller, Reviewer, Submitter};
         match self {
             // A worker's false claim loses the account's bond to its challenger.
             Self::Transfer { .. }
@@ -134,6 +142,7 @@ impl Action {
             | Self::AuthorizeWorker { .. }
             | Self::AuthorizeSubmitter { .. }
             | Self::SetKeys { .. } => Authority::Roles(&[Admin]),
+            Self::EnrolWorker { .. } => Authority::Roles(&[Enroller]),
             Self::UploadProgram { .. }
             | Self::RegisterData(_)
             | Self::CreateBatch(_)
@@ -205,9 +214,9 @@ impl KeyPolicy {
 
     /// Returns whether `daily_fee_limit` applies to `key`.
     pub fn limits_fees(&self, key: &PublicKey) -> bool {
-        let is_limited =
-            self.has_role(key, KeyRole::Submitter) || self.has_role(key, KeyRole::Reviewer);
-        is_limited && !self.has_role(key, KeyRole::Admin)
+        let roles = [KeyRole::Submitter, KeyRole::Reviewer, KeyRole::Enroller];
+        roles.into_iter().any(|role| self.has_role(key, role))
+            && !self.has_role(key, KeyRole::Admin)
     }
 
     pub fn list_keys(&self, role: KeyRole) -> impl Iterator<Item = PublicKey> {

@@ -54,6 +54,7 @@ impl TransactionBody {
             | Action::NamedTransfer { recipient: key, .. }
             | Action::ApproveIssuance(crate::Issuance { recipient: key, .. })
             | Action::AuthorizeWorker { worker: key, is_authorized: true }
+            | Action::EnrolWorker { worker: key }
             | Action::AuthorizeSubmitter { submitter: key, is_authorized: true } => {
                 key.validate_order()
             }

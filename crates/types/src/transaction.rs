@@ -117,6 +117,8 @@ wire_types! {
         /// Approves the account's next policy, in place of the signer's earlier proposal.
         ApproveKeys(crate::KeyProposal) = 87,
         VoteOnRun(crate::RunVote) = 88,
+        /// Authorizes `worker` as an executor, for as long as the signer may enrol.
+        EnrolWorker { worker: WorkerId } = 89,
     }
 
     /// The signed part of a transaction.

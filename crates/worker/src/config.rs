@@ -31,6 +31,8 @@ pub struct WorkerConfig {
     pub key_file: PathBuf,
     /// The account that has authorized the key and posts the bonds. The default is the key's own.
     pub account: Option<AccountId>,
+    /// An enroller of `account`. With it an executor creates `key_file` if that is absent, and has it authorized.
+    pub enrolment_key_file: Option<PathBuf>,
     /// The accounts whose jobs an executor runs. The default is the chain's default owners (S6).
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub owners: BTreeSet<AccountId>,
@@ -63,7 +65,11 @@ pub struct WorkerConfig {
 impl ConfigFile for WorkerConfig {
     fn get_paths_mut(&mut self) -> Vec<&mut PathBuf> {
         let paths = [&mut self.genesis, &mut self.key_file, &mut self.data_dir];
-        paths.into_iter().chain(&mut self.dataset_cache_dir).collect()
+        paths
+            .into_iter()
+            .chain(&mut self.dataset_cache_dir)
+            .chain(&mut self.enrolment_key_file)
+            .collect()
     }
 }
 
@@ -73,7 +79,7 @@ impl WorkerConfig {
         self.thread_count.unwrap_or_else(get_core_count)
     }
 
-    pub(crate) fn resolve_capacity(&self, role: Role) -> Result<Capacity, WorkerError> {
+    pub fn resolve_capacity(&self, role: Role) -> Result<Capacity, WorkerError> {
         let validate_count = |field, count, min_count| {
             validate_range(field, count, min_count..=MAX_SLOT_COUNT.into())
                 .map_err(WorkerError::InvalidConfig)

@@ -54,6 +54,14 @@ pub enum KeyRole {
         #[arg(long)]
         account: AccountId,
     },
+    /// The key with which a fleet's executors authorize their own: enrolment.key and worker.toml
+    Enrolment {
+        #[command(flatten)]
+        output: OutputArguments,
+        /// The bond account that will give the key the role enroller
+        #[arg(long)]
+        account: AccountId,
+    },
     /// operator.key, consensus.key, validator.toml and the public validator.json
     Validator(ValidatorArguments),
     /// operator.key, which signs only credentials, and follower.toml
@@ -107,6 +115,16 @@ impl Command {
                 }
                 output.create_config("client.toml", config)?;
                 output.create_key("account.key", SecretKey::generate())?
+            }
+            Self::Generate(KeyRole::Enrolment { output, account }) => {
+                let config = json!({
+                    "enrolment_key_file": "enrolment.key",
+                    "key_file": "data/worker.key",
+                    "account": account,
+                    "data_dir": "data",
+                });
+                output.create_config("worker.toml", config)?;
+                output.create_key("enrolment.key", SecretKey::generate())?
             }
             Self::Generate(KeyRole::Worker { output, account }) => {
                 let config =

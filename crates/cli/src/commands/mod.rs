@@ -11,6 +11,7 @@ mod dataset;
 #[cfg(feature = "adversaries")]
 mod demo;
 mod devnet;
+mod enrolment;
 mod events;
 mod evidence;
 mod follower;

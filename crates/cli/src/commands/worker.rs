@@ -1,5 +1,6 @@
 //! `gerdt executor` and `gerdt watcher`
 
+use super::enrolment::{create_missing_key, enrol_worker, load_enroller};
 use super::worker_metrics::start_worker_metrics;
 use crate::{allocator::start_background_purging, context::Context, process::exit_on_signal_while};
 use anyhow::Result;
@@ -33,7 +34,12 @@ impl Command {
         if role == Role::Executor {
             log_served_owners(&config)?;
         }
+        let enroller = load_enroller(&config, role)?;
+        enroller.iter().try_for_each(|_| create_missing_key(&config))?;
         start_worker_metrics(&config, None).await?;
+        if let Some(enroller) = &enroller {
+            enrol_worker(&config, enroller).await?;
+        }
         start_background_purging()?;
         #[cfg(feature = "adversaries")]
         if let Self::Run { behavior: Some(json), .. } = self {

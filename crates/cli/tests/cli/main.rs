@@ -20,6 +20,7 @@ mod datasets;
 mod demo;
 mod devnet;
 mod disputes;
+mod enrolment;
 mod evidence;
 mod first_night;
 mod floating_point;

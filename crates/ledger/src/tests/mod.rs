@@ -13,6 +13,7 @@ mod data;
 mod deadlines;
 mod dispute_prices;
 mod encoding_checks;
+mod enrolment;
 mod extensions;
 mod extremes;
 mod floods;
@@ -62,6 +63,9 @@ use std::cell::Cell;
 pub enum Fault {
     /// An account's own key can claim after its revocation.
     RevokedKeyWorks,
+    EnrolledKeyVerifies,
+    EnrolmentOutlastsRole,
+    EnrolmentReplacesAuthorization,
     /// The fee limit of a key counts only transaction fees.
     LimitIgnoresExecutionFees,
     /// A proposal applies although an admin has changed the keys since.

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(clap::Args)]
 #[group(required = true, multiple = true)]
 pub struct ChangeArguments {
-    /// Give a key exactly these of the roles admin, submitter, reviewer and approver; repeatable
+    /// Give a key exactly these of the roles admin, submitter, reviewer, approver and enroller; repeatable
     #[arg(long, value_name = "PUBLIC_KEY=ROLE,ROLE", value_parser = parse_grant)]
     grant: Vec<(PublicKey, BTreeSet<KeyRole>)>,
     /// Remove a key, which may be the account's original one; repeatable
@@ -23,7 +23,7 @@ pub struct ChangeArguments {
     /// Require this many approvers for each payment run, its cancellation, and any change of the approvers
     #[arg(long, value_name = "COUNT")]
     approval_count: Option<u8>,
-    /// The execution and transaction fees that each submitter or reviewer may cause in a day
+    /// The execution and transaction fees that each submitter, reviewer or enroller may cause in a day
     #[arg(long, value_name = "AMOUNT")]
     daily_fee_limit: Option<String>,
     /// Let the proposal also undo whatever an admin changes before it is approved; for a stolen admin key

@@ -30,7 +30,11 @@ enum HonestRole {
     SlowWatcher,
     /// A verifier without a balance. One of its two keys is honest, and the other is faulty once.
     VerifierWithFaultyKey,
+    /// A verifier whose enrolment key the adversary has stolen.
+    VerifierWithEnrolledKey,
 }
+
+const ENROLLED_KEY: WorkerId = get_worker(3);
 
 struct LedgerModel {
     initial_chain: TestChain,
@@ -69,10 +73,29 @@ impl LedgerModel {
         let spec = JobSpec { expected_steps: 5, ..create_job_spec(0, hash_program(&elf), 8) };
         let fabricated = History::execute_job(&create_program(6), &spec);
         let has_faulty_key = role == HonestRole::VerifierWithFaultyKey;
-        let verifiers =
-            if role == HonestRole::Verifier || has_faulty_key { &[WATCHER][..] } else { &[] };
+        let has_enrolled_key = role == HonestRole::VerifierWithEnrolledKey;
+        let verifiers = if role == HonestRole::Verifier || has_faulty_key || has_enrolled_key {
+            &[WATCHER][..]
+        } else {
+            &[]
+        };
         let (mut initial_chain, truth) = TestChain::with_spec(genesis, &elf, spec, verifiers);
         let conviction = has_faulty_key.then(|| faulty_watcher::add_keys(&mut initial_chain, &elf));
+        if has_enrolled_key {
+            let enroller = get_worker(4);
+            initial_chain.set_enroller(WATCHER, enroller, Amount(100));
+            initial_chain.apply_action(
+                WATCHER,
+                Action::AuthorizeSubmitter { submitter: SUBMITTER, is_authorized: false },
+            );
+            initial_chain
+                .submit_worker_action(
+                    WATCHER,
+                    enroller,
+                    Action::EnrolWorker { worker: ENROLLED_KEY },
+                )
+                .unwrap();
+        }
         initial_chain.is_audited = false;
         initial_chain.state.retain(|key, _| ![Receipts::ID, ProgramChunks::ID].contains(&key[0]));
 
@@ -275,6 +298,9 @@ pub fn assert_model_holds(model: impl SearchModel) {
 fn assert_fault_violates(fault: Fault, property: &'static str) {
     let model = match fault {
         Fault::LastExtensionCloses => LedgerModel::new(HonestRole::SlowWatcher, Some(fault), 1, 1),
+        Fault::EnrolledKeyVerifies => {
+            LedgerModel::new(HonestRole::VerifierWithEnrolledKey, Some(fault), 1, 1)
+        }
         Fault::VerifierBondsEachClaim
         | Fault::BarredClaimsStand
         | Fault::FinalityIgnoresVoidClaims
@@ -362,4 +388,14 @@ fn finality_before_a_removal_violates_w3() {
 #[test]
 fn verification_deadline_that_never_restarts_violates_p5() {
     assert_fault_violates(Fault::VerificationDeadlineStays, "P5");
+}
+
+#[test]
+fn properties_hold_for_a_verifier_whose_enrolment_key_is_stolen() {
+    assert_model_holds(LedgerModel::new(HonestRole::VerifierWithEnrolledKey, None, 2, 1));
+}
+
+#[test]
+fn enrolled_key_that_claims_for_a_verifier_violates_p5() {
+    assert_fault_violates(Fault::EnrolledKeyVerifies, "P5");
 }

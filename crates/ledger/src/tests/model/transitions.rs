@@ -1,7 +1,7 @@
 //! Everything that can happen next in the model.
 
 use super::faulty_watcher::FAULTY_KEY;
-use super::{HonestRole, LedgerModel, ModelState, find_key_claim};
+use super::{ENROLLED_KEY, HonestRole, LedgerModel, ModelState, find_key_claim};
 use crate::schema::BarredKeys;
 use crate::tests::support::*;
 
@@ -49,6 +49,9 @@ impl LedgerModel {
         if self.conviction.is_some() && find_key_claim(chain, FAULTY_KEY).is_none() {
             actions.extend(traces().map(|trace| Submit(FAULTY_KEY, create_claim(JOB, &trace))));
         }
+        if self.role == HonestRole::VerifierWithEnrolledKey {
+            actions.extend(traces().map(|trace| Submit(ENROLLED_KEY, create_claim(JOB, &trace))));
+        }
         let mut sybils = self.sybils.iter().copied();
         if let Some(sybil) = sybils.find(|&sybil| chain.find_claim_index(sybil).is_none()) {
             actions.extend(traces().map(|trace| Submit(sybil, create_claim(JOB, &trace))));
@@ -95,7 +98,11 @@ impl LedgerModel {
     }
 
     fn get_account(&self, key: PublicKey) -> AccountId {
-        if key == self.honest_key || key == FAULTY_KEY { self.honest_account } else { key }
+        if [self.honest_key, FAULTY_KEY, ENROLLED_KEY].contains(&key) {
+            self.honest_account
+        } else {
+            key
+        }
     }
 
     /// Returns whether each possible claim, in a group with an invalid one, has its own effect or none.
@@ -172,7 +179,9 @@ impl LedgerModel {
         state.is_claim_sent = state.is_claim_due;
         state.is_claim_due |= match self.role {
             HonestRole::LeaseHolder => false,
-            HonestRole::Verifier | HonestRole::VerifierWithFaultyKey => true,
+            HonestRole::Verifier
+            | HonestRole::VerifierWithFaultyKey
+            | HonestRole::VerifierWithEnrolledKey => true,
             HonestRole::SlowWatcher => deadline.is_some_and(|height| height <= chain.height),
             HonestRole::Watcher => chain.list_rows::<Claims>(&()).iter().any(|(_, claim)| {
                 claim.eliminated_by.is_none() && claim.trace_digest != self.true_digest

@@ -128,6 +128,16 @@ impl TestChain {
         self.add_worker(account, worker, create_registration(Role::Watcher, 1, 1));
     }
 
+    /// Makes `enroller` the only enroller of `account`, beside its own key as the admin.
+    pub fn set_enroller(&mut self, account: AccountId, enroller: PublicKey, fee_limit: Amount) {
+        let mut policy = KeyPolicy::create_initial(account);
+        let previous_digest =
+            self.find_row::<KeyPolicies>(&account).unwrap_or(policy.clone()).compute_digest();
+        policy.keys.insert(enroller, [KeyRole::Enroller].into());
+        policy.daily_fee_limit = fee_limit;
+        self.apply_action(account, Action::SetKeys { previous_digest, policy });
+    }
+
     /// Transfers the whole balance of `account` to [`SUBMITTER`].
     pub fn empty_account(&mut self, account: AccountId) {
         let amount = self.get_account(account).balance - self.genesis.parameters.min_fee_per_kib;
