@@ -13,7 +13,7 @@ cargo install --quiet --locked --no-track --no-default-features --path crates/cl
 version=$("$root/bin/gerdt" --version)
 name=gerdt-${version#gerdt }-$(rustc --print host-tuple)
 cp --recursive --parents CHANGELOG.md LICENSE README.md docs journal \
-    deploy/prometheus deploy/systemd guests/examples guests/sdk "$root"
+    deploy/container deploy/prometheus deploy/systemd guests/examples guests/sdk "$root"
 mv "$root" "$staging_directory/$name"
 
 mkdir --parents "$output_directory"

@@ -1,6 +1,7 @@
 //! The configuration file of a validator.
 
 use gerdt_client::files::ConfigFile;
+use gerdt_types::Genesis;
 use serde::{Deserialize, Serialize};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
@@ -64,6 +65,12 @@ impl ValidatorConfig {
     pub const fn get_default_thread_count() -> NonZeroUsize {
         NonZeroUsize::new(2).expect("2 is not zero")
     }
+}
+
+/// Checks what a start would refuse in `config` and `genesis` themselves.
+pub fn validate_config(config: &ValidatorConfig, genesis: &Genesis) -> anyhow::Result<()> {
+    crate::start::validate_retained_block_count(config.retained_block_count)?;
+    Ok(gerdt_ledger::validate_genesis(genesis)?)
 }
 
 impl ConfigFile for ValidatorConfig {

@@ -42,9 +42,9 @@ mod sync;
 mod upgrade;
 
 pub use certified::CertifiedState;
-pub use config::ValidatorConfig;
+pub use config::{ValidatorConfig, validate_config};
 pub use follower::run_follower;
-pub use gerdt_consensus::{Payload, runtime::describe_panic};
+pub use gerdt_consensus::{MAX_CLOCK_OFFSET_MS, Payload, runtime::describe_panic};
 pub use health::{HEALTH_PATH, READINESS_PATH, create_health_routes};
 pub use hooks::ValidatorHooks;
 pub use metrics::{METRICS_PATH, Metrics};
@@ -58,6 +58,6 @@ pub use replay::{
 pub use results::{
     CheckPlanner, HolderPosition, RepairPlan, RepairPlanner, ShardStore, StorageConfig,
 };
-pub use rpc::{ApiConfig, TlsConfig, serve_connections};
+pub use rpc::{ApiConfig, MIN_DESCRIPTOR_COUNT, TlsConfig, serve_connections};
 pub use start::{NodeConfig, RunningNode, start_node};
 pub use sync::{MIN_RETAINED_BLOCK_COUNT, Offer, PartId, SyncReply};

@@ -53,13 +53,18 @@ impl RunningNode {
     }
 }
 
-/// Starts every task of a validator except its HTTP server.
-pub fn start_node(context: &impl Runtime, config: NodeConfig) -> anyhow::Result<RunningNode> {
-    let block_count = config.retained_block_count;
+pub(crate) fn validate_retained_block_count(block_count: u64) -> anyhow::Result<()> {
     anyhow::ensure!(
         block_count >= MIN_RETAINED_BLOCK_COUNT,
         "retained_block_count is {block_count}, expected at least {MIN_RETAINED_BLOCK_COUNT}"
     );
+    Ok(())
+}
+
+/// Starts every task of a validator except its HTTP server.
+pub fn start_node(context: &impl Runtime, config: NodeConfig) -> anyhow::Result<RunningNode> {
+    let block_count = config.retained_block_count;
+    validate_retained_block_count(block_count)?;
     let mut consensus = Consensus::new(context.child("consensus"), config.consensus.clone())?;
     if let Some(hooks) = config.hooks.clone().and_then(ValidatorHooks::get_consensus_hooks) {
         consensus.set_hooks(hooks)?;

@@ -23,6 +23,7 @@ mod model;
 mod monitor;
 mod payment;
 mod policy;
+mod preflight;
 mod receipt;
 mod result;
 mod rules;
@@ -114,6 +115,8 @@ pub enum Command {
     Watcher(worker::Command),
     /// Check chosen batches or beneficiaries without being their verifier; takes a worker's --config
     Watch(watch::Arguments),
+    /// Check a node's configuration, keys, disk, limits, peers and clock before it starts
+    Preflight(preflight::Arguments),
     /// Generate keys and configurations
     #[command(subcommand)]
     Key(key::Command),
@@ -204,6 +207,7 @@ impl Command {
             Self::Watch(arguments) => {
                 block_on_threads(watch::RUNTIME_THREAD_COUNT, arguments.run(context))
             }
+            Self::Preflight(arguments) => block_on(arguments.run(context)),
             Self::Key(command) => command.run(context),
             Self::Genesis(command) => command.run(context),
             Self::ValidatorSet(command) => block_on(command.run(context)),

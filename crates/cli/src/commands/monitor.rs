@@ -68,17 +68,17 @@ impl Arguments {
         let mut monitor =
             Monitor { client, owner, batches: BTreeMap::new(), expired_batches: BTreeSet::new() };
         let server = MetricsServer::start(self.listen).await?;
-        server.publish_metrics(monitor.collect_metrics().await);
+        monitor.publish_metrics(&server).await;
         context.print_server_url(server.url.clone());
         loop {
             tokio::time::sleep(Duration::from_secs(self.interval)).await;
-            server.publish_metrics(monitor.collect_metrics().await);
+            monitor.publish_metrics(&server).await;
         }
     }
 }
 
 impl Monitor {
-    async fn collect_metrics(&mut self) -> Metrics {
+    async fn publish_metrics(&mut self, server: &MetricsServer) {
         let result = self.refresh_batches().await;
         let result = result.inspect_err(|error| tracing::warn!(%error, "cannot read the ledger"));
         let mut metrics = Metrics::default();
@@ -113,7 +113,7 @@ impl Monitor {
                 .map(|batch| (batch.batch_id.clone(), batch.gauges[index].2.into()));
             metrics.add_labelled_gauge(&format!("gerdt_batch_{name}"), help, "batch", samples);
         }
-        metrics
+        server.publish_metrics(metrics, result.map(drop).map_err(|error| error.to_string()));
     }
 
     /// Reads the owner's unsettled and recent batches, and returns the network's status.

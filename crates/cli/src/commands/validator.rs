@@ -22,7 +22,7 @@ pub enum Command {
 }
 
 /// Starts this very executable, even if an upgrade has replaced its file.
-fn create_replay_command(engine: Engine) -> tokio::process::Command {
+pub fn create_replay_command(engine: Engine) -> tokio::process::Command {
     let mut command = tokio::process::Command::new("/proc/self/exe");
     command.arg0("gerdt").args(["validator", "replay", &engine.to_string()]);
     command

@@ -79,6 +79,11 @@ pub async fn start_worker_metrics(
                 ("height", "The highest verified height", height),
             ];
             add_gauges(&mut metrics, gauges);
+            let readiness = match &rows {
+                Err(error) => Err(error.to_string()),
+                Ok(_) if status.is_some() => Ok(()),
+                Ok(rows) => rows.validate_registration().map_err(str::to_owned),
+            };
             last_rows = rows.ok().or(last_rows);
             if let Some(rows) = &last_rows {
                 rows.add_task_gauges(&mut metrics);
@@ -88,7 +93,7 @@ pub async fn start_worker_metrics(
                     None => rows.add_registration_gauges(&mut metrics),
                 }
             }
-            server.publish_metrics(metrics);
+            server.publish_metrics(metrics, readiness);
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     });
@@ -96,6 +101,15 @@ pub async fn start_worker_metrics(
 }
 
 impl WorkerRows {
+    fn validate_registration(&self) -> Result<(), &'static str> {
+        match self.worker {
+            None => Err("the worker is not registered"),
+            Some(Worker { slot_count: 0, .. }) => Err("the worker is draining"),
+            Some(Worker { is_suspended: true, .. }) => Err("the worker is suspended"),
+            Some(_) => Ok(()),
+        }
+    }
+
     fn add_task_gauges(&self, metrics: &mut Metrics) {
         let mut samples = ["execute", "move", "supply_state", "store"].map(|kind| (kind.into(), 0));
         for task in &self.tasks {

@@ -13,6 +13,7 @@ mod byzantine;
 mod catastrophe;
 mod chaos;
 mod clocks;
+mod compose;
 mod currencies;
 mod dashboard;
 mod data_uploads;

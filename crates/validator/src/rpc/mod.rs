@@ -42,7 +42,7 @@ pub(crate) const STATE_CHUNK_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(2).u
 pub(crate) const CONCURRENT_READ_COUNT: usize = 2;
 const MAX_CONNECTION_COUNT: u64 = 8192;
 /// Half of them cover 512 peer handshakes, the peers, evicted connections, and the files of the store and the journals.
-const MIN_DESCRIPTOR_COUNT: u64 = 4096;
+pub const MIN_DESCRIPTOR_COUNT: u64 = 4096;
 /// Below consensus and execution, above result storage and replays.
 const RPC_NICENESS: i32 = 4;
 

@@ -18,7 +18,7 @@ pub struct TlsConfig {
 }
 
 impl TlsConfig {
-    pub(crate) fn load_acceptor(&self) -> Result<TlsAcceptor> {
+    pub fn load_acceptor(&self) -> Result<TlsAcceptor> {
         let (certificate_path, key_path) =
             (self.certificate_file.display(), self.key_file.display());
         let chain = CertificateDer::pem_file_iter(&self.certificate_file)

@@ -1,0 +1,208 @@
+//! `gerdt preflight`. It sends no transaction, and leaves no file.
+
+mod machine;
+mod network;
+
+use super::enrolment::{is_authorized, is_enroller, load_enroller};
+use super::validator::create_replay_command;
+use crate::context::Context;
+use anyhow::{Result, bail, ensure};
+use gerdt_client::files::{load_config, load_genesis, read_consensus_key, read_key};
+use gerdt_client::{Client, Signer};
+use gerdt_types::{PublicKey, Role, ValidatorInfo, tables::Accounts};
+use gerdt_validator::{SubprocessRunner, ValidatorConfig, get_next_key_path};
+use gerdt_worker::WorkerConfig;
+use serde::Serialize;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::Path;
+
+/// What a worker's dataset cache leaves free.
+const MIN_WORKER_DISK_MIB: u32 = 1024;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The command that will run --config
+    role: NodeRole,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum NodeRole {
+    Validator,
+    Follower,
+    Executor,
+    Watcher,
+}
+
+/// The result of a check that has not failed.
+enum Finding {
+    Passed(String),
+    Warning(String),
+}
+
+#[derive(Serialize)]
+struct Check {
+    name: &'static str,
+    /// `ok`, `warning` or `failed`.
+    status: &'static str,
+    detail: String,
+}
+
+#[derive(Default)]
+struct Report(Vec<Check>);
+
+impl Report {
+    fn add_check(&mut self, name: &'static str, result: Result<Finding>) {
+        let (status, detail) = match result {
+            Ok(Finding::Passed(detail)) => ("ok", detail),
+            Ok(Finding::Warning(detail)) => ("warning", detail),
+            Err(error) => ("failed", format!("{error:#}")),
+        };
+        self.0.push(Check { name, status, detail });
+    }
+}
+
+impl Arguments {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let (path, mut report) = (context.get_config_path()?, Report::default());
+        let result = match self.role {
+            NodeRole::Validator | NodeRole::Follower => {
+                check_node(&mut report, path, self.role).await
+            }
+            NodeRole::Executor => check_worker(&mut report, path, Role::Executor).await,
+            NodeRole::Watcher => check_worker(&mut report, path, Role::Watcher).await,
+        };
+        report.add_check(
+            "configuration",
+            result.map(|()| Finding::Passed(path.display().to_string())),
+        );
+        context.print_data(&report.0, |stdout| {
+            report.0.iter().try_for_each(|Check { name, status, detail }| {
+                // A peer chooses parts of some details.
+                let detail = detail.replace(gerdt_types::is_unprintable, " ");
+                writeln!(stdout, "{status:8}{name:19}{detail}")
+            })
+        })?;
+        let failure_count = report.0.iter().filter(|check| check.status == "failed").count();
+        ensure!(failure_count == 0, "{failure_count} check(s) have failed");
+        Ok(())
+    }
+}
+
+/// Fails if the configuration allows no further check.
+async fn check_node(report: &mut Report, path: &Path, role: NodeRole) -> Result<()> {
+    let config: ValidatorConfig = load_config(path)?;
+    let (genesis, operator_key) =
+        (load_genesis(&config.genesis)?, read_key(&config.operator_key_file)?);
+    gerdt_validator::validate_config(&config, &genesis)?;
+    report.add_check("operator_key_file", machine::check_key_mode(&config.operator_key_file));
+    report.add_check("rpc_address", machine::check_listener(config.rpc_address));
+    if let Some(tls) = &config.tls {
+        report.add_check(
+            "tls",
+            tls.load_acceptor().map(|_| Finding::Passed("the key matches the certificate".into())),
+        );
+    }
+    report.add_check(
+        "data_dir",
+        machine::check_disk(&config.data_dir, config.storage.min_free_disk_mib),
+    );
+    report.add_check("open files", machine::check_descriptor_limit());
+    let public_key = operator_key.get_public_key();
+    let client =
+        network::create_client(genesis, &config.bootstrap_urls, Some(operator_key.into())).await?;
+    if role == NodeRole::Validator {
+        report.add_check("consensus_key_file", machine::check_key_mode(&config.consensus_key_file));
+        report.add_check("peer_address", machine::check_listener(config.peer_address));
+        let runner = SubprocessRunner::new(create_replay_command).await;
+        report.add_check(
+            "replays",
+            runner.map(|_| Finding::Passed("a sandboxed replay runs".into())),
+        );
+        report.add_check("membership", check_membership(&config, &client, public_key));
+        report.add_check("peers", network::check_peer_ports(&client, public_key).await);
+    }
+    let own_key = (role == NodeRole::Validator).then_some(public_key);
+    network::check_validators(report, &client, own_key).await;
+    Ok(())
+}
+
+/// Compares the configuration with this validator's entry in the latest set.
+fn check_membership(
+    config: &ValidatorConfig,
+    client: &Client,
+    operator_key: PublicKey,
+) -> Result<Finding> {
+    let (validators, path) = (client.get_validators(), &config.consensus_key_file);
+    let keys = [read_consensus_key(path)?]
+        .into_iter()
+        .chain(read_consensus_key(&get_next_key_path(path)).ok());
+    let Some(entry) = validators.0.iter().find(|entry| entry.operator_key == operator_key) else {
+        return Ok(Finding::Warning(format!(
+            "operator key {operator_key} is not in the validator set"
+        )));
+    };
+    let ValidatorInfo { name, consensus_key, peer_address, rpc_url, .. } = entry;
+    let has_key = keys.into_iter().any(|key| key.get_public_key() == *consensus_key);
+    ensure!(has_key, "consensus_key_file is not the key of {name} in the validator set");
+    // A proxy on this machine may be in between.
+    let is_unreachable = |listener: SocketAddr| {
+        let is_listener = |address: SocketAddr| address == listener;
+        listener.ip().is_loopback()
+            && !peer_address.to_socket_addrs().is_ok_and(|mut list| list.any(is_listener))
+    };
+    Ok(if is_unreachable(config.peer_address) {
+        Finding::Warning(format!(
+            "peers dial {peer_address}, but peer_address is {}",
+            config.peer_address
+        ))
+    } else if config.rpc_address.ip().is_loopback() && !config.peer_address.ip().is_loopback() {
+        Finding::Warning(format!(
+            "clients use {rpc_url}, but rpc_address is {}",
+            config.rpc_address
+        ))
+    } else if rpc_url.starts_with("https://") != config.tls.is_some() {
+        Finding::Warning(format!("the scheme of {rpc_url} does not match the [tls] table"))
+    } else {
+        Finding::Passed(format!("{name}, at {peer_address} and {rpc_url}"))
+    })
+}
+
+/// Fails if the configuration allows no further check.
+async fn check_worker(report: &mut Report, path: &Path, role: Role) -> Result<()> {
+    let config: WorkerConfig = load_config(path)?;
+    let (genesis, enroller) = (load_genesis(&config.genesis)?, load_enroller(&config, role)?);
+    config.resolve_capacity(role)?;
+    let key_path = config.enrolment_key_file.as_ref().unwrap_or(&config.key_file);
+    let key = read_key(key_path)?;
+    let principal = config.account.filter(|account| *account != key.get_public_key());
+    let signer = Signer { key, principal, external: None };
+    report.add_check("key", machine::check_key_mode(key_path));
+    if let Some(address) = config.metrics_address {
+        report.add_check("metrics_address", machine::check_listener(address));
+    }
+    report.add_check("data_dir", machine::check_disk(&config.data_dir, MIN_WORKER_DISK_MIB));
+    report.add_check("open files", machine::check_descriptor_limit());
+    let client =
+        network::create_client(genesis, &config.validator_urls, Some(signer.clone())).await?;
+    if network::check_validators(report, &client, None).await {
+        report.add_check("account", check_account(&client, &signer, enroller.is_some()).await);
+    }
+    Ok(())
+}
+
+async fn check_account(client: &Client, signer: &Signer, is_enrolling: bool) -> Result<Finding> {
+    let (account, key) = (signer.get_account(), signer.get_public_key());
+    if is_enrolling && !is_enroller(client, account, key).await? {
+        bail!("key {key} does not have the role enroller in account {account}");
+    } else if !is_enrolling && key != account && !is_authorized(client, account, key).await? {
+        bail!("account {account} has not authorized key {key}");
+    }
+    let record = client.get_row::<Accounts>(&account).await?.value.unwrap_or_default();
+    let (funds, min_bond) =
+        (record.balance + record.bonded, client.get_genesis().parameters.min_bond);
+    ensure!(
+        funds >= min_bond,
+        "account {account} has {funds}, and a bond takes at least {min_bond}"
+    );
+    Ok(Finding::Passed(format!("the key is authorized, and {account} has {funds}")))
+}
