@@ -153,12 +153,23 @@ impl<'a> BlockEmitter<'a> {
     }
 
     pub fn locate_arguments(&mut self, edge: &Edge) -> Vec<Argument> {
-        let locate_argument = |(register, value): (usize, Value)| Argument {
-            register: register as u8,
-            source: self.locate_value(value, 8),
-            is_stored: self.state.slots[register] == Some(value),
-        };
-        edge.list_arguments().map(locate_argument).collect()
+        let held_values = self.state.registers.iter().flatten();
+        let held_mask =
+            held_values.fold(0u64, |mask, value| mask | 1u64.unbounded_shl(value.0.into()));
+        let mut arguments = Vec::with_capacity(edge.list_arguments().count());
+        for (register, value) in edge.list_arguments() {
+            let is_stored = self.state.slots[register] == Some(value);
+            // Most arguments are parameters that have stayed in their slots, which needs no search.
+            let source = match is_stored
+                && usize::from(value.0) == register
+                && held_mask >> register & 1 == 0
+            {
+                true => locate_slot(register).into(),
+                false => self.locate_value(value, 8),
+            };
+            arguments.push(Argument { register: register as u8, source, is_stored });
+        }
+        arguments
     }
 
     /// Returns `value` as an operand of any kind, which stays valid during the current instruction.

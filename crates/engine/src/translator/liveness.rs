@@ -12,9 +12,9 @@ use gerdt_vm::instruction::Register;
 use super::ir::{PC, REGISTER_COUNT, RegisterMask, Target, Tree, list_bits};
 use crate::listing::get_target_index;
 
-const ROUND_COUNT: usize = 16;
+const ROUND_COUNT: usize = 8;
 /// One round looks at most this many consecutive instructions further ahead.
-const ROUND_STEPS: usize = 128;
+const ROUND_STEPS: usize = 256;
 /// Steps after which no dead value has any effect left.
 pub const CONVERGENCE_STEPS: u64 = (ROUND_COUNT * ROUND_STEPS) as u64;
 
@@ -23,9 +23,9 @@ pub fn compute_exit_masks(code: &[Instruction]) -> Vec<RegisterMask> {
     let flows = Vec::from_iter(
         code.iter().enumerate().map(|(index, &instruction)| Flow::new(index, instruction)),
     );
-    let (mut masks, mut previous_masks) = (vec![RegisterMask::MAX; code.len()], Vec::new());
+    let [mut masks, mut previous_masks] = [(); _].map(|()| vec![RegisterMask::MAX; code.len()]);
     for _ in 0..ROUND_COUNT {
-        previous_masks.clone_from(&masks);
+        std::mem::swap(&mut masks, &mut previous_masks);
         let get_mask = |index: usize| *previous_masks.get(index).unwrap_or(&RegisterMask::MAX);
         let mut live = RegisterMask::MAX;
         for (index, flow) in flows.iter().enumerate().rev() {

@@ -22,7 +22,7 @@ const MIN_SAMPLE_INTERVAL: u64 = 64 * SAMPLE_STEPS;
 const SAMPLE_DENSITY: u64 = 256;
 
 /// The loss from leaving and entering translated code.
-const EXIT_LOSS: u64 = 16;
+const EXIT_LOSS: u64 = 24;
 /// A patch loses one unit against optimized code in this many steps.
 const PATCH_STEPS_PER_LOSS: u64 = 96;
 /// No patch follows from misses that lose less than one unit in this many steps.
@@ -267,8 +267,6 @@ impl Tiering {
         self.is_translating = false;
         match tier {
             Tier::Baseline => {
-                // An optimization would not have avoided the loss on new code.
-                self.optimization.loss = self.optimization.loss.saturating_sub(self.patch.loss);
                 (self.patch.excess_cost, self.patch_step) = (excess_cost, self.total_steps);
                 self.restart_sample_interval();
             }

@@ -1,7 +1,7 @@
 //! Estimates how soon each value is read and how soon it dies, which decides what to spill.
 
 use super::conventions::Convention;
-use super::ir::{Block, Edge, REGISTER_COUNT, Target, Tree, Value};
+use super::ir::{Block, BlockMask, Edge, REGISTER_COUNT, Target, Tree, Value};
 use super::tiering::Tier;
 
 /// The factor by which an event matters less for each instruction before it.
@@ -11,7 +11,7 @@ const SWEEP_COUNT: usize = 4;
 const BASELINE_SWEEP_COUNT: usize = 2;
 
 /// The future of a value at one point. Both scores are discounted probabilities.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Usage {
     /// Exact, unlike the scores.
     pub is_live: bool,
@@ -51,13 +51,19 @@ pub fn estimate_usages(
 ) -> (Vec<ParameterUsages>, Vec<Vec<BlockUsages>>) {
     let mut parameters = vec![[Usage::DEAD; REGISTER_COUNT]; trees.len()];
     let mut blocks = vec![Vec::new(); trees.len()];
+    // By tree, whether its latest estimate has changed its parameters. Each tree is estimated once between two.
+    let mut has_changed = vec![false; trees.len()];
+    let mut table = UsageTable::default();
     for _ in 0..if tier == Tier::Baseline { BASELINE_SWEEP_COUNT } else { SWEEP_COUNT } {
         for (index, tree) in trees.iter().enumerate().rev() {
-            blocks[index] = estimate_block_usages(tree, &parameters);
+            update_block_usages(tree, &parameters, &has_changed, &mut blocks[index], &mut table);
             let inputs = blocks[index].iter().take(1).flat_map(|root| &root.inputs);
+            has_changed[index] = false;
             for &(value, usage) in inputs.filter(|(value, _)| usize::from(value.0) < REGISTER_COUNT)
             {
-                parameters[index][usize::from(value.0)] = usage;
+                let previous =
+                    std::mem::replace(&mut parameters[index][usize::from(value.0)], usage);
+                has_changed[index] |= previous != usage;
             }
         }
     }
@@ -65,6 +71,7 @@ pub fn estimate_usages(
 }
 
 /// The usages of a tree's values at one point. Few are live, so clearing it visits only those.
+#[derive(Default)]
 struct UsageTable {
     usages: Vec<Usage>,
     touched_values: Vec<Value>,
@@ -85,14 +92,25 @@ impl UsageTable {
     }
 }
 
-fn estimate_block_usages(tree: &Tree, parameters: &[ParameterUsages]) -> Vec<BlockUsages> {
-    let mut blocks = vec![BlockUsages::default(); tree.blocks.len()];
-    let mut table = UsageTable {
-        usages: vec![Usage::DEAD; tree.expressions.len()],
-        touched_values: Vec::new(),
-    };
+/// Fills the empty `blocks`, or updates those from which a jump leads to a tree that `has_changed`.
+fn update_block_usages(
+    tree: &Tree,
+    parameters: &[ParameterUsages],
+    has_changed: &[bool],
+    blocks: &mut Vec<BlockUsages>,
+    table: &mut UsageTable,
+) {
+    let mut stale_mask = if blocks.is_empty() { BlockMask::MAX } else { 0 };
+    blocks.resize_with(tree.blocks.len(), BlockUsages::default);
+    table.usages.resize(table.usages.len().max(tree.expressions.len()), Usage::DEAD);
     for (index, block) in tree.blocks.iter().enumerate().rev() {
-        merge_successors(tree, block, &blocks, parameters, &mut table);
+        let is_stale =
+            |edge: &Edge| matches!(edge.target, Target::Tree(target) if has_changed[target]);
+        if stale_mask >> index & 1 == 0 && !block.edges.iter().any(is_stale) {
+            continue;
+        }
+        stale_mask |= block.parent.map_or(0, |parent| 1 << parent);
+        merge_successors(tree, block, blocks, parameters, table);
         let mut updates = Vec::with_capacity(3 * block.values.len());
         for (position, &value) in block.values.iter().enumerate().rev() {
             let (operands, score) =
@@ -104,7 +122,6 @@ fn estimate_block_usages(tree: &Tree, parameters: &[ParameterUsages]) -> Vec<Blo
         }
         blocks[index] = BlockUsages { inputs: table.take_live_usages(), updates };
     }
-    blocks
 }
 
 /// Fills the empty `table` with the usages before the terminator of `block`.

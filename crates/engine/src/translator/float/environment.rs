@@ -94,8 +94,12 @@ pub fn store_environment(
     let rounding = Rounding::from_bits(extension.fcsr >> Csr::Frm.get_mask().trailing_zeros())
         .filter(|&rounding| rounding != Rounding::NearestAway)?;
     let status = FloatStatus { flags: extension.fcsr, has_trapped: false };
-    *frame.get_word(MXCSR) = status.encode_word(rounding, false, listing);
-    *frame.get_word(FLAGS) = INVALID_CACHE;
+    // Each entry would otherwise be followed by slow accesses, or by a signal.
+    let is_cached = *frame.get_word(FLAGS) <= MAX_FLAGS;
+    *frame.get_word(MXCSR) = status.encode_word(rounding, is_cached, listing);
+    if is_cached {
+        *frame.get_word(FLAGS) = u64::from(extension.fcsr) & MAX_FLAGS;
+    }
     *frame.get_word(ROUNDING) = rounding as u64;
     *frame.get_word(RESERVATION) = extension.reservation;
     Some(())
