@@ -1,11 +1,13 @@
 //! A guest's address space as one host mapping, so that a guest address is an offset.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
 
-use gerdt_vm::layout::{DATA_BASE, MAX_DATA_BYTES};
-use gerdt_vm::{DataCommitment, SharedData};
+use gerdt_vm::layout::{DATA_BASE, MAX_DATA_BYTES, PAGE_BYTES};
+use gerdt_vm::merkle::Page;
+use gerdt_vm::{DataCommitment, Hash, SharedData};
 use rustix::mm::{self, MapFlags, MprotectFlags, ProtFlags};
 
 use crate::mapping::{HUGE_PAGE_BYTES, Mapping};
@@ -40,6 +42,15 @@ pub(crate) struct AddressSpace {
     pub mapping: Mapping,
     /// Page-aligned.
     readable_ranges: [Range<u64>; 5],
+    /// Present if the last run of translated code has left its write protection in place.
+    pub protection: Option<Protection>,
+}
+
+/// The parts of a space that are writable while all others are read-only.
+pub(crate) struct Protection {
+    pub writable_ranges: [Range<u64>; 2],
+    /// By index of a huge page, its node before the last run. Only their parts of `writable_ranges` are writable.
+    pub open_regions: BTreeMap<u64, Hash>,
 }
 
 impl AddressSpace {
@@ -77,13 +88,32 @@ impl AddressSpace {
                 }
             }
         }
-        Ok(Self { mapping, readable_ranges })
+        Ok(Self { mapping, readable_ranges, protection: None })
     }
 
     /// Undoes the translator's protection of `addresses`, which are readable.
     pub fn allow_writes(&mut self, addresses: Range<u64>) -> io::Result<()> {
         // SAFETY: This only adds rights.
         unsafe { self.mapping.protect_range(addresses, MprotectFlags::READ | MprotectFlags::WRITE) }
+    }
+
+    /// Makes the guest's writable ranges writable for the host too.
+    pub fn remove_protection(&mut self) -> io::Result<()> {
+        let ranges =
+            self.protection.take().into_iter().flat_map(|protection| protection.writable_ranges);
+        ranges.into_iter().try_for_each(|range| self.allow_writes(range))
+    }
+
+    /// Replaces the page at `address`, which is read-only for the guest, and restores the protection if there is one.
+    pub fn replace_page(&mut self, address: u64, page: &Page) -> io::Result<()> {
+        let addresses = address..address + PAGE_BYTES;
+        self.allow_writes(addresses.clone())?;
+        self.write_bytes(address, page);
+        match self.protection {
+            // SAFETY: `&mut self` excludes references into the page, and the host writes it only here.
+            Some(_) => unsafe { self.mapping.protect_range(addresses, MprotectFlags::READ) },
+            None => Ok(()),
+        }
     }
 
     pub fn list_readable_ranges(&self) -> impl Iterator<Item = Range<u64>> {

@@ -7,7 +7,9 @@ use std::time::Duration;
 use cpu_time::ThreadTime;
 use gerdt_types::{Interval, Trace};
 use gerdt_vm::dataset::Dataset;
-use gerdt_vm::{Cpu, Hash, InitialMemory, MachineConfig, SharedData, Witness, compute_stride};
+use gerdt_vm::{
+    ConfigError, Cpu, Hash, InitialMemory, MachineConfig, SharedData, Witness, compute_stride,
+};
 use parking_lot::Mutex;
 
 #[cfg(feature = "forgery")]
@@ -38,6 +40,17 @@ pub struct JobDefinition {
     pub dataset: Option<Arc<Dataset>>,
     /// Steps between checkpoints.
     pub stride: u64,
+}
+
+impl JobDefinition {
+    pub(crate) fn create_initial_memory(&self) -> Result<InitialMemory, ConfigError> {
+        InitialMemory::new(
+            self.program.image.clone(),
+            &self.config,
+            self.data.clone(),
+            self.dataset.clone(),
+        )
+    }
 }
 
 /// What a complete run produces.
@@ -97,12 +110,7 @@ impl Execution {
 
     /// Like [`Self::new`], with a `cache` that only executions of the same `job` have used.
     pub fn with_cache(job: JobDefinition, cache: Arc<ExecutionCache>) -> Result<Self, EngineError> {
-        InitialMemory::new(
-            job.program.image.clone(),
-            &job.config,
-            job.data.clone(),
-            job.dataset.clone(),
-        )?;
+        job.create_initial_memory()?;
         let (stride, step_limit) = (job.stride, job.config.step_limit);
         if compute_stride(step_limit, stride) != stride {
             return Err(EngineError::InvalidStride { stride, step_limit });
@@ -151,7 +159,11 @@ impl Execution {
             (instance.read_result(), instance.read_standard_error(), instance.get_cpu().clone())
         };
         let (result, standard_error, cpu) = match instance {
-            Some(mut instance) => read_output(&mut instance),
+            Some(mut instance) => {
+                let output = read_output(&mut instance);
+                instance.offer_memory();
+                output
+            }
             None => self.run.inspect_state(u64::MAX, cancellation, read_output)?,
         };
         #[cfg(feature = "forgery")]
@@ -298,7 +310,7 @@ impl Run {
         store.load_progress(&mut |bytes| progress = read_progress(&self.job, bytes));
         let (mut checkpoints, mut instance) = match progress {
             Some(progress) => progress,
-            None => (Vec::new(), Instance::new(&self.job)?),
+            None => (Vec::new(), Instance::for_trace(&self.job)?),
         };
         let terminal_state = loop {
             self.run_steps(&mut instance, self.job.stride, cancellation)?;

@@ -5,14 +5,13 @@ use std::sync::Arc;
 use gerdt_vm::dataset::ChunkError;
 use gerdt_vm::layout::PAGE_BYTES;
 use gerdt_vm::merkle::ZERO_PAGE;
-use gerdt_vm::{
-    Cpu, Hash, InitialMemory, Memory, RoutineImage, Status, StepError, TerminalState, Witness,
-};
+use gerdt_vm::{Cpu, Hash, Memory, RoutineImage, Status, StepError, TerminalState, Witness};
 
 use crate::float_mode::DefaultFloatMode;
 use crate::memory::GuestMemory;
 use crate::partial_snapshot::PartialSnapshot;
 use crate::snapshot::Snapshot;
+use crate::spare_memory::{offer_memory, take_memory};
 use crate::{Cancellation, EngineError, JobDefinition, LoadedProgram};
 
 /// Steps between two checks of the cancellation flag.
@@ -45,17 +44,32 @@ pub(crate) struct Instance {
 impl Instance {
     /// Creates the state before the first step.
     pub fn new(job: &JobDefinition) -> Result<Self, EngineError> {
-        let program = job.program.clone();
-        let initial = InitialMemory::new(
-            program.image.clone(),
-            &job.config,
-            job.data.clone(),
-            job.dataset.clone(),
-        )?;
+        let (program, initial) = (job.program.clone(), job.create_initial_memory()?);
         let data_file = job.data.as_ref().map(|data| program.open_data_file(data)).transpose()?;
         let cpu = initial.get_cpu().clone();
         let memory = GuestMemory::new(initial, &program.image, data_file.as_deref())?;
         Ok(Self { program, cpu, memory, logged_hashes: Vec::new() })
+    }
+
+    /// Like [`Self::new`], for a caller that only runs and reads the machine, and then calls [`Self::offer_memory`].
+    pub fn for_trace(job: &JobDefinition) -> Result<Self, EngineError> {
+        let initial = job.create_initial_memory()?;
+        let Some(mut memory) = take_memory(|memory| memory.initial.has_same_layout(&initial))
+        else {
+            let mut instance = Self::new(job)?;
+            instance.memory.keeps_protection = true;
+            return Ok(instance);
+        };
+        let cpu = initial.get_cpu().clone();
+        memory.reset_memory(initial)?;
+        Ok(Self { program: job.program.clone(), cpu, memory, logged_hashes: Vec::new() })
+    }
+
+    /// Leaves the memory to this thread's next job.
+    pub fn offer_memory(self) {
+        if self.memory.keeps_protection && !self.cpu.runs_routine() {
+            offer_memory(self.memory);
+        }
     }
 
     /// Decodes the untrusted, exported `state`.
@@ -172,6 +186,7 @@ impl Instance {
     ) -> Result<(), EngineError> {
         while step_count > 0 && self.cpu.status == Status::Running {
             cancellation.ensure_active()?;
+            self.memory.space.remove_protection()?;
             let slice_steps = step_count.min(SLICE_STEPS);
             let start_step = self.cpu.step_count;
             let result =

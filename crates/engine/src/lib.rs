@@ -47,6 +47,7 @@ mod progress;
 mod self_test;
 mod snapshot;
 mod snapshot_cache;
+mod spare_memory;
 #[cfg_attr(
     not(all(target_arch = "x86_64", target_os = "linux")),
     path = "translator/unsupported.rs"

@@ -1,17 +1,26 @@
 //! A live machine's memory: flat bytes, the set of dirty pages and the cached Merkle nodes.
 
+use std::collections::BTreeSet;
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use gerdt_vm::dataset::ChunkError;
-use gerdt_vm::layout::{INPUT_BASE, LEAF_BYTES, PAGE_BYTES, PARAMETERS_BASE};
-use gerdt_vm::merkle::{Leaf, LeafTree, NodeCache, PAGE_LEVEL, Page, ZERO_PAGE, hash_pages};
+use gerdt_vm::layout::{DATA_BASE, INPUT_BASE, LEAF_BYTES, PAGE_BYTES, PARAMETERS_BASE};
+use gerdt_vm::merkle::{
+    Leaf, LeafTree, NodeCache, PAGE_LEVEL, Page, ZERO_PAGE, get_level, hash_pages,
+};
 use gerdt_vm::{
     DatasetReader, Hash, InitialMemory, Memory, MemoryTree, Program, RoutineImage, split_access,
 };
 
 use crate::address_space::{AddressSpace, DataFile};
+use crate::mapping::HUGE_PAGE_BYTES;
+use crate::snapshot::list_changed_chunks;
 use crate::undo_log::UndoLog;
+
+const INPUT_PAGE_INDICES: RangeInclusive<u64> =
+    INPUT_BASE / PAGE_BYTES..=PARAMETERS_BASE / PAGE_BYTES;
+pub(crate) const REGION_PAGE_COUNT: u64 = HUGE_PAGE_BYTES / PAGE_BYTES;
 
 /// Whether short runs of translated code change most pages of the regions that they mark as dirty.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,6 +40,10 @@ pub(crate) struct GuestMemory {
     /// If present, it records the calls of [`Self::store_bytes`]. Translated code bypasses it.
     pub undo_log: Option<UndoLog>,
     pub write_density: WriteDensity,
+    /// Whether long runs leave their write protection in place. The host must then remove it before it writes.
+    pub keeps_protection: bool,
+    /// The indices of the huge pages that this memory's jobs have changed.
+    resident_regions: BTreeSet<u64>,
     /// By page index.
     is_page_dirty: Vec<bool>,
     dirty_page_indices: Vec<u64>,
@@ -50,8 +63,7 @@ impl GuestMemory {
                 false => range.start..range.end.next_multiple_of(PAGE_BYTES),
             });
         let mut space = AddressSpace::new(readable_ranges, &cpu.get_writable_ranges(), data)?;
-        let input_pages = (INPUT_BASE / PAGE_BYTES..=PARAMETERS_BASE / PAGE_BYTES)
-            .map(|index| (index, initial.get_page(index)));
+        let input_pages = INPUT_PAGE_INDICES.map(|index| (index, initial.get_page(index)));
         for (index, page) in
             program.get_pages().chain(input_pages).filter(|(_, page)| **page != ZERO_PAGE)
         {
@@ -66,9 +78,65 @@ impl GuestMemory {
             nodes: NodeCache::default(),
             undo_log: None,
             write_density: WriteDensity::Dense,
+            keeps_protection: false,
+            resident_regions: BTreeSet::new(),
             is_page_dirty,
             dirty_page_indices: Vec::new(),
         })
+    }
+
+    /// Turns the memory of a finished job into `initial`, which has the same [layout](InitialMemory::has_same_layout).
+    pub fn reset_memory(&mut self, initial: InitialMemory) -> io::Result<()> {
+        let chunks =
+            Vec::from_iter(list_changed_chunks(self).map(|(_, page_indices, _)| page_indices));
+        if let Some(mut protection) = self.space.protection.take() {
+            // The next job probably changes the same regions, so the next run must find them changed.
+            for (&index, hash) in &mut protection.open_regions {
+                *hash = self.get_region_node(index);
+            }
+            let is_open = |pages: &Range<u64>| {
+                protection.open_regions.contains_key(&(pages.start / REGION_PAGE_COUNT))
+            };
+            let are_all_open = chunks.iter().all(is_open);
+            self.space.protection = Some(protection);
+            if !are_all_open {
+                self.space.remove_protection()?;
+            }
+        }
+        for index in chunks.into_iter().flatten() {
+            self.space.write_bytes(index * PAGE_BYTES, initial.get_page(index));
+        }
+        for index in INPUT_PAGE_INDICES {
+            if self.get_page(index) != initial.get_page(index)
+                && self.space.is_readable(index * PAGE_BYTES, 1)
+            {
+                self.space.replace_page(index * PAGE_BYTES, initial.get_page(index))?;
+            }
+        }
+        self.replace_tree(NodeCache::default());
+        (self.dataset, self.write_density) = (initial.open_dataset(), WriteDensity::Dense);
+        self.initial = initial;
+        Ok(())
+    }
+
+    /// Adds the current job to [`Self::get_resident_bytes`], and returns that.
+    pub fn update_resident_bytes(&mut self) -> u64 {
+        let regions =
+            list_changed_chunks(self).map(|(_, pages, _)| pages.start / REGION_PAGE_COUNT);
+        self.resident_regions.extend(BTreeSet::from_iter(regions));
+        self.get_resident_bytes()
+    }
+
+    /// Estimates the memory of the finished jobs, given huge pages, with the code and the data file.
+    pub fn get_resident_bytes(&self) -> u64 {
+        let cpu = self.initial.get_cpu();
+        let data_bytes = cpu.get_file_ends().map_or(0, |ends| ends.data_end - DATA_BASE);
+        self.resident_regions.len() as u64 * HUGE_PAGE_BYTES + cpu.code_end + data_bytes
+    }
+
+    /// Returns the cached node above the huge page at `index`.
+    pub fn get_region_node(&self, index: u64) -> Hash {
+        self.get_node(get_level(HUGE_PAGE_BYTES), index)
     }
 
     /// Replaces the model's image by the routine's `image`. `initial` is the routine's base.
@@ -78,6 +146,7 @@ impl GuestMemory {
         image: &RoutineImage,
     ) -> io::Result<()> {
         self.update_tree();
+        self.space.remove_protection()?;
         let addresses = initial.get_cpu().get_version().get_code_start()..image.size_bytes;
         self.space.allow_writes(addresses.clone())?;
         for index in addresses.start / PAGE_BYTES..addresses.end / PAGE_BYTES {

@@ -44,7 +44,9 @@ fn list_chunks(cpu: &Cpu) -> impl Iterator<Item = (u64, Range<u64>)> + use<> {
 }
 
 /// Yields the chunks of `memory` that are dirty or differ from the initial memory, with their cached hashes.
-fn list_changed_chunks(memory: &GuestMemory) -> impl Iterator<Item = (u64, Range<u64>, Hash)> {
+pub(crate) fn list_changed_chunks(
+    memory: &GuestMemory,
+) -> impl Iterator<Item = (u64, Range<u64>, Hash)> {
     let is_changed =
         move |level, index| memory.get_node(level, index) != memory.initial.get_node(level, index);
     // Most of a large memory is never written, and one lookup shows that for a whole group.

@@ -49,6 +49,21 @@ impl InitialMemory {
         Some(memory)
     }
 
+    /// Whether both have the same program, data file and readable ranges, and so differ only in their input region.
+    pub fn has_same_layout(&self, other: &Self) -> bool {
+        let [data, other_data] =
+            [self, other].map(|memory| memory.data.as_ref().map(|data| data.get_commitment()));
+        Arc::ptr_eq(&self.program, &other.program)
+            && data == other_data
+            && self.get_cpu().ram_end == other.get_cpu().ram_end
+            && self.get_cpu().get_file_ends() == other.get_cpu().get_file_ends()
+    }
+
+    /// Frees the dataset's chunks. No later reader gets any.
+    pub fn close_dataset(&mut self) {
+        self.dataset = None;
+    }
+
     pub fn open_dataset(&self) -> DatasetReader {
         DatasetReader::new(self.dataset.clone())
     }

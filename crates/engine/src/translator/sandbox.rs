@@ -1,11 +1,12 @@
 //! Bounds checks and write tracking by page protection, which cost translated code no instructions.
 //!
-//! While a [`Sandbox`] exists, the guest's whole address space is read-only. The first store to each
+//! While a [`Sandbox`] exists, the guest's address space is read-only. The first store to each
 //! writable region raises `SIGSEGV`, and the handler records the region and unprotects it.
 //! Any other fault in translated code is a guest trap, and the handler redirects it to the fault exit.
 //! So is the exception of an invalid division. The handler passes any other `SIGFPE` to [`resolve_exception`].
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::ffi::{c_int, c_void};
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -17,7 +18,7 @@ use rustix::mm::{self, MprotectFlags};
 
 use super::float::environment::resolve_exception;
 use super::signals::{SignalGuard, delegate_signal};
-use crate::address_space::RESERVED_BYTES;
+use crate::address_space::{Protection, RESERVED_BYTES};
 use crate::mapping::HUGE_PAGE_BYTES;
 use crate::memory::{GuestMemory, WriteDensity};
 
@@ -28,6 +29,8 @@ const MIN_REGION_BYTES: u64 = 128 << 10;
 const MAX_SMALL_REGION_COUNT: u64 = 256;
 /// A written region without a written neighbour adds two mappings. This bounds them in the whole process.
 const MAX_ISOLATED_REGION_COUNT: usize = 8192;
+/// Bounds those of one job that stay writable between its runs, which are not counted.
+const MAX_KEPT_ISOLATED_COUNT: usize = 16;
 const REGION_COUNT: usize = OUTPUT_END.div_ceil(MIN_REGION_BYTES) as usize;
 const READ_WRITE: MprotectFlags = MprotectFlags::READ.union(MprotectFlags::WRITE);
 const ARCH_SET_GS: c_int = 0x1001;
@@ -67,6 +70,7 @@ pub fn run_sandboxed<T>(
     run_guest: impl FnOnce(&mut Sandbox) -> T,
 ) -> io::Result<T> {
     let _signals = SignalGuard::new(handle_fault);
+    let keeps_protection = memory.keeps_protection && step_count >= MIN_LONG_RUN_STEPS;
     let state = HandlerState {
         base: memory.space.mapping.get_pointer(0),
         writable_ranges: memory.initial.get_cpu().get_writable_ranges(),
@@ -77,29 +81,60 @@ pub fn run_sandboxed<T>(
         code_end: AtomicUsize::default(),
         fault_exit_address: AtomicUsize::default(),
     };
-    // SAFETY: Neither Rust nor libc uses GS on x86-64 Linux. `memory` is borrowed exclusively, and
-    // the handler completes the host's own stores to its writable ranges.
-    unsafe {
-        if libc::syscall(libc::SYS_arch_prctl, ARCH_SET_GS, state.base) != 0 {
-            return Err(io::Error::last_os_error());
-        }
-        for range in memory.space.list_readable_ranges() {
-            memory.space.mapping.protect_range(range, MprotectFlags::READ)?;
-        }
+    // SAFETY: Neither Rust nor libc uses GS on x86-64 Linux.
+    if unsafe { libc::syscall(libc::SYS_arch_prctl, ARCH_SET_GS, state.base) } != 0 {
+        return Err(io::Error::last_os_error());
     }
+    protect_memory(memory, &state, keeps_protection)?;
     ACTIVE_STATE.set(&state);
     compiler_fence(SeqCst);
     let result = run_guest(&mut Sandbox { memory, state: &state });
+    let mut protection = Protection {
+        writable_ranges: state.writable_ranges.clone(),
+        open_regions: BTreeMap::new(),
+    };
     for range in &state.writable_ranges {
-        // SAFETY: This only adds rights.
-        unsafe { memory.space.mapping.protect_range(range.clone(), READ_WRITE) }?;
         let indices = state.get_region_indices(range);
         for index in indices.filter(|&index| state.is_region_written[index as usize].load(Relaxed))
         {
             memory.mark_range_dirty(state.intersect_region(range, index));
+            protection
+                .open_regions
+                .extend(keeps_protection.then(|| (index, memory.get_region_node(index))));
         }
     }
+    let regions = &protection.open_regions;
+    let isolated_count =
+        regions.keys().filter(|&index| !regions.contains_key(&(index + 1))).count();
+    memory.space.protection = Some(protection);
+    if !keeps_protection || isolated_count > MAX_KEPT_ISOLATED_COUNT {
+        memory.space.remove_protection()?;
+    }
     Ok(result)
+}
+
+/// Makes `memory` read-only. If it `keeps_protection`, the regions that its last run has changed stay writable and
+/// count as written: each change of rights interrupts all threads of the process.
+fn protect_memory(
+    memory: &mut GuestMemory,
+    state: &HandlerState,
+    keeps_protection: bool,
+) -> io::Result<()> {
+    let protection = memory.space.protection.take().filter(|_| keeps_protection);
+    // SAFETY: `memory` is borrowed exclusively, and the handler completes the host's own stores.
+    let protect_range =
+        |range| unsafe { memory.space.mapping.protect_range(range, MprotectFlags::READ) };
+    let Some(Protection { open_regions, writable_ranges }) = protection else {
+        return memory.space.list_readable_ranges().try_for_each(protect_range);
+    };
+    for (index, hash) in open_regions {
+        let ranges = writable_ranges.iter().map(|range| state.intersect_region(range, index));
+        // Protecting a region fails if mappings are scarce.
+        let is_protected = memory.get_region_node(index) == hash
+            && ranges.filter(|range| !range.is_empty()).try_for_each(protect_range).is_ok();
+        state.is_region_written[index as usize].store(!is_protected, Relaxed);
+    }
+    Ok(())
 }
 
 impl Sandbox<'_> {

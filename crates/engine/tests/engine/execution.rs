@@ -4,8 +4,13 @@ use std::sync::Arc;
 
 use gerdt_engine::workloads::{Kernel, Workload};
 use gerdt_engine::*;
-use gerdt_vm::verify_step;
+use gerdt_vm::assembler::*;
+use gerdt_vm::layout::INPUT_BASE;
+use gerdt_vm::{MachineConfig, Status, verify_step};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
 
+use crate::differential::{compute_output, create_jobs, for_each_seed};
 use crate::support::{create_execution, create_job, create_reference};
 
 const STRIDE: u64 = 700_001;
@@ -162,4 +167,54 @@ fn altered_execution_diverges_exactly_at_its_step() {
             liar.compute_hashes(&[1, 2, 3, 4, 5].map(|index| index * STRIDE), &cancellation);
         assert_eq!(hashes.unwrap(), [0, 1, 2, 3, 4].map(|index| trace.get_end_hash(index)));
     }
+}
+
+/// Each job adds its input to words that the seed selects, so it meets whatever an earlier job has left behind.
+#[test]
+fn jobs_that_reuse_a_memory_agree() {
+    const STRIDE: u64 = 1 << 22;
+    let code = [
+        load_immediate(S0, INPUT_BASE),
+        load_immediate(S1, get_data_address(1)),
+        vec![
+            ld(A0, S0, 0),
+            ld(A1, S0, 8),
+            ld(A2, S0, 16),
+            ld(A3, S0, 24),
+            ld(A4, S0, 32),
+            add(A4, A4, S1),
+        ],
+        // The offset advances by `a2` whenever the counter passes a multiple of 2^18.
+        vec![srli(T0, A0, 18), mul(T0, T0, A2), add(T0, T0, A4), ld(T1, T0, 0), add(T1, T1, A1)],
+        vec![sd(T1, T0, 0), addi(A0, A0, -1), bne(A0, ZERO, -28)],
+        vec![beq(A3, ZERO, 8), sd(A3, S0, 0)],
+        store_extended_payout(T1),
+        exit_program(0),
+    ];
+    let elf = build_extended_elf(&code.concat(), &[7; 5000]);
+    for_each_seed(2, |rng| {
+        let [translated, interpreted] = create_jobs(&elf, 4 * STRIDE);
+        for _ in 0..12 {
+            let iteration_count = *[1, 30_000, 1_500_000].choose(rng).unwrap();
+            let [distance, offset] = [(); _].map(|()| *[0, 8, 2 << 20].choose(rng).unwrap());
+            let writes_input = rng.random_ratio(1, 4).into();
+            let mut input =
+                [iteration_count, rng.random::<u16>().into(), distance, writes_input, offset]
+                    .map(u64::to_le_bytes)
+                    .concat();
+            input.resize(rng.random_range(40..100), 9);
+            let [job, reference] = [&translated, &interpreted].map(|job| {
+                let config = MachineConfig {
+                    input: input.clone(),
+                    memory_bytes: 16 << 20,
+                    ..job.config.clone()
+                };
+                JobDefinition { config, stride: STRIDE, ..job.clone() }
+            });
+            // A new thread has no spare memory.
+            let expected = std::thread::spawn(|| compute_output(reference)).join().unwrap();
+            assert_eq!(expected.cpu.status == Status::Halted, writes_input == 0);
+            assert_eq!(compute_output(job), expected);
+        }
+    });
 }
