@@ -180,7 +180,10 @@ impl Ledger<'_> {
                 self.estimate_verdicts_us(group_index, valid_bits | invalid_bits)?
             }
             Action::AcknowledgeShards { groups, .. } => {
-                groups.iter().map(|group| self.estimate_tally_us(*group)).sum::<Result<_>>()?
+                let index = self.find_holder_index(transaction.body.signer)?.unwrap_or_default();
+                let costs_us =
+                    groups.iter().map(|group| self.estimate_tally_us(index.into(), *group));
+                costs_us.sum::<Result<_>>()?
             }
             _ => 0,
         };
@@ -239,11 +242,16 @@ impl Ledger<'_> {
 
     /// Only the acknowledgement that completes a quorum updates an encoding. Each of the missing
     /// ones is charged an equal share, so a block that holds them all is charged the whole.
-    fn estimate_tally_us(&self, (group_index, bits): (u64, u64)) -> Result<u64> {
+    fn estimate_tally_us(
+        &self,
+        holder_index: usize,
+        (group_index, bits): (u64, u64),
+    ) -> Result<u64> {
         let group = self.get_row::<AcknowledgementGroups>(&group_index)?.unwrap_or_default();
         let quorum_count = self.validators.get_quorum_count();
         // Workers upload independently, so the encodings of a group are at different stages.
-        let shares_ns = list_group_members(group_index, bits & group.pending_bits).map(|number| {
+        let new_bits = bits & group.get_awaited_bits(holder_index);
+        let shares_ns = list_group_members(group_index, new_bits).map(|number| {
             let missing_count = quorum_count.saturating_sub(group.count_acknowledgements(number));
             (1000 * ENCODING_US).div_ceil(missing_count.max(1) as u64)
         });

@@ -215,12 +215,15 @@ fn an_encoding_near_its_quorum_raises_the_cost_of_no_other_in_its_group() {
         chain.apply_action(EXECUTOR, claim);
     }
     let action = Action::AcknowledgeShards { generation: 0, groups: vec![(0, u64::MAX)] };
-    let transaction = chain.create_transaction(get_validator(2), get_validator(2), action);
+    let transaction = chain.create_transaction(get_validator(2), get_validator(2), action.clone());
     let initial_us = chain.estimate_cost_us(&transaction, Lane::General);
     chain.acknowledge_shards(&[0, 1], 1);
     let added_us = chain.estimate_cost_us(&transaction, Lane::General) - initial_us;
     // Two thirds of one encoding's 40 µs.
     assert_eq!(added_us, 27);
+    // An acknowledgement that the ledger has already is free.
+    let transaction = chain.create_transaction(get_validator(1), get_validator(1), action);
+    assert_eq!(initial_us - chain.estimate_cost_us(&transaction, Lane::General), 14);
 }
 
 #[test]

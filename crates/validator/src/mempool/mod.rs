@@ -29,7 +29,9 @@ use checker::Checker;
 use gerdt_consensus::{PeerReceiver, PeerSender, Runtime};
 use gerdt_store::{Snapshot, Store};
 use gerdt_types::api::{LaneStatus, MAX_RESEND_INTERVAL_MS};
-use gerdt_types::{ChainId, Genesis, Hash, Height, JobId, Lane, StorageError, Transaction};
+use gerdt_types::{
+    Action, ChainId, Genesis, Hash, Height, JobId, Lane, PublicKey, StorageError, Transaction,
+};
 use parking_lot::Mutex;
 use pool::TransactionPool;
 use saved::SavedChallenges;
@@ -134,6 +136,13 @@ impl Mempool {
             .filter(|(id, transaction)| !pool.mark_proposed(id, transaction))
             .map(|(id, transaction)| to_signed_digest(id, transaction))
             .collect()
+    }
+
+    /// Returns whether an acknowledgement of shards by `operator_key` waits for a block.
+    pub fn has_acknowledgement(&self, operator_key: PublicKey) -> bool {
+        let pool = &self.contents.lock().pool;
+        (pool.list_group(Lane::General, queue::Group::Account(operator_key)))
+            .any(|entry| matches!(entry.transaction.body.action, Action::AcknowledgeShards { .. }))
     }
 
     pub fn get_lane_statuses(&self) -> Vec<LaneStatus> {

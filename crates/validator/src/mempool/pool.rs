@@ -119,6 +119,11 @@ impl TransactionPool {
         self.lanes[lane as usize].list_by_age().filter_map(|id| self.get_entry(id))
     }
 
+    /// Returns the entries of `group` in `lane`, oldest first.
+    pub fn list_group(&self, lane: Lane, group: Group) -> impl Iterator<Item = &Entry> {
+        self.lanes[lane as usize].list_group(group).filter_map(|item| self.get_entry(&item.id))
+    }
+
     /// Returns the claims, moves and attestations on `job`, oldest first.
     pub fn list_job(&self, job: JobId) -> impl Iterator<Item = &Entry> {
         let ids = self.ids_by_job.range((Some(job), 0)..=(Some(job), u64::MAX));

@@ -119,6 +119,10 @@ impl LaneQueue {
         self.ids_by_sequence.values()
     }
 
+    pub fn list_group(&self, group: Group) -> impl Iterator<Item = &QueueItem> {
+        self.items.range((group, 0)..=(group, u64::MAX)).map(|(_, item)| item)
+    }
+
     /// Returns all items round-robin by weight over the groups, oldest first.
     pub fn list_in_fair_order(&self) -> impl Iterator<Item = &QueueItem> {
         rank_items(self.items.values()).map(|(_, item)| item)

@@ -128,7 +128,11 @@ impl ShardStore {
         self.log.sync_shards()?;
         let (state, mut next_turn_height) =
             (node.get_executed_state(), self.next_turn_height.lock());
-        if state.get_height() < *next_turn_height {
+        // Another turn would repeat the bits of a pending one, and a backlog would feed itself
+        // (journal/catastrophe-at-scale.md).
+        if state.get_height() < *next_turn_height
+            || node.get_mempool().has_acknowledgement(node.get_operator_key().get_public_key())
+        {
             return Ok(());
         }
         let Some(position) = HolderPosition::load(node, &state)? else { return Ok(()) };
