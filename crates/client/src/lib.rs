@@ -162,7 +162,7 @@ impl Client {
             is_live: (genesis.protocol_version >= gerdt_types::PROTOCOL_VERSION).into(),
             redundant_write_permits: tokio::sync::Semaphore::new(write::MAX_REDUNDANT_WRITE_COUNT),
             bulk_window: upload_window::UploadWindow::new(
-                program::MAX_PENDING_CHUNK_COUNT,
+                1..=program::MAX_PENDING_CHUNK_COUNT,
                 query::HEDGE_DELAY,
             ),
             storage_timeouts: Mutex::default(),

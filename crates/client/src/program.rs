@@ -1,5 +1,6 @@
 //! Programs on the ledger.
 
+use crate::upload_window::UploadWindow;
 use crate::{BatchError, Client, Signer, WriteError, split_by_size};
 use futures::{StreamExt, stream};
 use gerdt_types::{
@@ -11,9 +12,13 @@ use tokio::time::{Duration, Instant, sleep_until};
 
 /// The payload of one transaction of an upload.
 pub(crate) const CHUNK_BYTES: usize = 64 << 10;
-/// The chunks that await their receipts. Leaders take about ten per block, and a receipt takes
-/// up to eight blocks on a wide-area network. More would wait long enough to be sent again.
-pub(crate) const MAX_PENDING_CHUNK_COUNT: usize = 64;
+/// The chunks that await their receipts. Leaders take up to 16 per block, and a receipt takes
+/// up to eight blocks on a wide-area network.
+pub(crate) const MAX_PENDING_CHUNK_COUNT: usize = 128;
+const MIN_PENDING_CHUNK_COUNT: usize = 24;
+/// Fewer chunks are pending while receipts take longer. A chunk that waits for 12 blocks is sent
+/// to ten validators, and later to all, each of which then checks it.
+const TARGET_RECEIPT_BLOCKS: u32 = 9;
 /// Jobs are sent at about the rate at which leaders take them. A backlog would be forwarded to
 /// each new leader, raise the lane's fee (B3), and lose the order of concurrent requests.
 const JOB_SEND_INTERVAL: Duration = Duration::from_micros(50);
@@ -75,7 +80,9 @@ impl Client {
     ) -> Result<(), WriteError> {
         let lengths = split_by_size(&actions, MAX_QUERY_RANGE_COUNT, CHUNK_BYTES).map(<[_]>::len);
         let (lengths, mut actions) = (Vec::from_iter(lengths), actions.into_iter().enumerate());
-        let mut next_send_time = Instant::now();
+        let (mut next_send_time, interval) = (Instant::now(), self.get_block_interval());
+        let sizes = MIN_PENDING_CHUNK_COUNT..=MAX_PENDING_CHUNK_COUNT;
+        let window = &UploadWindow::new(sizes, interval * TARGET_RECEIPT_BLOCKS);
         let mut chunk_outcomes = stream::iter(lengths)
             .map(|length| {
                 let send_time = next_send_time.max(Instant::now());
@@ -90,7 +97,10 @@ impl Client {
                 }
                 async move {
                     sleep_until(send_time).await;
-                    indexes.into_iter().zip(self.sign_and_submit(signer, chunk).await)
+                    let (permit, start_height) = (window.acquire_permit().await, self.get_height());
+                    let outcomes = self.sign_and_submit(signer, chunk).await;
+                    permit.record_latency(interval * (self.get_height() - start_height) as u32);
+                    indexes.into_iter().zip(outcomes)
                 }
             })
             .buffer_unordered(MAX_PENDING_CHUNK_COUNT);

@@ -4,7 +4,7 @@
 //! the uplink is full. Without a limit, requests that share a slow link all time out together.
 
 use parking_lot::Mutex;
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// Limits the requests in flight to a number at which each takes about `target_latency`.
@@ -12,7 +12,7 @@ pub(crate) struct UploadWindow {
     permits: Semaphore,
     /// The permits that exist, free or not.
     size: Mutex<usize>,
-    max_size: usize,
+    sizes: RangeInclusive<usize>,
     target_latency: Duration,
 }
 
@@ -20,8 +20,10 @@ pub(crate) struct UploadWindow {
 pub(crate) struct UploadPermit<'a>(SemaphorePermit<'a>, &'a UploadWindow);
 
 impl UploadWindow {
-    pub fn new(max_size: usize, target_latency: Duration) -> Self {
-        Self { permits: Semaphore::new(1), size: Mutex::new(1), max_size, target_latency }
+    /// It starts with the smallest of `sizes`.
+    pub fn new(sizes: RangeInclusive<usize>, target_latency: Duration) -> Self {
+        let size = *sizes.start();
+        Self { permits: Semaphore::new(size), size: Mutex::new(size), sizes, target_latency }
     }
 
     /// Admits callers in the order of their calls.
@@ -31,17 +33,17 @@ impl UploadWindow {
 }
 
 impl UploadPermit<'_> {
-    /// Resizes the window after a reply. Returns false if even a single request is too slow.
+    /// Resizes the window after a reply. Returns false if even the smallest window is too slow.
     pub fn record_latency(self, latency: Duration) -> bool {
         let Self(permit, window) = self;
         let mut size = window.size.lock();
         if latency > window.target_latency {
-            if *size == 1 {
+            if *size == *window.sizes.start() {
                 return false;
             }
             *size -= 1;
             permit.forget();
-        } else if *size < window.max_size {
+        } else if *size < *window.sizes.end() {
             *size += 1;
             window.permits.add_permits(1);
         }
@@ -55,7 +57,7 @@ mod tests {
 
     #[tokio::test]
     async fn size_follows_the_latency_within_its_bounds() {
-        let window = UploadWindow::new(3, Duration::from_secs(2));
+        let window = UploadWindow::new(1..=3, Duration::from_secs(2));
         for (latency_s, expected_size, is_adjustable) in
             [(1, 2, true), (1, 3, true), (1, 3, true), (3, 2, true), (3, 1, true), (3, 1, false)]
         {
