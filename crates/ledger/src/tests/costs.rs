@@ -221,9 +221,9 @@ fn an_encoding_near_its_quorum_raises_the_cost_of_no_other_in_its_group() {
     let added_us = chain.estimate_cost_us(&transaction, Lane::General) - initial_us;
     // Two thirds of one encoding's 40 µs.
     assert_eq!(added_us, 27);
-    // An acknowledgement that the ledger has already is free.
+    // An acknowledgement that the ledger has already is free, which saves a third of 40 µs.
     let transaction = chain.create_transaction(get_validator(1), get_validator(1), action);
-    assert_eq!(initial_us - chain.estimate_cost_us(&transaction, Lane::General), 14);
+    assert_eq!(initial_us - chain.estimate_cost_us(&transaction, Lane::General), 13);
 }
 
 #[test]
