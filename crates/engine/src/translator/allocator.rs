@@ -7,7 +7,9 @@ use super::frame::{FrameLayout, list_host_registers, locate_slot};
 use super::hints::Hints;
 use super::ir::{Comparison, Edge, Expression, REGISTER_COUNT, Tree, Value};
 use super::usage::{BlockUsages, Usage, compute_discount};
-use super::x86::{Assembler, HOST_REGISTER_COUNT, HostRegister, Location, Source};
+use super::x86::{
+    Assembler, HOST_REGISTER_COUNT, HostMask, HostRegister, Location, Source, UPPER_REGISTERS,
+};
 
 /// A spilled operand is loaded, rather than read from the frame, if its next read has this score.
 const MIN_RELOAD_SCORE: f32 = 0.7;
@@ -54,7 +56,9 @@ pub struct BlockEmitter<'a> {
     /// The value of the current instruction, and its position in the block.
     current: (Value, usize),
     /// The host registers that hold the current instruction's operands.
-    locked_mask: u32,
+    locked_mask: HostMask,
+    /// Those that it cannot encode.
+    forbidden_mask: HostMask,
 }
 
 impl<'a> BlockEmitter<'a> {
@@ -79,6 +83,7 @@ impl<'a> BlockEmitter<'a> {
             usage_updates,
             current,
             locked_mask: 0,
+            forbidden_mask: 0,
         };
         emitter.release_dead_values();
         emitter
@@ -102,7 +107,7 @@ impl<'a> BlockEmitter<'a> {
     }
 
     fn release_dead_values(&mut self) {
-        self.locked_mask = 0;
+        (self.locked_mask, self.forbidden_mask) = (0, 0);
         for content in self.state.registers.iter_mut().chain(&mut self.state.slots) {
             content.take_if(|value| !self.usages[*value].is_live);
         }
@@ -150,6 +155,11 @@ impl<'a> BlockEmitter<'a> {
     /// Keeps `value` in its register, if it has one, during the current instruction.
     pub fn lock_value(&mut self, value: Value) {
         self.locked_mask |= self.find_register(value).map_or(0, HostRegister::get_mask);
+    }
+
+    /// Keeps the operands that are prepared from now on, and the result, out of the upper registers.
+    pub fn forbid_upper_registers(&mut self) {
+        self.forbidden_mask = UPPER_REGISTERS;
     }
 
     pub fn locate_arguments(&mut self, edge: &Edge) -> Vec<Argument> {
@@ -205,15 +215,27 @@ impl<'a> BlockEmitter<'a> {
 
     /// Returns `value` in a register, which stays valid during the current instruction.
     pub fn prepare_register(&mut self, value: Value) -> HostRegister {
-        let register = self.find_register(value).unwrap_or_else(|| {
+        let previous = self.find_register(value);
+        let allowed = previous.filter(|register| register.get_mask() & self.forbidden_mask == 0);
+        let register = allowed.unwrap_or_else(|| {
             let register =
                 self.allocate_temporary(self.tree.is_float[value], self.hints.registers[value]);
             self.emit_copy(register, value);
-            self.state.registers[usize::from(register.0)] = Some(value);
+            self.move_value(value, previous, register);
             register
         });
         self.locked_mask |= register.get_mask();
         register
+    }
+
+    fn move_value(
+        &mut self,
+        value: Value,
+        source: Option<HostRegister>,
+        destination: HostRegister,
+    ) {
+        source.into_iter().for_each(|source| self.state.registers[usize::from(source.0)] = None);
+        self.state.registers[usize::from(destination.0)] = Some(value);
     }
 
     /// Copies `value` to `register` without recording it.
@@ -251,7 +273,7 @@ impl<'a> BlockEmitter<'a> {
     pub fn allocate_result(
         &mut self,
         preference: Option<HostRegister>,
-        excluded_mask: u32,
+        excluded_mask: HostMask,
     ) -> HostRegister {
         let is_free = |host: HostRegister| {
             self.state.registers[usize::from(host.0)]
@@ -273,11 +295,15 @@ impl<'a> BlockEmitter<'a> {
         &self,
         is_vector: bool,
         preferences: [Option<HostRegister>; 2],
-        excluded_mask: u32,
+        excluded_mask: HostMask,
         is_free: impl Fn(HostRegister) -> bool,
     ) -> HostRegister {
-        let is_allowed = |host: &HostRegister| excluded_mask & host.get_mask() == 0;
-        let candidates = list_host_registers(is_vector).iter().copied().filter(is_allowed);
+        let is_allowed =
+            |host: &HostRegister| (excluded_mask | self.forbidden_mask) & host.get_mask() == 0;
+        let candidates = list_host_registers(is_vector, self.tree.uses_upper_registers)
+            .iter()
+            .copied()
+            .filter(is_allowed);
         let free_registers = candidates.clone().filter(|&host| is_free(host));
         (preferences.into_iter().flatten().filter(is_allowed).find(|&host| is_free(host)))
             .or_else(|| {
@@ -308,6 +334,15 @@ impl<'a> BlockEmitter<'a> {
     fn spill_register(&mut self, register: HostRegister) {
         let content = self.state.registers[usize::from(register.0)].take();
         let Some(value) = content.filter(|&value| self.needs_store(value)) else { return };
+        let is_spare = |host: &&HostRegister| {
+            host.get_mask() & self.forbidden_mask != 0
+                && self.state.registers[usize::from(host.0)].is_none()
+        };
+        let peers = list_host_registers(register.is_vector(), self.tree.uses_upper_registers);
+        if let Some(&spare) = peers.iter().find(is_spare) {
+            self.assembler.emit_move(8, spare, register);
+            return self.move_value(value, None, spare);
+        }
         let slots = &mut self.state.slots;
         let mut candidates =
             self.hints.slots[value].map(usize::from).into_iter().chain(REGISTER_COUNT..slots.len());
@@ -342,10 +377,7 @@ impl<'a> BlockEmitter<'a> {
         if self.find_register(value) != Some(register) {
             self.reserve_registers(&[register]);
             self.emit_copy(register, value);
-            if let Some(previous) = self.find_register(value) {
-                self.state.registers[usize::from(previous.0)] = None;
-            }
-            self.state.registers[usize::from(register.0)] = Some(value);
+            self.move_value(value, self.find_register(value), register);
         }
         self.locked_mask |= register.get_mask();
     }

@@ -13,6 +13,11 @@ use super::x86::{Assembler, HOST_REGISTER_COUNT, HostRegister, Location, RAX, So
 const MAX_STORING_SHARE: f32 = 0.15;
 /// A guest register gets a host register only if that saves this many moves per entry.
 const MIN_BENEFIT: f32 = 0.1;
+/// With the upper registers few values need a slot. So a value gains this much for each store that it avoids,
+/// which outweighs the edges that still have it in its slot from the previous pass.
+const UPPER_STORE_BENEFIT: f32 = 3.0;
+/// It gains this much for each edge that has it in a register.
+const UPPER_HOLD_BENEFIT: f32 = 0.3;
 
 /// Every guest register has a slot in the frame. It is there unless it has a host register.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,8 +40,7 @@ impl Convention {
     /// Holds at exits.
     pub const SLOTS: Self = Self { registers: [None; _], stored_mask: 0 };
 
-    /// Holds at calls and returns. It leaves `rdx` unused, and `rax` too except in an indirect call.
-    pub const STANDARD: Self = {
+    const STANDARD: Self = {
         let guest_registers = [A5, A4, A0, A1, A2, A3, SP, S0, RA, S2, S1];
         let (mut convention, mut index) = (Self::SLOTS, 0);
         convention.registers[PC] = Some(RAX);
@@ -49,6 +53,27 @@ impl Convention {
         }
         convention
     };
+
+    const UPPER_STANDARD: Self = {
+        // `fa2` to `fa7`, `ft0` to `ft7`, and `fs0` to `fs11`. The callee's scratch registers are lower ones.
+        let (mut convention, mut index) = (Self::STANDARD, 0);
+        while index < 26 {
+            let guest_index = match index {
+                0..6 => index + 12,
+                6..16 => index - 6,
+                _ => index + 2,
+            };
+            let host = VECTOR_REGISTERS[index + if index < 10 { 2 } else { 6 }];
+            convention.registers[F0 as usize + guest_index] = Some(host);
+            index += 1;
+        }
+        convention
+    };
+
+    /// Returns what holds at calls and returns. It leaves `rdx` unused, and `rax` too except in an indirect call.
+    pub const fn get_standard(uses_upper_registers: bool) -> &'static Self {
+        if uses_upper_registers { &Self::UPPER_STANDARD } else { &Self::STANDARD }
+    }
 
     /// Returns the convention that needs the fewest moves on the weighted `edges` into `tree`.
     /// Missing backward edges count as storing nothing.
@@ -66,6 +91,11 @@ impl Convention {
                 storing_weights[register] += store_weight;
                 let Usage { read_score, death_score, .. } = usages[register];
                 benefits[register] += weight * read_score + store_weight * death_score;
+                if is_float_register(register) && tree.uses_upper_registers {
+                    let is_held = matches!(source, Source::Location(Location::Register(_)));
+                    benefits[register] += UPPER_STORE_BENEFIT * store_weight
+                        + if is_held { UPPER_HOLD_BENEFIT * weight } else { 0.0 };
+                }
                 match source {
                     Source::Location(Location::Register(host)) => {
                         votes[register][usize::from(host.0)] += weight
@@ -82,8 +112,9 @@ impl Convention {
         let needs_scratch = tree.blocks.iter().any(|block| {
             block.values.is_empty() && matches!(block.terminator, Terminator::Switch { .. })
         });
+        let vector_count = list_host_registers(true, tree.uses_upper_registers).len();
         let mut free_counts =
-            [ALLOCATABLE_REGISTERS.len() - usize::from(needs_scratch), VECTOR_REGISTERS.len()];
+            [ALLOCATABLE_REGISTERS.len() - usize::from(needs_scratch), vector_count];
         registers.retain(|&register| {
             let free_count = &mut free_counts[usize::from(is_float_register(register))];
             std::mem::replace(free_count, free_count.saturating_sub(1)) > 0
@@ -92,7 +123,7 @@ impl Convention {
             storing_weights[register] < MAX_STORING_SHARE * tree.blocks[0].weight
         });
         Self {
-            registers: assign_registers(&registers, &votes),
+            registers: assign_registers(&registers, &votes, tree),
             stored_mask: stored_registers.map(|register| 1 << register).sum(),
         }
     }
@@ -115,11 +146,14 @@ impl Convention {
 fn assign_registers(
     registers: &[usize],
     votes: &[[f32; HOST_REGISTER_COUNT]; REGISTER_COUNT],
+    tree: &Tree,
 ) -> [Option<HostRegister>; REGISTER_COUNT] {
     let get_votes =
         |&(register, host): &(usize, HostRegister)| votes[register][usize::from(host.0)];
     let pairs = registers.iter().flat_map(|&register| {
-        list_host_registers(is_float_register(register)).iter().map(move |&host| (register, host))
+        list_host_registers(is_float_register(register), tree.uses_upper_registers)
+            .iter()
+            .map(move |&host| (register, host))
     });
     let mut preferred_pairs: Vec<_> = pairs.clone().filter(|pair| get_votes(pair) > 0.0).collect();
     preferred_pairs.sort_by(|left, right| get_votes(right).total_cmp(&get_votes(left)));

@@ -18,7 +18,6 @@ use crate::{
     Cancellation, Engine, Execution, JobDefinition, JobOutput, LoadedProgram, SnapshotCache,
 };
 
-const PROLOGUE_BYTES: usize = 288;
 const EPILOGUE_BYTES: usize = 40;
 
 type Corruption = Box<dyn FnMut(&MachineCode, &mut [u8]) -> bool>;
@@ -42,8 +41,10 @@ fn flip_random_bit(
     let exits = image.hints.iter().filter(|(_, hint)| matches!(hint, Hint::Exit));
     let mut trusted_ranges = (exits.map(|&(offset, _)| (offset, EPILOGUE_BYTES)))
         .chain([(image.get_offset(trampoline.fault_exit), EPILOGUE_BYTES)])
-        .chain([(image.get_offset(trampoline.entry), PROLOGUE_BYTES)])
-        .map(|(start, length)| start..start + length);
+        .map(|(start, length)| start..start + length)
+        .chain(std::iter::once(
+            image.get_offset(trampoline.entry)..image.get_offset(trampoline.stack_bottom),
+        ));
     // Most of an image is tables, whose entries differ little.
     let end = if rng.random_ratio(1, 10) { bytes.len() } else { image.code.len() };
     let offset = rng.random_range(0..end);

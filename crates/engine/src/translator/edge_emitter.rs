@@ -60,7 +60,7 @@ pub fn emit_edges(
             None => {}
         }
     }
-    let trampoline = emit_trampoline(layout, continuations);
+    let trampoline = emit_trampoline(layout, continuations, plan.uses_upper_registers);
     let function_table = layout.add_call_table(functions, RAX, trampoline.unknown_callee_exit);
     let mut emitter = EdgeEmitter { plan, conventions, layout, trampoline, function_table };
     edges.iter().for_each(|edge| emitter.emit_edge(edge));
@@ -74,7 +74,9 @@ impl EdgeEmitter<'_> {
                 self.conventions[index].expect("a jump's target is reachable"),
                 self.plan.pending_steps[index],
             ),
-            Target::Call { .. } | Target::Return => (Convention::STANDARD, 0),
+            Target::Call { .. } | Target::Return => {
+                (*Convention::get_standard(self.plan.uses_upper_registers), 0)
+            }
             Target::Exit => (Convention::SLOTS, 0),
         };
         let mut code = Assembler::default();

@@ -51,7 +51,11 @@ pub fn emit_program(plan: &TranslationPlan) -> MachineCode {
         layout: Layout::default(),
         frame: FrameLayout::default(),
         conventions: (0..plan.trees.len())
-            .map(|index| plan.get_node(index).boundary.map(|_| Convention::STANDARD))
+            .map(|index| {
+                plan.get_node(index)
+                    .boundary
+                    .map(|_| *Convention::get_standard(plan.uses_upper_registers))
+            })
             .collect(),
         likely_targets: likely_edges
             .map(|edge| edge.map_or(Target::Exit, |edge| edge.target))
@@ -108,7 +112,7 @@ impl ProgramEmitter<'_> {
                 _ => target = self.likely_targets[index],
             }
         }
-        Convention::STANDARD
+        *Convention::get_standard(self.plan.uses_upper_registers)
     }
 
     fn emit_tree(&mut self, tree_index: usize, is_last_pass: bool) {

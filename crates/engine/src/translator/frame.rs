@@ -22,7 +22,7 @@ pub const ALLOCATABLE_REGISTERS: [HostRegister; 13] = {
     use HostRegister as R;
     [RAX, RDX, R(1), R(3), R(6), R(7), R(8), R(9), R(10), R(11), R(12), R(13), R(14)]
 };
-pub const VECTOR_REGISTERS: [HostRegister; 16] = {
+pub const VECTOR_REGISTERS: [HostRegister; 32] = {
     let (mut registers, mut index) = ([RAX; _], 0);
     while index < registers.len() {
         registers[index] = HostRegister::from_vector_index(index as u8);
@@ -60,8 +60,12 @@ const FIRST_REGISTER_FIELD: usize = 16;
 const FIELD_COUNT: usize = FIRST_REGISTER_FIELD + HOST_REGISTER_COUNT;
 
 /// Returns the allocatable registers of one class.
-pub fn list_host_registers(is_vector: bool) -> &'static [HostRegister] {
-    if is_vector { &VECTOR_REGISTERS } else { &ALLOCATABLE_REGISTERS }
+pub fn list_host_registers(is_vector: bool, uses_upper_registers: bool) -> &'static [HostRegister] {
+    match (is_vector, uses_upper_registers) {
+        (false, _) => &ALLOCATABLE_REGISTERS,
+        (true, false) => &VECTOR_REGISTERS[..VECTOR_REGISTERS.len() / 2],
+        (true, true) => &VECTOR_REGISTERS,
+    }
 }
 
 /// Returns the distance in bytes from `rbp` to the field or slot at `location`.
@@ -162,11 +166,11 @@ pub struct Trampoline {
     pub entry: Label,
     /// Expects [`Convention::SLOTS`].
     pub exit: Label,
-    /// Expects [`Convention::STANDARD`].
+    /// Expects [`Convention::get_standard`].
     pub call_exit: Label,
     /// The same, and reports [`CALL_SOURCE`].
     pub unknown_callee_exit: Label,
-    /// Expects [`Convention::STANDARD`] with the pc in `ra`.
+    /// Expects [`Convention::get_standard`] with the pc in `ra`.
     pub return_exit: Label,
     /// Only saves the budget.
     pub fault_exit: Label,
@@ -175,12 +179,21 @@ pub struct Trampoline {
 }
 
 /// `continuations` has the label for a return to each pc, for when the host stack is empty.
-pub fn emit_trampoline(layout: &mut Layout, continuations: Vec<(u64, Label)>) -> Trampoline {
+pub fn emit_trampoline(
+    layout: &mut Layout,
+    continuations: Vec<(u64, Label)>,
+    uses_upper_registers: bool,
+) -> Trampoline {
     let [entry, exit, call_exit, unknown_callee_exit, return_exit, fault_exit, stack_bottom] =
         [(); _].map(|()| layout.create_label());
-    let return_address =
-        Convention::STANDARD.registers[usize::from(RA)].expect("ra has a host register");
-    layout.define_fragment(entry, 0.0, emit_prologue(), Ending::Jump(stack_bottom));
+    let standard = Convention::get_standard(uses_upper_registers);
+    let return_address = standard.registers[usize::from(RA)].expect("ra has a host register");
+    layout.define_fragment(
+        entry,
+        0.0,
+        emit_prologue(uses_upper_registers),
+        Ending::Jump(stack_bottom),
+    );
     layout.define_fragment(exit, 0.0, emit_epilogue(false), Ending::Indirect);
     layout.define_fragment(fault_exit, 0.0, emit_epilogue(true), Ending::Indirect);
 
@@ -193,7 +206,7 @@ pub fn emit_trampoline(layout: &mut Layout, continuations: Vec<(u64, Label)>) ->
     layout.define_fragment(return_exit, 0.0, assembler, Ending::Jump(call_exit));
 
     let mut assembler = Assembler::default();
-    for (register, host) in (PC..).zip(Convention::STANDARD.registers) {
+    for (register, host) in (PC..).zip(standard.registers) {
         host.into_iter().for_each(|host| assembler.emit_move(8, locate_slot(register), host));
     }
     layout.define_fragment(call_exit, 0.0, assembler, Ending::Jump(exit));
@@ -213,7 +226,7 @@ pub fn emit_trampoline(layout: &mut Layout, continuations: Vec<(u64, Label)>) ->
     }
 }
 
-fn emit_prologue() -> Assembler {
+fn emit_prologue(uses_upper_registers: bool) -> Assembler {
     let mut assembler = Assembler::default();
     for register in CALLEE_SAVED_REGISTERS {
         assembler.emit_unary(Unary::Push, 4, HostRegister(register));
@@ -223,7 +236,9 @@ fn emit_prologue() -> Assembler {
     assembler.emit_lea(8, RAX, MemoryOperand::from_offset(RSP, -MAX_STACK_BYTES));
     assembler.emit_move(8, STACK_LIMIT, RAX);
     assembler.emit_move(8, BUDGET, SAVED_BUDGET);
-    for register in ALLOCATABLE_REGISTERS.into_iter().chain(VECTOR_REGISTERS) {
+    for &register in
+        ALLOCATABLE_REGISTERS.iter().chain(list_host_registers(true, uses_upper_registers))
+    {
         assembler.emit_move(8, register, locate_initial_value(register));
     }
     assembler.emit_unary(Unary::Call, 4, ENTRY_ADDRESS);

@@ -43,7 +43,7 @@ impl Hints {
                 (registers[operand], weights[operand]) = (registers[value], weights[value]);
             }
         }
-        let mut claims: [Vec<Value>; HOST_REGISTER_COUNT] = Default::default();
+        let mut claims: [Vec<Value>; HOST_REGISTER_COUNT] = [const { Vec::new() }; _];
         for (index, register) in registers.iter().enumerate() {
             register.iter().for_each(|host| claims[usize::from(host.0)].push(Value(index as u16)));
         }

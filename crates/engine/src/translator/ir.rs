@@ -258,6 +258,8 @@ pub struct Tree {
     pub checks_nans: bool,
     /// Whether it faults on every NaN in arithmetic or in a comparison of two values. It implies `checks_nans`.
     pub assumes_numbers: bool,
+    /// Whether its values may be in [`super::x86::UPPER_REGISTERS`].
+    pub uses_upper_registers: bool,
     pub expressions: Vec<Expression>,
     pub known_bits: Vec<KnownBits>,
     /// By value: a cheaper one with the same lower half, other than the source of an extension.

@@ -13,7 +13,7 @@ use super::profile::Profile;
 use super::signatures::{Signature, lower_trees};
 use super::tiering::Tier;
 use super::usage::{BlockUsages, ParameterUsages, estimate_usages};
-use super::{Code, addressing, duplication, liveness, load_narrowing, metering, sinking};
+use super::{Code, addressing, duplication, liveness, load_narrowing, metering, sinking, x86};
 
 /// Real programs have at most about this many values per edge of the profile.
 const VALUES_PER_EDGE: usize = 8;
@@ -26,6 +26,8 @@ pub struct TranslationPlan<'a> {
     pub register_mask: RegisterMask,
     /// See [`Tree::assumes_numbers`].
     pub assumes_numbers: bool,
+    /// See [`Tree::uses_upper_registers`].
+    pub uses_upper_registers: bool,
     pub bounded_accesses: BoundedAccesses,
     pub nodes: Vec<Node>,
     pub roots: Vec<Root>,
@@ -58,7 +60,12 @@ impl<'a> TranslationPlan<'a> {
             assumes_numbers,
         });
         liveness::remove_dead_arguments(&mut trees);
+        // They would slow down each entry to a patch.
+        let uses_upper_registers = tier == Tier::Optimized
+            && register_mask != INTEGER_REGISTERS
+            && x86::has_upper_registers();
         for tree in &mut trees {
+            tree.uses_upper_registers = uses_upper_registers;
             addressing::fold_addresses(tree);
             sinking::sink_values(tree);
             fold_loads(tree);
@@ -73,6 +80,7 @@ impl<'a> TranslationPlan<'a> {
             tier,
             register_mask,
             assumes_numbers,
+            uses_upper_registers,
             bounded_accesses: profile.bounded_accesses.clone(),
             pending_steps: metering::plan_metering(&trees, &partition.roots),
             usages,

@@ -150,17 +150,23 @@ fn merge_successors(
     for edge in &block.edges {
         let factor = discount * compute_probability(edge.weight);
         for (register, value) in edge.list_arguments() {
-            add_usage(value, get_argument_usage(edge, register, parameters), factor);
+            add_usage(value, get_argument_usage(tree, edge, register, parameters), factor);
         }
     }
     block.terminator.list_operands().for_each(|value| table.get_usage(value).add_read(discount));
 }
 
-fn get_argument_usage(edge: &Edge, register: usize, parameters: &[ParameterUsages]) -> Usage {
+fn get_argument_usage(
+    tree: &Tree,
+    edge: &Edge,
+    register: usize,
+    parameters: &[ParameterUsages],
+) -> Usage {
     let score = match edge.target {
         Target::Tree(index) => return parameters[index][register],
         Target::Call { .. } | Target::Return
-            if Convention::STANDARD.registers[register].is_some() =>
+            if Convention::get_standard(tree.uses_upper_registers).registers[register]
+                .is_some() =>
         {
             1.0
         }

@@ -36,25 +36,29 @@ pub struct Contract {
 }
 
 impl Contract {
-    /// Holds before an indirect call.
-    pub const CALL: Self = Self {
-        signature: Signature::UNKNOWN,
-        passed_mask: RegisterMask::MAX,
-        convention: Convention::STANDARD,
-        pending_steps: 0,
-        unchecked_steps: 0,
-        is_after_return: false,
-    };
-    /// Holds at each `ret`, and so after each `call`.
-    pub const RETURN: Self = Self { passed_mask: !(1 << PC), is_after_return: true, ..Self::CALL };
+    /// Returns what holds before an indirect call.
+    pub fn for_call(convention: Convention) -> Self {
+        Self {
+            signature: Signature::UNKNOWN,
+            passed_mask: RegisterMask::MAX,
+            convention,
+            pending_steps: 0,
+            unchecked_steps: 0,
+            is_after_return: false,
+        }
+    }
+
+    /// Returns what holds at each `ret`, and so after each `call`.
+    pub fn for_return(convention: Convention) -> Self {
+        Self { passed_mask: !(1 << PC), is_after_return: true, ..Self::for_call(convention) }
+    }
 
     /// Returns what the interpreter needs, given its `live_mask`.
     pub fn for_exit(live_mask: RegisterMask) -> Self {
         Self {
             passed_mask: live_mask,
-            convention: Convention::SLOTS,
             unchecked_steps: MAX_OVERRUN_STEPS as i64,
-            ..Self::CALL
+            ..Self::for_call(Convention::SLOTS)
         }
     }
 

@@ -8,7 +8,9 @@ use std::ops::{Index, IndexMut};
 
 use gerdt_vm::Program;
 use gerdt_vm::float::Format;
-use iced_x86::{Decoder, DecoderOptions, EncodingKind, Instruction, OpKind, Register};
+use iced_x86::{
+    Decoder, DecoderOptions, EncodingKind, Instruction, OpKind, Register, RoundingControl,
+};
 
 use super::effects::Effects;
 use super::sums::LinearForm;
@@ -18,7 +20,9 @@ use crate::address_space::MIRROR_DISTANCE;
 use crate::translator::frame::{FrameLayout, FrameWord};
 use crate::translator::ir::RegisterMask;
 use crate::translator::plan::TranslationPlan;
-use crate::translator::x86::{HOST_REGISTER_COUNT, HostRegister, Location, RBP};
+use crate::translator::x86::{
+    HOST_REGISTER_COUNT, HostRegister, Location, RBP, has_upper_registers,
+};
 
 pub const UNDEFINED: &str = "the host reads an undefined value";
 const UNSUPPORTED_OPERAND: &str = "an operand is outside the sandbox";
@@ -177,8 +181,15 @@ impl Host {
         code.decoder.set_ip(self.address);
         let instruction = code.decoder.decode();
         self.address = instruction.next_ip();
+        let is_plain_evex = instruction.encoding() == EncodingKind::EVEX
+            && has_upper_registers()
+            && !instruction.has_op_mask()
+            && !instruction.is_broadcast()
+            && !instruction.suppress_all_exceptions()
+            && instruction.rounding_control() == RoundingControl::None;
         let has_prefix =
             !matches!(instruction.encoding(), EncodingKind::Legacy | EncodingKind::VEX)
+                && !is_plain_evex
                 || instruction.has_lock_prefix()
                 || instruction.has_rep_prefix()
                 || instruction.has_repne_prefix();

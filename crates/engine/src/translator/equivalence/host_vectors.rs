@@ -79,6 +79,15 @@ impl Step<'_, '_> {
                 let mask = self.terms.create_word(|_| bit);
                 self.terms.forget_upper_bits(mask, count_bits(format))
             }
+            Mnemonic::Vminss | Mnemonic::Vminsd | Mnemonic::Vmaxss | Mnemonic::Vmaxsd => {
+                let format = select_format(matches!(mnemonic, Mnemonic::Vminss | Mnemonic::Vmaxss));
+                let [first, second] = [self.read_operand(1)?, self.read_operand(2)?];
+                let is_minimum = matches!(mnemonic, Mnemonic::Vminss | Mnemonic::Vminsd);
+                let operands = if is_minimum { [first, second] } else { [second, first] };
+                let gate = Gate::Select(self.compare_floats(FloatOperation::Lt, format, operands));
+                let word = self.terms.apply_gate(gate, first, second);
+                self.terms.forget_upper_bits(word, count_bits(format))
+            }
             Mnemonic::Vandps | Mnemonic::Vorps | Mnemonic::Vxorps => self.combine_vectors()?,
             Mnemonic::Vblendvps | Mnemonic::Vblendvpd => {
                 let width = count_bits(select_format(mnemonic == Mnemonic::Vblendvps));

@@ -38,6 +38,7 @@ use self::guest::GuestCode;
 use self::host::HostCode;
 use self::paths::{Annotations, Prover};
 pub use self::templates::{Template, TemplateKind};
+use super::conventions::Convention;
 use super::emitter::MachineCode;
 use super::graph::Transfer;
 use super::plan::TranslationPlan;
@@ -90,7 +91,10 @@ pub fn list_rejections(
     // A tree without instructions shares the address of a later one, where paths then end.
     let last_starts: HashMap<_, _> =
         starts.iter().enumerate().map(|(index, addresses)| (addresses[0], index)).collect();
+    let standard = *Convention::get_standard(plan.uses_upper_registers);
     let mut annotations = Annotations {
+        call_contract: Contract::for_call(standard),
+        return_contract: Contract::for_return(standard),
         contracts: last_starts
             .iter()
             .map(|(&address, &index)| (address, &contracts[index].1))

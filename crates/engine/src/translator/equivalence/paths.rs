@@ -48,6 +48,8 @@ pub struct Annotations<'a> {
     /// Where paths end.
     pub contracts: HashMap<u64, &'a Contract>,
     pub hints: HashMap<u64, Hint>,
+    pub call_contract: Contract,
+    pub return_contract: Contract,
 }
 
 pub struct Prover<'a> {
@@ -74,8 +76,10 @@ fn create_terms(&GuestCode { code, register_mask, .. }: &GuestCode) -> (Terms, V
     (terms, variables)
 }
 
-fn get_call_contract(pc: HostRegister) -> &'static Contract {
-    if pc == RAX { &Contract::CALL } else { &Contract::RETURN }
+impl Annotations<'_> {
+    fn get_call_contract(&self, pc: HostRegister) -> &Contract {
+        if pc == RAX { &self.call_contract } else { &self.return_contract }
+    }
 }
 
 impl Path {
@@ -130,7 +134,7 @@ impl<'a> Prover<'a> {
         for index in first_index.. {
             match self.obligations.get_index(index) {
                 Some(&Obligation::Return(address)) => {
-                    let path = self.create_path(&Contract::RETURN, address)?;
+                    let path = self.create_path(&self.annotations.return_contract, address)?;
                     self.pending_paths.push(Path { has_stack_space: true, is_stack_empty, ..path });
                     self.prove_pending_paths()?;
                 }
@@ -163,7 +167,7 @@ impl<'a> Prover<'a> {
 
     fn prove_call_table(&mut self, call: TableCall, pc: HostRegister) -> Proof {
         for address in call.list_targets(&mut self.host_code)? {
-            let path = self.create_path(get_call_contract(pc), address)?;
+            let path = self.create_path(self.annotations.get_call_contract(pc), address)?;
             self.pending_paths.push(path);
             self.prove_pending_paths()?;
         }
@@ -193,7 +197,9 @@ impl<'a> Prover<'a> {
                 let call = TableCall::decode(&mut path.host, &mut self.host_code)?;
                 self.push_return_address(path)?;
                 self.obligations.insert(Obligation::CallTable(call, pc));
-                return self.prove_end(path, get_call_contract(pc)).map(|()| false);
+                return self
+                    .prove_end(path, self.annotations.get_call_contract(pc))
+                    .map(|()| false);
             }
             Some(&Hint::Division(hint)) => {
                 return prove_division(hint, &mut path.host, &mut self.host_code, &mut self.terms)
@@ -214,7 +220,9 @@ impl<'a> Prover<'a> {
         }
         let instruction = path.host.fetch_instruction(&mut self.host_code)?;
         match instruction.code() {
-            Code::Retnq => return self.prove_end(path, &Contract::RETURN).map(|()| false),
+            Code::Retnq => {
+                return self.prove_end(path, &self.annotations.return_contract).map(|()| false);
+            }
             Code::Call_rel32_64 => {
                 self.push_return_address(path)?;
                 path.host.address = instruction.near_branch_target();

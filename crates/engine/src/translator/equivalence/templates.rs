@@ -318,6 +318,9 @@ impl Matcher<'_, '_> {
                     matcher.expect(select_mnemonic(format, mnemonics), &[result, right, left])?;
                     matcher.expect(combination, &[result, result, temporary])
                 };
+                if self.code.program.checks_nans() {
+                    return match_fast_path(self);
+                }
                 let match_slow_path = |matcher: &mut Self| {
                     for (source, replacement) in
                         [(left, right), (result, Vector(format.get_canonical_nan()))]

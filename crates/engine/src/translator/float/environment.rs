@@ -20,7 +20,7 @@ use crate::listing::Listing;
 use crate::translator::frame::{
     CALL_OPERANDS, CALL_SELECTOR, FLAGS, Frame, LISTING, MXCSR, RESERVATION, ROUNDING, get_offset,
 };
-use crate::translator::x86::Location;
+use crate::translator::x86::{Location, has_upper_registers};
 
 /// A larger value of [`FLAGS`] marks the cache as invalid, and counts the slow accesses until it is filled again.
 pub const MAX_FLAGS: u64 = Csr::Fflags.get_mask() as u64;
@@ -155,28 +155,33 @@ pub unsafe fn resolve_exception(mxcsr: &mut u32, base_pointer: *mut u64) -> bool
 /// Returns the address of a routine that computes what [`CALL_SELECTOR`] names from [`CALL_OPERANDS`], and puts
 /// the result in the first of them. It preserves all general registers and the low 8 bytes of each vector register.
 pub fn get_routine_address() -> u64 {
-    (call_routine as *const ()).addr() as u64
+    let routine = if has_upper_registers() { call_routine::<32> } else { call_routine::<16> };
+    (routine as *const ()).addr() as u64
 }
 
 #[unsafe(naked)]
-unsafe extern "sysv64" fn call_routine() {
+unsafe extern "sysv64" fn call_routine<const VECTOR_COUNT: usize>() {
     naked_asm!(
         ".irp register, rax, rcx, rdx, rsi, rdi, r8, r9, r10, r11, rbx",
         "push \\register",
         ".endr",
         "mov rbx, rsp",
-        "sub rsp, 128",
+        "sub rsp, 8 * {vector_count}",
         "and rsp, -16",
-        ".irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
+        ".irp index, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31",
+        ".if \\index < {vector_count}",
         "vmovsd [rsp + 8 * \\index], xmm\\index",
+        ".endif",
         ".endr",
         "stmxcsr [rbp + {mxcsr}]",
         "ldmxcsr [rip + {host_mxcsr}]",
         "mov rdi, rbp",
         "call {execute_call}",
         "ldmxcsr [rbp + {mxcsr}]",
-        ".irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
+        ".irp index, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31",
+        ".if \\index < {vector_count}",
         "vmovsd xmm\\index, [rsp + 8 * \\index]",
+        ".endif",
         ".endr",
         "mov rsp, rbx",
         ".irp register, rbx, r11, r10, r9, r8, rdi, rsi, rdx, rcx, rax",
@@ -185,6 +190,7 @@ unsafe extern "sysv64" fn call_routine() {
         "ret",
         mxcsr = const get_offset(MXCSR),
         host_mxcsr = sym HOST_MXCSR,
+        vector_count = const VECTOR_COUNT,
         execute_call = sym execute_call,
     )
 }

@@ -76,11 +76,11 @@ fn insert_block_checks(tree: &mut Tree, index: usize, mut results: Vec<Unchecked
         let check = tree.create_value(create_nan_check([partner.value, last.value], last.format));
         tree.blocks[index].values.insert(last.position, check);
     }
-    // The branch reuses the host's flags only if its comparison is the last one.
+    // The branch runs its comparison itself, and a second use would keep constants in registers.
     let block = &mut tree.blocks[index];
     if let Terminator::Branch(comparison) = block.terminator {
-        block.values.sort_by_key(|&value| {
-            matches!(tree.expressions[value], Expression::RaiseFlags(raised)
+        block.values.retain(|&value| {
+            !matches!(tree.expressions[value], Expression::RaiseFlags(raised)
                 if raised.get_operands() == comparison.get_operands())
         });
     }

@@ -198,6 +198,7 @@ impl BlockEmitter<'_> {
         comparison: Comparison,
         predicate: Predicate,
     ) -> HostRegister {
+        self.forbid_upper_registers();
         let (left, right) =
             (self.prepare_register(comparison.left), self.prepare_location(comparison.right));
         let mask = self.allocate_temporary(true, None);
@@ -218,9 +219,24 @@ impl BlockEmitter<'_> {
         format: Format,
         mut sources: [Value; 2],
     ) -> HostRegister {
+        let compared = [comparison.left, comparison.right];
+        let mut selected = sources;
+        selected.rotate_left(usize::from(comparison.condition == Condition::Eq));
+        if comparison.kind == ComparisonKind::Float(Predicate::Less)
+            && comparison.width == format.get_byte_count()
+            && let [unset, set] = selected
+            && (compared == [set, unset] || compared == [unset, set])
+        {
+            let kind = if compared[0] == set { Scalar::Min } else { Scalar::Max };
+            let (left, right) = (self.prepare_register(set), self.prepare_location(unset));
+            let result = self.allocate_result(None, 0);
+            self.assembler.emit_scalar(kind, format, result, left, right);
+            return result;
+        }
+        self.forbid_upper_registers();
         let mask = match comparison.kind {
             ComparisonKind::Float(predicate) if comparison.width >= format.get_byte_count() => {
-                sources.rotate_left(usize::from(comparison.condition == Condition::Eq));
+                sources = selected;
                 self.emit_comparison_mask(comparison, predicate)
             }
             _ => {
@@ -343,16 +359,17 @@ impl BlockEmitter<'_> {
         values: &[Value],
     ) -> HostRegister {
         let FloatInstruction { operation, format, .. } = instruction;
+        let is_extreme = matches!(operation, FloatOperation::Min | FloatOperation::Max);
+        let needs_rounding = matches!(operation, FloatOperation::ToInteger(_))
+            && instruction.rounding.is_some_and(|mode| mode != Rounding::TowardZero);
+        if needs_rounding || is_extreme && !self.tree.checks_nans {
+            self.forbid_upper_registers();
+        }
         values.iter().for_each(|&value| self.lock_value(value));
         let operands = Vec::from_iter(values.iter().map(|&value| self.prepare_register(value)));
-        let is_extreme = matches!(operation, FloatOperation::Min | FloatOperation::Max);
         let scratch = self.allocate_temporary(is_extreme, None);
-        let vector_scratch = match (operation, instruction.rounding) {
-            (FloatOperation::ToInteger(_), Some(mode)) if mode != Rounding::TowardZero => {
-                self.allocate_temporary(true, None)
-            }
-            _ => scratch,
-        };
+        let vector_scratch =
+            if needs_rounding { self.allocate_temporary(true, None) } else { scratch };
         let result = self.allocate_result(None, scratch.get_mask());
         let template = Template {
             kind: TemplateKind::Instruction(index),
@@ -384,6 +401,10 @@ impl BlockEmitter<'_> {
                 fast_code.emit_scalar(kind, format, scratch, operands[0], operands[1]);
                 fast_code.emit_scalar(kind, format, result, operands[1], operands[0]);
                 fast_code.emit_bitwise(combination, result, result, scratch);
+                if is_signaling {
+                    self.assembler.append_code(&fast_code);
+                    return result;
+                }
                 ConditionCode::PARITY
             }
             FloatOperation::ToInteger(integer) => {

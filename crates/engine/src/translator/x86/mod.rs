@@ -5,8 +5,11 @@ mod vector;
 pub use self::vector::{Bitwise, FusedForm, Predicate, Scalar};
 use super::equivalence::Hint;
 
-/// The 16 general registers by their encoding, and then the 16 vector registers.
-pub const HOST_REGISTER_COUNT: usize = 32;
+/// The 16 general registers by their encoding, the 16 vector registers of AVX, and the 16 *upper* ones of AVX-512.
+pub const HOST_REGISTER_COUNT: usize = 48;
+/// One bit per [`HostRegister`].
+pub type HostMask = u64;
+pub const UPPER_REGISTERS: HostMask = 0xffff << 32;
 
 /// An index below [`HOST_REGISTER_COUNT`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -43,8 +46,13 @@ pub enum Source {
     Immediate(i32),
 }
 
+/// Whether the processor has [`UPPER_REGISTERS`], with every instruction that the translator applies to them.
+pub fn has_upper_registers() -> bool {
+    is_x86_feature_detected!("avx512vl") && is_x86_feature_detected!("avx512dq")
+}
+
 impl HostRegister {
-    pub fn get_mask(self) -> u32 {
+    pub fn get_mask(self) -> HostMask {
         1 << self.0
     }
 
@@ -54,6 +62,10 @@ impl HostRegister {
 
     pub fn is_vector(self) -> bool {
         self.0 >= 16
+    }
+
+    pub fn is_upper(self) -> bool {
+        self.get_mask() & UPPER_REGISTERS != 0
     }
 }
 
@@ -75,7 +87,7 @@ impl Location {
 
 impl Source {
     /// Returns the registers that reading this operand uses.
-    pub fn get_register_mask(self) -> u32 {
+    pub fn get_register_mask(self) -> HostMask {
         match self {
             Self::Immediate(_) => 0,
             Self::Location(Location::Register(register)) => register.get_mask(),
@@ -238,7 +250,7 @@ impl Assembler {
             self.bytes.push(0x40 | rex);
         }
         self.bytes.extend(opcode);
-        self.emit_operands(field, location);
+        self.emit_operands(field, location, 1);
     }
 
     fn emit_address_prefixes(&mut self, location: Location) {
@@ -275,10 +287,11 @@ impl Assembler {
                 opcode,
             ]);
         }
-        self.emit_operands(field, location);
+        self.emit_operands(field, location, 1);
     }
 
-    fn emit_operands(&mut self, field: u8, location: Location) {
+    /// The processor multiplies a displacement of one byte by `scale`.
+    fn emit_operands(&mut self, field: u8, location: Location, scale: i32) {
         const SIB: u8 = 4;
         const NO_INDEX: u8 = 4;
         const NO_BASE: u8 = 5;
@@ -293,7 +306,7 @@ impl Assembler {
         let (mode, offset_width) = match memory.offset {
             _ if memory.base.is_none() => (0, 4),
             0 if base != NO_BASE => (0, 0),
-            -128..128 => (1, 1),
+            offset if offset % scale == 0 && i8::try_from(offset / scale).is_ok() => (1, 1),
             _ => (2, 4),
         };
         if memory.index.is_some() || memory.base.is_none() || base == SIB {
@@ -303,7 +316,10 @@ impl Assembler {
         } else {
             self.bytes.push(pack_fields(mode, field, base));
         }
-        self.emit_immediate(offset_width, memory.offset);
+        self.emit_immediate(
+            offset_width,
+            memory.offset / if offset_width == 1 { scale } else { 1 },
+        );
     }
 
     fn emit_immediate(&mut self, width: u8, value: i32) {

@@ -1,8 +1,10 @@
 //! Encodes the scalar AVX and FMA instructions, and the branches to their slow paths.
+//!
+//! The masks, blends and roundings have no such form for an upper register.
 
 use gerdt_vm::float::Format;
 
-use super::{Assembler, ConditionCode, HostRegister, Location, Stub};
+use super::{Assembler, ConditionCode, HostRegister, Location, Stub, get_extension_bits};
 
 /// Instructions with a `ss` and a `sd` form, by opcode.
 #[derive(Clone, Copy)]
@@ -43,6 +45,8 @@ pub enum FusedForm {
     Addend = 0xb9,
 }
 
+const COMPARISON: u8 = 0x2e;
+const SIGNALING_COMPARISON: u8 = 0x2f;
 /// Encodes an unused `vvvv` field.
 const NO_OPERAND: HostRegister = HostRegister(0);
 
@@ -59,7 +63,39 @@ impl Assembler {
         second: HostRegister,
         third: Location,
     ) {
-        self.emit_vex_instruction(4, opcode, first.0, third, second.0);
+        let size_bytes = match opcode {
+            [_, 1 | 3, _] => 8,
+            [_, 2, _] | [_, _, COMPARISON | SIGNALING_COMPARISON] => 4,
+            _ => 16,
+        };
+        self.emit_sized_vector([4, size_bytes], opcode, first, second, third);
+    }
+
+    /// `widths` are those for the VEX and for the EVEX encoding. The second is also that of a memory operand.
+    fn emit_sized_vector(
+        &mut self,
+        widths: [u8; 2],
+        opcode: [u8; 3],
+        first: HostRegister,
+        second: HostRegister,
+        third: Location,
+    ) {
+        let is_third_upper = matches!(third, Location::Register(register) if register.is_upper());
+        if !first.is_upper() && !second.is_upper() && !is_third_upper {
+            return self.emit_vex_instruction(widths[0], opcode, first.0, third, second.0);
+        }
+        let ([map, prefix, opcode], width) = (opcode, widths[1]);
+        let extensions = (get_extension_bits(first.0, third) | u8::from(is_third_upper) << 1) << 5
+            | u8::from(first.is_upper()) << 4;
+        self.emit_address_prefixes(third);
+        self.bytes.extend([
+            0x62,
+            !extensions & 0xf0 | map,
+            u8::from(width == 8) << 7 | (!second.0 & 15) << 3 | 4 | prefix,
+            u8::from(!second.is_upper()) << 3,
+            opcode,
+        ]);
+        self.emit_operands(first.0, third, width.into());
     }
 
     /// Moves `width` bytes, 4 or 8, to or from a vector register. Between two of them it moves all.
@@ -70,9 +106,11 @@ impl Assembler {
                 .map(HostRegister::is_vector)
             {
                 [true, true] => self.emit_vector([1, 0, 0x28], to, NO_OPERAND, source),
-                [true, false] => self.emit_vex_instruction(width, [1, 1, 0x6e], to.0, source, 0),
+                [true, false] => {
+                    self.emit_sized_vector([width; 2], [1, 1, 0x6e], to, NO_OPERAND, source)
+                }
                 [false, _] => {
-                    self.emit_vex_instruction(width, [1, 1, 0x7e], from.0, destination, 0)
+                    self.emit_sized_vector([width; 2], [1, 1, 0x7e], from, NO_OPERAND, destination)
                 }
             },
             (Location::Register(to), _) => {
@@ -123,12 +161,12 @@ impl Assembler {
         right: Location,
     ) {
         let opcode = form as u8 + 4 * u8::from(negations[0]) + 2 * u8::from(negations[1]);
-        self.emit_vex_instruction(
-            format.get_byte_count(),
+        self.emit_sized_vector(
+            [format.get_byte_count(); 2],
             [2, 1, opcode],
-            destination.0,
+            destination,
+            left,
             right,
-            left.0,
         );
     }
 
@@ -140,7 +178,7 @@ impl Assembler {
         left: HostRegister,
         right: impl Into<Location>,
     ) {
-        let opcode = [1, u8::from(format == Format::Double), 0x2e + u8::from(is_signaling)];
+        let opcode = [1, u8::from(format == Format::Double), COMPARISON + u8::from(is_signaling)];
         self.emit_vector(opcode, left, NO_OPERAND, right.into());
     }
 
@@ -205,7 +243,7 @@ impl Assembler {
         source: HostRegister,
     ) {
         let opcode = [1, get_scalar_prefix(format), 0x2d - u8::from(truncates)];
-        self.emit_vex_instruction(8, opcode, destination.0, source.into(), 0);
+        self.emit_sized_vector([8; 2], opcode, destination, NO_OPERAND, source.into());
     }
 
     /// Converts a signed integer of `width` bytes.
@@ -219,7 +257,7 @@ impl Assembler {
         // The conversion would otherwise wait for the destination's previous value.
         self.emit_bitwise(Bitwise::Xor, destination, destination, destination);
         let opcode = [1, get_scalar_prefix(format), 0x2a];
-        self.emit_vex_instruction(width, opcode, destination.0, source.into(), destination.0);
+        self.emit_sized_vector([width; 2], opcode, destination, destination, source.into());
     }
 
     /// Runs `slow_code` if `condition` holds, and otherwise `fast_code`. The slow code lies after all other code.
