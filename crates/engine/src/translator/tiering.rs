@@ -26,13 +26,13 @@ const EXIT_LOSS: u64 = 24;
 /// A patch loses one unit against optimized code in this many steps.
 const PATCH_STEPS_PER_LOSS: u64 = 96;
 /// No patch follows from misses that lose less than one unit in this many steps.
-const MIN_STEPS_PER_LOSS: u64 = 48;
+const MIN_STEPS_PER_LOSS: u64 = 16;
 const FIRST_REVIEW_LOSS: u64 = 1 << 13;
 /// The fixed cost of a translation, in edges.
 const BASE_EDGE_COUNT: u64 = 64;
 /// The loss per edge that justifies the first translation of each tier.
 const PATCH_LOSS_PER_EDGE: u64 = 256;
-const OPTIMIZATION_LOSS_PER_EDGE: u64 = 1024;
+const OPTIMIZATION_LOSS_PER_EDGE: u64 = 512;
 /// Tests reach every tier within 10^5 steps with this divisor of those two.
 const EAGER_DIVISOR: u64 = 16;
 /// The factor by which the total steps must grow before a better profile justifies another optimization.
@@ -206,7 +206,7 @@ impl Tiering {
     pub fn start_optimization(&mut self) -> Option<(Profile, Tier)> {
         let loss_per_edge = OPTIMIZATION_LOSS_PER_EDGE / self.get_loss_divisor();
         let loss =
-            self.optimization.compute_loss(self.profiler.profile.edge_count, loss_per_edge, 1);
+            self.optimization.compute_loss(self.profiler.profile.edge_count, loss_per_edge, 4);
         let is_due = self.optimization.loss >= loss
             || self
                 .optimization_step

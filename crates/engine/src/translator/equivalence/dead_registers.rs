@@ -5,14 +5,19 @@ use gerdt_vm::Instruction;
 use crate::translator::ir::{PC, RegisterMask};
 use crate::translator::liveness::CONVERGENCE_STEPS;
 
-/// What one instruction does to the registers and the pc.
+/// Bounds the steps that one round of the analysis covers.
+const MAX_BLOCK_STEPS: usize = 64;
+
+/// What consecutive instructions do to the registers and the pc.
 struct Summary {
+    /// The registers that they read before they write them.
     read_mask: RegisterMask,
     written_mask: RegisterMask,
     /// The two possible next instruction indices. The code's length stands for any unknown or invalid pc.
     successors: [u32; 2],
 }
 
+#[inline(always)]
 fn summarize_instruction(code: &[Instruction], index: usize) -> Summary {
     use Instruction::*;
     let (sources, destination, offsets) = match code[index] {
@@ -41,34 +46,66 @@ fn summarize_instruction(code: &[Instruction], index: usize) -> Summary {
     }
 }
 
+impl Summary {
+    /// Returns the dead registers before these instructions, given those after them.
+    fn apply_to_mask(&self, dead_mask: RegisterMask) -> RegisterMask {
+        (dead_mask | self.written_mask) & !self.read_mask
+    }
+}
+
+/// Returns the ascending starts of the basic blocks, followed by the code's length.
+fn list_block_starts(code: &[Instruction]) -> Vec<u32> {
+    let mut is_start = vec![false; code.len() + 1];
+    for index in 0..code.len() {
+        is_start[index] |= index % MAX_BLOCK_STEPS == 0;
+        let successors = summarize_instruction(code, index).successors.map(|index| index as usize);
+        if successors != [index + 1; 2] {
+            [index + 1, successors[0], successors[1]]
+                .into_iter()
+                .for_each(|index| is_start[index] = true);
+        }
+    }
+    is_start[code.len()] = true;
+    (0..).zip(is_start).filter_map(|(index, is_start)| is_start.then_some(index)).collect()
+}
+
 /// Returns, before each instruction, the registers that every path overwrites unread within [`CONVERGENCE_STEPS`].
 pub fn find_dead_registers(code: &[Instruction]) -> Vec<RegisterMask> {
-    let summaries: Vec<_> =
-        (0..code.len()).map(|index| summarize_instruction(code, index)).collect();
-    // Linked lists of the jumps to each instruction.
-    let (mut first_jumps, mut next_jumps) = (vec![None; code.len() + 1], vec![None; code.len()]);
-    for (index, summary) in
-        (0u32..).zip(&summaries).filter(|(index, summary)| summary.successors[1] != index + 1)
-    {
-        next_jumps[index as usize] = first_jumps[summary.successors[1] as usize].replace(index);
+    let starts = list_block_starts(code);
+    let list_instructions =
+        |block: usize| (starts[block] as usize..starts[block + 1] as usize).rev();
+    let mut block_indices = vec![0; code.len() + 1];
+    (0u32..).zip(&starts).for_each(|(block, &start)| block_indices[start as usize] = block);
+    // The successors of these are block indices.
+    let blocks = Vec::from_iter((0..starts.len() - 1).map(|block| {
+        let summaries = list_instructions(block).map(|index| summarize_instruction(code, index));
+        let summary = summaries.reduce(|later, earlier| Summary {
+            read_mask: earlier.read_mask | later.read_mask & !earlier.written_mask,
+            written_mask: earlier.written_mask | later.written_mask,
+            ..later
+        });
+        let summary = summary.expect("a block has an instruction");
+        Summary {
+            successors: summary.successors.map(|index| block_indices[index as usize]),
+            ..summary
+        }
+    }));
+    let mut block_masks = vec![0; starts.len()];
+    let compute_end_mask = |masks: &[RegisterMask], block: &Summary| {
+        masks[block.successors[0] as usize] & masks[block.successors[1] as usize]
+    };
+    // Each round looks one block further ahead, and so does the last pass.
+    for _ in 1..CONVERGENCE_STEPS as usize / MAX_BLOCK_STEPS {
+        let masks =
+            blocks.iter().map(|block| block.apply_to_mask(compute_end_mask(&block_masks, block)));
+        block_masks = masks.chain([0]).collect();
     }
-    let (mut masks, mut pending_indices) =
-        (vec![0; code.len() + 1], Vec::from_iter(0..code.len() as u32));
-    // Each round looks one step further ahead.
-    for _ in 0..CONVERGENCE_STEPS {
-        let compute_mask = |index: u32| {
-            let Summary { read_mask, written_mask, successors: [left, right] } =
-                summaries[index as usize];
-            (index, (masks[left as usize] & masks[right as usize] | written_mask) & !read_mask)
-        };
-        for (index, mask) in Vec::from_iter(pending_indices.drain(..).map(compute_mask)) {
-            if std::mem::replace(&mut masks[index as usize], mask) != mask {
-                let jumps = std::iter::successors(first_jumps[index as usize], |&jump| {
-                    next_jumps[jump as usize]
-                });
-                pending_indices.extend(index.checked_sub(1));
-                pending_indices.extend(jumps);
-            }
+    let mut masks = vec![0; code.len()];
+    for (block, summary) in blocks.iter().enumerate() {
+        let mut mask = compute_end_mask(&block_masks, summary);
+        for index in list_instructions(block) {
+            mask = summarize_instruction(code, index).apply_to_mask(mask);
+            masks[index] = mask;
         }
     }
     masks
