@@ -55,6 +55,8 @@ mod signatures;
 mod simplifier;
 mod sinking;
 mod tiering;
+#[cfg(test)]
+mod tiering_tests;
 #[allow(unsafe_code)]
 mod translation;
 mod usage;
