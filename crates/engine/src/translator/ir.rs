@@ -418,6 +418,14 @@ impl Tree {
         Value(index)
     }
 
+    pub fn reserve_values(&mut self, value_count: usize) {
+        self.known_bits.reserve(value_count);
+        self.expressions.reserve(value_count);
+        self.lower_halves.reserve(value_count);
+        self.raw_values.reserve(value_count);
+        self.is_float.reserve(value_count);
+    }
+
     /// Returns each block with its descendants.
     pub fn compute_subtree_masks(&self) -> Vec<BlockMask> {
         let mut masks = vec![0; self.blocks.len()];

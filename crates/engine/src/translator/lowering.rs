@@ -51,6 +51,7 @@ pub fn lower_tree(inputs: &Lowering, tree_index: usize, signature: &Signature) -
     let root = &inputs.partition.roots[tree_index];
     let node = &inputs.nodes[root.node_index];
     let mut builder = Builder::default();
+    builder.tree.reserve_values(2 * REGISTER_COUNT);
     builder.tree.checks_nans = inputs.code.listing.checks_nans;
     builder.tree.assumes_numbers = inputs.assumes_numbers;
     builder.tree.blocks.push(Block { weight: root.weight, ..Block::default() });

@@ -17,7 +17,8 @@ use super::translation::Translation;
 pub const SLICE_STEPS: u64 = 1 << 24;
 /// Consecutive steps in one sample.
 pub const SAMPLE_STEPS: u64 = 1024;
-const MIN_SAMPLE_INTERVAL: u64 = 64 * SAMPLE_STEPS;
+const FIRST_SAMPLE_INTERVAL: u64 = 64 * SAMPLE_STEPS;
+const MIN_SAMPLE_INTERVAL: u64 = 256 * SAMPLE_STEPS;
 /// Beyond the minimum, the steps since the latest patch are this many sample intervals.
 const SAMPLE_DENSITY: u64 = 256;
 
@@ -137,8 +138,8 @@ impl Tiering {
             loss_start_step: 0,
             patch_step: 0,
             optimization_step: None,
-            sample_interval: MIN_SAMPLE_INTERVAL,
-            steps_until_sample: MIN_SAMPLE_INTERVAL,
+            sample_interval: FIRST_SAMPLE_INTERVAL,
+            steps_until_sample: FIRST_SAMPLE_INTERVAL,
         }
     }
 
@@ -155,8 +156,10 @@ impl Tiering {
     }
 
     fn restart_sample_interval(&mut self) {
+        let min_interval =
+            if self.eager_tier.is_some() { FIRST_SAMPLE_INTERVAL } else { MIN_SAMPLE_INTERVAL };
         self.sample_interval =
-            MIN_SAMPLE_INTERVAL.max((self.total_steps - self.patch_step) / SAMPLE_DENSITY);
+            min_interval.max((self.total_steps - self.patch_step) / SAMPLE_DENSITY);
         self.steps_until_sample = self.sample_interval;
     }
 
@@ -228,8 +231,17 @@ impl Tiering {
             Tier::Baseline => (&mut self.patch, self.profiler.get_recent_indices()),
             Tier::Optimized => (&mut self.optimization, &profile.hot_indices[..]),
         };
+        let (selection, known_edge_count) =
+            (profile.select_code(indices), threshold.profile_size.0);
         threshold.record_translation(profile);
-        Some((profile.select_code(indices), tier))
+        if tier == Tier::Baseline {
+            // An optimization would not have avoided the loss on new code.
+            let new_share =
+                (profile.edge_count - known_edge_count) as f64 / selection.edge_count.max(1) as f64;
+            let new_loss = (self.patch.loss as f64 * new_share.min(1.0)) as u64;
+            self.optimization.loss = self.optimization.loss.saturating_sub(new_loss);
+        }
+        Some((selection, tier))
     }
 
     /// Records that the trees of a translation at `tier` with the instructions at `indices` have failed their proof.

@@ -42,7 +42,11 @@ const MAX_SCORE: i32 = 3;
 
 /// The loops of one program that can be prefetched, by the pc at which an iteration starts.
 #[derive(Default)]
-pub struct Prefetcher(Mutex<BTreeMap<u64, Arc<PrefetchedLoop>>>);
+pub struct Prefetcher {
+    loops: Mutex<BTreeMap<u64, Arc<PrefetchedLoop>>>,
+    /// The samples that have started at each such pc.
+    sample_counts: Mutex<BTreeMap<u64, u64>>,
+}
 
 struct PrefetchedLoop {
     start_pc: u64,
@@ -65,8 +69,12 @@ impl Prefetcher {
         let Some(start_pc) = sample.first().map(|step| listing.get_pc(step.index)) else {
             return Ok(());
         };
-        let mut loops = self.0.lock();
-        if loops.len() < MAX_LOOP_COUNT
+        // An analysis takes several times as long as its sample, and most loops are unsuitable.
+        let sample_count =
+            *self.sample_counts.lock().entry(start_pc).and_modify(|count| *count += 1).or_insert(1);
+        let mut loops = self.loops.lock();
+        if sample_count.is_power_of_two()
+            && loops.len() < MAX_LOOP_COUNT
             && !loops.contains_key(&start_pc)
             && let Some(slice) = AddressSlice::from_sample(&listing.instructions, sample, |index| {
                 listing.get_pc(index)
@@ -93,7 +101,7 @@ impl Prefetcher {
         cpu: &mut Cpu,
         budget: u64,
     ) -> RunEnd {
-        if self.0.lock().is_empty() {
+        if self.loops.lock().is_empty() {
             return activation.run_steps(sandbox, cpu, budget);
         }
         let end_step = cpu.step_count + budget;
@@ -109,7 +117,7 @@ impl Prefetcher {
         memory: &mut GuestMemory,
         step_count: u64,
     ) -> Result<(), StepError> {
-        let loops = self.0.lock();
+        let loops = self.loops.lock();
         let search_steps = if loops.is_empty() { 0 } else { step_count.min(SEARCH_STEPS) };
         drop(loops);
         for _ in 0..search_steps {
@@ -124,7 +132,7 @@ impl Prefetcher {
     }
 
     fn find_loop(&self, pc: u64) -> Option<Arc<PrefetchedLoop>> {
-        self.0.lock().get(&pc).cloned()
+        self.loops.lock().get(&pc).cloned()
     }
 }
 
