@@ -561,6 +561,7 @@ def verify_receipt(
     values = decode_json(reply)
     spec = {"arguments": []} | values["spec"]
     spec |= {"job_id": spec["name"], "input": bytes.fromhex(spec["input"])}
+    spec["limit"] = Decimal(spec["limit"])
     return create_record(PayoutReceipt, spec | values)
 
 
