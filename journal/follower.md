@@ -21,7 +21,14 @@ State sync got a transport trait, and nothing else changed in it.
 | A ring that fills on demand | After a failover the next validator has nothing, so each costs a state sync | Rejected |
 | The consensus archive, at a limited rate | Two reads per block by the task that also serves consensus: at most 1,280 blocks or 20 MiB per second | Chosen |
 
-These figures are limits from the code. The cost of many followers under full blocks has not been measured.
+These figures are limits from the code. One run of 12 s each, on four validators with a block interval of 250 ms, just after a submission of 3,000 tiny jobs:
+
+| Readers | Blocks per second | Lag of the followers |
+|---|--:|--:|
+| Six followers | 3.91 | 0 blocks |
+| And eight loops per validator that download the same 64 blocks | 3.92 | 1 to 5 blocks |
+
+Those blocks were mostly empty. The cost under full blocks, or with 100 validators, has not been measured.
 
 ## What reading the existing code changed
 

@@ -47,6 +47,7 @@ pub(crate) struct NodeParts {
     pub store: Arc<Store>,
     pub archive_disk: Arc<dyn Disk>,
     pub hooks: Option<Arc<dyn ValidatorHooks>>,
+    pub is_follower: bool,
 }
 
 struct NodeState {
@@ -54,6 +55,8 @@ struct NodeState {
     chain_id: ChainId,
     operator_key: SecretKey,
     hooks: Arc<dyn ValidatorHooks>,
+    /// A follower uses no mempool and compares no clocks, so its status omits both.
+    is_follower: bool,
     consensus: ConsensusHandle,
     writer: StateWriter,
     component_statuses: Mutex<BTreeMap<String, String>>,
@@ -87,6 +90,7 @@ impl Node {
             genesis,
             operator_key: config.operator_key,
             hooks,
+            is_follower: config.is_follower,
             consensus,
             component_statuses: Mutex::default(),
             component_states: Mutex::default(),
@@ -213,7 +217,11 @@ impl Node {
         let consensus = self.0.consensus.get_status();
         let mut components = self.0.component_statuses.lock().clone();
         components.insert("consensus".to_owned(), consensus.voting.to_string());
-        components.insert("clock".to_owned(), describe_clock_offset(consensus.clock_offset_ms));
+        let mut lanes = Vec::new();
+        if !self.0.is_follower {
+            components.insert("clock".to_owned(), describe_clock_offset(consensus.clock_offset_ms));
+            lanes = self.get_mempool().get_lane_statuses();
+        }
         components
             .extend(crate::upgrade::describe_phase(self).map(|text| ("upgrade".into(), text)));
         let mut states = self.0.component_states.lock().clone();
@@ -230,7 +238,7 @@ impl Node {
             is_voting: consensus.voting == VotingState::Voting,
             timeout_doubling_count: consensus.timeout_doubling_count,
             equivocators: consensus.equivocations.iter().map(|record| record.validator).collect(),
-            lanes: self.get_mempool().get_lane_statuses(),
+            lanes,
             subscriber_count: self.0.writer.publisher.count_subscribers() as u64,
             components,
             states: Some(states),

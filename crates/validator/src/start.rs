@@ -34,7 +34,7 @@ pub struct NodeConfig {
 impl From<NodeConfig> for NodeParts {
     fn from(NodeConfig { consensus, store, archive_disk, hooks, .. }: NodeConfig) -> Self {
         let ConsensusConfig { genesis, operator_key, .. } = consensus;
-        Self { genesis, operator_key, store, archive_disk, hooks }
+        Self { genesis, operator_key, store, archive_disk, hooks, is_follower: false }
     }
 }
 

@@ -38,7 +38,8 @@ pub fn run_follower(config: ValidatorConfig) -> anyhow::Result<()> {
     let state = FollowerState::new(&genesis, operator_key.get_public_key())?;
     let ((store, archive_disk), (fault_sender, mut faults)) =
         (open_data_dir(&data_dir)?, mpsc::channel(1));
-    let parts = NodeParts { genesis, operator_key, store, archive_disk, hooks: None };
+    let parts =
+        NodeParts { genesis, operator_key, store, archive_disk, hooks: None, is_follower: true };
     let node = Node::new(parts, state.get_handle(), fault_sender)?;
     let mut server = RpcServer::bind(rpc_address, config.tls.as_ref(), thread_count)?;
     let storage_runtime = create_storage_runtime()?;
