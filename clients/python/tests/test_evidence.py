@@ -55,7 +55,8 @@ def test_other_genesis_is_rejected(bundle, devnet, tmp_path):
 
 
 def test_receipt_proves_one_payout_and_is_no_bundle(bundle, client, devnet):
-    genesis_path, row = devnet.directory / "genesis.json", client.fetch_report("audited")[1]
+    genesis_path = devnet.directory / "genesis.json"
+    row = max(client.fetch_report("audited"), key=lambda row: row.payout)
     program = (REPOSITORY / "guests/elf/stencil.v2.elf").read_bytes()
     receipt = client.export_receipt("audited", row.job_id)
     payout = verify_receipt(receipt, genesis_path, program=program)
