@@ -26,11 +26,13 @@ impl<E: Runtime> Certificates for DurableCertificates<E> {
         digest: Digest,
         finalization: &Finalization,
     ) -> Result<Self, Self::Error> {
-        Self(self.0.put(height, digest, finalization).await?).sync().await
+        self.0.put(height, digest, finalization).await?.sync().await.map(Self)
     }
 
+    /// `put` has synced everything. A second sync would only write the library's hint of how much
+    /// a restart need not validate, which it also writes after each section.
     async fn sync(self) -> Result<Self, Self::Error> {
-        self.0.sync().await.map(Self)
+        Ok(self)
     }
 
     async fn get(&self, id: Identifier<'_, Digest>) -> Result<Option<Finalization>, Self::Error> {
