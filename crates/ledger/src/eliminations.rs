@@ -30,9 +30,6 @@ impl Ledger<'_> {
         self.update_worker(claim.worker, |worker| {
             (worker.record.is_suspended, worker.state.has_failed) = (true, true)
         })?;
-        if job.state.executor_claim == Some(index) {
-            self.record_false_claim((job.state.schedule.owner, claim.account))?;
-        }
         if job.state.is_verifier(claim.account) {
             self.bar_key(job, &claim)?;
         }

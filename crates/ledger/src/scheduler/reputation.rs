@@ -60,15 +60,6 @@ impl Ledger<'_> {
         })
     }
 
-    /// Records an eliminated claim under a lease. That claim has doubled the allowance, so it is
-    /// halved twice. The next claims restore it after one fault, but not while half of them are false.
-    pub fn record_false_claim(&mut self, id: ReputationId) -> Result<()> {
-        self.update_reputation(id, |reputation, height| {
-            reputation.halving_count = (reputation.halving_count + 2).min(MAX_HALVING_COUNT);
-            (reputation.halving_height, reputation.trust_end_height) = (height, 0);
-        })
-    }
-
     pub(super) fn double_allowance(&mut self, id: ReputationId) -> Result<()> {
         self.update_reputation(id, |reputation, _| {
             reputation.halving_count = reputation.halving_count.saturating_sub(1)

@@ -70,21 +70,6 @@ fn each_claim_doubles_the_allowance_again() {
     assert_eq!(lease_counts, [2, 4, 8, 16]);
 }
 
-/// Otherwise a liar that registers again would keep all of its leases for the whole night.
-#[test]
-fn a_false_claim_under_a_lease_halves_the_allowance_twice() {
-    for (is_executor_right, expected) in [(false, [2, 0]), (true, [0, 0])] {
-        let (mut chain, truth) = TestChain::with_default_job(&[WATCHER]);
-        let lie = truth.forge_run(100, 300, 0);
-        let histories = if is_executor_right { [&truth, &lie] } else { [&lie, &truth] };
-        let players =
-            [0, 1].map(|index| chain.claim_history([EXECUTOR, WATCHER][index], histories[index]));
-        chain.play_games(&players);
-        assert_eq!(chain.get_row::<Jobs>(&JOB).eliminated_claim_count, 1);
-        assert_eq!([EXECUTOR, WATCHER].map(|id| get_halving_count(&chain, id)), expected);
-    }
-}
-
 /// Otherwise an owner could stop every executor with jobs that overrun.
 #[test]
 fn late_leases_of_one_owner_leave_the_allowance_for_another() {
