@@ -52,6 +52,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [Replays outside the validator's process](replay-isolation.md)
 - [A watcher that is not a verifier](independent-watcher.md)
 - [What an independent watcher can protect](watcher-reserves.md)
+- [The order of a storm's replays](storm-order.md)
 - [Large storms](large-storms.md) â€ 
 - [Ordinary jobs beside a playing storm](storm-throttle.md) â€ 
 - [The time per move](turn-hints.md) â€ 
@@ -99,6 +100,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [The cost of applying a block](protocol-throughput.md)
 - [State sync](state-sync.md)
 - [Recovery after a failed sync](failed-syncs.md)
+- [Disk syncs per block](block-syncs.md)
 - [A validator's memory over seven nights](validator-memory.md)
 
 ## Results
