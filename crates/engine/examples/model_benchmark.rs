@@ -1,4 +1,5 @@
 //! Runs one command line of a model several times in one process, and prints each job's CPU time.
+//! That of the first includes loading the program.
 //!
 //! `model_benchmark JOB_COUNT RESULT_TAR MODEL_ELF DATA_DIRECTORY [ARGUMENT]...`
 //!
@@ -55,6 +56,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let model = declarations.encode_model(&fs::read(elf_path)?);
     let dataset = Dataset::from_files(list_files(data_directory.as_ref(), "")?)?;
+    let mut start = ProcessTime::now();
     let job = JobDefinition {
         program: LoadedProgram::load(&model, Engine::default())?,
         config: MachineConfig {
@@ -69,7 +71,6 @@ fn main() -> Result<(), Box<dyn Error>> {
         stride: DEFAULT_STRIDE,
     };
     for _ in 0..job_count.parse()? {
-        let start = ProcessTime::now();
         let execution =
             Execution::new(job.clone(), SnapshotCache::new(SNAPSHOT_CACHE_BYTES).into())?;
         let output = execution.compute_trace(&Cancellation::default())?;
@@ -85,6 +86,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             return Err(output.cpu.status.to_string().into());
         }
         fs::write(result_path, output.result)?;
+        start = ProcessTime::now();
     }
     Ok(())
 }

@@ -4,7 +4,7 @@
 //! that is neither tiny, infinite nor NaN can raise no further flag.
 
 use gerdt_vm::float::{FloatOperation, Format, Rounding, flag};
-use gerdt_vm::instruction::FloatInstruction;
+use gerdt_vm::instruction::{Csr, FloatInstruction};
 
 macro_rules! define_fast_path {
     ($name:ident: $format:expr, $type:ty, $other:ty) => {
@@ -57,6 +57,21 @@ macro_rules! define_fast_path {
 
 define_fast_path!(compute_single: Format::Single, f32, f64);
 define_fast_path!(compute_double: Format::Double, f64, f32);
+
+/// Returns the result of an `operation` of two operands that rounds to nearest or by `frm`, if `fcsr` stays unchanged.
+#[inline(always)]
+pub(crate) fn compute_ordinary_float(
+    operation: FloatOperation,
+    format: Format,
+    [left, right]: [u64; 2],
+    fcsr: u8,
+) -> Option<u64> {
+    match format {
+        _ if fcsr & (Csr::Frm.get_mask() | flag::INEXACT) != flag::INEXACT => None,
+        Format::Single => compute_single(operation, Rounding::NearestEven, [left, right, 0]),
+        Format::Double => compute_double(operation, Rounding::NearestEven, [left, right, 0]),
+    }
+}
 
 /// Returns the destination register's value and updates `fcsr`, unless the instruction traps.
 #[inline(always)]

@@ -6,12 +6,12 @@
 use std::sync::Arc;
 
 use gerdt_vm::StepError;
-use gerdt_vm::float::NAN_BOX;
+use gerdt_vm::float::{FloatOperation, Format, NAN_BOX, Rounding};
 use gerdt_vm::instruction::register::F0;
-use gerdt_vm::instruction::{Condition, Operation, Register};
+use gerdt_vm::instruction::{Condition, FloatInstruction, Operation, Register};
 use gerdt_vm::{Cpu, Instruction, Memory, Status, execute_steps, raises_invalid_flag};
 
-use crate::host_float::execute_float;
+use crate::host_float::{compute_ordinary_float, execute_float};
 use crate::listing::{Listing, get_target_index};
 use crate::memory::GuestMemory;
 
@@ -48,9 +48,10 @@ pub(crate) struct Interpreter {
 /// Defines one flat opcode per operation, so that a step takes a single indirect jump.
 macro_rules! define_opcodes {
     (operations: $($operation:ident)*; immediates: $($immediate:ident = $base:ident)*; conditions: $($condition:ident)*;
-     loads: $($load:ident = $load_type:ty),*; stores: $($store:ident = $store_type:ty),*) => {
+     loads: $($load:ident = $load_type:ty),*; stores: $($store:ident = $store_type:ty),*;
+     floats: $($float:ident = $float_operation:ident $format:ident),*) => {
         #[derive(Clone, Copy)]
-        enum Opcode { $($operation,)* $($immediate,)* $($condition,)* $($load,)* $($store,)* Flw, Auipc, Jal, Jalr, Extension, Fallback }
+        enum Opcode { $($operation,)* $($immediate,)* $($condition,)* $($load,)* $($store,)* $($float,)* Flw, Auipc, Jal, Jalr, Extension, Fallback }
 
         impl Opcode {
             fn from_instruction(instruction: Instruction) -> Self {
@@ -63,6 +64,11 @@ macro_rules! define_opcodes {
                         if (byte_count.into(), is_signed) == (size_of::<$load_type>(), <$load_type>::MIN != 0) => Self::$load,)*
                     $(Instruction::Store { byte_count, .. }
                         if usize::from(byte_count) == size_of::<$store_type>() => Self::$store,)*
+                    $(Instruction::Float(FloatInstruction {
+                        operation: FloatOperation::$float_operation, format: Format::$format, rounding: None | Some(Rounding::NearestEven), ..
+                    }) => Self::$float,)*
+                    Instruction::Float(FloatInstruction { operation: FloatOperation::CopySign, format: Format::Double, sources, .. })
+                        if sources[0] == sources[1] => Self::Addi,
                     Instruction::Lui { .. } | Instruction::Fence => Self::Addi,
                     Instruction::Auipc { .. } => Self::Auipc,
                     Instruction::Jal { .. } => Self::Jal,
@@ -114,6 +120,11 @@ macro_rules! define_opcodes {
                     }
                     return Some(next_index);
                 })*
+                $(Opcode::$float => {
+                    let fcsr = cpu.get_extension().fcsr;
+                    compute_ordinary_float(FloatOperation::$float_operation, Format::$format, [left, get_right()], fcsr)
+                        .or_else(|| execute_extension(&listing.instructions[index], listing.checks_nans, registers, cpu, memory))?
+                })*
                 Opcode::Flw => u64::from(u32::from_le_bytes(load_bytes(cpu, memory, pointer)?)) | NAN_BOX,
                 Opcode::Auipc => listing.get_pc(index).wrapping_add(immediate),
                 Opcode::Jal => listing.get_pc(std::mem::replace(&mut next_index, immediate as usize)),
@@ -136,7 +147,10 @@ define_opcodes! {
         Ori = Or Andi = And Addiw = Addw Slliw = Sllw Srliw = Srlw Sraiw = Sraw;
     conditions: Eq Ne Lt Ge Ltu Geu;
     loads: Lb = i8, Lh = i16, Lw = i32, Ld = i64, Lbu = u8, Lhu = u16, Lwu = u32;
-    stores: Sb = u8, Sh = u16, Sw = u32, Sd = u64
+    stores: Sb = u8, Sh = u16, Sw = u32, Sd = u64;
+    floats: FaddS = Add Single, FsubS = Sub Single, FmulS = Mul Single, FltS = Lt Single, FleS = Le Single,
+        FaddD = Add Double, FsubD = Sub Double, FmulD = Mul Double, FltD = Lt Double, FleD = Le Double,
+        FdivS = Div Single, FdivD = Div Double, FeqD = Eq Double
 }
 
 #[inline(always)]
