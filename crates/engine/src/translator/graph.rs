@@ -21,6 +21,8 @@ pub const MAX_NODE_STEPS: usize = 128;
 const MAX_GRAPH_SIZE: usize = 3 << 18;
 /// The cost of an edge, in instructions.
 const EDGE_SIZE: usize = 8;
+/// The further cost of a function, which has trees of its own.
+const FUNCTION_SIZE: usize = 48;
 /// Jump table entries that cost as much as an instruction.
 const TABLE_ENTRIES_PER_INSTRUCTION: usize = 4;
 /// An indirect jump with more targets uses a table.
@@ -219,6 +221,7 @@ impl GraphBuilder<'_> {
             self.nodes[node].start_index = Some(index);
             self.nodes[node].boundary = Some(Boundary::Function);
             self.function_nodes.insert(index, node);
+            self.size += FUNCTION_SIZE;
         }
         self.function_nodes[&index]
     }
