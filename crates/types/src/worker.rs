@@ -91,7 +91,7 @@ wire_types! {
         /// The height times the block interval at which the late lease on its only core has had as much
         /// time as the leases that have borrowed it (L4).
         pub loan_end_ms: u64,
-        /// How far its prefetch window has grown beyond the minimum (S2).
+        /// How far its prefetch window has grown beyond the minimum, summed over its cores (S2).
         pub extra_prefetch_ms: u64,
         /// The height of an executor's latest claim, or of any sign of life of a watcher.
         pub answer_height: Height,

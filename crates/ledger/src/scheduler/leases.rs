@@ -108,13 +108,7 @@ impl Ledger<'_> {
             record.backlog_steps -= job.state.terms.run_steps;
             state.backlog_ms -= declared_ms;
             state.has_ended_lease = true;
-            // A worker with shared or slow cores holds its leases for longer than declared. Its
-            // prefetch window follows that time, so they stay on time (journal/scheduling.md).
-            let change_ms = declared_ms.div_ceil(record.core_count.max(1).into());
-            state.extra_prefetch_ms = match held_ms <= declared_ms + max_ms {
-                true => (state.extra_prefetch_ms + change_ms).min(max_ms),
-                false => state.extra_prefetch_ms.saturating_sub(change_ms),
-            };
+            worker.adapt_prefetch(declared_ms, held_ms.saturating_sub(declared_ms), max_ms);
         })
     }
 

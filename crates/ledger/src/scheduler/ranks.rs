@@ -71,7 +71,23 @@ impl WorkerEntry {
     }
 
     pub(super) fn get_prefetch_ms(&self) -> u64 {
-        MIN_PREFETCH_MS + self.state.extra_prefetch_ms
+        MIN_PREFETCH_MS + self.state.extra_prefetch_ms / u64::from(self.record.core_count.max(1))
+    }
+
+    /// Moves the prefetch window towards that in which a lease waits for `target_ms`, so that slow or
+    /// shared cores stay on time. One of `declared_ms` has just ended, `wait_ms` later than declared.
+    ///
+    /// The step is proportional to the error, because the whole backlog reports the same one. With a
+    /// fixed step, a slight excess closed the window and idled the cores (journal/night-accounting.md).
+    pub(super) fn adapt_prefetch(&mut self, declared_ms: u64, wait_ms: u64, target_ms: u64) {
+        let step_ms = (declared_ms.saturating_mul(wait_ms.abs_diff(target_ms)))
+            .div_ceil(wait_ms.max(target_ms).max(1));
+        let extra_ms = match wait_ms <= target_ms {
+            true => self.state.extra_prefetch_ms.saturating_add(step_ms),
+            false => self.state.extra_prefetch_ms.saturating_sub(step_ms),
+        };
+        self.state.extra_prefetch_ms =
+            extra_ms.min(target_ms.saturating_mul(self.record.core_count.into()));
     }
 
     /// Returns how long a further lease waits for those that are on time, if they have `core_count`

@@ -47,7 +47,8 @@ pub fn register_executor(
 
 /// Gives the idle `worker` the window that a series of prompt claims would.
 fn open_prefetch_window(chain: &mut TestChain, worker: WorkerId) {
-    let extra_prefetch_ms = chain.genesis.parameters.compute_prefetch_ms();
+    let core_count = u64::from(chain.get_row::<Workers>(&worker).core_count);
+    let extra_prefetch_ms = core_count * chain.genesis.parameters.compute_prefetch_ms();
     let state = WorkerState { extra_prefetch_ms, ..chain.get_row::<WorkerStates>(&worker) };
     chain.state.insert(WorkerStates::encode_key(&worker), encode(&state));
 }
@@ -103,13 +104,14 @@ fn nothing_is_prefetched_behind_a_long_job() {
 fn the_prefetch_window_grows_with_prompt_claims_and_shrinks_with_slow_ones() {
     let (mut chain, trace) = create_chain(&[1000; 30]);
     register_executor(&mut chain, EXECUTOR, 16, 1);
+    // The eight leases wait for a tenth longer than the target, which costs that part of the window.
     let lease_counts = [1, 1, 1, 12, 1].map(|block_count| {
         chain.advance_blocks(block_count);
         let ids = list_job_ids(&chain, EXECUTOR);
         ids.iter().for_each(|&id| _ = chain.apply_action(EXECUTOR, create_claim(id, &trace)));
         ids.len()
     });
-    assert_eq!(lease_counts, [1, 2, 4, 8, 1]);
+    assert_eq!(lease_counts, [1, 2, 4, 8, 7]);
 }
 
 /// A worker starts the leases of one block in the order of their deadlines.
