@@ -13,11 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::progress::ProgressDirectory;
 use crate::{Capacity, WorkerError, WorkerRuntime, core_queue::CoreQueue};
 
-/// Enough short jobs to keep a core busy during the blocks between a claim and the next lease.
-/// The ledger also bounds a worker's backlog in time, so long jobs do not fill these slots.
-const EXECUTOR_SLOTS_PER_THREAD: u32 = 64;
-/// A watcher's slot also stays occupied until the lease holder has claimed.
-const WATCHER_SLOTS_PER_THREAD: u32 = 128;
+/// Jobs of 7 ms keep a core busy during the 3.5 s for which 100 validators hold a slot. The ledger
+/// also bounds a worker's backlog in time, so long jobs do not fill these slots.
+const SLOTS_PER_THREAD: u32 = 512;
 const DEFAULT_DATASET_CACHE_MIB: u32 = 32 << 10;
 const DEFAULT_PROGRESS_INTERVAL_S: u32 = 120;
 const DEFAULT_SNAPSHOT_CACHE_MIB: u32 = 1024;
@@ -43,7 +41,7 @@ pub struct WorkerConfig {
     pub validator_urls: Vec<String>,
     /// Jobs executed at a time. The default is the number of cores.
     pub thread_count: Option<NonZeroUsize>,
-    /// Leases held at a time. The default per thread is 64 for an executor and 128 for a watcher.
+    /// Leases held at a time. The default is 512 per thread.
     pub slot_count: Option<u32>,
     /// Memory for the snapshots that shorten dispute moves. The default is 1,024.
     pub snapshot_cache_mib: Option<u32>,
@@ -87,11 +85,7 @@ impl WorkerConfig {
         let thread_count = self.resolve_thread_count().get() as u64;
         validate_count("thread_count", thread_count, 1)?;
         let core_count = thread_count as u32;
-        let slots_per_thread = match role {
-            Role::Executor => EXECUTOR_SLOTS_PER_THREAD,
-            Role::Watcher => WATCHER_SLOTS_PER_THREAD,
-        };
-        let default_slot_count = (core_count * slots_per_thread).min(MAX_SLOT_COUNT);
+        let default_slot_count = (core_count * SLOTS_PER_THREAD).min(MAX_SLOT_COUNT);
         let slot_count = self.slot_count.unwrap_or(default_slot_count);
         validate_count("slot_count", slot_count.into(), thread_count)?;
         let max_owner_count = if role == Role::Executor { MAX_SERVED_OWNER_COUNT } else { 0 };
@@ -169,7 +163,7 @@ mod tests {
 
     #[test]
     fn slot_count_stays_within_the_ledger_limits() {
-        assert_eq!(resolve_slot_count(2, None), Ok(128));
+        assert_eq!(resolve_slot_count(2, None), Ok(1024));
         assert_eq!(resolve_slot_count(256, None), Ok(MAX_SLOT_COUNT));
         assert_eq!(
             resolve_slot_count(4, Some(3)).unwrap_err(),

@@ -177,7 +177,7 @@ fn is_challenge(task: &Task, action: &Action) -> bool {
 
 /// Limits how far a watcher runs ahead of the executors. Each poll proves all of its tasks, so
 /// without a limit a batch's cost is quadratic in its size (journal/block-execution.md).
-const MAX_RELEASED_JOBS_PER_SLOT: u32 = 8;
+const MAX_RELEASED_JOBS_PER_SLOT: u32 = 2;
 /// With its slots and uploads, all of its tasks then fit the reply to one query.
 const MAX_RELEASED_JOB_COUNT: u32 = MAX_QUERY_ROW_COUNT as u32 / 2;
 
