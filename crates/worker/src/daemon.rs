@@ -118,7 +118,10 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                             false => self.futures.next().now_or_never().flatten(),
                         };
                     }
-                    self.runtime.results.cache.retain_results(|job| self.view.needs_result(job));
+                    if !self.view.may_have_queued_uploads() {
+                        let cache = &self.runtime.results.cache;
+                        cache.retain_results(|job| self.view.needs_result(job));
+                    }
                     self.runtime.pool.set_background_preference(self.view.has_overdue_execution());
                     self.lend_late_cores();
                 }

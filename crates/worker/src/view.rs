@@ -162,6 +162,12 @@ impl View {
         }
     }
 
+    /// Whether the ledger may hold back further upload tasks, whose results must then stay too (R3).
+    pub fn may_have_queued_uploads(&self) -> bool {
+        self.tasks.keys().filter(|id| id.1 == TaskKey::Store).count()
+            >= gerdt_types::storage::MAX_UPLOAD_TASK_COUNT as usize
+    }
+
     /// Returns the highest height that the ledger can have at `time`. The long poll reports only
     /// changes, so the ledger may have advanced since `self.height` was read.
     pub fn estimate_height(&self, time: Instant) -> Height {

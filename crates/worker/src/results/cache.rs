@@ -1,4 +1,4 @@
-//! The bytes of results that await their upload: the newest in memory, the others in temporary files.
+//! The bytes of results that await their upload: some in memory, the others in one temporary file.
 //!
 //! Uploads wait for payouts (R10), so a backlog is normal. It must cost the worker neither
 //! memory nor a second execution. A thread of its own does every file operation, so a stalled `TMPDIR`
@@ -6,137 +6,160 @@
 
 use crate::file_thread::FileThread;
 use gerdt_types::{JobId, limits::MAX_RESULT_BYTES};
-use lru::LruCache;
 use parking_lot::Mutex;
-use std::io::{self, Write};
-use std::sync::Arc;
-use std::{fs::File, num::NonZeroUsize, os::unix::fs::FileExt, time::Duration};
+use rustix::fs::{FallocateFlags, fallocate};
+use std::sync::{Arc, OnceLock};
+use std::{collections::BTreeMap, fs::File, io, os::unix::fs::FileExt, time::Duration};
 
-/// Two results of the usual size. Further and larger ones go to files.
+/// Two results of the usual size.
 const MEMORY_BYTES_PER_THREAD: usize = 4 << 20;
-const MAX_MEMORY_RESULT_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
-/// A quarter of the usual limit on open files.
-pub const MAX_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
+/// A thread computes 144 MB of such results in a day of 20-minute jobs.
+const FILE_BYTES_PER_THREAD: usize = 256 << 20;
+/// Each result counts as whole blocks of the file, which also bounds their number.
+const BLOCK_BYTES: usize = 4096;
 /// A result whose read takes longer counts as lost.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// It may lose a result, when it is full or after a disk error. The caller then computes it again.
 pub struct ResultCache {
-    memory_bytes: usize,
-    /// Limits the results that await their write.
-    max_pending_bytes: usize,
     entries: Arc<Mutex<Entries>>,
     file_thread: FileThread,
 }
 
 struct Entries {
-    results: LruCache<JobId, Vec<u8>>,
-    /// Each result beyond `memory_bytes` with its size.
-    files: LruCache<JobId, (ResultFile, usize)>,
-    pending_bytes: usize,
+    /// Each with its size.
+    results: BTreeMap<JobId, (Location, usize)>,
+    free_memory_bytes: usize,
+    /// For the results that await their write.
+    free_pending_bytes: usize,
+    free_file_bytes: usize,
+    /// No offset is used twice. Deleted results leave holes.
+    end_offset: u64,
+    /// Created by the first write, and replaced once no result is left, so that its length stays bounded.
+    file: Arc<OnceLock<File>>,
 }
 
 #[derive(Clone)]
-enum ResultFile {
-    Pending(Arc<Vec<u8>>),
-    /// It is unlinked, so closing it can block too.
-    Written(Arc<File>),
+enum Location {
+    Memory(Arc<[u8]>),
+    Pending(Arc<[u8]>),
+    File(Arc<OnceLock<File>>, u64),
 }
 
-fn write_temporary_file(bytes: &[u8]) -> io::Result<File> {
-    let mut file = tempfile::tempfile()?;
-    file.write_all(bytes).map(|()| file)
+fn count_block_bytes(size_bytes: usize) -> usize {
+    size_bytes.max(1).next_multiple_of(BLOCK_BYTES)
 }
 
-fn write_pending_result(entries: &Mutex<Entries>, job: JobId, result: &[u8]) {
-    // It outlives the lock, so it is not closed while that is held.
-    let file = write_temporary_file(result).map(Arc::new);
-    let file =
-        file.inspect_err(|error| tracing::warn!(%job, %error, "cannot write a result to TMPDIR"));
-    let Entries { files, pending_bytes, .. } = &mut *entries.lock();
-    *pending_bytes -= result.len();
-    if let Some((entry @ ResultFile::Pending(_), _)) = files.peek_mut(&job) {
-        match &file {
-            Ok(file) => *entry = ResultFile::Written(file.clone()),
-            Err(_) => _ = files.pop(&job),
-        }
+fn write_result(file: &OnceLock<File>, result: &[u8], offset: u64) -> io::Result<()> {
+    if file.get().is_none() {
+        _ = file.set(tempfile::tempfile()?);
     }
+    file.get().expect("it has just been set").write_all_at(result, offset)
+}
+
+/// Frees the blocks of a result. After an error, closing the file does so.
+fn punch_hole(file: &OnceLock<File>, offset: u64, size_bytes: usize) {
+    let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    _ = file.get().map(|file| fallocate(file, flags, offset, count_block_bytes(size_bytes) as u64));
 }
 
 impl ResultCache {
     pub fn new(thread_count: usize) -> Self {
         let entries = Entries {
-            results: LruCache::sparse(MAX_MEMORY_RESULT_COUNT),
-            files: LruCache::sparse(MAX_FILE_COUNT),
-            pending_bytes: 0,
+            results: BTreeMap::new(),
+            free_memory_bytes: thread_count * MEMORY_BYTES_PER_THREAD,
+            free_pending_bytes: (thread_count + 1) * MAX_RESULT_BYTES as usize,
+            free_file_bytes: super::hold::HELD_BYTES + thread_count * FILE_BYTES_PER_THREAD,
+            end_offset: 0,
+            file: Arc::default(),
         };
-        Self {
-            memory_bytes: thread_count * MEMORY_BYTES_PER_THREAD,
-            max_pending_bytes: (thread_count + 1) * MAX_RESULT_BYTES as usize,
-            entries: Arc::new(entries.into()),
-            file_thread: FileThread::new(),
-        }
+        Self { entries: Arc::new(entries.into()), file_thread: FileThread::new() }
     }
 
-    fn close_file(&self, entry: Option<(JobId, (ResultFile, usize))>) {
-        if let Some((_, (ResultFile::Written(file), _))) = entry {
+    pub fn insert_result(&self, job: JobId, result: Vec<u8>) {
+        let (size_bytes, block_bytes) = (result.len(), count_block_bytes(result.len()));
+        let (result, entries) = (Arc::<[u8]>::from(result), &mut *self.entries.lock());
+        self.remove_result(entries, job);
+        if block_bytes <= entries.free_memory_bytes {
+            entries.free_memory_bytes -= block_bytes;
+            entries.results.insert(job, (Location::Memory(result), size_bytes));
+            return;
+        } else if block_bytes > entries.free_pending_bytes.min(entries.free_file_bytes) {
+            return tracing::warn!(%job, "TMPDIR is too slow, or holds too many results");
+        }
+        entries.free_pending_bytes -= block_bytes;
+        entries.free_file_bytes -= block_bytes;
+        entries.results.insert(job, (Location::Pending(result.clone()), size_bytes));
+        let (shared, file, offset) =
+            (self.entries.clone(), entries.file.clone(), entries.end_offset);
+        entries.end_offset += block_bytes as u64;
+        self.file_thread.push_operation(move || {
+            let outcome = write_result(&file, &result, offset);
+            let mut entries = shared.lock();
+            entries.free_pending_bytes += block_bytes;
+            let location = entries.results.get_mut(&job).map(|entry| &mut entry.0);
+            let location = location.filter(
+                |old| matches!(old, Location::Pending(bytes) if Arc::ptr_eq(bytes, &result)),
+            );
+            match (location, outcome) {
+                (Some(location), Ok(())) => return *location = Location::File(file, offset),
+                (Some(_), Err(error)) => {
+                    tracing::warn!(%job, %error, "cannot write a result to TMPDIR");
+                    entries.results.remove(&job);
+                    entries.free_file_bytes += block_bytes;
+                }
+                (None, _) => {}
+            }
+            drop(entries);
+            punch_hole(&file, offset, size_bytes);
+        });
+    }
+
+    fn remove_result(&self, entries: &mut Entries, job: JobId) {
+        let Some((location, size_bytes)) = entries.results.remove(&job) else { return };
+        match location {
+            Location::Memory(_) => entries.free_memory_bytes += count_block_bytes(size_bytes),
+            _ => entries.free_file_bytes += count_block_bytes(size_bytes),
+        }
+        if let Location::File(file, offset) = location {
+            self.file_thread.push_operation(move || punch_hole(&file, offset, size_bytes));
+        }
+        if entries.results.is_empty() && std::mem::take(&mut entries.end_offset) > 0 {
+            // The file is unlinked, so closing it can block too.
+            let file = std::mem::take(&mut entries.file);
             self.file_thread.push_operation(move || drop(file));
         }
     }
 
-    pub fn insert_result(&self, job: JobId, result: Vec<u8>) {
-        let Entries { results, files, pending_bytes } = &mut *self.entries.lock();
-        results.put(job, result);
-        while results.iter().map(|(_, result)| result.len()).sum::<usize>() > self.memory_bytes
-            && let Some((job, result)) = results.pop_lru()
-        {
-            if *pending_bytes + result.len() > self.max_pending_bytes {
-                tracing::warn!(%job, pending_bytes, "TMPDIR is too slow for a further result");
-                continue;
-            }
-            *pending_bytes += result.len();
-            let (result, entries) = (Arc::new(result), self.entries.clone());
-            self.close_file(files.push(job, (ResultFile::Pending(result.clone()), result.len())));
-            self.file_thread.push_operation(move || write_pending_result(&entries, job, &result));
-        }
-    }
-
     pub fn find_size(&self, job: JobId) -> Option<usize> {
-        let Entries { results, files, .. } = &*self.entries.lock();
-        results.peek(&job).map(Vec::len).or_else(|| files.peek(&job).map(|entry| entry.1))
+        self.entries.lock().results.get(&job).map(|entry| entry.1)
     }
 
     /// Returns a copy of the result of `job`, unless it is lost. It blocks for up to [`READ_TIMEOUT`].
     pub fn load_result(&self, job: JobId) -> Option<Vec<u8>> {
-        let entries = self.entries.lock();
-        if let Some(result) = entries.results.peek(&job) {
-            return Some(result.clone());
-        }
-        let (file, size_bytes) = match entries.files.peek(&job)?.clone() {
-            (ResultFile::Pending(result), _) => return Some(result.to_vec()),
-            (ResultFile::Written(file), size_bytes) => (file, size_bytes),
+        let (file, offset, size_bytes) = match self.entries.lock().results.get(&job)?.clone() {
+            (Location::Memory(result) | Location::Pending(result), _) => {
+                return Some(result.to_vec());
+            }
+            (Location::File(file, offset), size_bytes) => (file, offset, size_bytes),
         };
-        drop(entries);
-        let (sender, receiver) = std::sync::mpsc::channel();
-        self.file_thread.push_operation(move || {
+        let result = self.file_thread.run_operation(READ_TIMEOUT, move || {
             let mut result = vec![0; size_bytes];
-            _ = sender.send(file.read_exact_at(&mut result, 0).map(|()| result));
+            file.get().expect("it has a result").read_exact_at(&mut result, offset).map(|()| result)
         });
-        let result = receiver.recv_timeout(READ_TIMEOUT).map_err(io::Error::other).flatten();
         if let Err(error) = &result {
             tracing::warn!(%job, %error, "cannot read a result from TMPDIR");
-            self.close_file(self.entries.lock().files.pop_entry(&job));
+            self.remove_result(&mut self.entries.lock(), job);
         }
-        result.ok()
+        // The read of a result that has been removed meanwhile may have returned zeros.
+        result.ok().filter(|_| self.find_size(job).is_some())
     }
 
     /// Frees the results of the jobs for which `is_needed` is false.
     pub fn retain_results(&self, is_needed: impl Fn(JobId) -> bool) {
-        let Entries { results, files, .. } = &mut *self.entries.lock();
-        let jobs = results.iter().map(|entry| *entry.0).chain(files.iter().map(|entry| *entry.0));
-        for job in Vec::from_iter(jobs.filter(|&job| !is_needed(job))) {
-            results.pop(&job);
-            self.close_file(files.pop_entry(&job));
+        let entries = &mut *self.entries.lock();
+        for job in Vec::from_iter(entries.results.keys().copied().filter(|&job| !is_needed(job))) {
+            self.remove_result(entries, job);
         }
     }
 }
@@ -144,6 +167,11 @@ impl ResultCache {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::os::unix::fs::MetadataExt;
+
+    fn wait_for_writes(cache: &ResultCache) {
+        cache.file_thread.run_operation(READ_TIMEOUT, || Ok(())).unwrap();
+    }
 
     #[test]
     fn a_stalled_disk_blocks_no_caller_and_holds_a_bounded_backlog() {
@@ -154,28 +182,29 @@ mod tests {
         let (stall_sender, stall) = std::sync::mpsc::channel::<()>();
         cache.file_thread.push_operation(move || _ = stall.recv());
         jobs.clone().for_each(|job| cache.insert_result(job, create_result(job)));
-        cache.retain_results(|job| job.index > 0);
+        cache.retain_results(|job| job.index != 4);
         let count_written = || {
-            let files = &cache.entries.lock().files;
-            files.iter().filter(|(_, entry)| matches!(entry.0, ResultFile::Written(_))).count()
+            let results = &cache.entries.lock().results;
+            results.values().filter(|entry| matches!(entry.0, Location::File(..))).count()
         };
         assert_eq!((jobs.clone().filter(is_readable).count(), count_written()), (4 + 63, 0));
 
         drop(stall_sender);
-        let (sender, completion) = std::sync::mpsc::channel();
-        cache.file_thread.push_operation(move || sender.send(()).unwrap());
-        completion.recv().unwrap();
+        wait_for_writes(&cache);
         assert_eq!((jobs.filter(is_readable).count(), count_written()), (4 + 63, 63));
-        assert_eq!(cache.entries.lock().pending_bytes, 0);
+        assert_eq!(cache.entries.lock().free_pending_bytes, 2 * MAX_RESULT_BYTES as usize);
     }
 
     #[test]
-    fn a_backlog_beyond_the_memory_limit_stays_readable() {
+    fn a_backlog_beyond_the_memory_limit_stays_readable_and_frees_its_blocks() {
         let cache = ResultCache::new(1);
-        let jobs = (0..20).map(|index| JobId { batch: 0, index });
-        let create_result = |job: JobId| vec![job.index as u8; 1_000_000 + job.index as usize];
+        let jobs = (0..2000).map(|index| JobId { batch: 0, index });
+        let create_result = |job: JobId| vec![job.index as u8; 10_000 + job.index as usize];
         jobs.clone().for_each(|job| cache.insert_result(job, create_result(job)));
-        assert_eq!(cache.entries.lock().results.len(), 4);
+        wait_for_writes(&cache);
+        let file = cache.entries.lock().file.clone();
+        let count_file_bytes = || file.get().unwrap().metadata().unwrap().blocks() * 512;
+        assert!(count_file_bytes() > 16_000_000);
         for job in jobs {
             let expected = create_result(job);
             assert_eq!(cache.find_size(job), Some(expected.len()));
@@ -183,5 +212,7 @@ mod tests {
             cache.retain_results(|other_job| other_job != job);
             assert!(cache.load_result(job).is_none());
         }
+        wait_for_writes(&cache);
+        assert!(count_file_bytes() < 1_000_000 && Arc::strong_count(&file) == 1);
     }
 }

@@ -12,12 +12,10 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::sleep;
 
-use super::cache::MAX_FILE_COUNT;
-
 /// The size of the results that are held at a time. Further ones are uploaded at once.
-const HELD_BYTES: usize = 512 << 20;
-/// A smaller result counts as this size, so held results fill at most half of the cache's files.
-const MIN_COUNTED_BYTES: usize = 2 * HELD_BYTES / MAX_FILE_COUNT.get();
+pub const HELD_BYTES: usize = 512 << 20;
+/// A smaller result counts as this size, because each poll proves the task of every held result.
+const MIN_COUNTED_BYTES: usize = HELD_BYTES / 128;
 const MAX_CACHED_BATCH_COUNT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 /// A batch is read again once its unsettled jobs could have settled at this rate.
 const SETTLED_JOBS_PER_BLOCK: u64 = 1024;
