@@ -27,7 +27,7 @@ pub struct BatchPlan {
     pub executor_core_count: u64,
     /// Whether the executors that list no owners serve this one (S6).
     pub is_default_owner: bool,
-    /// The time from submission to the last final payout, without disputes or other owners' jobs.
+    /// The time from submission to the last final payout, without disputes or later submissions.
     pub duration_s: f64,
     pub limited_by: Bottleneck,
     /// Present if no number of workers can make the batch final within a day.
@@ -252,11 +252,12 @@ impl Client {
             Ok(tokio::try_join!(
                 self.fetch_pricing(request.rates.clone()),
                 self.fetch_backlog(account),
+                self.scan_rows::<OutstandingWork>(&()),
                 self.fetch_executor_capacity(account, &request.verifiers, machine_version),
                 self.fetch_verifier_capacities(&request.verifiers, machine_version),
             )?)
         };
-        let (funds, (pricing, outstanding, executors, verifiers)) =
+        let (funds, (pricing, outstanding, backlogs, executors, verifiers)) =
             tokio::try_join!(estimate_funds, fetch_capacities)?;
         let Some(funds) = funds else { return Ok(None) };
 
@@ -270,8 +271,14 @@ impl Client {
         let run_times_ms = jobs.iter().map(|job| pricing.compute_run_ms(job));
         let (work_ms, longest_ms) =
             (run_times_ms.clone().sum::<u64>(), run_times_ms.max().unwrap_or(0));
+        // Owners share each worker equally (L3), so no other one gets more time than this one needs.
+        let other_backlogs = backlogs.value.iter().filter(|(owner, _)| *owner != account);
+        let own_ms = earlier_ms + work_ms;
+        let other_ms: u64 = other_backlogs.map(|(_, backlog_ms)| own_ms.min(*backlog_ms)).sum();
+        // Behind a backlog, a lease also waits for the worker's earlier ones (S2).
+        let queue_ms = other_ms.min(parameters.compute_prefetch_ms());
         let compute_blocks = |core_count: u64| {
-            let run_ms = (earlier_ms + work_ms).div_ceil(core_count).max(longest_ms);
+            let run_ms = (own_ms + other_ms).div_ceil(core_count).max(longest_ms) + queue_ms;
             parameters.base_window_blocks + run_ms.div_ceil(parameters.block_interval_ms)
         };
         let mut bounds =

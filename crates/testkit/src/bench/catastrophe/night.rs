@@ -21,6 +21,7 @@ use std::{
     path::{Path, PathBuf},
     time::Duration,
 };
+use tracing::info;
 
 /// The last owner arrives after this fraction of a calm night's floor.
 const ARRIVAL_SPAN_FRACTION: f64 = 0.5;
@@ -72,6 +73,8 @@ pub struct OwnerFigures {
     pub arrival_s: f64,
     /// The time from its arrival to its payment file.
     pub wait_s: f64,
+    /// What its plan has projected for the last final payout. Absent if its submission was faster.
+    pub planned_s: Option<f64>,
     /// The parts of `wait_s` that its submission and its export took.
     pub submission_s: f64,
     pub export_s: f64,
@@ -124,6 +127,19 @@ impl Night<'_> {
         };
         let (elapsed_s, block_interval_s) = (clock.get_elapsed_s(), clock.get_block_interval_s());
         let (max_block_gap_s, usage) = (clock.get_max_gap_s(), network.read_resource_usage());
+        let arrivals = Vec::from_iter(batches.iter().map(|batch| Arrival {
+            time_s: batch.arrival_s,
+            work_s: batch.work_s,
+            longest_job_s: batch.longest_job_s,
+        }));
+        let compute_pool_floor_s = |pool| {
+            compute_floor_s(&arrivals, |time_s| {
+                count_cores(pool, time_s.saturating_sub(fault_start_s.round() as u32))
+            })
+        };
+        let floor_s = POOLS.map(compute_pool_floor_s).into_iter().fold(0.0, f64::max);
+        let owners = Vec::from_iter(paid_batches.iter().map(|paid| &paid.figures));
+        info!(elapsed_s, floor_s, block_interval_s, ?owners, "checking the payments and results");
 
         let (mut violations, mut jobs, mut waits_s) =
             (Violations::default(), Vec::new(), Vec::new());
@@ -143,17 +159,6 @@ impl Night<'_> {
         let numbers = Vec::from_iter(paid_batches.iter().map(|paid| paid.number));
         let storage = measure_storage(network, &numbers, &clock, &violations).await?;
         violations.check_results(&storage.counts);
-        let arrivals = Vec::from_iter(batches.iter().map(|batch| Arrival {
-            time_s: batch.arrival_s,
-            work_s: batch.work_s,
-            longest_job_s: batch.longest_job_s,
-        }));
-        let compute_pool_floor_s = |pool| {
-            compute_floor_s(&arrivals, |time_s| {
-                count_cores(pool, time_s.saturating_sub(fault_start_s.round() as u32))
-            })
-        };
-        let floor_s = POOLS.map(compute_pool_floor_s).into_iter().fold(0.0, f64::max);
         let figures = NightFigures {
             floor_s,
             floor_ratio: elapsed_s / floor_s,
@@ -190,8 +195,12 @@ impl Night<'_> {
     ) -> Result<PaidBatch> {
         let (network, arrival_s) = (self.network, batch.arrival_s);
         let request = network.create_request(self.name.clone(), batch.list.clone(), rates.clone());
+        let (client, account) = (network.client.clone(), signer.get_account());
+        let planned_request = request.clone();
         let delay_s = (arrival_s - clock.get_elapsed_s()).max(0.0);
         tokio::time::sleep(Duration::from_secs_f64(delay_s)).await;
+        let plan =
+            tokio::spawn(async move { client.plan_batch(account, &planned_request, None).await });
         let number =
             submit_until_decided(&network.client, signer, &request, network.timeout).await?;
         let submitted_s = clock.get_elapsed_s();
@@ -203,6 +212,7 @@ impl Night<'_> {
             job_count: batch.list.jobs.len(),
             arrival_s,
             wait_s: paid_s - arrival_s,
+            planned_s: plan.await?.ok().flatten().map(|plan| plan.duration_s),
             submission_s: submitted_s - arrival_s,
             export_s: paid_s - settled_s,
             longest_job_s: batch.longest_job_s,
