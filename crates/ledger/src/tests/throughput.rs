@@ -1,7 +1,7 @@
 //! The CPU time of a night and of transfers on the real store (journal/block-execution.md). For
 //! 40,000 jobs: `GERDT_SCALE=20 cargo test --release -p gerdt-ledger throughput -- --nocapture`.
 //! `GERDT_JOB_COUNT` gives the same workers another number of jobs, and `GERDT_TURN_BLOCKS=1`
-//! makes them five times as fast.
+//! makes them five times as fast. `GERDT_EXECUTOR_COUNT` divides the tiny jobs among more workers.
 
 use super::support::*;
 use crate::apply_block;
@@ -306,39 +306,48 @@ fn store_and_memory_agree_after_a_night() {
     store.print_and_compare(chain, job_count);
 }
 
-/// Returns the groups in which a worker claims every job that it may.
-fn create_groups(chain: &mut TestChain, id: WorkerId, trace: &Trace) -> Vec<Transaction> {
+/// Returns the groups in which a worker claims up to `max_count` jobs.
+fn create_groups(chain: &mut TestChain, id: WorkerId, trace: &Trace, max_count: usize) -> Vec<Transaction> {
     let tasks = chain.list_rows::<Tasks>(&id).into_iter();
-    let members = Vec::from_iter(tasks.filter_map(|((_, job, _), task)| {
+    let members = tasks.filter_map(|((_, job, _), task)| {
         let Task::Execute { is_claimable: true, leading_trace, .. } = task else { return None };
         let create_full = || TraceReference::Full(trace.clone().into());
         let trace = leading_trace.map_or_else(create_full, TraceReference::Digest);
         Some(ClaimMember { job, trace, shards: None })
-    }));
+    });
+    let members = Vec::from_iter(members.take(max_count));
     let account = chain.get_row::<Workers>(&id).account;
     let groups = members.chunks(limits::MAX_CLAIM_MEMBER_COUNT);
     let actions = groups.map(|members| Action::ClaimJobs { members: members.to_vec() });
     actions.map(|action| chain.create_transaction(account, id, action)).collect()
 }
 
-/// Jobs without compute or results, whose workers claim them in the block after their leases.
+/// Jobs without compute or results. The workers of each role claim up to 8,000 per block.
 #[test]
 fn store_and_memory_agree_after_tiny_jobs() {
     let job_count = 2000 * read_setting("GERDT_SCALE", 1) as usize;
-    let (mut chain, workers) = create_chain(96, 100_000_000);
-    let (executors, watchers) = workers.split_at(64);
+    let executor_count = read_setting("GERDT_EXECUTOR_COUNT", 64) as usize;
+    let (mut chain, workers) = create_chain(executor_count + 128, 100_000_000);
+    let (executors, watchers) = workers.split_at(executor_count);
+    let slot_count = (16_384 / executor_count as u32).max(64);
     for &executor in executors {
-        chain.apply_action(executor, create_registration(Role::Executor, 256, 256));
+        chain.apply_action(executor, create_registration(Role::Executor, slot_count, 4));
     }
     for &watcher in watchers {
-        chain.add_worker(SUBMITTER, watcher, create_registration(Role::Watcher, 1024, 1024));
+        chain.add_worker(SUBMITTER, watcher, create_registration(Role::Watcher, 1024, 16));
     }
     let (mut admissions, mut trace) = create_night(&mut chain, job_count);
     trace.terminal_state.result_bytes = 0;
     let mut store = MeasuredStore::new(&chain);
     while (chain.get_row::<Batches>(&0).settled_count as usize) < job_count {
-        let groups = workers.iter().flat_map(|&worker| create_groups(&mut chain, worker, &trace));
-        let mut transactions = Vec::from_iter(groups);
+        let mut transactions = Vec::new();
+        for workers in [executors, watchers] {
+            for &worker in workers {
+                transactions.extend(create_groups(&mut chain, worker, &trace, 8000 / workers.len()));
+            }
+        }
+        // Like a leader.
+        transactions.sort_by_key(|transaction| transaction.body.action.get_members()[0].job);
         for _ in 0..4 {
             transactions.extend(create_admissions(&mut chain, &mut admissions));
         }
