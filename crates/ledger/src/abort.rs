@@ -41,7 +41,7 @@ impl Ledger<'_> {
     }
 
     /// Pays the executor whose lease is on time, and returns the rest of the escrow.
-    fn abort_job(&mut self, mut job: JobEntry) -> Result<()> {
+    fn abort_job(&mut self, mut job: Box<JobEntry>) -> Result<()> {
         let (id, fee) = (job.id, job.state.terms.execution_fee);
         let escrow = self.load_job_header(id)?.limit + fee;
         let mut refund = escrow;

@@ -15,7 +15,7 @@ use gerdt_types::tables::{
 };
 use gerdt_types::{
     AccountId, Amount, Batch, BatchNumber, BatchSpec, Hash, JobId, JobSpec, Refusal, StateRead,
-    StorageError, Termination, hash_name, hash_value, validate_name, validate_range,
+    StorageError, Termination, hash_job_name, hash_name, hash_value, validate_name, validate_range,
 };
 use gerdt_vm::ProgramCommitment;
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
@@ -119,7 +119,7 @@ impl Ledger<'_> {
         let mut batch = self.get_owned_batch(owner, number)?;
         let first_id = JobId { batch: number, index: first_index };
         self.validate_job_indexes(&batch, first_id, specs)?;
-        let name_hashes = Vec::from_iter(specs.iter().map(|spec| hash_name(&spec.name)));
+        let name_hashes = Vec::from_iter(specs.iter().map(|spec| hash_job_name(&spec.name)));
         let unallocated_limit =
             self.validate_job_specs(number, batch.spec.machine_version, specs, &name_hashes)?;
         let states = self.create_job_states(number, &batch, specs)?;

@@ -4,7 +4,7 @@
 //! their bytes, so a mempool holds a group only while at least half of it is valid
 //! (journal/claim-groups.md).
 
-use crate::claims::ClaimRequest;
+use crate::claims::{ClaimRequest, compute_claim_slot};
 use crate::executor::split_error;
 use crate::ledger::{Ledger, Plan, PlanResult, Result, is_planted};
 use gerdt_types::limits::MAX_CLAIM_MEMBER_COUNT;
@@ -74,7 +74,10 @@ impl Ledger<'_> {
         let (mut keys, mut refused_bytes) = (Vec::with_capacity(members.len()), 0);
         for member in members {
             match split_error(self.plan_member((body.get_account(), body.signer), member))? {
-                Ok(plan) => keys.extend(plan.conflict_key.map(|key| (member.job, key))),
+                Ok(plan) => {
+let compute_slot = || compute_claim_slot(member.job, body.get_account());
+keys.push((member.job, plan.conflict_key.unwrap_or_else(compute_slot)))
+}
                 Err(refusal) => {
                     refused_bytes += get_encoded_length(member);
                     if refused_bytes > max_refused_bytes {

@@ -26,6 +26,11 @@ pub struct ClaimRequest<'t> {
     pub shards: Option<ShardCommitment>,
 }
 
+/// Returns the conflict key of a claim. A block does not need it for the members of a group.
+pub fn compute_claim_slot(job: JobId, account: AccountId) -> Hash {
+    hash_value("claim slot", &(job, account))
+}
+
 impl JobEntry {
     /// Returns the lane of `claim`, which has not been admitted yet (T2).
     fn get_claim_lane(&self, claim: &Claim) -> Lane {
@@ -98,7 +103,7 @@ impl Ledger<'_> {
             debit: if job.state.schedule.is_lease_holder(account) { Amount::ZERO } else { bond },
             is_prepaid: job.is_prepaid_claimant(account),
             work_bytes: 0,
-            conflict_key: Some(hash_value("claim slot", &(job.id, account))),
+            conflict_key: None,
             effect: Box::new(move |ledger| ledger.admit_claim(job, claim, request)),
         })
     }
@@ -159,7 +164,7 @@ impl Ledger<'_> {
 
     fn admit_claim(
         &mut self,
-        mut job: JobEntry,
+        mut job: Box<JobEntry>,
         mut claim: Claim,
         request: ClaimRequest,
     ) -> Result<()> {

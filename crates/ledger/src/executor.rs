@@ -1,7 +1,7 @@
 //! Blocks and the envelope of a transaction: size, expiry, authority, fee and receipt.
 
 use crate::claim_groups::MemberKey;
-use crate::claims::ClaimRequest;
+use crate::claims::{ClaimRequest, compute_claim_slot};
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
 use crate::scheduler::actions::LeaseUpdate;
 use gerdt_types::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_LIFETIME_BLOCKS};
@@ -248,7 +248,10 @@ impl Ledger<'_> {
                 self.plan_lease_update(body.signer, jobs, LeaseUpdate::Return(observed_height))
             }
             Action::Claim { job, ref trace, shards } => {
-                self.plan_claim(ClaimRequest { account, worker: body.signer, job, trace, shards })
+                let request = ClaimRequest { account, worker: body.signer, job, trace, shards };
+let mut plan = self.plan_claim(request)?;
+plan.conflict_key.get_or_insert_with(|| compute_claim_slot(job, account));
+Ok(plan)
             }
             Action::ClaimJobs { ref members } => self.plan_claim_group(body, members),
             Action::ExtendWindow { job, deadline_height } => {

@@ -56,7 +56,7 @@ impl Ledger<'_> {
     pub fn plan_outdated_claim(
         &self,
         account: AccountId,
-        job: JobEntry,
+        job: Box<JobEntry>,
         trace: &Trace,
     ) -> PlanResult<'static> {
         let get_output = |trace: &Trace| {
@@ -77,7 +77,7 @@ impl Ledger<'_> {
 /// Charges `account` for the extensions of `job`, which has a standing trace, up to `extension_count`.
 fn plan_extensions_up_to(
     account: AccountId,
-    mut job: JobEntry,
+    mut job: Box<JobEntry>,
     extension_count: u8,
 ) -> Plan<'static> {
     let (id, current_height) = (job.id, job.record.window_deadline_height.expect("a trace stands"));

@@ -68,7 +68,8 @@ pub struct AdmissionTerms {
     pub base_window_blocks: u64,
 }
 
-/// A job that is being changed. [`Ledger::save_job`] writes it back.
+/// A job that is being changed. [`Ledger::save_job`] writes it back. It has over 1 KiB, so
+/// it is passed in a box.
 pub struct JobEntry {
     pub id: JobId,
     pub record: Job,
@@ -171,7 +172,7 @@ impl Ledger<'_> {
             full_extension_price: state.terms.compute_full_extension_price(self.rules.min_bond),
             extension_count: 0,
         };
-        self.save_job(JobEntry { id, record, state, stored: None })
+        self.save_job(Box::new(JobEntry { id, record, state, stored: None }))
     }
 
     pub fn load_backlog(&self, owner: &AccountId) -> Result<Backlog> {
@@ -261,20 +262,20 @@ impl Ledger<'_> {
     }
 
     /// Gives a pruned job a new state with idle runs, so that it can be leased again (R8).
-    pub fn restore_pruned_job(&self, id: JobId, record: Job) -> Result<JobEntry> {
+    pub fn restore_pruned_job(&self, id: JobId, record: Job) -> Result<Box<JobEntry>> {
         let mut state = JobState { stage: Stage::Settled, ..self.load_initial_state(id)? };
         state.schedule.is_claimable = true;
         state.schedule.end_runs(&[]);
-        Ok(JobEntry { id, record, state, stored: None })
+        Ok(Box::new(JobEntry { id, record, state, stored: None }))
     }
 
     /// Loads a job that a timer or queue entry refers to.
-    pub fn load_job(&self, id: JobId) -> Result<JobEntry> {
+    pub fn load_job(&self, id: JobId) -> Result<Box<JobEntry>> {
         self.load_job_state(id, self.get_existing_row::<Jobs>(&id)?)
     }
 
     /// Loads a job that a transaction names.
-    pub fn load_unsettled_job(&self, id: JobId) -> Result<JobEntry, PlanError> {
+    pub fn load_unsettled_job(&self, id: JobId) -> Result<Box<JobEntry>, PlanError> {
         Ok(self.load_job_state(id, self.get_unsettled_record(id)?)?)
     }
 
@@ -287,33 +288,31 @@ impl Ledger<'_> {
         Ok(record)
     }
 
-    fn load_job_state(&self, id: JobId, record: Job) -> Result<JobEntry> {
+    fn load_job_state(&self, id: JobId, record: Job) -> Result<Box<JobEntry>> {
         let Packed(state) = self.get_existing_row::<JobStates>(&id)?;
         let stored = Some((record.clone(), state.clone()));
-        Ok(JobEntry { id, stored, record, state })
+        Ok(Box::new(JobEntry { id, stored, record, state }))
     }
 
     /// Settles `job` if C7 allows it, and writes it with everything that is derived from it.
-    pub fn save_job(&mut self, mut job: JobEntry) -> Result<()> {
+    pub fn save_job(&mut self, mut job: Box<JobEntry>) -> Result<()> {
         job.close_verified_window();
         self.settle_if_undisputed(&mut job)?;
         job.update_runs();
         self.end_obsolete_leases(&mut job)?;
         job.record.status = job.compute_status();
-        let JobEntry { id, record, state, stored: old } = job;
+        let JobEntry { id, ref record, ref state, stored: ref old } = *job;
         let (old_record, old_state) = old.as_ref().map(|(record, state)| (record, state)).unzip();
-        if old_record != Some(&record) {
-            self.put_row::<Jobs>(&id, &record);
+        if old_record != Some(record) {
+            self.put_row::<Jobs>(&id, record);
         }
-        let row = Packed(state);
-        let state = &row.0;
         if old_state != Some(state) {
-            self.put_row::<JobStates>(&id, &row);
+            self.write_row::<JobStates>(&id, Some(&Packed(state)));
         }
         if record.has_ended() && old_record.is_some_and(|old| !old.has_ended()) {
             self.add_outstanding_work(&state.schedule, -(state.admission.check_ms as i64))?;
         }
-        self.replace_job_rows(id, old_record.zip(old_state), (&record, state))
+        self.replace_job_rows(id, old_record.zip(old_state), (record, state))
     }
 
     /// Appends to the job's timeline.

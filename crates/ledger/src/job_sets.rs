@@ -51,8 +51,8 @@ impl Ledger<'_> {
         job_index: u32,
     ) -> Result<bool> {
         let (offset, mask) = locate_bit(job_index);
-        let bitmap = self.get_row::<T>(&(key, job_index / PAGE_JOB_COUNT))?;
-        Ok(bitmap.is_some_and(|bitmap| bitmap.0[offset] & mask != 0))
+        let bytes = self.read_row::<T>(&(key, job_index / PAGE_JOB_COUNT))?;
+        Ok(bytes.is_some_and(|bytes| bytes[offset] & mask != 0))
     }
 
     /// Adds `job_index` to the set `key`, or removes it.
@@ -63,6 +63,13 @@ impl Ledger<'_> {
         is_member: bool,
     ) -> Result<()> {
         let (key, (offset, mask)) = ((key, job_index / PAGE_JOB_COUNT), locate_bit(job_index));
+        // Unless the bitmap may become empty, a block's later changes need no copy of it.
+        if let Some(bytes) = self.find_written_row::<T>(&key)
+            && (is_member || bytes[offset] & !mask != 0)
+        {
+            bytes[offset] = if is_member { bytes[offset] | mask } else { bytes[offset] & !mask };
+            return Ok(());
+        }
         let mut bitmap = self.get_row::<T>(&key)?.unwrap_or(JobBitmap::EMPTY);
         if (bitmap.0[offset] & mask != 0) != is_member {
             bitmap.0[offset] ^= mask;

@@ -122,7 +122,7 @@ impl<'a> Ledger<'a> {
         self.state.into_changes()
     }
 
-    fn read_row<T: Table>(&self, key: &T::Key) -> Result<Option<Cow<'_, [u8]>>> {
+    pub fn read_row<T: Table>(&self, key: &T::Key) -> Result<Option<Cow<'_, [u8]>>> {
         with_encoded_key::<T, _>(&self.key_buffer, key, |key| self.state.read_bytes(key))
     }
 
@@ -153,12 +153,22 @@ impl<'a> Ledger<'a> {
     }
 
     pub fn set_row<T: Table>(&mut self, key: &T::Key, value: Option<&T::Value>) {
+        self.write_row::<T>(key, value);
+    }
+
+    /// Like [`Self::set_row`], for a borrowed form of the value that has the same encoding.
+    pub fn write_row<T: Table>(&mut self, key: &T::Key, value: Option<&impl BorshSerialize>) {
         let append_value = value.map(|value| {
             |buffer: &mut Vec<u8>| value.serialize(buffer).expect("writing to a Vec cannot fail")
         });
         with_encoded_key::<T, _>(&self.key_buffer, key, |key| {
             self.state.write_with(key, append_value)
         });
+    }
+
+    /// Returns the encoding of a row that this block has written, for a change of equal length.
+    pub fn find_written_row<T: Table>(&mut self, key: &T::Key) -> Option<&mut [u8]> {
+        with_encoded_key::<T, _>(&self.key_buffer, key, |key| self.state.find_written_value(key))
     }
 
     /// Inserts an absent row or deletes a present one. Two calls in one block cancel each other.
@@ -179,6 +189,7 @@ impl<'a> Ledger<'a> {
     }
 }
 
+#[inline]
 fn with_encoded_key<T: Table, R>(
     buffer: &Cell<Vec<u8>>,
     key: &T::Key,

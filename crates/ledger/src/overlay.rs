@@ -164,6 +164,12 @@ impl<'a> Overlay<'a> {
         Some(table.get_change(table.find_write(key, self.hasher.hash_one(key) as u32)?))
     }
 
+    pub fn find_written_value(&mut self, key: &[u8]) -> Option<&mut [u8]> {
+        let table = self.tables.get_mut(get_table_index(key))?;
+        let span = table.find_write(key, self.hasher.hash_one(key) as u32)?.value?;
+        Some(&mut table.buffer[span.to_range()])
+    }
+
     /// Like [`StateRead::get_bytes`], without copying a written value.
     pub fn read_bytes(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StorageError> {
         Ok(match self.find_change(key) {

@@ -39,15 +39,17 @@ impl<'a, S> Packer<'a, S> {
 }
 
 impl<W: Write> Packer<'_, W> {
+    #[inline]
     fn write_integer(&mut self, value: u64) -> Result<()> {
         if value < LONG_INTEGER_TAG.into() {
             return self.stream.write_all(&[value as u8]);
         }
         let extra_length = value.ilog2() / u8::BITS;
         self.stream.write_all(&[LONG_INTEGER_TAG + extra_length as u8])?;
-        self.stream.write_all(&value.to_le_bytes()[..=extra_length as usize])
+        (0..=extra_length).try_for_each(|index| self.stream.write_all(&[(value >> (8 * index)) as u8]))
     }
 
+    #[inline]
     fn write_key(&mut self, key: &Key) -> Result<()> {
         if let Some(index) = self.keys[..self.key_count].iter().position(|other| other == key) {
             return self.stream.write_all(&[index as u8 + 1]);
@@ -59,6 +61,7 @@ impl<W: Write> Packer<'_, W> {
 }
 
 impl<R: Read> Packer<'_, R> {
+    #[inline]
     fn read_integer(&mut self) -> Result<u64> {
         let tag = u8::deserialize_reader(self.stream)?;
         let Some(extra_length) = tag.checked_sub(LONG_INTEGER_TAG) else { return Ok(tag.into()) };
@@ -67,6 +70,7 @@ impl<R: Read> Packer<'_, R> {
         })
     }
 
+    #[inline]
     fn read_key(&mut self) -> Result<Key> {
         let tag = u8::deserialize_reader(self.stream)?;
         if tag != NEW_KEY_TAG {

@@ -14,7 +14,7 @@ use gerdt_types::tables::{
 };
 use gerdt_types::{
     Amount, Batch, Claim, Genesis, Hash, Job, JobId, JobSpec, JobStatus, Row, TableRead,
-    Termination, hash_name,
+    Termination, hash_job_name, hash_name,
 };
 
 /// The time after the migration in which watchers can be upgraded before any window is running.
@@ -136,6 +136,8 @@ impl Migrator<'_> {
         if let Some(header) = self.parent.get_row::<old::JobHeaders>(&id)? {
             self.ledger.ensure_row::<JobHeaders>(&id, &convert_spec(&header)?)?;
         }
+        self.ledger.delete_row::<JobNames>(&(id.batch, hash_name(&spec.name)));
+        self.ledger.put_row::<JobNames>(&(id.batch, hash_job_name(&spec.name)), &id.index);
         self.ledger.ensure_row::<JobSpecs>(&id, spec)
     }
 

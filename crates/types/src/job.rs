@@ -164,9 +164,17 @@ pub fn hash_program(elf: &[u8]) -> Hash {
     crate::hash_value("program", &elf)
 }
 
-/// Returns the fixed-size key under which a batch name, job name or beneficiary is indexed.
+/// Returns the fixed-size key under which a batch name or beneficiary is indexed.
 pub fn hash_name(name: &str) -> Hash {
     crate::hash_value("name", &name)
+}
+
+/// Returns the key of a job's name. Names that differ only in their last 3 bytes, such as consecutive
+/// numbers, share its first 4, so that a block writes few pages of [`crate::tables::JobNames`].
+pub fn hash_job_name(name: &str) -> Hash {
+    let (group, mut key) = (&name.as_bytes()[..name.len().saturating_sub(3)], hash_name(name));
+    key.0[..4].copy_from_slice(&crate::hash_value("name group", &group).0[..4]);
+    key
 }
 
 impl Batch {

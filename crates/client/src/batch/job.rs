@@ -3,7 +3,7 @@
 use super::BatchError;
 use crate::{Client, ResultState, Verified, decode_rows};
 use gerdt_types::{
-    BatchNumber, Claim, ClaimIndex, DisputeEvent, Height, Job, JobId, JobSpec, hash_name,
+    BatchNumber, Claim, ClaimIndex, DisputeEvent, Height, Job, JobId, JobSpec, hash_job_name,
     tables::{Claims, DisputeEvents, JobNames, JobSpecs, Jobs, Table},
 };
 use serde::Serialize;
@@ -39,7 +39,7 @@ impl Client {
         batch: BatchNumber,
         names: &[String],
     ) -> Result<Vec<JobId>, BatchError> {
-        let keys = Vec::from_iter(names.iter().map(|name| (batch, hash_name(name))));
+        let keys = Vec::from_iter(names.iter().map(|name| (batch, hash_job_name(name))));
         let indexes = self.get_rows::<JobNames>(&keys).await?.value;
         let ids = indexes.into_iter().zip(names).map(|(index, name)| {
             Ok(JobId { batch, index: index.ok_or_else(|| BatchError::UnknownJob(name.clone()))? })

@@ -6,7 +6,7 @@ use crate::{Client, EventDeclaration, Signer};
 use futures::future::try_join_all;
 use gerdt_types::{
     AccountId, Action, Amount, Batch, BatchNumber, BatchSpec, Hash, Height, JobSpec, hash_jobs,
-    hash_name,
+    hash_job_name,
     limits::{MAX_BATCH_JOB_COUNT, MAX_STEP_LIMIT, MAX_VERIFIER_COUNT},
     tables::{JobNames, Programs, SubmitterAuthorizations},
     validate_csv_name, validate_name, validate_range,
@@ -331,7 +331,7 @@ impl Client {
         // The smallest rows that list a batch's indexes.
         for ((_, name_hash), index) in self.scan_rows::<JobNames>(&batch).await?.value {
             // The ledger will refuse a job whose index another one has taken.
-            is_added[index as usize] = name_hash == hash_name(&jobs[index as usize].name);
+            is_added[index as usize] = name_hash == hash_job_name(&jobs[index as usize].name);
         }
         Ok(is_added)
     }

@@ -6,7 +6,7 @@ use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result, get_key_range, is_planted};
 use crate::schema::RankedWorkers;
 use crate::workers::WorkerEntry;
-use gerdt_types::tables::Table;
+use gerdt_types::tables::{Table, WorkerStates};
 use gerdt_types::{AccountId, Amount, Height, Lease, StateRead, WorkerId};
 
 /// A lease expires after this multiple of the time after which it is late. That covers a job that
@@ -136,7 +136,11 @@ impl Ledger<'_> {
         let leases = schedule.list_leases().filter(|(_, held)| held.lease.account == account);
         if let Some((run_index, &held)) = leases.min_by_key(|(_, held)| held.lease.worker != worker)
         {
-            self.update_worker(worker, |worker| worker.record_answer(held, height))?;
+            // The earlier members of a group have usually recorded the answer.
+            let state = self.get_row::<WorkerStates>(&worker)?;
+            if state.is_some_and(|state| state.answer_height != height || state.has_failed) {
+                self.update_worker(worker, |worker| worker.record_answer(held, height))?;
+            }
             if run_index == EXECUTOR_RUN {
                 job.record.lease = Some(held.lease);
                 // Also if it is late: no other worker was faster, so the declared time may be false.

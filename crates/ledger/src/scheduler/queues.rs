@@ -166,7 +166,7 @@ impl ShareQueue {
     }
 
     /// Removes the first job that `offer` can take.
-    pub fn take_job(&mut self, ledger: &Ledger, offer: &Offer) -> Result<Option<JobEntry>> {
+    pub fn take_job(&mut self, ledger: &Ledger, offer: &Offer) -> Result<Option<Box<JobEntry>>> {
         let first_position = self.front.find_first_position(ledger)?;
         let found = match self.front.take_job(ledger, offer, &mut self.limits)? {
             SearchResult::Stopped => self.deep.take_job(ledger, offer, &mut self.limits)?,
@@ -178,7 +178,7 @@ impl ShareQueue {
         if Some(position) == first_position {
             self.share.front_height = ledger.height;
         }
-        Ok(Some(*job))
+        Ok(Some(job))
     }
 
     pub fn record_search_position(&mut self) {

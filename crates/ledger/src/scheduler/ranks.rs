@@ -151,12 +151,13 @@ impl Ledger<'_> {
 
     /// Moves the worker `id` from the rows of its old entry to those of its new one.
     pub fn index_worker(&mut self, id: WorkerId, entries: [Option<&WorkerEntry>; 2]) {
-        let [old, new] =
-            entries.map(|entry| Some((self.compute_worker_rank(entry?)?, entry?.list_groups())));
+        let rows = entries.map(|entry| Some((self.compute_worker_rank(entry?)?, entry?)));
+        // A worker's role and account never change.
+        let [old, new] = rows.map(|row| row.map(|(rank, entry)| (rank, &entry.state.owners)));
         if old != new {
-            for (rows, exists) in [(old, false), (new, true)] {
-                let Some((rank, groups)) = rows else { continue };
-                for group in groups {
+            for (row, exists) in rows.into_iter().zip([false, true]) {
+                let Some((rank, entry)) = row else { continue };
+                for group in entry.list_groups() {
                     self.toggle_row::<RankedWorkers>(&(group, rank, id), exists);
                 }
             }

@@ -187,7 +187,7 @@ impl Search {
                     && (pool != Pool::Executors || !ledger.has_claimed(&job, offer.account)?)
                 {
                     *quota -= quota_count;
-                    return Ok(SearchResult::Found(position, job.into()));
+                    return Ok(SearchResult::Found(position, job));
                 }
                 self.read_count += 1;
             }

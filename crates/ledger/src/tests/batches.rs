@@ -95,7 +95,7 @@ fn retry_is_a_duplicate_but_different_content_is_a_conflict() {
     chain.apply_action(SUBMITTER, create_addition(0, &jobs[..2]));
     chain.advance_blocks(1);
     assert_eq!(chain.get_row::<Batches>(&0).added_count, 4);
-    assert_eq!(chain.get_row::<JobNames>(&(0, hash_name("job-3"))), 3);
+    assert_eq!(chain.get_row::<JobNames>(&(0, hash_job_name("job-3"))), 3);
 }
 
 #[test]

@@ -15,6 +15,7 @@ fn read_part<T: KeyPart>(input: &mut &[u8]) -> Option<T> {
 }
 
 impl<const N: usize> KeyPart for [u8; N] {
+    #[inline]
     fn write_key(&self, output: &mut Vec<u8>) {
         output.extend_from_slice(self);
     }
@@ -27,6 +28,7 @@ impl<const N: usize> KeyPart for [u8; N] {
 macro_rules! integer_key_parts {
     ($($type:ty),*) => {$(
         impl KeyPart for $type {
+            #[inline]
             fn write_key(&self, output: &mut Vec<u8>) {
                 self.to_be_bytes().write_key(output);
             }
@@ -41,6 +43,7 @@ macro_rules! integer_key_parts {
 macro_rules! struct_key_parts {
     ($($type:ty { $($field:tt),* }),*) => {$(
         impl KeyPart for $type {
+            #[inline]
             fn write_key(&self, output: &mut Vec<u8>) {
                 $(self.$field.write_key(output);)*
             }
@@ -55,6 +58,7 @@ macro_rules! struct_key_parts {
 macro_rules! tuple_key_parts {
     ($(($($type:ident $index:tt),*)),*) => {$(
         impl<$($type: KeyPart),*> KeyPart for ($($type,)*) {
+            #[inline]
             fn write_key(&self, _output: &mut Vec<u8>) {
                 $(self.$index.write_key(_output);)*
             }
@@ -72,6 +76,7 @@ struct_key_parts!(Hash { 0 }, PublicKey { 0 }, JobId { batch, index });
 tuple_key_parts!((), (A 0, B 1), (A 0, B 1, C 2), (A 0, B 1, C 2, D 3));
 
 impl KeyPart for Role {
+    #[inline]
     fn write_key(&self, output: &mut Vec<u8>) {
         output.push(*self as u8);
     }
@@ -82,6 +87,7 @@ impl KeyPart for Role {
 }
 
 impl KeyPart for TaskKey {
+    #[inline]
     fn write_key(&self, output: &mut Vec<u8>) {
         match *self {
             Self::Execute => 0u8.write_key(output),
@@ -105,6 +111,7 @@ impl KeyPart for TaskKey {
 }
 
 impl KeyPart for ReplayTarget {
+    #[inline]
     fn write_key(&self, output: &mut Vec<u8>) {
         match *self {
             Self::Segment { segment_index, start_hash } => {

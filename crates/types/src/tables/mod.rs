@@ -86,7 +86,7 @@ define_tables! {
     BatchNames = 9: (AccountId, Hash) => BatchNumber;
     /// Batches.
     Batches = 10: BatchNumber => Batch;
-    /// Job indexes by batch and [`hash_name`].
+    /// Job indexes by batch and [`crate::hash_job_name`].
     JobNames = 11: (BatchNumber, Hash) => u32;
     /// The immutable part of each job.
     JobSpecs = 12: JobId => JobSpec;

@@ -20,7 +20,7 @@ use gerdt_types::{
     Genesis, Hash, Header, Height, Job, JobId, JobSpec, LogChange, MAX_CHUNK_KEY_COUNT,
     MAX_CHUNK_PAYMENT_COUNT, PaidKey, PaymentAction, PaymentEntry, PaymentRun, PublicKey,
     Registration, Role, RunChunk, RunFile, RunPayment, SecretKey, Signature, TableRead, Task,
-    Trace, TraceReference, Transaction, TransactionBody, Watermark, encode, hash_jobs, hash_name,
+    Trace, TraceReference, Transaction, TransactionBody, Watermark, encode, hash_jobs, hash_job_name,
     hash_program, hash_run_payments, hash_value,
 };
 use gerdt_vm::{MACHINE_VERSION, Status, TerminalState, compute_result_root};
@@ -215,7 +215,7 @@ impl Chain<'_> {
             let id = JobId { batch: number, index };
             spec.input.extend(number.to_le_bytes());
             self.state
-                .insert(JobNames::encode_key(&(number, hash_name(&spec.name))), encode(&index));
+                .insert(JobNames::encode_key(&(number, hash_job_name(&spec.name))), encode(&index));
             self.state.insert(JobSpecs::encode_key(&id), encode(spec));
             self.state.insert(Jobs::encode_key(&id), encode(job));
         }
