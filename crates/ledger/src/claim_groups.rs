@@ -75,9 +75,9 @@ impl Ledger<'_> {
         for member in members {
             match split_error(self.plan_member((body.get_account(), body.signer), member))? {
                 Ok(plan) => {
-let compute_slot = || compute_claim_slot(member.job, body.get_account());
-keys.push((member.job, plan.conflict_key.unwrap_or_else(compute_slot)))
-}
+                    let compute_slot = || compute_claim_slot(member.job, body.get_account());
+                    keys.push((member.job, plan.conflict_key.unwrap_or_else(compute_slot)))
+                }
                 Err(refusal) => {
                     refused_bytes += get_encoded_length(member);
                     if refused_bytes > max_refused_bytes {

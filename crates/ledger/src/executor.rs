@@ -249,9 +249,9 @@ impl Ledger<'_> {
             }
             Action::Claim { job, ref trace, shards } => {
                 let request = ClaimRequest { account, worker: body.signer, job, trace, shards };
-let mut plan = self.plan_claim(request)?;
-plan.conflict_key.get_or_insert_with(|| compute_claim_slot(job, account));
-Ok(plan)
+                let mut plan = self.plan_claim(request)?;
+                plan.conflict_key.get_or_insert_with(|| compute_claim_slot(job, account));
+                Ok(plan)
             }
             Action::ClaimJobs { ref members } => self.plan_claim_group(body, members),
             Action::ExtendWindow { job, deadline_height } => {

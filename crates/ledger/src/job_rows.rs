@@ -76,7 +76,7 @@ impl Ledger<'_> {
         let queues =
             (0..schedule.runs.len()).filter_map(|index| self.find_queue(job, schedule, index));
         let mut rows = Vec::with_capacity(2 * schedule.runs.len());
-rows.extend(queues.map(DerivedRow::Queued));
+        rows.extend(queues.map(DerivedRow::Queued));
         for (run_index, held) in schedule.list_leases() {
             let task = Task::Execute {
                 assigned_height: held.lease.start_height,

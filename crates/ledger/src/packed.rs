@@ -46,7 +46,8 @@ impl<W: Write> Packer<'_, W> {
         }
         let extra_length = value.ilog2() / u8::BITS;
         self.stream.write_all(&[LONG_INTEGER_TAG + extra_length as u8])?;
-        (0..=extra_length).try_for_each(|index| self.stream.write_all(&[(value >> (8 * index)) as u8]))
+        (0..=extra_length)
+            .try_for_each(|index| self.stream.write_all(&[(value >> (8 * index)) as u8]))
     }
 
     #[inline]

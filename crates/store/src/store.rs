@@ -44,7 +44,7 @@ impl Default for StoreConfig {
         Self {
             cache_bytes: 96 << 20,
             dirty_bytes: 128 << 20,
-            log_bytes: 64 << 20,
+            log_bytes: 128 << 20,
             segment_bytes: 32 << 20,
         }
     }

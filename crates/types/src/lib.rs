@@ -23,6 +23,7 @@ mod genesis;
 mod ids;
 mod inclusion;
 mod job;
+mod job_list;
 mod keys;
 pub mod late_close;
 mod limited_list;
@@ -63,6 +64,7 @@ pub use inclusion::{
     HeightsByLane, InclusionHeights, PendingReceipt, Watermark, compute_inclusion_heights,
 };
 pub use job::*;
+pub use job_list::JobList;
 pub use keys::*;
 pub use names::*;
 pub use night::*;

@@ -48,7 +48,15 @@ wire_types! {
         /// Creates a batch and escrows its total limit.
         CreateBatch(BatchSpec) = 4,
         /// Adds consecutive rows to the account's batch. Row ranges may arrive in any order.
-        AddJobs { batch: BatchNumber, first_index: u32, jobs: Vec<JobSpec> } = 5,
+        AddJobs {
+            batch: BatchNumber,
+            first_index: u32,
+            #[borsh(
+                serialize_with = "crate::job_list::write_jobs",
+                deserialize_with = "crate::job_list::read_jobs"
+            )]
+            jobs: Vec<JobSpec>,
+        } = 5,
         /// Frees the slots of jobs that a watcher has executed but may not claim yet (C5). It is
         /// valid if it applies to the first job.
         ReleaseSlots { jobs: Vec<JobId> } = 6,

@@ -9,8 +9,8 @@ use crate::{Client, ClientError, EventDeclaration, Signer, UploadPlan, program::
 use gerdt_types::data::{DataEncoding, MAX_REGISTERED_COUNT};
 use gerdt_types::tables::{Accounts, Programs};
 use gerdt_types::{
-    Account, AccountId, Action, Amount, BatchEvent, BatchNumber, BatchSpec, JobSpec, LogChange,
-    PaymentAction, PaymentEntry, Refusal, compute_upload_work_bytes, get_encoded_length,
+    Account, AccountId, Action, Amount, BatchEvent, BatchNumber, BatchSpec, JobList, JobSpec,
+    LogChange, PaymentAction, PaymentEntry, Refusal, compute_upload_work_bytes, get_encoded_length,
     hash_program, limits::MAX_FEE_MULTIPLIER,
 };
 
@@ -57,7 +57,7 @@ impl Costs {
         let ranges = plan_index_ranges(jobs).into_iter();
         for range in ranges.flat_map(|range| list_missing_ranges(range, is_added)) {
             let jobs = &jobs[range];
-            costs.transaction_sizes.push(get_encoded_length(&jobs));
+            costs.transaction_sizes.push(get_encoded_length(&JobList(jobs)));
             for job in jobs {
                 costs.add_fixed(pricing.compute_job_fees(job, verifier_count));
             }

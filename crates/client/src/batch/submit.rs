@@ -5,8 +5,8 @@ use super::{BatchError, FundsEstimate, validate_complete};
 use crate::{Client, EventDeclaration, Signer};
 use futures::future::try_join_all;
 use gerdt_types::{
-    AccountId, Action, Amount, Batch, BatchNumber, BatchSpec, Hash, Height, JobSpec, hash_jobs,
-    hash_job_name,
+    AccountId, Action, Amount, Batch, BatchNumber, BatchSpec, Hash, Height, JobSpec, hash_job_name,
+    hash_jobs,
     limits::{MAX_BATCH_JOB_COUNT, MAX_STEP_LIMIT, MAX_VERIFIER_COUNT},
     tables::{JobNames, Programs, SubmitterAuthorizations},
     validate_csv_name, validate_name, validate_range,

@@ -307,7 +307,12 @@ fn store_and_memory_agree_after_a_night() {
 }
 
 /// Returns the groups in which a worker claims up to `max_count` jobs.
-fn create_groups(chain: &mut TestChain, id: WorkerId, trace: &Trace, max_count: usize) -> Vec<Transaction> {
+fn create_groups(
+    chain: &mut TestChain,
+    id: WorkerId,
+    trace: &Trace,
+    max_count: usize,
+) -> Vec<Transaction> {
     let tasks = chain.list_rows::<Tasks>(&id).into_iter();
     let members = tasks.filter_map(|((_, job, _), task)| {
         let Task::Execute { is_claimable: true, leading_trace, .. } = task else { return None };
@@ -343,7 +348,12 @@ fn store_and_memory_agree_after_tiny_jobs() {
         let mut transactions = Vec::new();
         for workers in [executors, watchers] {
             for &worker in workers {
-                transactions.extend(create_groups(&mut chain, worker, &trace, 8000 / workers.len()));
+                transactions.extend(create_groups(
+                    &mut chain,
+                    worker,
+                    &trace,
+                    8000 / workers.len(),
+                ));
             }
         }
         // Like a leader.

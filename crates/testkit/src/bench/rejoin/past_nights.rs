@@ -20,8 +20,8 @@ use gerdt_types::{
     Genesis, Hash, Header, Height, Job, JobId, JobSpec, LogChange, MAX_CHUNK_KEY_COUNT,
     MAX_CHUNK_PAYMENT_COUNT, PaidKey, PaymentAction, PaymentEntry, PaymentRun, PublicKey,
     Registration, Role, RunChunk, RunFile, RunPayment, SecretKey, Signature, TableRead, Task,
-    Trace, TraceReference, Transaction, TransactionBody, Watermark, encode, hash_jobs, hash_job_name,
-    hash_program, hash_run_payments, hash_value,
+    Trace, TraceReference, Transaction, TransactionBody, Watermark, encode, hash_job_name,
+    hash_jobs, hash_program, hash_run_payments, hash_value,
 };
 use gerdt_vm::{MACHINE_VERSION, Status, TerminalState, compute_result_root};
 use std::collections::{BTreeMap, BTreeSet};
