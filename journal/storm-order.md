@@ -50,6 +50,15 @@ A short delay wastes the backups that start while the deciding attestation is on
 A whole replay that R adds to a pending segment now also waits for the recomputed segments. Both used to start on the first idle core, although the
 segment is shorter and already has attestations. That change was not timed alone.
 
+Other attacks, in three alternating runs with four validators on one machine at load averages of 90 to 150. The binaries also differ in unrelated commits,
+and no playing dispute was replayed.
+
+| Seconds of `gerdt bench` | 0b079659 | db232e78 |
+|---|---|---|
+| `flood --strategy silent --steps 3000000000 --kernel montecarlo` | 8.0, 2.8, 4.3 | 4.3, 2.8, 2.2 |
+| `storm --strategy play --sybils 500 --min-steps 1000000 --max-steps 100000000 --executors 4` | 20.7, 14.9, 12.3 | 20.4, 17.4, 18.1 |
+| That storm's CPU time on validators | 18.0, 16.2, 17.6 | 20.1, 17.1, 17.7 |
+
 Not built:
 
 - Committees without the validators that never attest. All replays are requested before any validator has failed to attest one.
@@ -62,6 +71,6 @@ lost moves or preempted watchers. But the watchers computed for 0.6 s of games t
 the devnet's G of 20 s, and their replays took 22 s of each validator's CPU. Block execution was up to 1.5 times slower meanwhile, despite the replays' niceness.
 The production G is 120 s.
 
-A convicted executor registers again and keeps its 512 leases. The commit "Take its leases from an executor that keeps lying" halves its allowance twice per
+A convicted executor registers again and keeps its 512 leases. Commit fd4a58c8 halves its allowance twice per
 conviction. It was reverted without a measurement: a liar evades it with new accounts or by lying on fewer than half of its jobs, and the liars of
 `bench chaos` would get no job after their first batch. It would help against a faulty machine, once that check has liars that change accounts.
