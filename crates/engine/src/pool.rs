@@ -4,7 +4,7 @@
 //! busy, urgent work therefore pauses a background run, which resumes where it stopped.
 //! Background work still gets a quarter of the time, in short slices, so that neither a flood of
 //! challenges nor one long move makes a defender's leases expire. Background work also pauses for
-//! that of a lower rank, and the caller can give it all of the time. A thread exits when it finds no work, so an idle pool has none.
+//! that of a lower rank, and the caller can give it all of the time. An idle pool has no threads.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -20,6 +20,9 @@ use crate::Cancellation;
 /// After urgent work has run for this long in total, background work has a slice.
 const URGENT_SLICE: Duration = Duration::from_millis(300);
 const BACKGROUND_SLICE: Duration = Duration::from_millis(100);
+/// A thread waits this long for further work. Creating one waits for the lock on the address space,
+/// so beside many short jobs it would block the submitter for longer than each job runs.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const FIRST_URGENT_KEY: WorkKey = (Priority::Urgent([0, 0, 0]), 0);
 const FIRST_BACKGROUND_KEY: WorkKey = (Priority::Background([0, 0, 0]), 0);
 
@@ -44,6 +47,14 @@ pub struct ComputePool {
     thread_count: usize,
     queues: Arc<Mutex<Queues>>,
     work_finished: Arc<Condvar>,
+    idle_threads: Arc<(Mutex<IdleThreads>, Condvar)>,
+}
+
+#[derive(Default)]
+struct IdleThreads {
+    count: usize,
+    /// At most one for each of them.
+    starts: Vec<StartedWork>,
 }
 
 #[derive(Default)]
@@ -96,6 +107,7 @@ impl ComputePool {
             thread_count: thread_count.get(),
             queues: Arc::default(),
             work_finished: Arc::default(),
+            idle_threads: Arc::default(),
         }
     }
 
@@ -117,7 +129,7 @@ impl ComputePool {
         if std::mem::replace(&mut queues.prefers_background, prefers_background)
             != prefers_background
         {
-            self.spawn_threads(self.schedule_work(&mut queues));
+            self.assign_threads(self.schedule_work(&mut queues));
         }
     }
 
@@ -135,7 +147,7 @@ impl ComputePool {
                 queues.waiting.remove(&old_key).map(|work| queues.waiting.insert(key, work));
             }
         }
-        self.spawn_threads(self.schedule_work(queues));
+        self.assign_threads(self.schedule_work(queues));
     }
 
     fn submit_work(&self, priority: Priority, work: Work) -> WorkGuard<'_> {
@@ -143,7 +155,7 @@ impl ComputePool {
         queues.submission_count += 1;
         let key = (priority, queues.submission_count);
         queues.waiting.insert(key, work);
-        self.spawn_threads(self.schedule_work(&mut queues));
+        self.assign_threads(self.schedule_work(&mut queues));
         WorkGuard { pool: self, key }
     }
 
@@ -183,7 +195,7 @@ impl ComputePool {
             queues.urgent_time += start_time.elapsed();
             if queues.urgent_time >= URGENT_SLICE {
                 (queues.urgent_time, queues.is_background_slice) = (Duration::ZERO, true);
-                self.spawn_threads(self.schedule_work(&mut queues));
+                self.assign_threads(self.schedule_work(&mut queues));
                 let has_background_work =
                     |queues: &mut Queues| queues.started.len() > queues.count_urgent_work();
                 self.work_finished.wait_while_for(
@@ -192,7 +204,7 @@ impl ComputePool {
                     BACKGROUND_SLICE,
                 );
                 queues.is_background_slice = false;
-                self.spawn_threads(self.schedule_work(&mut queues));
+                self.assign_threads(self.schedule_work(&mut queues));
             }
         }
         queues.has_timer = false;
@@ -211,15 +223,29 @@ impl ComputePool {
             .collect()
     }
 
-    fn spawn_threads(&self, starts: Vec<StartedWork>) {
+    fn assign_threads(&self, starts: Vec<StartedWork>) {
         for start in starts {
+            let (idle, work_started) = (&mut *self.idle_threads.0.lock(), &self.idle_threads.1);
+            if idle.starts.len() < idle.count {
+                idle.starts.push(start);
+                work_started.notify_one();
+                continue;
+            }
             let (pool, mut next_start) = (self.clone(), Some(start));
             spawn_thread(move || {
                 while let Some(start) = next_start {
-                    next_start = pool.finish_work(start);
+                    next_start = pool.finish_work(start).or_else(|| pool.wait_for_start());
                 }
             });
         }
+    }
+
+    fn wait_for_start(&self) -> Option<StartedWork> {
+        let mut idle = self.idle_threads.0.lock();
+        idle.count += 1;
+        self.idle_threads.1.wait_while_for(&mut idle, |idle| idle.starts.is_empty(), IDLE_TIMEOUT);
+        idle.count -= 1;
+        idle.starts.pop()
     }
 
     /// Runs `work`, and returns the next work of this thread. The kernel would queue a new thread
@@ -232,7 +258,7 @@ impl ComputePool {
         self.work_finished.notify_all();
         let mut starts = self.schedule_work(&mut queues);
         let next_start = starts.pop();
-        self.spawn_threads(starts);
+        self.assign_threads(starts);
         next_start
     }
 }
@@ -261,6 +287,19 @@ mod tests {
     use futures::{FutureExt, executor::block_on, future::join_all};
 
     use super::*;
+
+    #[test]
+    fn consecutive_work_reuses_an_idle_thread_which_then_exits() {
+        let pool = ComputePool::new(NonZeroUsize::MIN);
+        let run_work = |_| {
+            block_on(pool.run_work(Priority::Background([0; 3]), |_| std::thread::current().id()))
+        };
+        let ids = std::collections::HashSet::<_>::from_iter((0..200).map(run_work));
+        assert!(ids.len() < 20, "{} threads", ids.len());
+        while Arc::strong_count(&pool.queues) > 1 {
+            std::thread::sleep(BACKGROUND_SLICE);
+        }
+    }
 
     #[test]
     fn endless_urgent_work_does_not_starve_background_work() {
