@@ -1,7 +1,8 @@
 //! Profile-guided translation of RV64GC to x86-64.
 //!
 //! The interpreter runs new code and samples the rest into a [`profile`], and [`tiering`] decides when
-//! to translate which part of it. The passes run in this order, each in time linear in that code:
+//! to translate which part of it. A [`run`] alternates between the interpreter and those translations.
+//! The passes run in this order, each in time linear in that code:
 //!
 //! 1. [`graph`], with [`inlining`], [`if_conversion`] and [`duplication`], and its [`partition`];
 //! 2. [`lowering`] to the [`ir`] through the [`simplifier`], until the [`signatures`] are stable;
