@@ -69,6 +69,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [Rules for jobs files](jobs-file-rules.md)
 - [The payment log](payment-log.md)
 - [The bank's replies](bank-replies.md)
+- [The speed of an export](export-speed.md)
 - [Aggregate limits and the statement of a policy](policies.md)
 - [The nightly command, and the files of a run](nightly-command.md)
 - [A receipt for one payout](receipts.md)

@@ -68,6 +68,7 @@ only cause a needless question.
 
 Random keys kept one path of the state tree each in a validator's memory. So a key starts with four bytes that related jobs share: the
 id without its last five characters, or the data file and dataset. The exporter sends keys in order.
+The keys of one group now [share rows](export-speed.md).
 
 ## Checks
 

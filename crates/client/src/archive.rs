@@ -15,7 +15,7 @@ impl Client {
         ranges: &[KeyRange],
         rows: &mut [Vec<Row>],
     ) -> Result<(), ClientError> {
-        LiveSource(self).add_archived_rows(ranges, rows).await
+        LiveSource(self).add_archived_rows(ranges, rows, |_| true).await
     }
 
     /// Returns the pages of `references` in order, from any validators that hold them.

@@ -26,6 +26,8 @@ const POLL_DURATION: Duration = Duration::from_secs(4);
 const BACKOFF_STEP: Duration = Duration::from_millis(3);
 /// Leaves space for the hashes and headers around the rows.
 const MAX_REPLY_BYTES: usize = 4 * MAX_QUERY_BYTES;
+/// A larger reply is verified on another thread, so that the pages of one read use all cores.
+const MAX_INLINE_REPLY_BYTES: usize = 256 << 10;
 /// A reply is stale when it is this many blocks old.
 const MAX_LAG_BLOCKS: u32 = 10;
 /// Validators asked for their height after a stale reply, if a cross-check preceded it within
@@ -81,7 +83,52 @@ impl Page {
     }
 }
 
+/// Calls `check`, on a blocking thread if its input `is_large`.
+async fn run_check<T: Send + 'static>(
+    is_large: bool,
+    check: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if !is_large {
+        return check();
+    }
+    match tokio::task::spawn_blocking(check).await.map_err(|error| error.try_into_panic()) {
+        Ok(result) => result,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}
+
 impl Client {
+    /// Fails if each validator URL answers, but as no validator of this chain would. No outage does that.
+    pub async fn validate_urls(&self) -> Result<(), ClientError> {
+        let urls = self.shared.transport.choose_order();
+        let probes = urls
+            .iter()
+            .map(|url| self.attempt_query(url, &[], WaitCondition::None, Duration::ZERO));
+        let mut probes = FuturesUnordered::from_iter(probes);
+        let (deadline, mut failure) = (Instant::now() + self.shared.timeout, None);
+        loop {
+            use ReplyError::{InvalidCertificate, Malformed, Status};
+            match timeout_at(deadline, probes.next()).await {
+                Ok(Some((
+                    url,
+                    Err(
+                        reason @ (Status { status: 300..=407, .. }
+                        | Malformed(_)
+                        | InvalidCertificate(_)),
+                    ),
+                ))) => {
+                    failure = Some(ClientError::InvalidConfig(format!(
+                        "{url} is no validator of this genesis, nor is any other of `validator_urls`: {reason}"
+                    )));
+                }
+                Ok(None) => return failure.map_or(Ok(()), Err),
+                _ => return Ok(()),
+            }
+        }
+    }
+
     /// Calls `validate`, and repeats it after a failure while another validator proves a greater
     /// height. A primary validator that lags by a few blocks lacks another client's recent deposit
     /// or authorization.
@@ -373,8 +420,9 @@ impl Client {
         floor: ChainPosition,
         max_bytes: usize,
     ) -> Result<Page, ReplyError> {
-        let reply = self.post_bytes(url, QUERY_PATH, encode(query).into(), max_bytes).await;
-        let QueryReply { finality, proofs } = decode(&reply?)?;
+        let reply = self.post_bytes(url, QUERY_PATH, encode(query).into(), max_bytes).await?;
+        let is_large = reply.len() > MAX_INLINE_REPLY_BYTES;
+        let QueryReply { finality, proofs } = run_check(is_large, move || decode(&reply)).await?;
         let header = self.verify_finality(url, &finality).await?;
         let (height, ranges) = (header.state.height, &query.ranges);
         if height < floor.height {
@@ -390,9 +438,12 @@ impl Client {
                 actual: proofs.len(),
             });
         }
-        let ranges = (proofs.iter().zip(ranges))
-            .map(|(proof, range)| proof.verify(&header.state.root, range))
-            .collect::<Result<_, _>>()?;
+        let (root, ranges) = (header.state.root, ranges.clone());
+        let (ranges, proofs) = run_check(is_large, move || {
+            let pages = proofs.iter().zip(&ranges).map(|(proof, range)| proof.verify(&root, range));
+            pages.collect::<Result<_, _>>().map(|ranges| (ranges, proofs))
+        })
+        .await?;
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let timestamp = Duration::from_millis(header.timestamp_ms);
         let (age, clock_difference) = (now.saturating_sub(timestamp), now.abs_diff(timestamp));

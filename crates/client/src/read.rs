@@ -111,7 +111,16 @@ impl Client {
         &self,
         range: KeyRange,
     ) -> Result<Verified<Vec<TableRow<T>>>, ClientError> {
-        decode_first_range::<T>(self.read_ranges(vec![range]).await?)
+        self.scan_ranges::<T>(vec![range]).await
+    }
+
+    pub(crate) async fn scan_ranges<T: Table>(
+        &self,
+        ranges: Vec<KeyRange>,
+    ) -> Result<Verified<Vec<TableRow<T>>>, ClientError> {
+        let Verified { height, value } = self.read_ranges(ranges).await?;
+        let rows = value.iter().flatten().map(T::decode_row);
+        Ok(Verified { height, value: rows.collect::<Result<_, _>>()? })
     }
 
     /// Returns all rows of each range, live or archived, in as many requests as the size limits require.

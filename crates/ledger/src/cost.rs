@@ -68,7 +68,8 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         Action::NamedTransfer { .. } | Action::AuthorizeSubmitter { .. } => 20,
         // It may read a batch's first entry, or rewrite the header of a run with the most files.
         Action::Payment(action) => {
-            200 + PAID_KEY_US * action.change.get_chunk().map_or(0, |chunk| chunk.count_keys())
+            200 + PAID_KEY_US
+                * action.change.get_chunk().map_or(0, |chunk| chunk.count_index_rows())
         }
         Action::Barrier | Action::SetKeys { .. } => 30,
         // These read the proposals of every key, or hash a run with the most files.

@@ -1,6 +1,7 @@
 //! The payment log of each owner. It records exports and moves no money.
 //!
-//! The ledger does not judge an entry. It guarantees that its sender had seen every earlier one.
+//! The ledger does not judge an entry. It guarantees that its sender had seen every earlier one,
+//! unless the entry has a bank's replies.
 
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, is_planted, require_condition};
 use gerdt_types::tables::{
@@ -8,7 +9,8 @@ use gerdt_types::tables::{
 };
 use gerdt_types::{
     AccountId, BatchNumber, LogChange, PaymentAction, PaymentEntry, PaymentLog, PaymentRefusal,
-    PaymentRun, PaymentSequence, PendingRun, Refusal, RunChunk, hash_value, validate_range,
+    PaymentRun, PaymentSequence, PendingRun, Refusal, RunChunk, hash_value, pack_keys,
+    validate_range,
 };
 
 /// What a row of an index pays for beyond the bytes of its key (B3).
@@ -25,8 +27,10 @@ impl Ledger<'_> {
         let is_batch_aborted = self.get_owned_batch(owner, batch)?.is_aborted();
         let log = self.get_row::<PaymentLogs>(&owner)?.unwrap_or_default();
         let (expected, actual) = (previous_sequence, log.sequence);
+        // Replies are facts whose order does not matter, so those of one file can share a block.
+        let is_reply = matches!(change, LogChange::Append(PaymentEntry::BankReplies { .. }));
         require_condition(
-            expected == actual,
+            expected == actual || (is_reply && expected < actual),
             PaymentRefusal::WrongSequence { expected, actual }.into(),
         )?;
         let (sequence, pending, chunk_index, chunk) = match change {
@@ -47,7 +51,7 @@ impl Ledger<'_> {
             ledger.add_run_chunk(owner, sequence, pending, chunk_index, chunk);
             Ok(())
         });
-        let work_bytes = KEY_WORK_BYTES * chunk.count_keys();
+        let work_bytes = KEY_WORK_BYTES * chunk.count_index_rows();
         let conflict_key = Some(hash_value("run chunk slot", &(owner, sequence, chunk_index)));
         Ok(Plan { work_bytes, conflict_key, ..plan })
     }
@@ -79,10 +83,10 @@ impl Ledger<'_> {
             ledger.append_payment_entry(owner, batch, sequence, entry.clone());
             Ok(())
         });
-        Ok(Plan {
-            conflict_key: Some(hash_value("payment entry slot", &(owner, sequence))),
-            ..plan
-        })
+        let is_reply = matches!(entry, PaymentEntry::BankReplies { .. });
+        let conflict_key =
+            (!is_reply).then(|| hash_value("payment entry slot", &(owner, sequence)));
+        Ok(Plan { conflict_key, ..plan })
     }
 
     /// Refuses the content of a payment file that no approver will see, if `owner` requires that.
@@ -130,12 +134,13 @@ impl Ledger<'_> {
     ) {
         let (batch, run_sequence) = (pending.batch, sequence + 1);
         self.put_row::<RunPayments>(&(batch, run_sequence, chunk_index), &chunk.payments);
-        for key in &chunk.new_keys {
-            self.put_row::<PaidKeys>(&(owner, *key, run_sequence), &batch);
+        for (first_key, members) in pack_keys(&chunk.new_keys) {
+            self.put_row::<PaidKeys>(&(owner, first_key, run_sequence), &(batch, members));
         }
-        for (key, position, amount) in &chunk.policy_payments {
-            let payment = (batch, run_sequence, *position);
-            self.put_row::<PolicyPayments>(&(owner, *key, payment), amount);
+        for payments in chunk.list_policy_rows() {
+            let key = (owner, payments[0].0, (batch, run_sequence, payments[0].1));
+            let members = payments.iter().map(|&(key, position, amount)| (key.1, position, amount));
+            self.put_row::<PolicyPayments>(&key, &members.collect());
         }
         pending.missing_chunk_count -= 1;
         if pending.missing_chunk_count == 0 {

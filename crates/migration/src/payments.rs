@@ -14,8 +14,8 @@ use gerdt_types::tables::{
 };
 use gerdt_types::{
     AccountDigests, AccountId, Amount, Batch, BatchEvent, BatchNumber, JobId, JobSpec,
-    MAX_CHUNK_PAYMENT_COUNT, PaymentDecision, PaymentEntry, PaymentRun, PaymentSequence,
-    PayoutUnit, Row, RunFile, RunPayment, TableRead, hash_name, hash_run_payments,
+    MAX_CHUNK_PAYMENT_COUNT, PaidKey, PaymentDecision, PaymentEntry, PaymentRun, PaymentSequence,
+    PayoutUnit, Row, RunFile, RunPayment, TableRead, hash_name, hash_run_payments, pack_keys,
 };
 use std::collections::BTreeMap;
 
@@ -167,6 +167,7 @@ pub struct BatchPayments {
     /// The batch's event with its row of `EventFirstBatches`, if it has a name.
     named_event: Option<(OldEvent, BatchNumber)>,
     payments: BTreeMap<PaymentSequence, Vec<RunPayment>>,
+    keys: BTreeMap<PaymentSequence, Vec<PaidKey>>,
 }
 
 impl BatchPayments {
@@ -181,7 +182,14 @@ impl BatchPayments {
                 migrator.get_old_row::<old::EventFirstBatches>(&(owner, hash_name(name)))?;
             named_event = Some((row.event, first_batch));
         }
-        Ok(Self { owner, number, runs, named_event, payments: BTreeMap::new() })
+        Ok(Self {
+            owner,
+            number,
+            runs,
+            named_event,
+            payments: BTreeMap::new(),
+            keys: BTreeMap::new(),
+        })
     }
 
     /// Adds the job `id` to the run that has paid it. Holds it if only the old rules would withhold it.
@@ -206,7 +214,9 @@ impl BatchPayments {
                 let payment =
                     RunPayment { job_index: id.index, amount, is_additional: allows_duplicate };
                 self.payments.entry(sequence).or_default().push(payment);
-                return self.record_keys(migrator, sequence, &JobFacts::new(id.index, spec, None));
+                let JobFacts { id_key, content_key, .. } = JobFacts::new(id.index, spec, None);
+                self.keys.entry(sequence).or_default().extend([id_key, content_key]);
+                return Ok(());
             }
         }
         let may_pay = !job.has_ended() || job.get_payout().0 > 0;
@@ -214,22 +224,6 @@ impl BatchPayments {
             let hold =
                 PaymentControl { decision: OldDecision::Hold, height: migrator.ledger.height };
             migrator.ledger.put_row::<old::PaymentControls>(&id, &hold);
-        }
-        Ok(())
-    }
-
-    /// The first row of each key names the first run that has paid it.
-    fn record_keys(
-        &self,
-        Migrator { ledger, .. }: &mut Migrator,
-        sequence: PaymentSequence,
-        job: &JobFacts,
-    ) -> Result<()> {
-        for key in [job.id_key, job.content_key].map(|key| (self.owner, key)) {
-            let first = ledger.get_first_row::<PaidKeys>(&key)?;
-            if first.is_none_or(|((_, _, first), _)| sequence < first) {
-                ledger.put_row::<PaidKeys>(&(key.0, key.1, sequence), &self.number);
-            }
         }
         Ok(())
     }
@@ -256,6 +250,18 @@ impl BatchPayments {
 
     /// Appends the payments to those that earlier blocks have found.
     pub fn save_chunks(self, migrator: &mut Migrator) -> Result<()> {
+        // A reader takes the first run that has a key, so a later run may repeat it.
+        for (sequence, mut keys) in self.keys {
+            keys.sort_unstable();
+            for (first_key, members) in pack_keys(&keys) {
+                // Jobs of two blocks can have ids that look the same.
+                let key = (self.owner, first_key, sequence);
+                let saved = migrator.ledger.get_row::<PaidKeys>(&key)?.unwrap_or_default().1;
+                migrator
+                    .ledger
+                    .put_row::<PaidKeys>(&key, &(self.number, [saved, members].concat()));
+            }
+        }
         for (sequence, payments) in self.payments {
             let get_key = |chunk_index| (self.number, sequence, chunk_index);
             let mut last_index = 0;

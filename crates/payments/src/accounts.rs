@@ -2,6 +2,7 @@
 
 use crate::{BankAccount, MissingAccount, PaymentFile, PaymentFormat};
 use gerdt_types::{AccountDigests, Hash, hash_value};
+use rayon::prelude::*;
 
 /// Returns the digest of `creditors`, one per payment, as a CSV file has them.
 pub fn hash_creditors<'a>(creditors: impl IntoIterator<Item = &'a BankAccount>) -> Hash {
@@ -10,12 +11,12 @@ pub fn hash_creditors<'a>(creditors: impl IntoIterator<Item = &'a BankAccount>) 
 }
 
 /// Returns the digest of the debtor and then each payment's creditor, as a pain.001 file has them.
-pub fn hash_parties(parties: impl IntoIterator<Item = BankAccount>) -> Hash {
-    let hashes = parties.into_iter().map(|BankAccount { name, iban, bic, address }| {
+pub fn hash_parties(parties: impl ParallelIterator<Item = BankAccount>) -> Hash {
+    let hashes = parties.map(|BankAccount { name, iban, bic, address }| {
         let address = address.as_ref().map(|address| Vec::from_iter(address.list_fields()));
         hash_value("run party", &(name, iban.as_str(), bic, address))
     });
-    hash_value("run parties", &Vec::from_iter(hashes))
+    hash_value("run parties", &hashes.collect::<Vec<_>>())
 }
 
 impl PaymentFile<'_> {
@@ -28,10 +29,13 @@ impl PaymentFile<'_> {
         let Some(details) = self.bank_details.filter(|_| !payments.is_empty()) else {
             return Ok(AccountDigests::default());
         };
-        let creditors = payments.iter().map(|payment| details.get_account(&payment.beneficiary));
+        let creditors =
+            payments.par_iter().map(|payment| details.get_account(&payment.beneficiary));
         let creditors = creditors.collect::<Result<Vec<_>, _>>()?;
         let parties = self.debtor.filter(|_| format == PaymentFormat::Pain001).map(|debtor| {
-            hash_parties([debtor].iter().chain(&creditors).map(|account| account.convert_texts()))
+            hash_parties(
+                [debtor].par_iter().chain(&creditors).map(|account| account.convert_texts()),
+            )
         });
         Ok(AccountDigests { creditors: Some(hash_creditors(creditors)), parties })
     }

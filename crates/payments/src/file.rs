@@ -7,7 +7,8 @@ use crate::{
 };
 use gerdt_jobs_file::write_csv;
 use jiff::civil::Date;
-use std::io::{self, Write};
+use rayon::prelude::*;
+use std::io;
 
 pub(crate) const CSV_COLUMNS: [&str; 9] =
     ["job_id", "beneficiary", "payout", "currency", "run_id", "payment_id", "name", "iban", "bic"];
@@ -65,20 +66,18 @@ impl Notice {
 impl PaymentFile<'_> {
     /// Returns the bytes of the file.
     pub fn render_bytes(&self, format: PaymentFormat) -> io::Result<Vec<u8>> {
-        let mut bytes = Vec::new();
         match format {
-            PaymentFormat::Csv => self.write_csv(&mut bytes)?,
+            PaymentFormat::Csv => self.render_csv(),
             PaymentFormat::Pain001 => {
-                Document { file: self, profile: Profile::Scheme }.write_xml(&mut bytes)?;
+                Document { file: self, profile: Profile::Scheme }.render_xml()
             }
         }
-        Ok(bytes)
     }
 
-    fn write_csv(&self, output: &mut dyn Write) -> io::Result<()> {
+    fn render_csv(&self) -> io::Result<Vec<u8>> {
         let PaymentExport { run_id, currency, payments, .. } = self.export;
         let notice = self.notice.map(Notice::get_text);
-        let rows = payments.iter().map(|payment| {
+        let rows = payments.par_iter().map(|payment| {
             let Payment { job_id, beneficiary, payout, payment_id, .. } = payment;
             let account = self.get_creditor(payment)?;
             let name = account.map(|account| &account.name);
@@ -97,7 +96,9 @@ impl PaymentFile<'_> {
             ))
         });
         let header = Vec::from_iter(CSV_COLUMNS.into_iter().chain(notice.and(Some(NOTICE_COLUMN))));
-        write_csv(output, &header, rows.collect::<io::Result<Vec<_>>>()?)
+        let mut bytes = Vec::new();
+        write_csv(&mut bytes, &header, rows.collect::<io::Result<Vec<_>>>()?)?;
+        Ok(bytes)
     }
 
     pub(crate) fn get_creditor(

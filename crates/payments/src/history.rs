@@ -133,8 +133,15 @@ impl BatchHistory {
     }
 
     pub fn find_job(&self, index: u32) -> Option<&JobFacts> {
-        let position = self.jobs.binary_search_by_key(&index, |job| job.index).ok()?;
-        Some(&self.jobs[position])
+        Some(&self.jobs[self.find_position(index)?])
+    }
+
+    /// Returns the position in `jobs`, which is `index` unless the batch has gaps.
+    pub(crate) fn find_position(&self, index: u32) -> Option<usize> {
+        match self.jobs.get(index as usize) {
+            Some(job) if job.index == index => Some(index as usize),
+            _ => self.jobs.binary_search_by_key(&index, |job| job.index).ok(),
+        }
     }
 
     pub(crate) fn get_decision(&self, job: &JobFacts) -> JobDecision {
@@ -154,20 +161,20 @@ impl BatchHistory {
     /// Checks what the ledger does not: that each run has the payments of its digest, and that
     /// together they pay no job more than its payout. A cancellation is the remedy for a run that fails this.
     pub fn validate_runs(&self) -> Result<(), PaymentError> {
-        let (mut totals, mut run_ids) = (HashMap::<u32, u128>::new(), BTreeSet::new());
+        let (mut totals, mut run_ids) = (vec![0u128; self.jobs.len()], BTreeSet::new());
         for run @ RecordedRun { header, payments, .. } in
             self.runs.iter().filter(|run| !run.is_cancelled())
         {
             let is_covered = |(payment, state): (&RunPayment, BankState)| {
-                let standing_total = totals.entry(payment.job_index).or_default();
+                let Some(position) = self.find_position(payment.job_index) else { return false };
+                let standing_total = &mut totals[position];
                 let total = *standing_total + u128::from(payment.amount.0);
                 // A later run may have repeated it before a booking contradicted its rejection.
                 if !state.status.is_released() && !state.has_conflict {
                     *standing_total = total;
                 }
-                let payout = self.find_job(payment.job_index).map(|job| job.settled_payout);
                 payment.amount > Amount::ZERO
-                    && payout.is_some_and(|payout| total <= payout.0.into())
+                    && total <= self.jobs[position].settled_payout.0.into()
             };
             if hash_run_payments(payments) != header.payments_digest
                 || header.files.iter().map(|file| file.payment_count as usize).sum::<usize>()

@@ -4,8 +4,14 @@ use gerdt_types::{
     Amount, Hash, Job, JobSpec, JobStatus, PaidKey, Settlement, hash_value, normalize_id,
 };
 
-/// Ids that differ only in this many last characters have adjacent keys.
+/// Ids that differ only in this many last characters are in one group.
 const ID_SUFFIX_LENGTH: usize = 5;
+/// The groups of each kind of key. It bounds the index rows of a run (`journal/export-speed.md`).
+const GROUP_COUNT: u16 = 1024;
+/// The kinds of key. Each other one is that of the policies of some periods.
+const ID_KIND: u8 = 0;
+const CONTENT_KIND: u8 = 1;
+const KIND_COUNT: u8 = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct JobFacts {
@@ -76,22 +82,32 @@ impl JobFacts {
             payer: payer.clone(),
             reading,
             id_key: create_key(
+                ID_KIND,
                 hash_value("paid id prefix", &id_prefix),
                 hash_value("paid id", &normalized_id),
             ),
             content_key: create_key(
+                CONTENT_KIND,
                 hash_value("paid data", &(data, dataset)),
                 hash_value("paid content", &(&normalized_id, beneficiary, reading)),
             ),
             policy: policy.as_ref().map(|policy| {
                 let (id, period) = (normalize_id(&policy.policy_id), normalize_id(&policy.period));
-                let group = hash_value("policy period", &period);
-                (create_key(group, hash_value("policy", &(id, period))), policy.aggregate_limit)
+                let kind = hash_value("policy period", &period).0[0] % (KIND_COUNT - 2) + 2;
+                let group = hash_value("policy group", &id);
+                (
+                    create_key(kind, group, hash_value("policy", &(id, period))),
+                    policy.aggregate_limit,
+                )
             }),
             normalized_id,
             outcome: job.map_or(JobOutcome::Unsettled, JobOutcome::new),
             settled_payout: job.map_or(Amount::ZERO, Job::get_payout),
         }
+    }
+
+    pub fn set_progress(&mut self, job: &Job) {
+        (self.outcome, self.settled_payout) = (JobOutcome::new(job), job.get_payout());
     }
 
     /// Returns whether the job has settled with a payout, which may be zero.
@@ -127,7 +143,8 @@ pub fn get_uncapped_payout(Settlement { outcome, .. }: &Settlement) -> u64 {
     outcome.get_payout().ok().filter(|&payout| payout > 0).unwrap_or(outcome.payout)
 }
 
-/// Keys with one `group` are adjacent in the state, so a run writes and reads few of its pages.
-fn create_key(group: Hash, member: Hash) -> PaidKey {
-    std::array::from_fn(|index| if index < 4 { group.0[index] } else { member.0[index] })
+fn create_key(kind: u8, group: Hash, member: Hash) -> PaidKey {
+    let index = u16::from_be_bytes([group.0[0], group.0[1]]) % GROUP_COUNT;
+    let group = u16::from(kind) * GROUP_COUNT + index;
+    (group.to_be_bytes(), std::array::from_fn(|index| member.0[index]))
 }

@@ -1,14 +1,15 @@
 //! The attempts at one key: what the key is owed, and what runs have instructed.
 
 use crate::{
-    BankState, EventHistory, JobFacts, JobOutcome, Question, RecordedRun, event::find_correction,
-    history::JobDecision,
+    BankState, BatchHistory, EventHistory, JobFacts, JobOutcome, Question, RecordedRun,
+    event::find_correction, history::JobDecision,
 };
 use gerdt_types::{Amount, BatchNumber, Hash, PaidKey, RunPayment};
-use std::collections::HashMap;
+use hashbrown::HashMap;
+use rayon::prelude::*;
+use std::ops::Index;
 
 /// The jobs of one event that have the same normalized id, in order of batch.
-#[derive(Default)]
 pub(crate) struct Key<'a> {
     pub attempts: Vec<Attempt<'a>>,
     /// What is left of its policy's aggregate limit, while a run is planned.
@@ -37,18 +38,45 @@ pub(crate) struct Instruction<'a> {
     pub state: BankState<'a>,
 }
 
-/// Returns the keys of the jobs of the batch in question, by normalized id.
-pub(crate) fn collect_keys(history: &EventHistory) -> HashMap<&str, Key<'_>> {
-    let jobs = history.get_batch().jobs.iter();
-    let mut keys = HashMap::from_iter(jobs.map(|job| (&*job.normalized_id, Key::default())));
+/// The keys of the jobs of the batch in question.
+pub(crate) struct Keys<'a> {
+    batch: &'a BatchHistory,
+    /// In order of their first job.
+    pub rows: Vec<Key<'a>>,
+    /// By position among the batch's jobs, that in `rows`.
+    pub row_indexes: Vec<usize>,
+}
+
+impl<'a> Index<&JobFacts> for Keys<'a> {
+    type Output = Key<'a>;
+
+    fn index(&self, job: &JobFacts) -> &Key<'a> {
+        let position = self.batch.find_position(job.index).expect("the job is of the batch");
+        &self.rows[self.row_indexes[position]]
+    }
+}
+
+pub(crate) fn collect_keys(history: &EventHistory) -> Keys<'_> {
+    let own_batch = history.get_batch();
+    let mut ids = HashMap::with_capacity(own_batch.jobs.len());
+    let row_indexes = Vec::from_iter(own_batch.jobs.iter().map(|job| {
+        let row_count = ids.len();
+        *ids.entry(&*job.normalized_id).or_insert(row_count)
+    }));
+    let create_key = |_| Key { attempts: Vec::with_capacity(1), remaining_limit: None };
+    let mut rows: Vec<_> = (0..ids.len()).into_par_iter().map(create_key).collect();
+    let find_row = |number, position: usize, job: &JobFacts| match number == history.number {
+        true => Some(row_indexes[position]),
+        false => ids.get(&*job.normalized_id).copied(),
+    };
     let mut runs = Vec::new();
     for (&number, batch) in &history.batches {
         let version = find_correction(&history.batches, number);
-        for job in &batch.jobs {
-            let Some(key) = keys.get_mut(&*job.normalized_id) else { continue };
+        for (position, job) in batch.jobs.iter().enumerate() {
+            let Some(row) = find_row(number, position, job) else { continue };
             let decision = batch.get_decision(job);
-            key.attempts.reserve_exact(1);
-            key.attempts.push(Attempt {
+            rows[row].attempts.reserve_exact(1);
+            rows[row].attempts.push(Attempt {
                 batch: number,
                 job,
                 version,
@@ -62,13 +90,14 @@ pub(crate) fn collect_keys(history: &EventHistory) -> HashMap<&str, Key<'_>> {
     runs.sort_by_key(|(_, _, run)| run.sequence);
     for (number, batch, run) in runs {
         for (&payment, state) in run.payments.iter().zip(run.list_bank_states()) {
-            let job = batch.find_job(payment.job_index);
-            if let Some(key) = job.and_then(|job| keys.get_mut(&*job.normalized_id)) {
-                key.add_instruction(number, Instruction { run: Some(run), payment, state });
+            if let Some(position) = batch.find_position(payment.job_index)
+                && let Some(row) = find_row(number, position, &batch.jobs[position])
+            {
+                rows[row].add_instruction(number, Instruction { run: Some(run), payment, state });
             }
         }
     }
-    keys
+    Keys { batch: own_batch, rows, row_indexes }
 }
 
 impl Attempt<'_> {

@@ -4,18 +4,22 @@ use crate::{
     BankAccount, Notice, Payment, PaymentFile,
     scheme::{MAX_REMITTANCE_LENGTH, convert_text},
 };
+use gerdt_types::AmountFormat;
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use quick_xml::{
     Writer,
     events::{BytesComment, BytesDecl, BytesText, Event},
 };
-use std::io::{self, Write};
+use rayon::prelude::*;
+use std::{io, mem};
 
 const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:pain.001.001.09";
 /// The standard's placeholder for a mandatory identifier that the sender does not have.
 const NOT_PROVIDED: &str = "NOTPROVIDED";
+/// The transfers that one thread renders at a time.
+const PART_PAYMENT_COUNT: usize = 1024;
 
-type XmlWriter<'a> = Writer<&'a mut dyn Write>;
+type XmlWriter = Writer<Vec<u8>>;
 
 /// The rules that a file follows.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,7 +37,7 @@ pub(crate) struct Document<'a> {
 }
 
 impl Document<'_> {
-    pub fn write_xml(&self, output: &mut dyn Write) -> io::Result<()> {
+    pub fn render_xml(&self) -> io::Result<Vec<u8>> {
         let PaymentFile { export, execution_date, notice, .. } = self.file;
         if export.payments.is_empty() {
             return Err(io::Error::other("the run has no payment, and pain.001 requires one"));
@@ -47,7 +51,7 @@ impl Document<'_> {
         let created_at =
             Timestamp::from_second(export.timestamp_s as i64).map_err(io::Error::other)?;
         let execution_date = execution_date.unwrap_or(TimeZone::UTC.to_datetime(created_at).date());
-        let mut xml = Writer::new_with_indent(output, ' ', 1);
+        let mut xml = Writer::new_with_indent(Vec::new(), ' ', 1);
         xml.write_event(Event::Decl(BytesDecl::new("1.0", Some("UTF-8"), None)))?;
         if let Some(notice) = notice {
             let comment =
@@ -62,7 +66,8 @@ impl Document<'_> {
                 })
             },
         )?;
-        writeln!(xml.into_inner())
+        xml.get_mut().push(b'\n');
+        Ok(xml.into_inner())
     }
 
     /// A preview names no paying account, so that no bank can execute it.
@@ -88,7 +93,7 @@ impl Document<'_> {
     fn write_instruction(&self, xml: &mut XmlWriter, execution_date: Date) -> io::Result<()> {
         let (export, debtor) = (self.file.export, self.get_debtor());
         let is_sepa = self.profile == Profile::Scheme
-            && (export.payments.iter())
+            && (export.payments.par_iter())
                 .all(|payment| self.file.get_transfer(payment).is_some_and(|row| row.is_sepa()));
         write_text(xml, "PmtInfId", &export.message_id)?;
         write_text(xml, "PmtMtd", "TRF")?;
@@ -111,9 +116,19 @@ impl Document<'_> {
         if self.profile == Profile::Scheme {
             write_text(xml, "ChrgBr", if is_sepa { "SLEV" } else { "SHAR" })?;
         }
-        (export.payments.iter()).try_for_each(|payment| {
-            write_parent(xml, "CdtTrfTxInf", |xml| self.write_transfer(xml, payment))
-        })
+        // A clone of the emptied writer continues at its indentation.
+        let (mut bytes, format) = (mem::take(xml.get_mut()), AmountFormat::get_current());
+        let parts = export.payments.par_chunks(PART_PAYMENT_COUNT).map(|payments| {
+            let mut xml = xml.clone();
+            let write_payment = |payment| {
+                write_parent(&mut xml, "CdtTrfTxInf", |xml| self.write_transfer(xml, payment))
+            };
+            format.run_scoped(|| payments.iter().try_for_each(write_payment))?;
+            Ok(xml.into_inner())
+        });
+        parts.collect::<io::Result<Vec<_>>>()?.into_iter().for_each(|part| bytes.extend(part));
+        *xml.get_mut() = bytes;
+        Ok(())
     }
 
     fn write_transfer(&self, xml: &mut XmlWriter, payment: &Payment) -> io::Result<()> {
@@ -162,10 +177,10 @@ fn write_party(xml: &mut XmlWriter, role: &str, account: &BankAccount) -> io::Re
     write_text(xml, &format!("{role}Acct/Id/IBAN"), account.iban.as_str())
 }
 
-fn write_parent<'a>(
-    xml: &mut XmlWriter<'a>,
+fn write_parent(
+    xml: &mut XmlWriter,
     name: &str,
-    write_children: impl FnOnce(&mut XmlWriter<'a>) -> io::Result<()>,
+    write_children: impl FnOnce(&mut XmlWriter) -> io::Result<()>,
 ) -> io::Result<()> {
     xml.create_element(name).write_inner_content(write_children).map(drop)
 }

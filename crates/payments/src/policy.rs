@@ -1,6 +1,6 @@
 //! Aggregate limits: no runs together pay a policy more than its limit for one period.
 
-use crate::{EventHistory, keys::collect_keys};
+use crate::{EventHistory, JobOutcome, keys::collect_keys};
 use gerdt_types::{Amount, PaidKey, RunPayment};
 use std::collections::BTreeSet;
 
@@ -9,13 +9,16 @@ impl EventHistory {
         self.batches.values().flat_map(|batch| &batch.jobs).any(|job| job.policy.is_some())
     }
 
-    /// Returns the keys of the policies whose totals can affect the batch's payments.
+    /// Returns the keys of the policies whose totals can affect the batch's payments, now or once its jobs settle.
     pub fn list_policy_keys(&self) -> BTreeSet<PaidKey> {
         if !self.has_policy() {
             return BTreeSet::new();
         }
-        let keys = collect_keys(self).into_values().filter(|key| {
-            key.attempts.iter().any(|attempt| key.compute_shortfall(attempt) > Amount::ZERO)
+        let keys = collect_keys(self).rows.into_iter().filter(|key| {
+            key.attempts.iter().any(|attempt| {
+                attempt.job.outcome == JobOutcome::Unsettled
+                    || key.compute_shortfall(attempt) > Amount::ZERO
+            })
         });
         keys.filter_map(|key| Some(key.find_policy()?.0)).collect()
     }
@@ -31,7 +34,7 @@ impl EventHistory {
         let keys = collect_keys(self);
         let mut rows = Vec::from_iter((0..).zip(payments).filter_map(|(position, payment)| {
             let job = self.get_batch().find_job(payment.job_index)?;
-            Some((keys[&*job.normalized_id].find_policy()?.0, position, payment.amount))
+            Some((keys[job].find_policy()?.0, position, payment.amount))
         }));
         rows.sort_unstable();
         rows

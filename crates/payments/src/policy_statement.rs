@@ -94,7 +94,7 @@ impl PolicyStatement {
     ) {
         let (batch, keys) = (history.get_batch(), collect_keys(history));
         for (job, payment) in batch.jobs.iter().zip(history.list_payments()) {
-            let key = &keys[&*job.normalized_id];
+            let key = &keys[job];
             if !is_selected(job, key.find_policy().map(|policy| policy.0)) {
                 continue;
             }

@@ -16,6 +16,7 @@ use gerdt_jobs_file::{Schema, TableError, read_table};
 use gerdt_types::{AccountDigests, Hash, normalize_id};
 use jiff::civil::Date;
 use quick_xml::{Reader, escape::unescape, events::Event};
+use rayon::prelude::*;
 use std::{
     collections::{BTreeSet, HashMap},
     io, iter,
@@ -152,15 +153,15 @@ impl<'a> Reconciler<'a> {
         let profile = if run.origin == RunOrigin::Version3 { profile } else { Profile::Scheme };
         let (accounts, debtor) = (matcher.take_accounts(), debtor.into_account()?);
         let (bank_details, debtor) = (debtor.is_some().then_some(&accounts), debtor.as_ref());
-        let (mut expected, notice) = (Vec::new(), self.get_expected_notice(text, run));
+        let notice = self.get_expected_notice(text, run);
         let file =
             PaymentFile { export: &run.export, bank_details, debtor, execution_date, notice };
-        Document { file: &file, profile }.write_xml(&mut expected)?;
+        let expected = Document { file: &file, profile }.render_xml()?;
         compare_lines(text, &String::from_utf8_lossy(&expected))?;
         let is_logged = matches!(run.origin, RunOrigin::Log(..));
         if debtor.is_some() || is_logged {
-            let digest =
-                hash_parties(debtor.into_iter().chain(list_creditors(run, &accounts)).cloned());
+            let parties = Vec::from_iter(debtor.into_iter().chain(list_creditors(run, &accounts)));
+            let digest = hash_parties(parties.into_par_iter().cloned());
             self.validate_accounts(run, digest, |recorded| recorded.parties)?;
         }
         let expected_debtor = match self.bank_details.zip(run.export.get_payer()) {

@@ -5,8 +5,9 @@ use crate::{
     RunState, keys::collect_keys,
 };
 use gerdt_types::{Amount, PaidKey, RunPayment};
+use hashbrown::HashSet;
 use serde::Serialize;
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 
 /// The payments of a run that rest on more than a verified result.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -25,9 +26,9 @@ pub struct RunFindings {
     pub aborted_count: usize,
 }
 
-/// The rows that a run adds to the index of paid jobs, and in order to that of policies.
+/// The rows that a run adds to the indexes of paid jobs and of policies, in order.
 pub struct IndexRows {
-    pub new_keys: BTreeSet<PaidKey>,
+    pub new_keys: Vec<PaidKey>,
     pub policy_payments: Vec<(PaidKey, u32, Amount)>,
 }
 
@@ -68,9 +69,7 @@ impl EventHistory {
         let (batch, keys) = (self.get_batch(), collect_keys(self));
         let payments = run.payments.iter().filter(|payment| !payment.is_additional);
         let mut jobs = payments.filter_map(|payment| batch.find_job(payment.job_index));
-        let job = jobs.find(|job| {
-            keys[&*job.normalized_id].compute_recoverable(&job.beneficiary) > Amount::ZERO
-        });
+        let job = jobs.find(|job| keys[job].compute_recoverable(&job.beneficiary) > Amount::ZERO);
         job.map_or(Ok(()), |job| {
             Err(PaymentError::OutdatedRun {
                 run_id: run.header.name.clone(),
@@ -96,7 +95,7 @@ impl EventHistory {
             findings.single_execution_count += usize::from(batch.count_executions(job) < Some(2));
             findings.additional_count += usize::from(payment.is_additional);
             findings.repeated_count += usize::from(earlier_indexes.contains(&job.index));
-            let key = &keys[&*job.normalized_id];
+            let key = &keys[job];
             let version = key.get_attempt(self.number, job.index).version;
             findings.corrected_count += usize::from(key.get_version() > version);
         }

@@ -8,7 +8,8 @@ use gerdt_types::{
     Amount, BatchNumber, ChainId, JobId, MAX_CHUNK_KEY_COUNT, MAX_CHUNK_PAYMENT_COUNT, PaidKey,
     PaymentSequence, RunChunk, RunPayment, hash_value,
 };
-use std::collections::{BTreeSet, HashMap, HashSet};
+use hashbrown::{HashMap, HashSet};
+use rayon::prelude::*;
 
 /// ISO 20022 identifiers have at most 35 characters, so they hold this much of a hash.
 const IDENTIFIER_BYTES: usize = 16;
@@ -59,12 +60,16 @@ impl EventHistory {
         self.get_batch().jobs.iter().filter(|job| !indexes.contains(&job.index)).collect()
     }
 
-    /// Returns the keys of `payments` that no earlier run has.
-    pub(crate) fn list_new_keys(&self, payments: &[RunPayment]) -> BTreeSet<PaidKey> {
-        let indexes = BTreeSet::from_iter(payments.iter().map(|payment| payment.job_index));
-        let jobs = self.list_unpaid_jobs().into_iter().filter(|job| indexes.contains(&job.index));
-        let keys = jobs.flat_map(|job| [job.id_key, job.content_key]);
-        keys.filter(|key| !self.first_payers.contains_key(key)).collect()
+    /// Returns the keys of `payments` that no earlier run has, in order.
+    pub(crate) fn list_new_keys(&self, payments: &[RunPayment]) -> Vec<PaidKey> {
+        let indexes = HashSet::<_>::from_iter(payments.iter().map(|payment| payment.job_index));
+        let jobs =
+            self.list_unpaid_jobs().into_par_iter().filter(|job| indexes.contains(&job.index));
+        let keys = jobs.flat_map_iter(|job| [job.id_key, job.content_key]);
+        let mut keys: Vec<_> = keys.filter(|key| !self.first_payers.contains_key(key)).collect();
+        keys.par_sort_unstable();
+        keys.dedup();
+        keys
     }
 
     /// Splits the result of [`Self::plan_run`] into at least one chunk.
@@ -92,7 +97,7 @@ impl EventHistory {
         let sequence = batch.find_run(run_id).map_or(PaymentSequence::MAX, |run| run.sequence);
         let earlier_counts = self.count_payments_before(sequence);
         let rows =
-            payments.iter().filter_map(|&RunPayment { job_index: index, amount, .. }| {
+            payments.par_iter().filter_map(|&RunPayment { job_index: index, amount, .. }| {
                 let job = batch.find_job(index)?;
                 let payout = conversion.convert_amount(job, amount);
                 let earlier_count = earlier_counts.get(&index).copied().unwrap_or_default();
@@ -149,11 +154,16 @@ impl BatchHistory {
     ) -> impl Iterator<Item = Vec<String>> {
         let mut counts = HashMap::<u32, usize>::new();
         self.runs.iter().map(move |run| {
-            Vec::from_iter(run.payments.iter().map(|&RunPayment { job_index: index, .. }| {
-                let count = counts.entry(index).or_default();
-                *count += 1;
-                derive_payment_id(chain_id, JobId { batch: number, index }, *count - 1)
-            }))
+            let rows = Vec::from_iter(run.payments.iter().map(
+                |&RunPayment { job_index: index, .. }| {
+                    let count = counts.entry(index).or_default();
+                    *count += 1;
+                    (JobId { batch: number, index }, *count - 1)
+                },
+            ));
+            rows.into_par_iter()
+                .map(|(job, count)| derive_payment_id(chain_id, job, count))
+                .collect()
         })
     }
 }

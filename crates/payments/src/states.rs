@@ -7,6 +7,7 @@ use crate::{
     run::derive_payment_id,
 };
 use gerdt_types::{Amount, BatchNumber, JobId, RunPayment};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
 
@@ -144,42 +145,47 @@ impl EventHistory {
 
     /// Also returns what the next run pays.
     pub(crate) fn plan_payments(&self) -> (Vec<Payment>, Vec<RunPayment>) {
-        let (judge, mut keys, mut run_payments) =
-            (Judge::new(self), collect_keys(self), Vec::new());
-        let mut policy_totals = self.policy_totals.clone();
-        let payments = self.get_batch().jobs.iter().map(|job| {
-            let key = keys.get_mut(&*job.normalized_id).expect("each job has a key");
+        let (judge, mut keys, jobs) =
+            (Judge::new(self), collect_keys(self), &self.get_batch().jobs);
+        let describe_job = |key: &Key, job: &JobFacts| {
+            judge.describe_job(key, key.get_attempt(self.number, job.index))
+        };
+        let mut rows: Vec<_> = jobs.par_iter().map(|job| describe_job(&keys[job], job)).collect();
+        // An earlier job changes a row only through a shared key, or an aggregate limit that binds.
+        let (mut policy_totals, mut payments) = (self.policy_totals.clone(), Vec::new());
+        for ((job, row), &row_index) in jobs.iter().zip(&mut rows).zip(&keys.row_indexes) {
+            let key = &mut keys.rows[row_index];
             let policy =
                 key.find_policy().map(|(id, limit)| (policy_totals.entry(id).or_default(), limit));
             key.remaining_limit =
                 policy.as_ref().map(|(total, limit)| Amount(limit.0.saturating_sub(total.0)));
-            let attempt = key.get_attempt(self.number, job.index);
-            let row = judge.describe_job(key, attempt);
+            // The ledger admits two ids in one batch that only look the same.
+            let is_shared = key.attempts.iter().filter(|row| row.batch == self.number).count() > 1;
+            if is_shared || key.remaining_limit.is_some_and(|limit| limit <= job.get_payout()) {
+                *row = describe_job(key, job);
+            }
             if row.state == PaymentState::Payable {
-                let is_additional = key.is_additional(attempt);
+                let is_additional = key.is_additional(key.get_attempt(self.number, job.index));
                 let payment = RunPayment { job_index: job.index, amount: row.due, is_additional };
-                run_payments.push(payment);
-                // The ledger admits two ids in one batch that only look the same.
-                key.add_instruction(
-                    self.number,
-                    Instruction { run: None, payment, state: BankState::default() },
-                );
+                payments.push(payment);
+                if is_shared {
+                    let state = BankState::default();
+                    key.add_instruction(self.number, Instruction { run: None, payment, state });
+                }
                 policy.into_iter().for_each(|(total, _)| *total += row.due);
             }
-            row
-        });
-        (payments.collect(), run_payments)
+        }
+        (rows, payments)
     }
 
     /// Returns what has been overpaid under the keys of the batch's jobs, to any beneficiary.
     pub fn list_overpayments(&self) -> Vec<Overpayment> {
-        let (mut keys, mut rows) = (collect_keys(self), Vec::<Overpayment>::new());
-        for key in self.get_batch().jobs.iter().filter_map(|job| keys.remove(&*job.normalized_id)) {
-            let start = rows.len();
+        let rows = collect_keys(self).rows.into_par_iter().flat_map_iter(|key| {
+            let mut rows = Vec::<Overpayment>::new();
             for Attempt { batch, job, .. } in key.attempts.iter().rev().filter(|row| row.is_paid())
             {
                 let recoverable = key.compute_recoverable(&job.beneficiary);
-                let is_listed = rows[start..].iter().any(|row| row.beneficiary == job.beneficiary);
+                let is_listed = rows.iter().any(|row| row.beneficiary == job.beneficiary);
                 if recoverable > Amount::ZERO && !is_listed {
                     rows.push(Overpayment {
                         job_id: job.job_id.clone(),
@@ -189,20 +195,20 @@ impl EventHistory {
                     });
                 }
             }
-        }
-        rows
+            rows
+        });
+        rows.collect()
     }
 
     /// Fails if a job has a paid id that no declaration explains, whatever its payout will be.
     pub fn validate_declared(&self) -> Result<(), PaymentError> {
         let (judge, keys) = (Judge::new(self), collect_keys(self));
         let jobs = self.get_batch().jobs.iter();
-        let questions =
-            jobs.filter(|job| keys[&*job.normalized_id].find_payer().is_none()).filter_map(|job| {
-                let (question, payer) = judge.find_foreign_payer(job)?;
-                (question == Question::UndeclaredEvent)
-                    .then(|| (question, &job.job_id, self.get_name(payer)))
-            });
+        let questions = jobs.filter(|job| keys[job].find_payer().is_none()).filter_map(|job| {
+            let (question, payer) = judge.find_foreign_payer(job)?;
+            (question == Question::UndeclaredEvent)
+                .then(|| (question, &job.job_id, self.get_name(payer)))
+        });
         summarize_questions(questions)
     }
 

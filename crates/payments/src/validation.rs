@@ -1,6 +1,8 @@
 //! Finds the payments that would make a bank reject a file.
 
 use crate::{Payment, PaymentFile, PaymentFormat};
+use gerdt_types::AmountFormat;
+use rayon::prelude::*;
 use std::fmt;
 
 const MAX_LISTED_PAYMENT_COUNT: usize = 20;
@@ -33,21 +35,28 @@ impl PaymentFile<'_> {
         let payments = &self.export.payments;
         let get_transfer =
             |payment| self.get_transfer(payment).filter(|_| format == PaymentFormat::Pain001);
-        let has_sepa_transfers = payments.iter().filter_map(get_transfer).any(|row| row.is_sepa());
+        let has_sepa_transfers =
+            payments.par_iter().filter_map(get_transfer).any(|row| row.is_sepa());
         let validate_payment = |payment| -> Result<(), Box<dyn std::error::Error>> {
-            self.get_creditor(payment)?;
-            let Some(transfer) = get_transfer(payment) else { return Ok(()) };
+            let Some(transfer) = get_transfer(payment) else {
+                return Ok(self.get_creditor(payment).map(drop)?);
+            };
             transfer.validate_creditor()?;
             if !is_recorded {
                 transfer.validate_route(has_sepa_transfers)?;
             }
             Ok(transfer.validate_debtor_address()?)
         };
-        let lines = Vec::from_iter(payments.iter().filter_map(|payment| {
-            let (Payment { job_id, beneficiary, .. }, reason) =
-                (payment, validate_payment(payment).err()?);
-            Some(format!("job {job_id:?}, beneficiary {beneficiary:?}: {reason}"))
-        }));
+        let amount_format = AmountFormat::get_current();
+        let lines =
+            payments.par_iter().filter_map(|payment| {
+                let (Payment { job_id, beneficiary, .. }, reason) =
+                    (payment, validate_payment(payment).err()?);
+                Some(amount_format.run_scoped(|| {
+                    format!("job {job_id:?}, beneficiary {beneficiary:?}: {reason}")
+                }))
+            });
+        let lines: Vec<_> = lines.collect();
         if lines.is_empty() { Ok(()) } else { Err(RejectedPayments(lines)) }
     }
 }

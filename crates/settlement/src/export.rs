@@ -8,8 +8,8 @@ use crate::{
     summary::ExportOutcome,
 };
 use gerdt_client::{
-    Attempts, BatchError, Client, ClientConfig, ClientError, JobSelection, LiveSource, LogReader,
-    SavedJob, Signer, SubmissionState, WriteError, create_job_facts, validate_complete,
+    Attempts, BatchError, Client, ClientConfig, ClientError, HistoryCache, JobSelection, Signer,
+    SubmissionState, WriteError, validate_complete,
 };
 use gerdt_payments::{EventHistory, FileTotals, RecordedRun, RunState, UnitError};
 use gerdt_types::{
@@ -49,10 +49,12 @@ pub(crate) struct Exporter<'a> {
     pub renderer: RunRenderer<'a>,
     /// Whether it returns a summary without files, instead of recording a run without payments.
     pub skips_empty_run: bool,
-    jobs: Vec<SavedJob>,
+    cache: HistoryCache,
     second_opinion: SecondOpinion,
     /// The number that the run which this export has started gets once it is complete.
     sent_sequence: Option<PaymentSequence>,
+    /// The files of that run. They are written only once a read has found it.
+    sent_files: Option<Vec<CheckedFile>>,
     /// Whether a transaction of this export may record the run.
     has_sent_run: bool,
 }
@@ -74,9 +76,10 @@ impl<'a> Exporter<'a> {
             owner,
             renderer,
             skips_empty_run: false,
-            jobs: Vec::new(),
+            cache: HistoryCache::default(),
             second_opinion: SecondOpinion::default(),
             sent_sequence: None,
+            sent_files: None,
             has_sent_run: false,
         })
     }
@@ -93,11 +96,17 @@ impl<'a> Exporter<'a> {
         })
     }
 
+    /// Reads what is known of batch `number` so far, so that the export has little left to read.
+    pub async fn prefetch_history(&mut self, number: BatchNumber) {
+        self.cache.prefetch_history(self.client, self.owner, number).await;
+    }
+
     async fn write_run(&mut self, number: BatchNumber) -> Result<ExportSummary, ExportError> {
         let Self { client, request, owner, .. } = *self;
         // A new run must cover every job that was final before this call, and a stale state could
         // lack the cancellation of a recorded one.
         match self.load_owner_key().ok().filter(|_| !request.is_preview()) {
+            Some(_) if self.send_first_run(number).await? => {}
             Some(signer) => drop(client.submit_barrier(&signer).await.map_err(BatchError::from)?),
             None => client.enforce_max_lag(0).await?,
         }
@@ -110,7 +119,8 @@ impl<'a> Exporter<'a> {
         let (history, files) = loop {
             attempts.start_next()?;
             let observed_height = client.get_height();
-            let mut history = self.fetch_history(number).await?;
+            let mut history = self.cache.fetch_history(client, owner, number).await?;
+            history.get_batch().validate_runs()?;
             if self.hold_differing_jobs(&mut history).await? {
                 continue;
             }
@@ -122,11 +132,12 @@ impl<'a> Exporter<'a> {
                 Some(files) => break (history, files),
                 None => client.wait_for_pending_run(owner).await?,
             }
+            self.cache.history = Some(history);
         };
         let batch = client.fetch_batch(number).await?;
         let run = history.get_batch().find_run(&request.run_id);
         let files = files.into_iter().map(|file| self.write_file(file)).collect::<Result<_, _>>();
-        let jobs = self.jobs.iter().map(|(_, (spec, job))| (spec, job));
+        let jobs = self.cache.jobs.iter().map(|(_, (spec, job))| (spec, job));
         let outcome = ExportOutcome {
             run_id: request.run_id.clone(),
             height: client.get_height(),
@@ -139,19 +150,33 @@ impl<'a> Exporter<'a> {
             executed_count: self.second_opinion.executed_indexes.len(),
             differing_job_ids: Vec::from_iter(self.second_opinion.differing_jobs.values().cloned()),
         };
-        Ok(ExportSummary::new(&history, &self.renderer.conversion, outcome))
+        let summary = ExportSummary::new(&history, &self.renderer.conversion, outcome);
+        // The caller need not wait while millions of strings are freed.
+        let cache = std::mem::take(&mut self.cache);
+        rayon::spawn(move || drop((history, cache)));
+        Ok(summary)
     }
 
-    async fn fetch_history(&mut self, number: BatchNumber) -> Result<EventHistory, ExportError> {
-        let source = &mut LiveSource(self.client);
-        let mut reader = LogReader::open(source, self.client.get_chain_id(), self.owner).await?;
-        let job_count = self.client.fetch_batch(number).await?.spec.job_count as usize;
-        if self.jobs.len() != job_count || !self.jobs.iter().all(|(_, (_, job))| job.has_ended()) {
-            self.jobs = reader.read_jobs(number).await?;
+    /// Starts the run without a barrier if its payments cannot depend on the age of the state: every job
+    /// of its event has ended, and the ledger refuses a run that has missed an entry or an abort.
+    /// Returns whether the run has started. Its receipt is then as good as that of a barrier.
+    async fn send_first_run(&mut self, number: BatchNumber) -> Result<bool, ExportError> {
+        let Self { client, request, owner, .. } = *self;
+        let observed_height = client.get_height();
+        let history = self.cache.fetch_history(client, owner, number).await?;
+        if history.batches.len() == 1
+            && history.get_batch().runs.is_empty()
+            && request.min_executions.is_none()
+            && self.cache.jobs.iter().all(|(_, (_, job))| job.has_ended())
+            && self.cache.jobs.len() == client.fetch_batch(number).await?.spec.job_count as usize
+            && client.fetch_key_policy(owner).await?.approval_count == 0
+        {
+            client.wait_for_pending_run(owner).await?;
+            // A stale state may have caused an error. Any other recurs after the barrier.
+            let _ = self.record_new_run(&history, observed_height).await;
         }
-        let history = reader.read_history(number, create_job_facts(&self.jobs)).await?;
-        history.get_batch().validate_runs()?;
-        Ok(history)
+        self.cache.history = Some(history);
+        Ok(self.sent_sequence.is_some())
     }
 
     fn load_owner_key(&self) -> Result<Signer, ExportError> {
@@ -170,7 +195,7 @@ impl<'a> Exporter<'a> {
         let Some(min_count) = self.request.min_executions else { return Ok(false) };
         let is_new_run = history.get_batch().find_run(&self.request.run_id).is_none();
         let indexes = history.list_jobs_to_execute(min_count.get(), is_new_run);
-        self.second_opinion.execute_jobs(self.client, &self.jobs, &indexes).await?;
+        self.second_opinion.execute_jobs(self.client, &self.cache.jobs, &indexes).await?;
         let unheld = BTreeSet::from_iter(indexes.into_iter().filter(|&index| {
             self.second_opinion.differing_jobs.contains_key(&index)
                 && !history.get_batch().has_hold(index)
@@ -189,7 +214,7 @@ impl<'a> Exporter<'a> {
 
     /// Returns the files, unless it first has to record their accounts.
     async fn check_recorded_run(
-        &self,
+        &mut self,
         history: &EventHistory,
         run: &RecordedRun,
     ) -> Result<Option<Vec<CheckedFile>>, ExportError> {
@@ -203,10 +228,14 @@ impl<'a> Exporter<'a> {
         if run.has_released_file(history.chain_id, history.number) && !request.is_preview() {
             return Err(ExportError::Released(name.clone()));
         }
-        let files = self.renderer.check_files(history, run).map_err(|error| match error {
-            ExportError::EmptyRun(_) => error,
-            error => create_unwritten_error(error),
-        })?;
+        let files =
+            match self.sent_files.take().filter(|_| self.sent_sequence == Some(run.sequence)) {
+                Some(files) => files,
+                None => self.renderer.check_files(history, run).map_err(|error| match error {
+                    ExportError::EmptyRun(_) => error,
+                    error => create_unwritten_error(error),
+                })?,
+            };
         let accounts = Vec::from_iter(files.iter().map(|file| file.accounts));
         let has_accounts = run.validate_accounts(&accounts)?;
         if request.is_preview() {
@@ -294,17 +323,17 @@ impl<'a> Exporter<'a> {
             return Ok(Some(files));
         }
         let (mut header, signer) = (run.header, self.load_owner_key()?);
-        header.files.iter_mut().zip(files).for_each(|(row, file)| row.accounts = file.accounts);
+        header.files.iter_mut().zip(&files).for_each(|(row, file)| row.accounts = file.accounts);
         client.validate_roles(&signer, &[KeyRole::Submitter]).await?;
         header.needs_approval = client.fetch_key_policy(self.owner).await?.approval_count > 0;
         self.has_sent_run = true;
         if client.submit_run(&signer, history.number, history.sequence, header, chunks).await? {
-            self.sent_sequence = Some(history.sequence + 2);
+            (self.sent_sequence, self.sent_files) = (Some(history.sequence + 2), Some(files));
         }
         Ok(None)
     }
 
-    /// Makes the checks that apply only to a run that is not recorded yet, and returns its previews.
+    /// Makes the checks that apply only to a run that is not recorded yet, and returns its files.
     fn check_new_run(
         &self,
         history: &EventHistory,

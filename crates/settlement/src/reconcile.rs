@@ -2,15 +2,13 @@
 
 use crate::{ErrorKind, HasErrorKind};
 use gerdt_client::{
-    Attempts, BatchError, Client, ClientConfig, ClientError, LiveSource, LogReader, WriteError,
+    BatchError, Client, ClientConfig, ClientError, LiveSource, LogReader, WriteError,
     files::{FileError, read_file},
 };
 use gerdt_payments::{
     BankFile, BankStatus, BatchHistory, InstructedPayment, Matcher, RecordedRun, UnmatchedEntry,
 };
-use gerdt_types::{
-    BatchNumber, CurrencyError, Height, KeyRole, LogChange, Refusal, tables::BatchNames,
-};
+use gerdt_types::{BatchNumber, CurrencyError, Height, KeyRole, Refusal, tables::BatchNames};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, HashMap},
@@ -100,47 +98,38 @@ pub async fn reconcile_payments(
         // A stale state could lack a run that the bank has answered.
         client.submit_barrier(signer).await.map_err(BatchError::from)?;
     }
-    let (source, mut attempts, mut has_new_answers) =
-        (&mut LiveSource(client), Attempts::default(), false);
-    'attempt: loop {
-        attempts.start_next()?;
-        client.wait_for_pending_run(owner).await?;
-        let mut reader = LogReader::open(source, client.get_chain_id(), owner).await?;
-        let names = client.scan_rows::<BatchNames>(&owner).await?.value;
-        let mut numbers = Vec::from_iter(names.into_iter().map(|row| row.1));
-        numbers.sort_unstable();
-        let mut batches = reader.read_all_entries(&numbers).await?;
-        let mut matcher = Matcher::new(
-            client.get_chain_id(),
-            &genesis.currency,
-            &files,
-            request.confirms_rejections,
-        );
-        for (&number, batch) in batches.iter().rev() {
-            if matcher.needs_batch() {
-                matcher.add_batch(number, read_payments(&mut reader, number, batch.clone()).await?);
-            }
+    client.wait_for_pending_run(owner).await?;
+    let source = &mut LiveSource(client);
+    let mut reader = LogReader::open(source, client.get_chain_id(), owner).await?;
+    let names = client.scan_rows::<BatchNames>(&owner).await?.value;
+    let mut numbers = Vec::from_iter(names.into_iter().map(|row| row.1));
+    numbers.sort_unstable();
+    let mut batches = reader.read_all_entries(&numbers).await?;
+    let mut matcher =
+        Matcher::new(client.get_chain_id(), &genesis.currency, &files, request.confirms_rejections);
+    for (&number, batch) in batches.iter().rev() {
+        if matcher.needs_batch() {
+            matcher.add_batch(number, read_payments(&mut reader, number, batch.clone()).await?);
         }
-        for (sequence, (batch, entry)) in (reader.sequence..).zip(matcher.plan_entries()) {
-            has_new_answers = true;
-            if let Some(signer) = &signer
-                && !client.submit_change(signer, batch, sequence, LogChange::Append(entry)).await?
-            {
-                continue 'attempt;
-            }
-        }
-        let mut summary = ReconcileSummary {
-            height: client.get_height(),
-            entry_count: files.iter().map(BankFile::count_entries).sum(),
-            has_new_answers,
-            is_preview: request.is_dry_run,
-            unmatched: std::mem::take(&mut matcher.unmatched),
-            ..ReconcileSummary::default()
-        };
-        batches.retain(|number, _| !matcher.batches.contains_key(number));
-        summary.add_payments(client, &mut reader, matcher, batches).await?;
-        return Ok(summary);
     }
+    let lists = matcher.plan_entries();
+    let has_new_answers = !lists.is_empty();
+    if let Some(signer) = &signer {
+        for entries in lists {
+            client.submit_replies(signer, reader.sequence, entries).await?;
+        }
+    }
+    let mut summary = ReconcileSummary {
+        height: client.get_height(),
+        entry_count: files.iter().map(BankFile::count_entries).sum(),
+        has_new_answers,
+        is_preview: request.is_dry_run,
+        unmatched: std::mem::take(&mut matcher.unmatched),
+        ..ReconcileSummary::default()
+    };
+    batches.retain(|number, _| !matcher.batches.contains_key(number));
+    summary.add_payments(client, &mut reader, matcher, batches).await?;
+    Ok(summary)
 }
 
 async fn read_payments(

@@ -102,7 +102,7 @@ impl<'a> RunRenderer<'a> {
         Ok(beneficiaries.filter(|beneficiary| details.get_account(beneficiary).is_err()).collect())
     }
 
-    /// The files of a run that is not recorded are previews.
+    /// `run` is recorded, or else planned.
     pub fn check_files(
         &self,
         history: &EventHistory,
@@ -110,9 +110,9 @@ impl<'a> RunRenderer<'a> {
     ) -> Result<Vec<CheckedFile>, ExportError> {
         let (request, is_recorded) =
             (self.request, history.get_batch().find_run(&run.header.name).is_some());
-        let notice = match is_recorded && !request.is_preview() {
-            true => self.is_test_network.then_some(Notice::TestNetwork),
-            false => Some(Notice::Preview),
+        let notice = match request.is_preview() {
+            true => Some(Notice::Preview),
+            false => self.is_test_network.then_some(Notice::TestNetwork),
         };
         let exports = history.create_exports(run, &self.conversion);
         let is_numbered = exports.len() > 1 || exports[0].get_payer().is_some();
@@ -123,7 +123,7 @@ impl<'a> RunRenderer<'a> {
                     false => ExportError::NoPayableJob,
                 });
             }
-            if !is_recorded {
+            if !is_recorded && request.is_preview() {
                 export.message_id = "PREVIEW".into();
             }
             let path = match is_numbered {

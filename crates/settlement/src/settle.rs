@@ -18,6 +18,8 @@ use std::{
 };
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
+/// The export reads fewer jobs than this in about one round trip, so they are not read ahead again.
+const MIN_PREFETCH_JOB_COUNT: u32 = 4096;
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct SettleRequest {
@@ -144,7 +146,8 @@ pub async fn settle_batch(
     }
 }
 
-/// Waits until a validator answers, or until `cutoff`. Loading a [`Submission`] needs one.
+/// Waits until a validator answers, or until `cutoff`. Loading a [`Submission`] needs one. It fails if
+/// the URLs are not those of validators.
 pub async fn wait_for_validators(
     client: &Client,
     cutoff: Option<Cutoff>,
@@ -156,6 +159,7 @@ pub async fn wait_for_validators(
             Err(error)
                 if error.get_kind() == ErrorKind::Unavailable && Timestamp::now() < deadline =>
             {
+                client.validate_urls().await?;
                 on_outage(&error)
             }
             result => return result.map(drop),
@@ -232,8 +236,7 @@ async fn attempt_night(
         *deadline = time.timestamp();
     }
     if !has_run {
-        let settlement =
-            client.wait_for_batch(number, |update| on_event(SettleEvent::Progress(update)));
+        let settlement = wait_for_jobs(client, number, &mut exporter, on_event);
         let timeout = Timestamp::now().duration_until(*deadline).try_into().unwrap_or_default();
         tokio::time::timeout(timeout, settlement).await.ok().transpose()?;
     }
@@ -253,6 +256,35 @@ async fn attempt_night(
     let evidence_path =
         request.write_evidence(client, owner).await.map_err(SettleError::Evidence)?;
     Ok(SettleSummary { outcome, export, evidence_path: evidence_path.map(Into::into) })
+}
+
+/// Waits for batch `number`. Meanwhile `exporter` reads it, and reads its unsettled jobs again whenever
+/// their number has halved. So it reads each job twice on average.
+async fn wait_for_jobs(
+    client: &Client,
+    number: BatchNumber,
+    exporter: &mut Exporter<'_>,
+    on_event: &mut impl FnMut(SettleEvent),
+) -> Result<(), ClientError> {
+    let (sender, mut receiver) = tokio::sync::watch::channel(u32::MAX);
+    let settlement = client.wait_for_batch(number, move |update| {
+        if let Ok(batch) = update {
+            sender.send_replace(batch.spec.job_count - batch.settled_count);
+        }
+        on_event(SettleEvent::Progress(update));
+    });
+    let prefetches = async {
+        let mut max_count = u32::MAX - 1;
+        while max_count >= MIN_PREFETCH_JOB_COUNT
+            && let Ok(count @ 1..) =
+                receiver.wait_for(|&count| count <= max_count).await.map(|count| *count)
+        {
+            max_count = count / 2;
+            exporter.prefetch_history(number).await;
+        }
+        Ok(())
+    };
+    tokio::try_join!(settlement, prefetches).map(drop)
 }
 
 async fn fetch_cutoff_time(

@@ -7,7 +7,7 @@ use gerdt_payments::{
 use gerdt_types::{Amount, Height};
 use serde::{Serialize, Serializer};
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
 };
 
@@ -108,12 +108,15 @@ impl ExportSummary {
     ) -> Self {
         let ExportOutcome { run_id, height, is_repeat, is_preview, submission_state, .. } = outcome;
         let (files, totals): (Vec<_>, Vec<_>) = outcome.files.into_iter().unzip();
-        let (batch, payments) = (history.get_batch(), history.list_payments());
-        let count_jobs = |state| payments.iter().filter(|payment| payment.state == state).count();
+        let batch = history.get_batch();
+        let (payments, overpayments) =
+            rayon::join(|| history.list_payments(), || history.list_overpayments());
+        let mut counts = BTreeMap::<_, usize>::new();
+        payments.iter().for_each(|row| *counts.entry((row.state, row.is_open)).or_default() += 1);
+        let get_count = |state, is_open| counts.get(&(state, is_open)).copied().unwrap_or_default();
+        let count_jobs = |state| get_count(state, false) + get_count(state, true);
         let is_recorded = batch.find_run(&run_id).is_some();
-        let count_open =
-            |state| payments.iter().filter(|row| row.is_open && row.state == state).count();
-        let overpayments = history.list_overpayments();
+        let count_open = |state| get_count(state, true);
         let other_runs = batch.runs.iter().filter(|run| {
             run.header.name != run_id && !run.payments.is_empty() && !run.is_cancelled()
         });
@@ -164,6 +167,7 @@ impl ExportSummary {
             differing_job_ids: outcome.differing_job_ids,
         };
         summary.is_complete = summary.describe_omissions().is_none();
+        rayon::spawn(move || drop(payments));
         summary
     }
 

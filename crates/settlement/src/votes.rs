@@ -3,8 +3,8 @@
 
 use crate::{ExportError, ExportRequest, run_files::RunRenderer};
 use gerdt_client::{
-    BatchError, Client, ClientConfig, ClientError, LiveSource, LogReader, PaymentError, RowSource,
-    SavedJob, WriteError, create_job_facts,
+    BatchError, Client, ClientConfig, ClientError, LiveSource, LogReader, PaymentError, SavedJob,
+    WriteError, create_job_facts,
 };
 use gerdt_evidence::ModelSummary;
 use gerdt_jobs_file::parse_point_amount;
@@ -14,7 +14,7 @@ use gerdt_payments::{
 };
 use gerdt_types::{
     AccountId, Action, Amount, BatchEvent, Hash, Height, PublicKey, RunVerdict, RunVote,
-    tables::{PaidKeys, PolicyPayments, RunTallies},
+    tables::RunTallies,
 };
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
@@ -160,15 +160,16 @@ async fn validate_payments(
     reader.sequence = run.get_planned_sequence();
     let planned = reader.read_history(history.number, history.get_batch().jobs.clone()).await?;
     let IndexRows { new_keys, policy_payments: expected } = planned.validate_planned_run(run)?;
-    let prefixes = Vec::from_iter(new_keys.into_iter().map(|key| (owner, key, run.sequence)));
-    let has_keys = source.scan_prefixes::<PaidKeys>(&prefixes).await?.len() == prefixes.len();
-    let mut prefixes = Vec::from_iter(expected.iter().map(|row| (owner, row.0)));
-    prefixes.dedup();
-    let rows = source.scan_prefixes::<PolicyPayments>(&prefixes).await?.into_iter();
-    let mut rows =
-        Vec::from_iter(rows.filter_map(|((_, key, (batch, sequence, position)), amount)| {
-            ((batch, sequence) == (history.number, run.sequence)).then_some((key, position, amount))
-        }));
+    reader.sequence = run.sequence;
+    let location = (history.number, run.sequence);
+    let rows = reader.read_paid_keys(new_keys.iter().copied()).await?.into_iter();
+    let mut keys = Vec::from_iter(rows.filter(|row| row.1 == location).map(|row| row.0));
+    keys.sort_unstable();
+    keys.dedup();
+    let has_keys = keys.len() == new_keys.len();
+    let policy_keys = Vec::from_iter(expected.iter().map(|row| row.0));
+    let rows = reader.read_policy_payments(policy_keys).await?.into_iter();
+    let mut rows = Vec::from_iter(rows.filter(|row| row.0 == location).map(|row| row.1));
     rows.sort_unstable();
     if !has_keys || rows != expected {
         return Err(PaymentError::UnplannedRun(run.header.name.clone()).into());

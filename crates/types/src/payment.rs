@@ -10,7 +10,10 @@ use crate::{
 /// Orders the entries of one owner. It is 0 before the first.
 pub type PaymentSequence = u64;
 /// A short hash of a job's id, of its content, or of its policy and period.
-pub type PaidKey = [u8; 12];
+pub type PaidKey = (KeyGroup, KeyMember);
+/// The keys of one group share the rows of an index, and a lookup reads the whole group.
+pub type KeyGroup = [u8; 2];
+pub type KeyMember = [u8; 8];
 
 /// A short hash of what identifies a debit in a bank's files. It is compared only within one payment.
 pub type DebitId = [u8; 4];
@@ -32,7 +35,7 @@ pub const MAX_REASON_BYTES: usize = 35;
 
 pub(crate) mod tables {
     use super::{
-        AccountId, Amount, BatchNumber, Hash, Height, PaidKey, PaymentEntry, PaymentLog,
+        AccountId, Amount, BatchNumber, Hash, Height, KeyMember, PaidKey, PaymentEntry, PaymentLog,
         PaymentSequence, RunPayment,
     };
 
@@ -45,12 +48,12 @@ pub(crate) mod tables {
         RunPayments = 182: (BatchNumber, PaymentSequence, u32) => Vec<RunPayment>;
         /// By owner and [`BatchEvent::compute_target`], the batches that have ever declared it.
         DeclaredBatches = 183: (AccountId, Hash, BatchNumber) => ();
-        /// The batch of each run that was the first to pay a job with this key. It counts only if that
-        /// entry is a run. The key has the run's sequence number, so no run replaces another's row.
-        PaidKeys = 184: (AccountId, PaidKey, PaymentSequence) => BatchNumber;
-        /// By the key of a policy and period, the amount of each payment with its run and its position there.
-        /// It counts only if that entry is a run.
-        PolicyPayments = 105: (AccountId, PaidKey, (BatchNumber, PaymentSequence, u32)) => Amount;
+        /// By their first one, keys of one group that a run was the first to pay, with its batch. They count
+        /// only if that entry is a run. The key has the run's sequence number, so no run replaces another's row.
+        PaidKeys = 184: (AccountId, PaidKey, PaymentSequence) => (BatchNumber, Vec<KeyMember>);
+        /// By their first one, a run's payments to the policies of one group, each with its position in the run.
+        /// They count only if that entry is a run.
+        PolicyPayments = 105: (AccountId, PaidKey, (BatchNumber, PaymentSequence, u32)) => Vec<(KeyMember, u32, Amount)>;
         /// The runs that an earlier release has recorded, each with whether that was 0.3.0 or older.
         MigratedRuns = 236: (BatchNumber, PaymentSequence) => bool;
     }
@@ -60,7 +63,8 @@ wire_types! {
     /// A change of the payment log of the account that owns `batch`.
     pub struct PaymentAction {
         pub batch: BatchNumber,
-        /// The `sequence` of the log from which the sender has derived the change.
+        /// The `sequence` of the log from which the sender has derived the change. It must be the latest,
+        /// unless the change is [`PaymentEntry::BankReplies`].
         pub previous_sequence: PaymentSequence,
         pub change: LogChange,
     }
@@ -249,6 +253,13 @@ pub fn hash_run_payments(payments: &[RunPayment]) -> Hash {
     hash_value("run payments", &payments)
 }
 
+/// Returns the first key and the members of each row of `PaidKeys` that `keys` fill.
+pub fn pack_keys(keys: &[PaidKey]) -> impl Iterator<Item = (PaidKey, Vec<KeyMember>)> {
+    let rows = keys.chunk_by(|left, right| left.0 == right.0);
+    let rows = rows.flat_map(|keys| keys.chunks(MAX_CHUNK_KEY_COUNT));
+    rows.map(|keys| (keys[0], keys.iter().map(|key| key.1).collect()))
+}
+
 impl PaymentRefusal {
     /// Only a validator that is behind the sender can admit the action later.
     pub fn is_permanent(&self) -> bool {
@@ -300,9 +311,14 @@ impl PaymentRun {
 }
 
 impl RunChunk {
+    /// Returns the payments of each of its rows of `PolicyPayments`.
+    pub fn list_policy_rows(&self) -> impl Iterator<Item = &[(PaidKey, u32, Amount)]> {
+        self.policy_payments.chunk_by(|(left, ..), (right, ..)| left.0 == right.0)
+    }
+
     /// Returns the number of index rows that the chunk writes.
-    pub fn count_keys(&self) -> u64 {
-        (self.new_keys.len() + self.policy_payments.len()) as u64
+    pub fn count_index_rows(&self) -> u64 {
+        (pack_keys(&self.new_keys).count() + self.list_policy_rows().count()) as u64
     }
 }
 

@@ -76,7 +76,11 @@ impl Arguments {
         let client = config.create_client()?;
         let export = self.files.into_request(&self.submission.batch_id, &self.run_id);
         let request = SettleRequest { export, cutoff: self.cutoff, evidence_path: self.evidence };
-        let print_outage = |error: &ClientError| print_message(format_args!("waiting: {error}"));
+        let print_outage = |error: &ClientError| {
+            print_message(format_args!(
+                "waiting: {error}; none has answered yet, so check `validator_urls`"
+            ))
+        };
         wait_for_validators(&client, self.cutoff, print_outage).await?;
         let submission = self.submission.load_submission(&config, &client).await?;
         let (mut print_submission, mut progress) =

@@ -6,13 +6,16 @@ use gerdt_types::tables::{BlockTimes, Claims, JobSpecs, Jobs, Penalties, Table};
 use gerdt_types::{
     AccountId, Batch, BatchNumber, Height, Job, JobId, JobSpec, KeyRange, Penalty, TableRow,
 };
+use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// A large batch is read in pages of this many jobs, several at a time, because a page costs a
 /// round trip and a proof.
 const PAGE_JOB_COUNT: u32 = 8192;
-const CONCURRENT_PAGE_COUNT: usize = 5;
+const CONCURRENT_PAGE_COUNT: usize = 8;
+/// The proof of a range costs about as much as this many rows.
+const MAX_GAP_JOB_COUNT: u32 = 8;
 
 impl Client {
     /// Returns the specification and the progress of the job `id`.
@@ -40,6 +43,22 @@ impl Client {
         batch: &Batch,
     ) -> Result<Vec<(JobId, Job)>, ClientError> {
         Ok(self.scan_job_rows::<Jobs>(number, batch.end_index).await?.value)
+    }
+
+    /// Returns the progress of the ascending `ids` of one batch, and of some jobs between them.
+    pub(crate) async fn fetch_jobs_near(
+        &self,
+        ids: &[JobId],
+    ) -> Result<Vec<(JobId, Job)>, ClientError> {
+        let pages =
+            ids.chunk_by(|left, right| left.index / PAGE_JOB_COUNT == right.index / PAGE_JOB_COUNT);
+        let reads = pages.map(|ids| {
+            let groups = ids.chunk_by(|left, right| right.index - left.index <= MAX_GAP_JOB_COUNT);
+            let ranges =
+                groups.map(|ids| create_job_range::<Jobs>(ids[0], ids[ids.len() - 1].index + 1));
+            self.scan_ranges::<Jobs>(ranges.collect())
+        });
+        Ok(read_concurrently(reads.collect(), CONCURRENT_PAGE_COUNT).await?.value)
     }
 
     /// Returns whether a job of the batch `number` has a claim that is neither pruned nor archived.
@@ -83,16 +102,29 @@ impl Client {
     }
 
     /// Returns the rows of the jobs of `batch` below `end_index`, with the lowest of their heights.
-    pub(super) async fn scan_job_rows<T: Table<Key = JobId>>(
+    pub(super) async fn scan_job_rows<T: Table<Key = JobId, Value: Send>>(
         &self,
         batch: BatchNumber,
         end_index: u32,
     ) -> Result<Verified<Vec<TableRow<T>>>, ClientError> {
-        let ranges = (0..end_index.max(1)).step_by(PAGE_JOB_COUNT as usize).map(|index| KeyRange {
-            start: T::encode_key(&JobId { batch, index }),
-            end: Some(T::encode_key(&JobId { batch, index: index + PAGE_JOB_COUNT })),
-        });
-        let reads = ranges.map(|range| self.scan_range::<T>(range));
-        read_concurrently(reads.collect(), CONCURRENT_PAGE_COUNT).await
+        let reads =
+            (0..end_index.max(1)).step_by(PAGE_JOB_COUNT as usize).map(|index| async move {
+                let ranges =
+                    [create_job_range::<T>(JobId { batch, index }, index + PAGE_JOB_COUNT)];
+                let Verified { height, mut value } = self.read_live_ranges(ranges.to_vec()).await?;
+                if value[0].len() < PAGE_JOB_COUNT as usize {
+                    self.add_archived_rows(&ranges, &mut value).await?;
+                }
+                Ok(Verified { height, value: vec![value.remove(0)] })
+            });
+        let Verified { height, value } =
+            read_concurrently(reads.collect(), CONCURRENT_PAGE_COUNT).await?;
+        let rows = value.into_par_iter().flatten_iter().map(|row| T::decode_row(&row));
+        Ok(Verified { height, value: rows.collect::<Result<_, _>>()? })
     }
+}
+
+fn create_job_range<T: Table<Key = JobId>>(first: JobId, end_index: u32) -> KeyRange {
+    let end = Some(T::encode_key(&JobId { index: end_index, ..first }));
+    KeyRange { start: T::encode_key(&first), end }
 }

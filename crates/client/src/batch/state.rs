@@ -1,13 +1,12 @@
 //! How much of a submitted file a batch will run. The ledger records only the batch's rows.
 
 use super::BatchError;
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, payment::join_jobs};
 use gerdt_types::{
     Batch, BatchNumber, Job, JobId, JobSpec, JobStatus, hash_jobs,
     tables::{JobSpecs, Jobs},
 };
 use serde::Serialize;
-use std::collections::HashMap;
 
 /// What has become of the jobs that a batch was created for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -55,9 +54,7 @@ impl Client {
             self.scan_job_rows::<JobSpecs>(number, batch.end_index),
             self.scan_job_rows::<Jobs>(number, batch.end_index)
         )?;
-        let mut specs = HashMap::<_, _>::from_iter(specs.value);
-        let rows = jobs.value.into_iter();
-        Ok(rows.filter_map(|(id, job)| Some((id, (specs.remove(&id)?, job)))).collect())
+        Ok(join_jobs(specs.value, jobs.value))
     }
 
     /// Refuses a batch of which some jobs will never run.

@@ -140,7 +140,9 @@ impl Client {
         if gerdt_payments::has_event_name(&batches) || reader.sequence == 0 {
             return Ok(());
         }
-        Ok(reader.complete_history(NEW_BATCH, batches, jobs).await?.validate_declared()?)
+        let mut history = reader.read_batches(NEW_BATCH, batches, jobs).await?;
+        reader.add_payers(&mut history).await?;
+        Ok(history.validate_declared()?)
     }
 
     /// Checks that a batch of `jobs` can declare `event`. For a retry or correction, it returns the

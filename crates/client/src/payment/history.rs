@@ -9,11 +9,9 @@ use gerdt_payments::{
 use gerdt_types::{
     AccountId, Batch, BatchEvent, BatchNumber, ChainId, PaidKey, PaymentEntry, PaymentSequence,
     TableRow,
-    tables::{
-        Batches, DeclaredBatches, ExecutionCounts, PaidKeys, PaymentEntries, PaymentLogs,
-        RunPayments,
-    },
+    tables::{Batches, DeclaredBatches, ExecutionCounts, PaymentEntries, PaymentLogs, RunPayments},
 };
+use rayon::prelude::*;
 use std::collections::{BTreeSet, HashMap};
 
 /// Reads an owner's payment log as of one sequence number.
@@ -25,7 +23,7 @@ pub struct LogReader<'a, S> {
 }
 
 pub fn create_job_facts(jobs: &[SavedJob]) -> Vec<JobFacts> {
-    jobs.iter().map(|(id, (spec, job))| JobFacts::new(id.index, spec, Some(job))).collect()
+    jobs.par_iter().map(|(id, (spec, job))| JobFacts::new(id.index, spec, Some(job))).collect()
 }
 
 impl<'a, S: RowSource> LogReader<'a, S> {
@@ -44,8 +42,39 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         number: BatchNumber,
         jobs: Vec<JobFacts>,
     ) -> Result<EventHistory, S::Error> {
+        self.update_history(number, jobs, None).await
+    }
+
+    /// Like [`Self::read_history`]. It reuses the lookups of `previous`, an earlier history of these jobs,
+    /// while the log has not changed their results.
+    pub(super) async fn update_history(
+        &mut self,
+        number: BatchNumber,
+        jobs: Vec<JobFacts>,
+        previous: Option<EventHistory>,
+    ) -> Result<EventHistory, S::Error> {
         let batches = self.read_event(number).await?;
-        self.complete_history(number, batches, jobs).await
+        let mut history = self.read_batches(number, batches, jobs).await?;
+        // A run of this batch makes none of its jobs unpaid, and is no other event's.
+        let last_run = history.get_batch().runs.last().filter(|run| run.sequence == self.sequence);
+        let planned_sequence = last_run.map(RecordedRun::get_planned_sequence);
+        match previous {
+            Some(previous)
+                if [Some(self.sequence), planned_sequence].contains(&Some(previous.sequence)) =>
+            {
+                history.first_payers = previous.first_payers;
+                history.payer_names = previous.payer_names;
+                history.unnamed_payers = previous.unnamed_payers;
+                if previous.sequence == self.sequence {
+                    history.policy_totals = previous.policy_totals;
+                }
+            }
+            _ => self.add_payers(&mut history).await?,
+        }
+        let mut keys = history.list_policy_keys();
+        keys.retain(|key| !history.policy_totals.contains_key(key));
+        history.policy_totals.extend(self.read_policy_totals(keys).await?);
+        Ok(history)
     }
 
     /// Returns the entries of the batches that declarations connect with batch `number`.
@@ -108,8 +137,12 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         numbers: &[BatchNumber],
     ) -> Result<EventBatches, S::Error> {
         let batches = self.source.get_rows::<Batches>(numbers).await?;
-        let mut rows =
-            self.source.scan_prefixes::<PaymentEntries>(numbers).await?.into_iter().peekable();
+        let mut rows = self
+            .source
+            .scan_prefixes::<PaymentEntries>(numbers, |_| true)
+            .await?
+            .into_iter()
+            .peekable();
         let histories = numbers.iter().zip(batches).filter_map(|(&number, batch)| {
             let rows = Vec::from_iter(std::iter::from_fn(|| rows.next_if(|row| row.0.0 == number)));
             Some((number, self.create_history(batch?, rows)))
@@ -147,8 +180,8 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         self.source.read_jobs(number, &batch).await
     }
 
-    /// Adds the payments, the jobs of the other batches, and the first payers of `jobs`.
-    pub(super) async fn complete_history(
+    /// Returns a history with the payments and the jobs of `batches`, and no lookups.
+    pub(super) async fn read_batches(
         &mut self,
         number: BatchNumber,
         mut batches: EventBatches,
@@ -179,14 +212,18 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         let counts = self.source.scan_rows::<ExecutionCounts>(&number).await?.value.into_iter();
         history.get_batch_mut().execution_counts =
             counts.map(|(id, count)| (id.index, count)).collect();
+        Ok(history)
+    }
 
+    /// Adds the first payers of the unpaid jobs.
+    pub(super) async fn add_payers(&mut self, history: &mut EventHistory) -> Result<(), S::Error> {
         let jobs = history.list_unpaid_jobs();
         let mut payers = self.find_payers(jobs.iter().map(|job| job.id_key).collect()).await?;
         let jobs = jobs.into_iter().filter(|job| payers.contains_key(&job.id_key));
         let content_keys = jobs.map(|job| job.content_key).collect();
         payers.extend(self.find_payers(content_keys).await?);
         let numbers = Vec::from_iter(BTreeSet::from_iter(payers.values().copied()));
-        let first_batch = *history.batches.keys().next().unwrap_or(&number);
+        let first_batch = *history.batches.keys().next().unwrap_or(&history.number);
         for &payer in numbers.iter().filter(|&&payer| payer > first_batch) {
             if !has_event_name(&self.read_event(payer).await?) {
                 history.unnamed_payers.insert(payer);
@@ -196,24 +233,21 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         history.payer_names =
             numbers.into_iter().zip(batches.map(|batch| batch.spec.name)).collect();
         history.first_payers = payers;
-        history.policy_totals = self.read_policy_totals(history.list_policy_keys()).await?;
-        Ok(history)
+        Ok(())
     }
 
     /// Returns, for those of `keys` that a complete run has paid, the batch of the first one.
     async fn find_payers(
         &mut self,
-        keys: BTreeSet<PaidKey>,
+        keys: Vec<PaidKey>,
     ) -> Result<HashMap<PaidKey, BatchNumber>, S::Error> {
-        let keys = Vec::from_iter(keys.into_iter().map(|key| (self.owner, key)));
-        let rows = self.source.scan_prefixes::<PaidKeys>(&keys).await?.into_iter();
-        let mut rows = Vec::from_iter(rows.map(|((_, key, run), batch)| (key, (batch, run))));
-        rows.retain(|(_, (_, sequence))| *sequence <= self.sequence);
+        let mut rows = self.read_paid_keys(keys).await?;
         let mut runs = Vec::from_iter(BTreeSet::from_iter(rows.iter().map(|row| row.1)));
         let mut entries = self.source.get_rows::<PaymentEntries>(&runs).await?.into_iter();
         runs.retain(|_| matches!(entries.next(), Some(Some((_, PaymentEntry::Run(_))))));
         rows.retain(|(_, run)| runs.binary_search(run).is_ok());
-        rows.dedup_by_key(|row| row.0);
+        // Of two rows with one key, the map keeps the later.
+        rows.sort_by_key(|(_, (_, sequence))| std::cmp::Reverse(*sequence));
         Ok(rows.into_iter().map(|(key, (batch, _))| (key, batch)).collect())
     }
 }

@@ -5,8 +5,8 @@ use crate::{
 };
 use gerdt_payments::PaymentError;
 use gerdt_types::{
-    AccountId, Action, BatchNumber, LogChange, PaymentAction, PaymentLog, PaymentRefusal,
-    PaymentRun, PaymentSequence, Refusal, RunChunk,
+    AccountId, Action, BatchNumber, LogChange, PaymentAction, PaymentEntry, PaymentLog,
+    PaymentRefusal, PaymentRun, PaymentSequence, Refusal, RunChunk,
     tables::{PaymentLogs, Table},
 };
 
@@ -73,6 +73,23 @@ impl Client {
         let action = Action::from(PaymentAction { batch, previous_sequence, change });
         let outcome = self.submit_action(signer, action).await;
         classify_outcome(outcome.map(drop))
+    }
+
+    /// Saves `entries` of a bank's replies, in any order.
+    pub async fn submit_replies(
+        &self,
+        signer: &Signer,
+        previous_sequence: PaymentSequence,
+        entries: Vec<(BatchNumber, PaymentEntry)>,
+    ) -> Result<(), BatchError> {
+        let actions = entries.into_iter().map(|(batch, entry)| {
+            Action::from(PaymentAction {
+                batch,
+                previous_sequence,
+                change: LogChange::Append(entry),
+            })
+        });
+        Ok(self.submit_chunks(signer, actions.collect(), drop).await?)
     }
 
     /// Sends a run with its `chunks`, and returns whether it has started. It is complete only if a

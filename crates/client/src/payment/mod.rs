@@ -1,17 +1,22 @@
 //! Reads and writes of the payment log. The crate `gerdt-payments` has the rules.
 
+mod cache;
 mod decisions;
 mod declarations;
 mod history;
+mod index;
 mod log;
 mod policies;
 mod source;
 
+pub use cache::HistoryCache;
 pub use decisions::{DecisionSummary, JobSelection};
 pub use declarations::EventDeclaration;
 pub use history::{LogReader, create_job_facts};
+pub use index::RunLocation;
 pub use log::Attempts;
 pub use policies::read_policy_statement;
+pub(crate) use source::join_jobs;
 pub use source::{LiveSource, RowSource, SavedJob};
 
 use crate::{BatchError, Client, ClientError, batch::validate_complete, query::WaitCondition};

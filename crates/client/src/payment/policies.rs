@@ -5,7 +5,7 @@ use crate::{BatchError, Client};
 use gerdt_payments::PolicyStatement;
 use gerdt_types::{
     AccountId, Amount, ChainId, JobSpec, PaidKey, PolicyLimit, hash_name, normalize_id,
-    tables::{BatchNames, PolicyPayments},
+    tables::BatchNames,
 };
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -15,13 +15,10 @@ impl<S: RowSource> LogReader<'_, S> {
         &mut self,
         keys: BTreeSet<PaidKey>,
     ) -> Result<HashMap<PaidKey, Amount>, S::Error> {
-        let (mut totals, mut runs) = (HashMap::<_, Amount>::new(), BTreeMap::<_, Vec<_>>::new());
-        let prefixes = Vec::from_iter(keys.into_iter().map(|key| (self.owner, key)));
-        let rows = self.source.scan_prefixes::<PolicyPayments>(&prefixes).await?;
-        for ((_, key, (batch, sequence, position)), amount) in rows {
-            if sequence <= self.sequence {
-                runs.entry((batch, sequence)).or_default().push((key, position, amount));
-            }
+        let mut totals = HashMap::from_iter(keys.iter().map(|&key| (key, Amount::ZERO)));
+        let mut runs = BTreeMap::<_, Vec<_>>::new();
+        for (run, payment) in self.read_policy_payments(keys).await? {
+            runs.entry(run).or_default().push(payment);
         }
         let numbers = Vec::from_iter(BTreeSet::from_iter(runs.keys().map(|run| run.0)));
         for (number, batch) in self.read_all_entries(&numbers).await? {

@@ -17,8 +17,6 @@ use std::slice;
 
 /// Each attempt asks a random validator, which is Byzantine with a probability below 1/3.
 const MAX_ATTEMPT_COUNT: usize = 21;
-/// The ranges that are proven singly after a page of their table has covered too few.
-const SINGLE_LOOKUP_COUNT: usize = 32 * MAX_QUERY_RANGE_COUNT;
 
 /// A job with its specification and progress.
 pub type SavedJob = (JobId, (JobSpec, Job));
@@ -71,11 +69,13 @@ pub trait RowSource {
         Ok(Verified { height, value: rows })
     }
 
-    /// Adds their archived rows to the live `rows` of `ranges`, which the caller has just read.
+    /// Adds their archived rows to the live `rows` of `ranges`, which the caller has just read. It may omit
+    /// those that fail `is_needed`.
     async fn add_archived_rows(
         &mut self,
         ranges: &[KeyRange],
         rows: &mut [Vec<Row>],
+        is_needed: impl Fn(&Row) -> bool,
     ) -> Result<(), Self::Error> {
         let mut reader = ArchiveReader::new(ranges, rows);
         let root_ranges = reader.list_root_ranges();
@@ -92,6 +92,7 @@ pub trait RowSource {
             {
                 reader.add_page(reference, &bytes).map_err(ClientError::from)?;
             }
+            reader.retain_rows(&is_needed);
         }
         reader.merge_rows(ranges, rows);
         Ok(())
@@ -104,7 +105,7 @@ pub trait RowSource {
     ) -> Result<Vec<Option<T::Value>>, Self::Error> {
         let ranges = Vec::from_iter(keys.iter().map(|key| KeyRange::from_key(T::encode_key(key))));
         let mut rows = self.read_live_ranges(&ranges).await?.value;
-        self.add_archived_rows(&ranges, &mut rows).await?;
+        self.add_archived_rows(&ranges, &mut rows, |_| true).await?;
         rows.iter().map(|rows| Ok(decode_rows::<T>(rows)?.pop().map(|row| row.1))).collect()
     }
 
@@ -115,37 +116,22 @@ pub trait RowSource {
     ) -> Result<Verified<Vec<TableRow<T>>>, Self::Error> {
         let ranges = [T::get_prefix_range(prefix)];
         let Verified { height, mut value } = self.read_live_ranges(&ranges).await?;
-        self.add_archived_rows(&ranges, &mut value).await?;
+        self.add_archived_rows(&ranges, &mut value, |_| true).await?;
         Ok(Verified { height, value: decode_rows::<T>(&value[0])? })
     }
 
-    /// Returns the rows whose keys start with one of the distinct and ascending `prefixes`.
-    ///
-    /// It reads the table in pages while each covers more of them than a request for single ranges.
-    /// So the live part's cost is bounded by their number, whatever the size of the table.
+    /// Returns the rows whose keys start with one of the distinct and ascending `prefixes`. It may omit
+    /// those that fail `is_needed`, so that it never holds a whole archive in memory.
     async fn scan_prefixes<T: Table>(
         &mut self,
         prefixes: &[impl KeyPart],
+        is_needed: impl Fn(&TableRow<T>) -> bool,
     ) -> Result<Vec<TableRow<T>>, Self::Error> {
         let ranges = Vec::from_iter(prefixes.iter().map(T::get_prefix_range));
-        let mut rows = Vec::with_capacity(ranges.len());
-        while let pending @ [first, ..] = &ranges[rows.len()..] {
-            if pending.len() > MAX_QUERY_RANGE_COUNT {
-                let span =
-                    KeyRange { start: first.start.clone(), ..ranges[ranges.len() - 1].clone() };
-                let page = self.read_page(&[span]).await?.value.remove(0);
-                let covered_rows = split_page(page, pending);
-                let is_dense = covered_rows.len() > MAX_QUERY_RANGE_COUNT;
-                rows.extend(covered_rows);
-                if is_dense || rows.len() == ranges.len() {
-                    continue;
-                }
-            }
-            let end = ranges.len().min(rows.len() + SINGLE_LOOKUP_COUNT);
-            rows.extend(self.read_live_ranges(&ranges[rows.len()..end]).await?.value);
-        }
-        self.add_archived_rows(&ranges, &mut rows).await?;
-        Ok(decode_rows::<T>(&rows.concat())?)
+        let mut rows = self.read_live_ranges(&ranges).await?.value;
+        let is_needed = |row: &Row| T::decode_row(row).ok().is_none_or(|row| is_needed(&row));
+        self.add_archived_rows(&ranges, &mut rows, is_needed).await?;
+        Ok(decode_rows::<T>(&Vec::from_iter(rows.into_iter().flatten()))?)
     }
 
     /// Returns the jobs that batch `number` has, in order. Payments and evidence read jobs only here.
@@ -156,8 +142,7 @@ pub trait RowSource {
     ) -> Result<Vec<SavedJob>, Self::Error> {
         let jobs = self.scan_rows::<Jobs>(&number).await?.value;
         let specs = self.scan_rows::<JobSpecs>(&number).await?.value;
-        let mut specs = std::collections::HashMap::<_, _>::from_iter(specs);
-        Ok(jobs.into_iter().filter_map(|(id, job)| Some((id, (specs.remove(&id)?, job)))).collect())
+        Ok(join_jobs(specs, jobs))
     }
 
     /// Returns a row that another certified row refers to, and that therefore exists.
@@ -170,18 +155,14 @@ pub trait RowSource {
     }
 }
 
-/// Returns the rows of each of the leading `ranges` that `page` covers completely.
-fn split_page(page: VerifiedRange, ranges: &[KeyRange]) -> Vec<Vec<Row>> {
-    let is_covered = |range: &&KeyRange| {
-        (page.resume_key.as_ref())
-            .is_none_or(|key| range.end.as_ref().is_some_and(|end| end <= key))
-    };
-    let mut rows = page.rows.into_iter().peekable();
-    let take_rows = |range: &KeyRange| {
-        while rows.next_if(|row| row.0 < range.start).is_some() {}
-        std::iter::from_fn(|| rows.next_if(|row| range.contains(&row.0))).collect()
-    };
-    ranges.iter().take_while(is_covered).map(take_rows).collect()
+/// Returns the jobs that both ascending lists have. A submission may add some between their reads.
+pub(crate) fn join_jobs(specs: Vec<(JobId, JobSpec)>, jobs: Vec<(JobId, Job)>) -> Vec<SavedJob> {
+    let (mut rows, mut specs) = (Vec::with_capacity(jobs.len()), specs.into_iter().peekable());
+    for (id, job) in jobs {
+        while specs.next_if(|row| row.0 < id).is_some() {}
+        rows.extend(specs.next_if(|row| row.0 == id).map(|(_, spec)| (id, (spec, job))));
+    }
+    rows
 }
 
 impl Client {

@@ -139,8 +139,15 @@ async fn an_archived_payment_is_not_paid_again() {
         exchange.settle_batch(&request).await.unwrap();
     }
     assert_eq!(exchange.export_amounts("first", "run").await, payouts);
-    seal_table::<PaidKeys>(&exchange.network);
+    // Only a full page is sealed, and a row has many keys.
     let network = &exchange.network;
+    let row_count = exchange.client.scan_rows::<PaidKeys>(&()).await.unwrap().value.len();
+    let other_rows = (row_count..MAX_PAGE_ROW_COUNT).map(|sequence| {
+        let key = (create_signer(1).get_account(), PaidKey::default(), sequence as u64);
+        (PaidKeys::encode_key(&key), Some(encode(&(0u32, vec![KeyMember::default()]))))
+    });
+    network.chain.lock().commit_state(&other_rows.collect());
+    seal_table::<PaidKeys>(network);
     network.chain.lock().produce_block();
     assert_eq!(network.chain.lock().get_state().scan_rows::<PaidKeys>(&(), 1), Ok(Vec::new()));
     network.chain.lock().is_stopped = false;

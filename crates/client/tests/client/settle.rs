@@ -4,10 +4,10 @@ use crate::{batches::compute_trace, exchange::*, mock::*};
 use gerdt_client::{BatchRequest, JobSelection, PaymentState};
 use gerdt_settlement::{
     ErrorKind, ExportRequest, HasErrorKind, SettleError, SettleEvent, SettleOutcome, SettleRequest,
-    SettleSummary, Submission, settle_batch,
+    SettleSummary, Submission, settle_batch, wait_for_validators,
 };
 use gerdt_types::{tables::*, *};
-use std::{fs, time::Duration};
+use std::{fs, sync::Arc, time::Duration};
 
 const PAST_CUTOFF: &str = "2020-01-01T00:00Z";
 
@@ -67,6 +67,51 @@ async fn a_dataset_with_the_bank_details_is_not_uploaded() {
     assert!(client.scan_rows::<Encodings>(&()).await.unwrap().value.is_empty());
 }
 
+#[tokio::test]
+async fn urls_of_another_service_are_no_outage() {
+    let network = Network::start().await;
+    let (client, foreign_reply) =
+        (network.create_client(), Fault::Forge(Arc::new(|_, _| b"<html>".to_vec())));
+    network.set_all_faults(foreign_reply.clone());
+    let error = run_with_timeout(wait_for_validators(&client, None, |_| {})).await.unwrap_err();
+    assert_eq!(error.get_kind(), ErrorKind::Config);
+    assert!(error.to_string().contains("is no validator of this genesis"), "{error}");
+    // One Byzantine validator must not end the wait for the others.
+    network.set_faults(&client, foreign_reply, Fault::Unavailable);
+    let end_outage = |_: &_| network.set_all_faults(Fault::None);
+    run_with_timeout(wait_for_validators(&client, None, end_outage)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_cached_history_follows_later_settlements_and_other_batches_payments() {
+    let (exchange, owner) =
+        (Exchange::start(create_genesis()).await, create_signer(0).get_account());
+    for (name, job_count) in [("night", 40), ("copy", 2)] {
+        exchange.submit_batch(&create_night(name, 1, &vec![5; job_count], None)).await.unwrap();
+    }
+    let mut cache = gerdt_client::HistoryCache::default();
+    let mut compare_reads = async |expected| {
+        cache.prefetch_history(&exchange.client, owner, 0).await;
+        let payments = cache.history.as_ref().unwrap().list_payments();
+        assert_eq!(payments, exchange.fetch_payments(0).await);
+        assert_eq!([payments[0].state, payments[39].state], expected);
+    };
+    use PaymentState::{Ambiguous, Exported, Payable, Unsettled};
+    compare_reads([Unsettled, Unsettled]).await;
+    exchange.settle_jobs(0, 1..30, true);
+    exchange.export_run(&exchange.create_export("night", "first")).await.unwrap();
+    compare_reads([Unsettled, Unsettled]).await;
+    exchange.settle_jobs(0, [39], true);
+    exchange.client.submit_barrier(&create_signer(0)).await.unwrap();
+    compare_reads([Unsettled, Payable]).await;
+    exchange.export_run(&exchange.create_export("night", "second")).await.unwrap();
+    compare_reads([Unsettled, Exported]).await;
+    exchange.settle_jobs(0, [0], true);
+    exchange.settle_jobs(1, [0], true);
+    exchange.export_run(&exchange.create_export("copy", "run")).await.unwrap();
+    compare_reads([Ambiguous, Exported]).await;
+}
+
 /// Produces a block whenever a transaction waits, and settles batch 0 once it is complete. Returns
 /// when `block_count` blocks have had a transaction and the next transaction has arrived.
 async fn run_chain(exchange: &Exchange, mut block_count: usize) {
@@ -116,8 +161,8 @@ async fn a_crash_at_any_transaction_leaves_one_run_that_pays_each_job_once() {
         let evidence = gerdt_evidence::verify_evidence(&bundle, exchange.client.get_genesis());
         assert_eq!(evidence.unwrap().summary.runs.len(), 1);
         if !has_crashed {
-            // The program, the batch, its event, its jobs, the barrier and the run's two chunks.
-            assert!(block_count >= 7, "{block_count}");
+            // The program, the batch, its event, its jobs and the run's two chunks.
+            assert!(block_count >= 6, "{block_count}");
             assert!(summary.export.is_repeat && !summary.export.is_file_written);
             break;
         }

@@ -191,7 +191,8 @@ fn a_run_that_awaits_chunks_stays_live() {
     assert!(chain.count_live_rows(RunPayments::ID) < 40);
     assert!(chain.count_live_rows(PaidKeys::ID) < MAX_PAGE_ROW_COUNT);
     assert_eq!(chain.list_rows::<RunPayments>(&()).len(), 100);
-    assert_eq!(chain.list_rows::<PaidKeys>(&()).len(), 100 * 512);
+    let rows = chain.list_rows::<PaidKeys>(&());
+    assert_eq!(rows.iter().map(|(_, (_, members))| members.len()).sum::<usize>(), 100 * 512);
 }
 
 /// Settles `job_count` checked jobs with stored results, and returns the live rows of each table long afterwards.

@@ -3,7 +3,7 @@
 use super::support::*;
 
 pub fn create_paid_key(index: usize) -> PaidKey {
-    std::array::from_fn(|offset| hash_value("key", &(index as u64)).0[offset])
+    decode(&hash_value("key", &(index as u64)).0[..size_of::<PaidKey>()]).unwrap()
 }
 
 pub fn create_chunk(job_index: u32) -> RunChunk {
@@ -120,7 +120,8 @@ fn a_run_exists_once_each_of_its_chunks_has_arrived_in_any_order() {
     assert!(chain.list_run_sequences().is_empty());
     chain.change_log(1, create_addition(1)).unwrap();
     assert_eq!(chain.list_run_sequences(), [2]);
-    assert_eq!(chain.get_row::<PaidKeys>(&(SUBMITTER, create_paid_key(1), 2)), 0);
+    let key = create_paid_key(1);
+    assert_eq!(chain.get_row::<PaidKeys>(&(SUBMITTER, key, 2)), (0, vec![key.1]));
     // A reader that has seen the pending run has not seen its payments.
     assert_eq!(
         chain.change_log(1, create_run_start(1, create_chunk(0))),
@@ -129,6 +130,35 @@ fn a_run_exists_once_each_of_its_chunks_has_arrived_in_any_order() {
     assert_eq!(
         chain.change_log(2, create_addition(1)),
         Err(PaymentRefusal::NoPendingRun(0).into())
+    );
+}
+
+#[test]
+fn a_reply_may_follow_an_older_entry_and_stops_a_run_that_has_not_seen_it() {
+    let (mut chain, reply) = (create_chain(), create_bank_replies("AC04", 1, 1));
+    chain.change_log(0, create_run_start(2, create_chunk(0))).unwrap();
+    assert_eq!(chain.change_log(2, reply.clone()), create_wrong_sequence(2, 1));
+    chain.change_log(0, reply.clone()).unwrap();
+    chain.change_log(0, reply).unwrap();
+    assert_eq!(chain.change_log(1, create_addition(1)), create_wrong_sequence(1, 3));
+    assert_eq!(chain.list_rows::<PaymentEntries>(&()).len(), 2);
+    assert!(chain.list_run_sequences().is_empty());
+}
+
+#[test]
+fn the_adjacent_keys_of_one_group_share_a_row() {
+    let keys = [([0, 1], [1; 8]), ([0, 1], [2; 8]), ([0, 2], [3; 8])];
+    let policy_payments =
+        Vec::from_iter((0..).zip(keys).map(|(index, key)| (key, index, Amount(5))));
+    let chunk = RunChunk { payments: Vec::new(), new_keys: keys.to_vec(), policy_payments };
+    assert_eq!(chunk.count_index_rows(), 4);
+    let mut chain = create_chain();
+    chain.change_log(0, create_run_start(1, chunk)).unwrap();
+    let rows = chain.list_rows::<PaidKeys>(&()).into_iter().map(|row| row.1.1);
+    assert_eq!(Vec::from_iter(rows), [vec![[1; 8], [2; 8]], vec![[3; 8]]]);
+    assert_eq!(
+        chain.get_row::<PolicyPayments>(&(SUBMITTER, keys[0], (0, 2, 0))),
+        [([1; 8], 0, Amount(5)), ([2; 8], 1, Amount(5))]
     );
 }
 
@@ -142,7 +172,7 @@ fn any_other_change_ends_a_half_sent_run_and_no_run_takes_its_number() {
         chain.change_log(0, create_run_start(2, create_chunk(0))).unwrap();
         chain.change_log(1, change).unwrap();
         assert!(matches!(chain.change_log(1, create_addition(1)), Err(Refusal::Payment(_))));
-        assert_eq!(chain.get_row::<PaidKeys>(&(SUBMITTER, create_paid_key(0), 2)), 0);
+        assert_eq!(chain.get_row::<PaidKeys>(&(SUBMITTER, create_paid_key(0), 2)).0, 0);
         assert_eq!(chain.list_run_sequences(), expected);
     }
 }
@@ -168,7 +198,7 @@ fn malformed_changes_are_refused() {
         unreachable!()
     };
     let create_start = |run| LogChange::StartRun { run, first_chunk: first_chunk.clone() };
-    let new_keys = vec![[0; 12]; MAX_CHUNK_KEY_COUNT + 1];
+    let new_keys = vec![PaidKey::default(); MAX_CHUNK_KEY_COUNT + 1];
     for change in [
         LogChange::Append(PaymentEntry::Run(run.clone())),
         create_start(PaymentRun { name: "a;=1".into(), ..run.clone() }),
@@ -220,7 +250,7 @@ fn the_tree_nodes_of_one_export_block_need_no_checkpoint() {
     let create_rows = |indexes: std::ops::Range<usize>| {
         let keys =
             indexes.map(|index| PaidKeys::encode_key(&(SUBMITTER, create_paid_key(index), 2)));
-        keys.map(|key| (key, Some(encode(&0u32)))).collect()
+        keys.map(|key| (key, Some(encode(&(0u32, vec![KeyMember::default()]))))).collect()
     };
     let row_count = (365 * 40_000 * 2 / SAMPLE_DIVISOR) as usize;
     store.commit(0, &create_rows(0..row_count), &Changes::new()).unwrap();

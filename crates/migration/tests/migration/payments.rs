@@ -67,7 +67,8 @@ impl TestChain {
                 &self.find_row::<JobSpecs>(id).unwrap(),
                 None,
             );
-            assert!(!self.list_rows::<PaidKeys>(&(owner, facts.id_key)).is_empty());
+            let rows = self.list_rows::<PaidKeys>(&(owner, facts.id_key.0));
+            assert!(rows.iter().any(|(_, (_, members))| members.contains(&facts.id_key.1)));
         }
     }
 }

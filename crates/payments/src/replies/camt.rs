@@ -96,10 +96,8 @@ struct DetailedAmount {
 }
 
 /// `text` is an `Ntry` element.
-pub(super) fn add_entries(
-    text: &str,
-    entries: &mut Vec<BankEntry>,
-) -> Result<(), quick_xml::DeError> {
+pub(super) fn list_entries(text: &str) -> Result<Vec<BankEntry>, quick_xml::DeError> {
+    let mut entries = Vec::with_capacity(1);
     let mut entry: Booking = quick_xml::de::from_str(text)?;
     let (mut details, no_transaction) = (std::mem::take(&mut entry.details), [Booking::default()]);
     if details.is_empty() {
@@ -118,7 +116,7 @@ pub(super) fn add_entries(
             entries.push(row);
         }
     }
-    Ok(())
+    Ok(entries)
 }
 
 fn create_entry(entry: &Booking, batch: &References, transaction: &Booking) -> BankEntry {

@@ -4,6 +4,7 @@ use super::{camt, pain002};
 use gerdt_jobs_file::{Schema, TableError, read_table};
 use gerdt_types::{Amount, BankAnswer, Hash, MAX_REASON_BYTES, escape_text, hash_value};
 use quick_xml::{Reader, events::Event};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 /// ISO 20022's reasons for refusing a second copy of a message, an instruction or a payment.
@@ -116,7 +117,7 @@ impl BankFile {
 
 /// Finds the messages at any depth, because banks wrap them in envelopes of their own.
 fn parse_messages(text: &str) -> Result<Vec<BankEntry>, BankFileError> {
-    let (mut reader, mut entries) = (Reader::from_str(text), Vec::new());
+    let (mut reader, mut elements) = (Reader::from_str(text), Vec::new());
     let (mut depth, mut has_message) = (0usize, false);
     loop {
         let offset = reader.buffer_position() as usize;
@@ -124,29 +125,39 @@ fn parse_messages(text: &str) -> Result<Vec<BankEntry>, BankFileError> {
             Event::Start(start) => {
                 let element = start.local_name().into_inner();
                 has_message |= element == "CstmrPmtStsRpt" || element.starts_with("BkToCstmr");
-                let add_entries = match element {
-                    "CstmrPmtStsRpt" => pain002::add_entries,
-                    "Ntry" => camt::add_entries,
+                let list_entries = match element {
+                    "CstmrPmtStsRpt" => pain002::list_entries,
+                    "Ntry" => camt::list_entries,
                     _ => {
                         depth += 1;
                         continue;
                     }
                 };
                 reader.read_to_end(start.name())?;
-                add_entries(&text[offset..reader.buffer_position() as usize], &mut entries)
-                    .map_err(|cause| BankFileError::Element {
-                        element: element.into(),
-                        offset,
-                        cause,
-                    })?;
+                elements.push((
+                    list_entries,
+                    element.to_owned(),
+                    offset..reader.buffer_position() as usize,
+                ));
             }
             Event::End(_) => depth = depth.saturating_sub(1),
             Event::Eof if depth > 0 => return Err(BankFileError::Truncated),
-            Event::Eof if has_message => return Ok(entries),
+            Event::Eof if has_message => break,
             Event::Eof => return Err(BankFileError::UnknownMessage),
             _ => {}
         }
     }
+    let results = elements.into_par_iter().map(|(list_entries, element, range)| {
+        let offset = range.start;
+        list_entries(&text[range]).map_err(|cause| BankFileError::Element {
+            element,
+            offset,
+            cause,
+        })
+    });
+    // The first error counts, whichever thread finds it.
+    let lists: Vec<_> = results.collect::<Vec<_>>().into_iter().collect::<Result<_, _>>()?;
+    Ok(lists.into_iter().flatten().collect())
 }
 
 /// Reads the answers of a bank that writes no ISO 20022. Its author has confirmed each one.

@@ -9,8 +9,9 @@ use gerdt_types::{
     Amount, BankAnswer, BankReply, BatchNumber, ChainId, DebitId, Hash, MAX_BANK_REPLY_COUNT,
     MAX_DECISION_RANGE_COUNT, PaymentEntry, hash_value,
 };
+use hashbrown::{HashMap, HashSet};
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet},
     ops::Range,
 };
 
@@ -29,8 +30,7 @@ struct Target {
     amount: Amount,
 }
 
-/// The answers that share one [`BankReply`]. A release sorts last, so that an interrupted import
-/// never records one without the booking that contradicts it.
+/// The answers that share one [`BankReply`]. A release sorts last.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct ReplyKey {
     is_release: bool,
@@ -112,7 +112,9 @@ impl<'a> Matcher<'a> {
     }
 
     /// Matches every entry, adds the new answers to `batches`, and returns them as entries of the log.
-    pub fn plan_entries(&mut self) -> Vec<(BatchNumber, PaymentEntry)> {
+    /// Save one list after another, so that an interrupted import never records a release without the
+    /// booking that contradicts it.
+    pub fn plan_entries(&mut self) -> Vec<Vec<(BatchNumber, PaymentEntry)>> {
         let totals = Vec::from_iter((0..self.files.len()).flat_map(|index| self.match_file(index)));
         let mut entries = Vec::new();
         for (key, positions) in &self.answers {
@@ -132,7 +134,12 @@ impl<'a> Matcher<'a> {
                 self.unmatched.push(problem);
             }
         }
-        entries
+        let classify_entry = |(_, entry): &(_, PaymentEntry)| {
+            let PaymentEntry::BankReplies { replies, .. } = entry else { return None };
+            Some([replies.first()?, replies.last()?].map(|reply| is_release(reply.answer)))
+        };
+        let lists = entries.chunk_by(|left, right| classify_entry(left) == classify_entry(right));
+        lists.map(<[_]>::to_vec).collect()
     }
 
     /// Returns the payments that the files answer.
@@ -149,7 +156,9 @@ impl<'a> Matcher<'a> {
             file.entries.iter().partition(|entry| entry.payment_id.is_some());
         let (mut listed, mut counts, mut totals) =
             (HashSet::new(), HashMap::new(), BTreeMap::new());
-        let first_copies = self.list_first_copies(file);
+        let has_rejection = file.entries.iter().any(|entry| entry.may_reject_copy);
+        let first_copies =
+            if has_rejection { self.list_first_copies(file) } else { HashSet::new() };
         for entry in payment_entries.into_iter().chain(file_entries) {
             let Some(&target) = entry.list_ids().find_map(|id| self.targets.get(id)) else {
                 self.unmatched

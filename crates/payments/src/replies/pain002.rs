@@ -41,10 +41,8 @@ struct OriginalAmount {
 }
 
 /// `text` is a `CstmrPmtStsRpt` element.
-pub(super) fn add_entries(
-    text: &str,
-    entries: &mut Vec<BankEntry>,
-) -> Result<(), quick_xml::DeError> {
+pub(super) fn list_entries(text: &str) -> Result<Vec<BankEntry>, quick_xml::DeError> {
+    let mut entries = Vec::with_capacity(1);
     let Report { group, instructions } = quick_xml::de::from_str(text)?;
     if instructions.is_empty() {
         entries.push(create_file_entry(&[&group]));
@@ -67,7 +65,7 @@ pub(super) fn add_entries(
         }
         entries.push(entry);
     }
-    Ok(())
+    Ok(entries)
 }
 
 fn create_file_entry(levels: &[&Status]) -> BankEntry {

@@ -49,7 +49,9 @@ impl TestRun {
         let files = [parse_file(text).unwrap()];
         let mut matcher = Matcher::new(CHAIN_ID, "EUR", &files, is_confirmed);
         matcher.add_batch(0, self.batch.clone());
-        let entries = matcher.plan_entries();
+        // The ledger may apply the entries of one list in any order.
+        let lists = matcher.plan_entries().into_iter();
+        let entries = Vec::from_iter(lists.flat_map(|list| list.into_iter().rev()));
         for (_, entry) in &entries {
             LogChange::Append(entry.clone()).validate().unwrap();
             let PaymentEntry::BankReplies { replies, .. } = entry else { panic!("{entry:?}") };

@@ -102,6 +102,11 @@ impl ArchiveReader {
         Ok(())
     }
 
+    /// Discards the rows so far that the caller does not need.
+    pub fn retain_rows(&mut self, is_needed: impl Fn(&Row) -> bool) {
+        self.rows.retain(|(row, _)| is_needed(row));
+    }
+
     /// Adds the archived rows to the `live_rows` of the `ranges` that [`Self::new`] has received.
     /// Panics unless every page has been added.
     pub fn merge_rows(mut self, ranges: &[KeyRange], live_rows: &mut [Vec<Row>]) {
