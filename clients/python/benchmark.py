@@ -4,6 +4,7 @@ It runs the `gerdt` on the PATH, checks that the interfaces agree, and prints a 
 """
 
 import argparse
+import csv
 import json
 import shlex
 import statistics
@@ -107,6 +108,19 @@ def write_inputs(batch, job_count):
             file.write(f"{batch}-{index},Holder {index},{IBAN}\n")
 
 
+def write_statement(payments_path):
+    """Write a camt.053 in which each payment is a debit with its own reference."""
+    with open(payments_path) as payments, open("statement.xml", "w") as file:
+        file.write("<Document><BkToCstmrStmt><Stmt>\n")
+        for row in csv.DictReader(payments):
+            file.write(
+                f'<Ntry><Amt Ccy="EUR">{row["payout"]}</Amt><CdtDbtInd>DBIT</CdtDbtInd>'
+                f"<Sts>BOOK</Sts><AcctSvcrRef>{row['job_id']}</AcctSvcrRef><NtryDtls><TxDtls><Refs>"
+                f"<EndToEndId>{row['payment_id']}</EndToEndId></Refs></TxDtls></NtryDtls></Ntry>\n"
+            )
+        file.write("</Stmt></BkToCstmrStmt></Document>\n")
+
+
 def measure_commands(timings, batch):
     """Return the batch's total payout."""
     measure, bundle = timings.measure_command, "bundle --genesis genesis.json"
@@ -128,6 +142,12 @@ def measure_commands(timings, batch):
     export = f"payment export {batch} --run-id run --output"
     measure("payment export, new run, pain.001", f"{export} {batch}.xml {PAIN001}")
     measure("payment export, repeated, CSV", f"{export} {batch}.csv")
+    approval = f"payment approve {batch} --run-id run --bank-details bank.csv --debtor insurer"
+    measure("payment approve, dry run", f"{approval} --dry-run")
+    write_statement(f"{batch}.csv")
+    measure("payment reconcile", "payment reconcile statement.xml")
+    measure("payment statement", f"payment statement {batch}")
+    measure("policy show", f"policy show {batch}-7 --from-batch {batch}")
     measure("evidence export", f"evidence export {batch} --output bundle")
     measure("evidence verify", f"evidence verify {bundle}")
     verification = f"evidence verify {bundle} --payments {batch}.xml --bank-details bank.csv"
@@ -155,6 +175,13 @@ def measure_calls(timings, batch):
     export = client.export_payments, batch, "run"
     measure("payment export, new run, pain.001", *export, f"{batch}.xml", **PAIN001_OPTIONS)
     run = measure("payment export, repeated, CSV", *export, f"{batch}.csv")
+    options = {"bank_details_path": "bank.csv", "debtor": "insurer", "dry_run": True}
+    measure("payment approve, dry run", client.approve_run, batch, "run", **options)
+    write_statement(f"{batch}.csv")
+    summary = measure("payment reconcile", client.reconcile_payments, "statement.xml")
+    assert summary.paid_count == run.payment_count
+    measure("payment statement", client.fetch_statements, batch)
+    measure("policy show", client.fetch_policy, f"{batch}-7", from_batch=batch)
     bundle = measure("evidence export", client.export_evidence, batch)
     verification = gerdt.verify_evidence, bundle, "genesis.json"
     assert measure("evidence verify", *verification).rows == rows

@@ -17,20 +17,14 @@ from gerdt._records import (
     BatchPlan,
     BatchRow,
     CancelledBatch,
-    Dataset,
     DecisionSummary,
     Evidence,
     ExportSummary,
-    FileTotals,
-    Model,
     NetworkStatus,
     Overpayment,
     PayerStatement,
     Payment,
-    PaymentFile,
-    PaymentRun,
     PayoutReceipt,
-    Record,
     ReportRow,
     Rows,
     RunReview,
@@ -40,52 +34,8 @@ from gerdt._records import (
     create_record,
     create_rows,
 )
-from gerdt._statements import (
-    PolicyStatement,
-    ReconcileSummary,
-    create_policy_statement,
-    create_reconcile_summary,
-)
+from gerdt._statements import PolicyStatement, ReconcileSummary
 from gerdt.errors import InvalidInputError
-
-AMOUNT_FIELDS = (
-    "payout",
-    "total",
-    "total_limit",
-    "total_payout",
-    "unexported_payout",
-    "instructed",
-    "due",
-    "recoverable",
-    "recoverable_total",
-    "total_fees",
-    "max_bond",
-    "total_bond",
-    "min_required",
-    "available",
-    "escrow",
-    "over_limit",
-    "over_limit_total",
-    "amount",
-    "aggregate_limit",
-    "owed",
-    "paid",
-    "unconfirmed",
-    "rejected",
-    "returned",
-)
-
-
-def decode_json(text: str) -> Any:
-    """Decode a reply of the native module, with its amounts as `Decimal`."""
-
-    def convert_amounts(record: dict[str, Any]) -> dict[str, Any]:
-        for name in AMOUNT_FIELDS:
-            if isinstance(record.get(name), str):
-                record[name] = Decimal(record[name])
-        return record
-
-    return json.loads(text, object_hook=convert_amounts)
 
 
 def encode_json(request: object) -> str:
@@ -106,25 +56,12 @@ def format_total(name: str, total: Decimal | int | None) -> str | None:
 def create_summary(summary: dict[str, Any]) -> ExportSummary:
     if summary["ambiguity"]:
         warnings.warn(summary["ambiguity"], stacklevel=3)
-    summary["files"] = [create_record(PaymentFile, row) for row in summary["files"]]
     return create_record(ExportSummary, summary)
 
 
-def create_run(record_type: type[Record], run: dict[str, Any]) -> Record:
-    run["files"] = [create_record(FileTotals, row) for row in run["files"]]
-    return create_record(record_type, run)
-
-
-def create_models(models: list[dict[str, Any]]) -> list[Model]:
-    return [
-        Model(
-            model["program"],
-            model["data"] and model["data"]["root"],
-            model["job_count"],
-            model.get("dataset"),
-        )
-        for model in models
-    ]
+def flatten_models(summary: dict[str, Any]) -> None:
+    for model in summary["models"]:
+        model |= {"data": model["data"] and model["data"]["root"], "dataset": model.get("dataset")}
 
 
 class Client:
@@ -140,7 +77,7 @@ class Client:
 
     def fetch_status(self) -> NetworkStatus:
         """Return the certified height and whether blocks are becoming final."""
-        return create_record(NetworkStatus, decode_json(self._native.fetch_status()))
+        return create_record(NetworkStatus, json.loads(self._native.fetch_status()))
 
     def get_height(self) -> int:
         """Return the height of the latest reply, which never decreases. This sends no request."""
@@ -153,7 +90,7 @@ class Client:
 
         Return `None` if the batch is complete. Of a partial batch, project the missing jobs.
         """
-        plan = decode_json(self._native.plan_batch(batch_id, create_table(jobs, options)))
+        plan = json.loads(self._native.plan_batch(batch_id, create_table(jobs, options)))
         if plan is None:
             return None
         plan["rates"] = {row["program"]: row["rate"] for row in plan["rates"]}
@@ -202,19 +139,19 @@ class Client:
             payout_routine: The ELF file that runs after `program`, and sets the payout.
         """
         reply = self._native.submit_batch(batch_id, create_table(jobs, options))
-        return create_record(SubmittedBatch, decode_json(reply))
+        return create_record(SubmittedBatch, json.loads(reply))
 
     def list_batches(self) -> Rows[BatchRow]:
         """Return the owner's batches, oldest first."""
-        return create_rows(BatchRow, *decode_json(self._native.list_batches()))
+        return create_rows(BatchRow, *json.loads(self._native.list_batches()))
 
     def abort_batch(self, batch_id: str) -> AbortedBatch:
         """Withdraw every job that has no claim yet. The call may be interrupted and repeated."""
-        return create_record(AbortedBatch, decode_json(self._native.abort_batch(batch_id)))
+        return create_record(AbortedBatch, json.loads(self._native.abort_batch(batch_id)))
 
     def cancel_batch(self, batch_id: str) -> CancelledBatch:
         """Release the escrow of the jobs that an interrupted submission has not added."""
-        return create_record(CancelledBatch, decode_json(self._native.cancel_batch(batch_id)))
+        return create_record(CancelledBatch, json.loads(self._native.cancel_batch(batch_id)))
 
     def wait_for_batch(
         self, batch_id: str, *, timeout_s: float = math.inf, include_results: bool = False
@@ -230,13 +167,13 @@ class Client:
         if not timeout_s > 0:
             raise InvalidInputError(f"timeout_s is {timeout_s}, expected a positive number")
         reply = self._native.wait_for_batch(batch_id, timeout_s, include_results)
-        batch, counts, height = decode_json(reply)
+        batch, counts, height = json.loads(reply)
         job_count = batch["settled_count"]
-        return SettledBatch(batch_id, job_count, batch["total_payout"], height, **counts)
+        return SettledBatch(batch_id, job_count, Decimal(batch["total_payout"]), height, **counts)
 
     def fetch_report(self, batch_id: str) -> Rows[ReportRow]:
         """Return every job in submission order. Range proofs show that none is missing."""
-        return create_rows(ReportRow, *decode_json(self._native.fetch_report(batch_id)))
+        return create_rows(ReportRow, *json.loads(self._native.fetch_report(batch_id)))
 
     def fetch_result(self, batch_id: str, job_id: str) -> bytes:
         """Download a settled job's result, checked against its `result_root`."""
@@ -254,11 +191,11 @@ class Client:
 
     def fetch_payments(self, batch_id: str) -> Rows[Payment]:
         """Return every job's payment state and run, in submission order."""
-        return create_rows(Payment, *decode_json(self._native.fetch_payments(batch_id)))
+        return create_rows(Payment, *json.loads(self._native.fetch_payments(batch_id)))
 
     def fetch_overpayments(self, batch_id: str) -> Rows[Overpayment]:
         """Return who has been overpaid for the batch's jobs, by any batch of its event."""
-        return create_rows(Overpayment, *decode_json(self._native.fetch_overpayments(batch_id)))
+        return create_rows(Overpayment, *json.loads(self._native.fetch_overpayments(batch_id)))
 
     def export_payments(
         self,
@@ -315,7 +252,7 @@ class Client:
             "min_executions": min_executions,
             "is_dry_run": dry_run,
         }
-        return create_summary(decode_json(self._native.export_payments(encode_json(request))))
+        return create_summary(json.loads(self._native.export_payments(encode_json(request))))
 
     def settle_batch(
         self,
@@ -363,7 +300,7 @@ class Client:
         }
         request = {"export": export, "cutoff": cutoff, "evidence_path": evidence_path}
         table = create_table(jobs, options)
-        reply = decode_json(self._native.settle_batch(table, encode_json(request)))
+        reply = json.loads(self._native.settle_batch(table, encode_json(request)))
         return Settlement(reply["outcome"], create_summary(reply["export"]), reply["evidence_path"])
 
     def approve_run(
@@ -397,9 +334,9 @@ class Client:
         )
 
     def _vote_on_run(self, **request: object) -> RunReview:
-        review = decode_json(self._native.vote_on_run(encode_json(request)))
-        review["models"] = create_models(review["models"])
-        return create_run(RunReview, review)
+        review = json.loads(self._native.vote_on_run(encode_json(request)))
+        flatten_models(review)
+        return create_record(RunReview, review)
 
     def reconcile_payments(
         self, *paths: FilePath, confirm_rejections: bool = False, dry_run: bool = False
@@ -414,15 +351,15 @@ class Client:
         """
         request = {"paths": paths, "confirms_rejections": confirm_rejections, "is_dry_run": dry_run}
         reply = self._native.reconcile_payments(encode_json(request))
-        return create_reconcile_summary(decode_json(reply))
+        return create_record(ReconcileSummary, json.loads(reply))
 
     def fetch_policy(self, reference: str, *, from_batch: str | None = None) -> PolicyStatement:
         """Return what a beneficiary or `policy_id` is owed and was sent, in all batches.
 
         It reads every job of the owner, apart from those submitted before the batch `from_batch`.
         """
-        return create_policy_statement(
-            decode_json(self._native.fetch_policy(reference, from_batch))
+        return create_record(
+            PolicyStatement, json.loads(self._native.fetch_policy(reference, from_batch))
         )
 
     def export_policy_evidence(self, reference: str, *, from_batch: str | None = None) -> bytes:
@@ -431,7 +368,7 @@ class Client:
 
     def fetch_statements(self, batch_id: str) -> Rows[PayerStatement]:
         """Return what each payer owes for the batch."""
-        return create_rows(PayerStatement, *decode_json(self._native.fetch_statements(batch_id)))
+        return create_rows(PayerStatement, *json.loads(self._native.fetch_statements(batch_id)))
 
     def declare_event(
         self,
@@ -511,7 +448,7 @@ class Client:
 
     def _decide_payments(self, batch_id: str, selection: object, decision: str) -> DecisionSummary:
         reply = self._native.decide_payments(batch_id, json.dumps(selection), json.dumps(decision))
-        return create_record(DecisionSummary, decode_json(reply))
+        return create_record(DecisionSummary, json.loads(reply))
 
     def export_evidence(self, batch_id: str) -> bytes:
         """Return the evidence bundle of a settled batch, for `verify_evidence`."""
@@ -558,7 +495,7 @@ def verify_receipt(
     reply = _native.verify_receipt(
         receipt, Path(genesis_path), (program, payout_routine), (data, data_directory)
     )
-    values = decode_json(reply)
+    values = json.loads(reply)
     spec = {"arguments": []} | values["spec"]
     spec |= {"job_id": spec["name"], "input": bytes.fromhex(spec["input"])}
     spec["limit"] = Decimal(spec["limit"])
@@ -596,19 +533,16 @@ def verify_evidence(
         (program, payout_routine),
         (data, data_directory),
     )
-    summary, reconciliation, rows, statements, digests = decode_json(reply)
-    summary |= reconciliation
-    summary["models"] = create_models(summary["models"])
+    summary, reconciliation, rows, statements, digests = json.loads(reply)
+    summary |= reconciliation | {"rows": rows, "statements": statements}
+    flatten_models(summary)
     summary["datasets"] = [
-        Dataset(**row, digests=dict(digests[row["root"]])) for row in summary.get("datasets", [])
+        row | {"digests": dict(digests[row["root"]])} for row in summary.get("datasets", [])
     ]
-    summary["runs"] = [create_run(PaymentRun, run) for run in summary["runs"]]
-    summary["statements"] = [create_record(PayerStatement, row) for row in statements]
-    summary["rows"] = [create_record(ReportRow, row) for row in rows]
     return create_record(Evidence, summary)
 
 
 def verify_policy_evidence(bundle: bytes, genesis_path: FilePath) -> PolicyStatement:
     """Verify `bundle` offline, or raise `VerificationError`. Check its `owner` and `reference`."""
     reply = _native.verify_policy_evidence(bundle, Path(genesis_path))
-    return create_policy_statement(decode_json(reply))
+    return create_record(PolicyStatement, json.loads(reply))

@@ -1,8 +1,10 @@
 """The values that the client returns. Amounts are in currency units, hashes are hexadecimal."""
 
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, is_dataclass
 from decimal import Decimal
-from typing import Any, Literal, TypeVar
+from functools import cache
+from typing import Any, Literal, TypeVar, cast, get_args, get_origin
 
 JobStatus = Literal["queued", "leased", "claimed", "disputed", "final", "failed", "aborted"]
 PaymentState = Literal[
@@ -26,9 +28,27 @@ RunState = Literal["recorded", "needs_approval", "approved", "cancelled"]
 Record = TypeVar("Record")
 
 
+@cache
+def create_converter(annotation: Any) -> Callable[[Any], Any] | None:
+    """Return what converts decoded JSON to the type `annotation`, unless it has that already."""
+    if annotation is Decimal or Decimal in get_args(annotation):
+        return lambda text: text and Decimal(text)
+    if get_origin(annotation) is list:
+        convert_item = create_converter(get_args(annotation)[0])
+        return convert_item and (lambda items: list(map(convert_item, items)))
+    if not (isinstance(annotation, type) and is_dataclass(annotation)):
+        return None
+    fields = [(name, create_converter(hint)) for name, hint in annotation.__annotations__.items()]
+    return lambda row: annotation(
+        *[convert(row[name]) if convert else row[name] for name, convert in fields]
+    )
+
+
 def create_record(record_type: type[Record], values: dict[str, Any]) -> Record:
     """Create a record from decoded JSON, ignoring the keys that `record_type` does not declare."""
-    return record_type(*[values[name] for name in record_type.__annotations__])
+    convert_record = create_converter(cast(Any, record_type))
+    assert convert_record is not None
+    return cast(Record, convert_record(values))
 
 
 class Rows(list[Record]):

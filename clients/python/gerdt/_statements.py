@@ -2,9 +2,8 @@
 
 from dataclasses import dataclass
 from decimal import Decimal
-from typing import Any
 
-from gerdt._records import BankStatus, PaymentState, create_record
+from gerdt._records import BankStatus, PaymentState
 
 
 @dataclass(frozen=True, slots=True)
@@ -102,23 +101,3 @@ class PolicyStatement:
     limits: list[LimitUsage]
     jobs: list[PolicyJob]
     transfers: list[InstructedPayment]
-
-
-def convert_lists(values: dict[str, Any], **record_types: type) -> dict[str, Any]:
-    """Return `values` with each named list as records of its type."""
-    return values | {
-        name: [create_record(record_type, row) for row in values[name]]
-        for name, record_type in record_types.items()
-    }
-
-
-def create_reconcile_summary(values: dict[str, Any]) -> ReconcileSummary:
-    payments = dict.fromkeys(["released", "conflicts", "unanswered"], InstructedPayment)
-    return create_record(
-        ReconcileSummary, convert_lists(values, unmatched=UnmatchedEntry, **payments)
-    )
-
-
-def create_policy_statement(values: dict[str, Any]) -> PolicyStatement:
-    values = convert_lists(values, limits=LimitUsage, jobs=PolicyJob, transfers=InstructedPayment)
-    return create_record(PolicyStatement, values)

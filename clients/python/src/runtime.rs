@@ -5,7 +5,8 @@ use gerdt_client::files::{FileError, load_genesis};
 use gerdt_types::AmountFormat;
 use pyo3::prelude::*;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::{mem, panic::resume_unwind, path::Path, process, time::Duration};
+use std::{future::poll_fn, io, mem, panic::resume_unwind, path::Path, pin::pin, process};
+use std::{sync::Arc, task::Context, thread, time::Duration};
 
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// With one thread, hashing a large data file would delay the timers of concurrent calls.
@@ -15,16 +16,20 @@ pub fn load_amount_format(genesis_path: &Path) -> Result<AmountFormat, FileError
     Ok(load_genesis(genesis_path)?.get_amount_format().expect("load_genesis checks the currency"))
 }
 
-/// Runs `compute` without blocking the runtime's threads. It has its own rayon pool, because a forked
-/// process inherits the global pool without its threads.
+/// Nothing may use rayon's global pool, because a forked process inherits it without its threads.
+fn create_pool(format: AmountFormat) -> io::Result<rayon::ThreadPool> {
+    let thread_count = thread::available_parallelism()?.get().max(THREAD_COUNT);
+    let builder = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
+    builder.start_handler(move |_| format.initialize_thread()).build().map_err(io::Error::other)
+}
+
+/// Runs `compute` without blocking the runtime's threads.
 pub async fn run_computation<T: Send + 'static>(
     compute: impl FnOnce() -> Result<T, Error> + Send + 'static,
 ) -> Result<T, Error> {
     let format = AmountFormat::get_current();
     let task = tokio::task::spawn_blocking(move || {
-        let builder =
-            rayon::ThreadPoolBuilder::new().start_handler(move |_| format.initialize_thread());
-        builder.build().map_err(Error::new::<pyo3::exceptions::PyOSError>)?.install(compute)
+        create_pool(format).map_err(Error::new::<pyo3::exceptions::PyOSError>)?.install(compute)
     });
     task.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))
 }
@@ -32,7 +37,7 @@ pub async fn run_computation<T: Send + 'static>(
 /// Each client has its own threads, so that one created after a `fork` works.
 pub struct Runtime {
     /// Absent only while it is dropped.
-    runtime: Option<tokio::runtime::Runtime>,
+    runtime: Option<(tokio::runtime::Runtime, Arc<rayon::ThreadPool>)>,
     process_id: u32,
 }
 
@@ -42,7 +47,10 @@ impl Runtime {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         builder.on_thread_start(move || format.initialize_thread());
         let runtime = builder.worker_threads(THREAD_COUNT).enable_all().build()?;
-        Ok(Self { runtime: Some(runtime), process_id: process::id() })
+        Ok(Self {
+            runtime: Some((runtime, create_pool(format)?.into())),
+            process_id: process::id(),
+        })
     }
 
     /// Waits for `future`, and cancels it if a signal handler raises an exception.
@@ -51,7 +59,7 @@ impl Runtime {
         py: Python<'_>,
         future: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) -> PyResult<T> {
-        let Some(runtime) = self.runtime.as_ref().filter(|_| !self.is_forked()) else {
+        let Some((runtime, pool)) = self.runtime.as_ref().filter(|_| !self.is_forked()) else {
             return Err(ConfigError::new_err(format!(
                 "this Client belongs to process {}; create a new one after a fork",
                 self.process_id
@@ -59,9 +67,18 @@ impl Runtime {
         };
         // The runtime's timers stall while its threads are busy, so the wait does not use them.
         let (sender, mut receiver) = mpsc::channel::<()>();
+        let (pool, handle) = (pool.clone(), runtime.handle().clone());
         let task = runtime.spawn(async move {
-            let _sender = sender;
-            future.await
+            let (_sender, mut future) = (sender, pin!(future));
+            // The future's parallel iterators use the pool in which it is polled.
+            poll_fn(|context| {
+                let waker = context.waker();
+                pool.install(|| {
+                    let _guard = handle.enter();
+                    future.as_mut().poll(&mut Context::from_waker(waker))
+                })
+            })
+            .await
         });
         loop {
             // A shared reference to the receiver is not `Send`.
@@ -83,7 +100,7 @@ impl Runtime {
 impl Drop for Runtime {
     fn drop(&mut self) {
         match self.runtime.take() {
-            Some(runtime) if !self.is_forked() => runtime.shutdown_background(),
+            Some((runtime, _)) if !self.is_forked() => runtime.shutdown_background(),
             // The threads do not exist in a child, and may have held locks at the fork.
             runtime => mem::forget(runtime),
         }

@@ -90,10 +90,12 @@ def test_forked_process_needs_its_own_client(client, devnet):
             client.fetch_status()
         assert Client(devnet.config_path).fetch_status().height > 0
         Client(devnet.config_path).submit_batch("forked", jobs)
+        assert len(Client(devnet.config_path).fetch_payments("parent")) == len(jobs)
 
-    # Planning starts threads, which the child does not inherit.
+    # Planning and listing payments start threads, which the child does not inherit.
     jobs = [create_job(job_id=f"forked-{index}") for index in range(4)]
-    client.plan_batch("forked", jobs)
+    client.submit_batch("parent", jobs)
+    client.fetch_payments("parent")
     process = multiprocessing.get_context("fork").Process(target=use_clients, daemon=True)
     process.start()
     process.join(TIMEOUT_S)

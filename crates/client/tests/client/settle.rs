@@ -93,7 +93,7 @@ async fn a_cached_history_follows_later_settlements_and_other_batches_payments()
     let mut compare_reads = async |expected| {
         cache.prefetch_history(&exchange.client, owner, 0).await;
         let payments = cache.history.as_ref().unwrap().list_payments();
-        assert_eq!(payments, exchange.fetch_payments(0).await);
+        assert_eq!(payments, exchange.client.fetch_payments(0).await.unwrap());
         assert_eq!([payments[0].state, payments[39].state], expected);
     };
     use PaymentState::{Ambiguous, Exported, Payable, Unsettled};
