@@ -45,6 +45,14 @@ of the last week. The archive was always read that way. A migration packs only w
 A statement with a reference for each of 400,000 debits makes 49 entries. Each named the previous one, so each would have waited for a receipt.
 Replies are a set, so the ledger now takes them after any older entry. Releases are still sent last.
 
+## Results
+
+The [benchmarks](../docs/reference/benchmarks.md#payments) have each run. On a quiet machine the export fell from 20.1 s to 8.6 s, and to 4.6 s after the last job in `settle`.
+The changes were timed only together. The repeated export, which writes nothing, gained 2.8 s from the client alone. Pipelined replies gave 21 s, with no less CPU time.
+
+- All cores were to bring the reads near 1 s. `policy show`, which does little else, still takes 2.7 to 3.0 s for 2.4 s of CPU time, so they hardly overlap. The cause is not profiled.
+- Of three exports each on a new and on an aged network, three are discarded, because their batches had not settled.
+
 ## Not built
 
 - Chunks that each carry the header would make a run one write instead of two. A run of up to 512 payments is one already.
