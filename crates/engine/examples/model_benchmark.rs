@@ -4,6 +4,7 @@
 //! `model_benchmark JOB_COUNT RESULT_TAR MODEL_ELF DATA_DIRECTORY [ARGUMENT]...`
 //!
 //! The variables `HANDLES_NANS`, `OPTIONAL_PATHS` and `READ_TO_END_PATHS` hold its declarations. Commas separate paths.
+//! `MEMORY_BYTES` replaces the default.
 
 use std::collections::BTreeSet;
 use std::error::Error;
@@ -16,7 +17,6 @@ use gerdt_engine::{Cancellation, Engine, Execution, JobDefinition, LoadedProgram
 use gerdt_vm::dataset::Dataset;
 use gerdt_vm::{DEFAULT_STRIDE, Declarations, MAX_SEGMENT_COUNT, MachineConfig, Status};
 
-const MEMORY_BYTES: u64 = 512 << 20;
 const SNAPSHOT_CACHE_BYTES: u64 = 256 << 20;
 
 /// Returns the path after `prefix` and the content of everything in `directory`.
@@ -57,11 +57,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     let model = declarations.encode_model(&fs::read(elf_path)?);
     let dataset = Dataset::from_files(list_files(data_directory.as_ref(), "")?)?;
     let mut start = ProcessTime::now();
+    let program = LoadedProgram::load(&model, Engine::default())?;
+    let memory_bytes = env::var("MEMORY_BYTES")
+        .map_or(Ok(program.get_default_memory_bytes()), |text| text.parse())?;
     let job = JobDefinition {
-        program: LoadedProgram::load(&model, Engine::default())?,
+        program,
         config: MachineConfig {
             step_limit: MAX_SEGMENT_COUNT * DEFAULT_STRIDE,
-            memory_bytes: MEMORY_BYTES,
+            memory_bytes,
             dataset: Some(dataset.get_root()),
             arguments: arguments.to_vec(),
             ..MachineConfig::default()
