@@ -48,6 +48,7 @@ impl SubmissionArguments {
         client: &Client,
     ) -> Result<Submission> {
         let (signer, genesis) = (config.load_signer()?, client.get_genesis());
+        genesis.validate_minor_unit()?;
         let is_migrated_batch =
             client.is_migrated_batch(signer.get_account(), &self.batch_id).await?;
         let (list, files) = self.input.load_jobs(
@@ -55,7 +56,6 @@ impl SubmissionArguments {
             Some(genesis),
             self.allow_failures,
         )?;
-        genesis.validate_minor_unit()?;
         let parameters = client.fetch_parameters().await?;
         let rates = choose_rates(&list, &files, &parameters, self.rate)?;
         let verifiers =
