@@ -101,6 +101,8 @@ async fn an_unsaved_trace_delays_its_count_but_no_challenge() {
     // The challenge of the second job shows that the first has been executed.
     let [right_job, wrong_job] = [0, 1].map(|index| JobId { batch: 1, index });
     fixture.submit_batches(1..2, 2, SELECTED_BENEFICIARY);
+    // Otherwise the poll of closing windows could find the second job before the first.
+    watcher.wait_for_coverage(|coverage| coverage.backlog_count == 2).await;
     fixture.claim_payout(wrong_job, 7);
     let coverage = watcher.wait_for_coverage(|coverage| coverage.challenged_count == 2).await;
     assert_eq!((coverage.backlog_count, coverage.checked_count), (1, 0));
