@@ -136,7 +136,7 @@ wire_types! {
         FilePaid,
         /// The bank has taken back the return.
         Reinstated,
-        /// The owner declares that the bank has returned every debit up to the day of the last return.
+        /// The owner declares that the bank has returned every debit up to `booking_date`.
         Unpaid,
     }
 

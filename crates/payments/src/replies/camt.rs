@@ -1,7 +1,9 @@
 //! The entries of ISO 20022 account reports, statements and notifications (camt.052, 053 and 054),
 //! from version 2 on.
 
-use super::entry::{BankEntry, Code, Money, ReasonInformation, normalize_reference};
+use super::entry::{
+    BankEntry, Code, Money, ReasonInformation, normalize_reference, parse_booking_date,
+};
 use gerdt_types::BankAnswer;
 use serde::Deserialize;
 
@@ -146,8 +148,7 @@ fn create_entry(entry: &Booking, batch: &References, transaction: &Booking) -> B
         message_ids: message_ids.filter_map(|id| normalize_reference(id.clone())).collect(),
         answer,
         doubt,
-        booking_date: (entry.booking_date.text.as_deref())
-            .and_then(|text| text.trim().get(.."YYYY-MM-DD".len())?.replace('-', "").parse().ok()),
+        booking_date: entry.booking_date.text.as_deref().and_then(parse_booking_date),
         booking_reference: [&entry.entry_reference, &transaction.references.entry_reference]
             .into_iter()
             .find_map(|text| normalize_reference(text.clone())),

@@ -55,6 +55,8 @@ pub(super) struct BankEntry {
     pub booking_reference: Option<String>,
     /// Whether it is a rejection in a status report, which names a file but not which copy of it.
     pub may_reject_copy: bool,
+    /// Whether its reason or text calls the payment a duplicate.
+    pub mentions_duplicate: bool,
     /// Whether it states that the bank has accepted a part of its file, or all.
     pub accepts_file: bool,
     /// The bank's own words.
@@ -162,7 +164,7 @@ fn parse_messages(text: &str) -> Result<Vec<BankEntry>, BankFileError> {
 
 /// Reads the answers of a bank that writes no ISO 20022. Its author has confirmed each one.
 fn parse_table(bytes: &[u8]) -> Result<Vec<BankEntry>, TableError> {
-    let (required, supplementary) = (&["payment_id", "status"], &["reason"]);
+    let (required, supplementary) = (&["payment_id", "status"], &["reason", "booking_date"]);
     let (schema, mut entries) =
         (Schema { required, supplementary, ..Schema::default() }, Vec::new());
     read_table(bytes, &schema, |row| {
@@ -180,10 +182,22 @@ fn parse_table(bytes: &[u8]) -> Result<Vec<BankEntry>, TableError> {
         let mut entry = BankEntry { payment_id, answer: Some(answer), ..BankEntry::default() };
         entry.add_reasons(&[&ReasonInformation { reason, texts: Vec::new() }]);
         entry.doubt = entry.doubt.filter(|_| answer == BankAnswer::Returned);
+        if answer == BankAnswer::Unpaid {
+            let text = row.parse_optional("booking_date", str::parse::<String>)?;
+            let date = text.as_deref().and_then(parse_booking_date);
+            let error = "unpaid needs a booking_date such as 2027-03-01";
+            entry.booking_date = Some(row.parse_required("status", |_| date.ok_or(error))?);
+        }
         entries.push(entry);
         Ok(())
     })?;
     Ok(entries)
+}
+
+/// Returns the date with which `text` starts as the number YYYYMMDD.
+pub(super) fn parse_booking_date(text: &str) -> Option<u32> {
+    let date: jiff::civil::Date = text.trim().get(.."YYYY-MM-DD".len())?.parse().ok()?;
+    date.strftime("%Y%m%d").to_string().parse().ok()
 }
 
 /// Some banks change the letter case of a reference, and all have placeholders for a missing one.
@@ -232,6 +246,7 @@ impl BankEntry {
             self.text = texts.join(" ");
         }
         let is_suspect = duplicate_code.is_some() || self.text.to_lowercase().contains("dupli");
+        self.mentions_duplicate = is_suspect;
         match self.answer {
             Some(BankAnswer::Rejected) if duplicate_code.is_some() => {
                 self.answer = Some(BankAnswer::Accepted);

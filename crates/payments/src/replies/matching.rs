@@ -260,7 +260,7 @@ impl<'a> Matcher<'a> {
                 accepted.insert(self.locate_file(target), self.find_file(target).len());
             } else if entry.may_reject_copy {
                 match (&entry.payment_id, entry.answer) {
-                    (Some(_), Some(BankAnswer::Rejected)) => {
+                    (Some(_), Some(BankAnswer::Rejected)) if !entry.mentions_duplicate => {
                         rejections.entry(self.locate_file(target)).or_default().insert(target.start)
                     }
                     _ => refused.insert(self.locate_file(target)),

@@ -75,6 +75,7 @@ struct Answers<'a> {
 struct Bookings<'a> {
     /// One debit may have several ids, but two debits never share one.
     debit_ids: BTreeSet<DebitId>,
+    /// That of a booked or pending debit.
     last_debit_date: Option<u32>,
     /// A booked total exceeds that of its payments.
     has_excess_debit: bool,
@@ -82,30 +83,32 @@ struct Bookings<'a> {
     return_dates: BTreeSet<u32>,
     return_reason: Option<&'a str>,
     is_reinstated: bool,
-    is_declared_unpaid: bool,
+    /// The owner declares that every debit up to this date is returned.
+    unpaid_date: Option<u32>,
 }
 
 impl<'a> Bookings<'a> {
     fn add_reply(&mut self, reply: &'a BankReply, debit_id: Option<&DebitId>) {
-        if let Some(debit_id) = debit_id {
-            self.debit_ids.insert(*debit_id);
-            self.last_debit_date = self.last_debit_date.max(reply.booking_date);
+        let date = reply.booking_date;
+        self.debit_ids.extend(debit_id);
+        match reply.answer {
+            BankAnswer::Returned => self.return_dates.extend(date),
+            BankAnswer::Unpaid => self.unpaid_date = self.unpaid_date.max(date),
+            BankAnswer::Reinstated => self.is_reinstated = true,
+            _ => self.last_debit_date = self.last_debit_date.max(date),
         }
         if is_return(reply.answer) {
-            self.return_dates.extend(reply.booking_date);
             self.return_reason = self.return_reason.max(reply.reason.as_deref());
         }
-        self.is_reinstated |= reply.answer == BankAnswer::Reinstated;
-        self.is_declared_unpaid |= reply.answer == BankAnswer::Unpaid;
     }
 
     /// Returns whether the fewest returns that explain the answers undo the most debits that do.
     fn is_netted(&self) -> bool {
         let debit_count = self.debit_ids.len() + usize::from(self.has_excess_debit);
-        let ends_with_debit = self.is_reinstated
-            || self.return_dates.last().is_some_and(|&date| self.last_debit_date > Some(date));
-        !ends_with_debit
-            && (debit_count <= self.return_dates.len().max(1) || self.is_declared_unpaid)
+        let covers_debits = |date: u32| self.last_debit_date <= Some(date);
+        let has_enough_returns = debit_count <= self.return_dates.len().max(1)
+            && self.return_dates.last().copied().or(self.unpaid_date).is_none_or(covers_debits);
+        !self.is_reinstated && (has_enough_returns || self.unpaid_date.is_some_and(covers_debits))
     }
 }
 

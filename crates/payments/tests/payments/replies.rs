@@ -172,6 +172,7 @@ fn a_rejection_counts_by_itself_only_in_a_report_that_accepts_a_part_of_its_file
         (create_report("PART", &all), 3),
         (create_report("RJCT FF01", &all[..1]), 3),
         (create_report("PART", &[all[0], (&ids[1], "RJCT AM05")]), 1),
+        (create_report("PART", &[all[0], (&ids[1], "RJCT NARR Duplicate payment")]), 2),
         (create_report("PART", &all[..1]).replace("<GrpSts>PART</GrpSts>", ""), 1),
     ] {
         let mut run = create_run();
@@ -387,7 +388,7 @@ fn a_return_releases_a_payment_only_if_it_undoes_each_distinct_debit_of_its_day(
     let notify = |booking, reference| create_dated_statement(true, 1, &[(booking, reference)]);
     let statement = |bookings: &[_]| create_dated_statement(false, 1, bookings);
     let (first, returned) = (notify(debit, Some(1)), notify(credit, Some(2)));
-    let unpaid = format!("payment_id,status\n{},unpaid\n", ids[0]);
+    let unpaid = format!("payment_id,status,booking_date\n{},unpaid,2027-03-01\n", ids[0]);
     let later_debit = create_dated_statement(true, 2, &[(debit, Some(3))]);
     for (texts, expected) in [
         (vec![notify(debit, Some(3))], Paid),
@@ -407,6 +408,40 @@ fn a_return_releases_a_payment_only_if_it_undoes_each_distinct_debit_of_its_day(
     assert_statuses(&[batch_debit, returned.clone(), notify(debit, Some(3))], [Paid; 3]);
     let parts = [(BatchDebit(message_id, 30), Some(1)), (BatchDebit(message_id, 40), Some(3))];
     assert_statuses(&[statement(&parts), returned], [Paid, Accepted, Accepted]);
+}
+
+#[test]
+fn an_unpaid_declaration_covers_no_debit_after_its_date() {
+    let TestRun { ids, .. } = &create_run();
+    let (debit, credit) = (Debit(&ids[0], 10), Return(&ids[0], 10, "AC04"));
+    let notify =
+        |booking, day, reference| create_dated_statement(true, day, &[(booking, Some(reference))]);
+    let declare = |date| format!("payment_id,status,booking_date\n{},unpaid,{date}\n", ids[0]);
+    let mut texts = vec![notify(debit, 1, 1), declare("2027-03-02")];
+    assert_statuses(&texts, [Returned, Unanswered, Unanswered]);
+    for text in [notify(debit, 3, 2), notify(credit, 4, 3), notify(debit, 4, 4)] {
+        texts.push(text);
+        assert_statuses(&texts, [Paid, Unanswered, Unanswered]);
+    }
+    texts.push(declare("2027-03-04"));
+    assert_statuses(&texts, [Returned, Unanswered, Unanswered]);
+    let undated = format!("payment_id,status\n{},unpaid\n", ids[0]);
+    for text in [undated, declare(""), declare("46447"), declare("2027-13-01")] {
+        let error = parse_file(&text).unwrap_err().to_string();
+        assert!(error.contains("booking_date"), "{error}");
+    }
+}
+
+#[test]
+fn a_pending_debit_after_a_return_withholds_the_repayment() {
+    let TestRun { ids, .. } = &create_run();
+    let (debit, credit) = (Debit(&ids[0], 10), Return(&ids[0], 10, "AC04"));
+    let notify = |booking, day| create_dated_statement(true, day, &[(booking, None)]);
+    for (day, expected) in [(1, Returned), (3, Paid)] {
+        let pending = notify(debit, day).replace(">BOOK<", ">PDNG<");
+        let texts = [notify(debit, 1), notify(credit, 2), pending];
+        assert_statuses(&texts, [expected, Unanswered, Unanswered]);
+    }
 }
 
 #[test]

@@ -40,7 +40,8 @@ impl Arguments {
             true => "",
             false => {
                 "; `payment recoverable` shows whether a later run has repeated a conflicting payment. If \
-                 the account has a returned payment's money, import a table that gives it the status `unpaid`"
+                 the account has a returned payment's money, import a table that gives it the status `unpaid` \
+                 and a `booking_date`"
             }
         };
         match [summary.unmatched.len(), summary.conflicts.len()] {
