@@ -38,8 +38,6 @@ const OPTIMIZATION_LOSS_PER_EDGE: u64 = 512;
 const EAGER_DIVISOR: u64 = 16;
 /// The factor by which the total steps must grow before a better profile justifies another optimization.
 const OPTIMIZATION_GROWTH: u64 = 32;
-/// Such an optimization also waits until it costs about a twentieth of the time so far.
-const REFINEMENT_STEPS_PER_EDGE: u64 = 1 << 20;
 /// Bounds the translations that follow a rejection at once.
 const MAX_RETRY_COUNT: u64 = 8;
 
@@ -212,12 +210,10 @@ impl Tiering {
         let loss_per_edge = OPTIMIZATION_LOSS_PER_EDGE / self.get_loss_divisor();
         let loss =
             self.optimization.compute_loss(self.profiler.profile.edge_count, loss_per_edge, 4);
-        let has_better_profile = self
-            .optimization_step
-            .is_some_and(|step| self.total_steps / OPTIMIZATION_GROWTH > step)
-            && (self.total_steps / REFINEMENT_STEPS_PER_EDGE > self.profiler.profile.edge_count
-                || self.eager_tier.is_some());
-        let is_due = self.optimization.loss >= loss || has_better_profile;
+        let is_due = self.optimization.loss >= loss
+            || self
+                .optimization_step
+                .is_some_and(|step| self.total_steps / OPTIMIZATION_GROWTH > step);
         self.start_translation(self.retry_tier.or(is_due.then_some(Tier::Optimized))?)
     }
 
