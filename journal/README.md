@@ -125,6 +125,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [Translating floating point](engine-floating-point.md)
 - [Hashes and snapshots](engine-commitments.md)
 - [The translator's warm-up, and its remaining headroom](engine-warm-up.md)
+- [The first job of a large program, and a job's fixed cost](engine-patches.md)
 - [Prefetching for scattered accesses](engine-prefetching.md)
 
 ## Workers and clients
