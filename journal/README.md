@@ -14,7 +14,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [The roofline of a night](night-roofline.md)
 - [The baseline and the night benchmark](baseline.md)
 - [Why the attacked night collapsed](attacked-night.md)
-- [The cost of a tiny job, with groups of claims](tiny-job-cost.md)
+- [The cost of a tiny job](tiny-job-cost.md)
 - [The cost of a job under protocol version 4](job-cost.md)
 - [Why a job cost more in a large batch](linear-cost.md)
 - [The order and pace of a submission](submission-order.md)

@@ -69,7 +69,8 @@ It does not sign credentials: those are created inside a request's timeout, once
 
 The adversary signs 500 random actions with random keys in each of 40 seeds. Its checker sees only the accepted transactions, and keeps its own tallies.
 It finds each of six planted faults: a stale proposal that applies, a revoked original key that still works, an admin that changes the approvers, a revoked approver's vote, accounts
-added to an old run, and a fee limit without execution fees.
+added to an old run, and a fee limit without execution fees. An exhaustive search gives the same checker every order of proposals, and of votes, in 1,258
+states. It finds the first four faults.
 
 ## Wrong guesses
 

@@ -48,7 +48,8 @@ A job waits for the end of its result's retention, not only for its upload. Unti
 still read it. So the live state holds seven to eight nights.
 
 The test of this rule is a second chain that never seals. After each random block, both must have the same rows. It detects the two
-planted faults: sealing a job that has an encoding, and sealing a batch that can still get jobs.
+planted faults: sealing a job that has an encoding, and sealing a batch that can still get jobs. An exhaustive search makes the same comparison for
+one batch of two jobs, in 237 states, and finds the second fault.
 
 ## Who holds the pages
 

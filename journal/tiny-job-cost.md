@@ -1,9 +1,9 @@
-# The cost of a tiny job, with groups of claims
+# The cost of a tiny job
 
 ## Problem
 
 A validator spent 210 to 310 µs on a job without compute. The targets are 25 µs, and 400,000 such jobs in 35 s with 100 validators.
-**Both are missed.** A job now costs 113 to 152 µs, and the second target was not measured.
+**Both are missed.** Groups of claims left 113 to 152 µs, and [a second pass](#second-pass-the-same-rows-for-less) made executing and committing a third cheaper.
 
 ## Roofline
 
@@ -45,7 +45,7 @@ Groups save 36%: signatures, mempool entries and requests. They save no row.
 
 A watcher that runs far ahead of the executors releases its slots, which adds up to two rows per job.
 
-## What is left
+## What groups left
 
 | Part | Share of a validator's samples |
 |---|--:|
@@ -72,3 +72,73 @@ reading the trace for a confirmation without shards.
 
 A written row costs about 1.7 µs, and reads cost as much again. So 25 µs allows about five rows. That needs the *runs* of [job-cost.md](job-cost.md):
 one row for 16 adjacent jobs, which a challenge or a failed lease expands. It changes every reader of those tables, and was not built.
+
+## Second pass: the same rows for less
+
+With 100 validators on two cores each, 400,000 jobs took 121 s. A block had 1,650 jobs in 600 KB, and took 160 to 300 ms to execute, so
+execution was the limit and bytes were not. One validator also wrote 37 checkpoints, of 0.5 s on average.
+
+| Option | Verdict |
+|---|---|
+| Rows for 16 adjacent jobs | The only one that can reach 25 µs. Not built: a receipt proves one job's rows without its neighbors', and workers, watchers, payments, evidence and the migration read them |
+| Fewer rows per job | Workers and clients read all per-job rows but `JobStates` and `Traces`, which a challenge needs. The first was made smaller instead |
+| Cheaper reads, writes and checkpoints | Built |
+
+```sh
+GERDT_SCALE=30 GERDT_EXECUTOR_COUNT=64 cargo test --release -p gerdt-ledger --lib tiny_jobs -- --nocapture
+```
+
+### Each change alone
+
+Thread CPU time in µs per job, with the versions of a table side by side, three times. The load average was 68 to 90 on 32 cores, and
+the allocator kept its free memory. Each row includes the earlier ones.
+
+| 60,000 jobs, 64 executors | Execution | Commit | Written bytes |
+|---|---|---|--:|
+| Before | 48, 49, 50 | 20, 20, 20 | 3,900 |
+| A read starts at the previous path of its table | 42, 44, 46 | 19, 20, 20 | 3,900 |
+| `JobStates` packed: integers of variable length, and each key once | 42, 45, 47 | 15, 15, 15 | 2,810 |
+| The same, in the next series | 45, 46, 47 | 15, 15, 16 | 2,810 |
+| Up to 32 adjacent leases per visit, twice the budgets, and a sort that merges runs | 36, 36, 37 | 13, 14, 15 | 2,620 |
+
+| 120,000 jobs, 2,000 executors, with checkpoints | Execution | Commit |
+|---|---|---|
+| As above | 41, 42, 43 | 25, 25, 26 |
+| Boxed jobs, bitmaps changed in place, one answer per group, and names indexed by group | 36, 36, 37 | 23, 24, 24 |
+
+The changes within one row were not timed apart. Real nights gain less, because their jobs are long and their rows scattered:
+
+| `after_a_night`: 40,000 jobs with results, single claims | Execution | Commit |
+|---|---|---|
+| Before | 95, 107, 111 | 56, 66, 71 |
+| Reads from the previous path | 88, 97, 101 | 57, 68, 71 |
+| `JobStates` packed | 86, 97, 98 | 51, 59, 60 |
+| All changes | 85, 92, 93 | 49, 55, 55 |
+
+| Other change | Gain | Basis |
+|---|---|---|
+| The allocator reuses buffers above 8 MiB | Execution 63 to 57 µs, commit 29 to 25 | One run each |
+| A log of 128 MiB instead of 64 | Up to half of the checkpoints. A restart replays up to twice as much | By calculation |
+| A job in a block omits the previous one's program, memory size and data | 41 of 280 bytes, and 73 with a dataset | Exact |
+| 8,192 windows close per block, and an adjacent lease counts as half | Twice the jobs per block | Exact |
+| Estimates of 9 µs per admitted job and 18 per adjacent member, instead of 14 and 36 | 7,700 jobs per block instead of 4,600, if claims come in runs | By calculation |
+
+Scattered claims keep their estimates, and the other timers their budgets.
+
+### What failed
+
+| Attempt | Result |
+|---|---|
+| One code generation unit for the ledger | Its tests took three times as long to build. With the last row's changes it ran 152,000 instructions per job instead of 175,000, and was not measured alone |
+| Saving a visit's jobs after its worker | The two searches of a queue could both have read a job that was leased but not yet saved. Each job is saved at once |
+| Packing whole transactions like `JobStates`, for about 160 bytes per job | Not built. One byte would decode to 32, so an anonymous request could take that multiple of its size in memory |
+
+**Wrong guess: leasing several jobs per visit could save at most 4%.** That counted the scheduler's instructions. But a worker that gets
+every 64th job also claims them so, and each of its rows is then on another page. Runs made every later stage sequential.
+
+**Wrong guess: execution only waits for memory.** It ran 175,000 instructions per job, in 64 reads, 53 writes and 59 decodings.
+
+### What is left
+
+No function has more than 15% of the profile. Most reads and writes repeat those of a few shared rows, such as the worker's, the account's and the
+batch's, so a cache of decoded rows would be next. It cannot reach the target: the commit alone takes 14 to 24 µs, and only fewer rows lower that.

@@ -2,6 +2,7 @@
 
 mod account_keys;
 mod accounts;
+mod adjacent_leases;
 mod archive;
 mod batches;
 mod challenger_fees;

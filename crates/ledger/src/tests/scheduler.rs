@@ -474,24 +474,3 @@ fn hoarder_that_registers_again_does_not_get_the_same_job() {
     chain.advance_blocks(1);
     assert_eq!(chain.get_job().lease.unwrap().account, get_sybil(0));
 }
-
-/// [`TestChain::assert_invariants`] compares the leases with their workers' rows after each block.
-#[test]
-fn a_long_queue_of_short_jobs_is_leased_in_runs_and_its_tail_singly() {
-    let (mut genesis, elf) = (create_genesis(2), create_program(10));
-    genesis.parameters.steps_per_block = 100_000_000;
-    let mut chain = TestChain::new(genesis);
-    let jobs = (0..330).map(|index| create_job_spec(index, hash_program(&elf), 1000));
-    chain.apply_action(SUBMITTER, create_upload(&elf));
-    chain.submit_batch(&Vec::from_iter(jobs), &[]);
-    let workers = [(EXECUTOR, 200), (get_sybil(0), 200), (get_sybil(1), 5)];
-    for (worker, slot_count) in workers {
-        chain.apply_action(worker, create_registration(Role::Executor, slot_count, slot_count));
-    }
-    chain.advance_blocks(1);
-    let [first, second, third] = workers.map(|(worker, _)| list_job_indexes(&chain, worker));
-    assert!(first.starts_with(&Vec::from_iter(0..32)), "{first:?}");
-    assert!(second.starts_with(&Vec::from_iter(32..64)), "{second:?}");
-    assert_eq!(third, Vec::from_iter(64..69));
-    assert_eq!((first.len(), second.len()), (163, 162));
-}

@@ -82,6 +82,9 @@ impl TestChain {
             assert_eq!(encode(&new.settlement), encode(&old.settlement));
             let old_spec = before.find_old_row::<old::JobSpecs>(&old_id).unwrap();
             let spec = self.find_row::<JobSpecs>(&recode_value(&old_id)).unwrap();
+            let find_index = |key| self.find_row::<JobNames>(&(old_id.batch, key));
+            let indexes = [hash_name, hash_job_name].map(|hash| find_index(hash(&spec.name)));
+            assert_eq!(indexes, [None, Some(old_id.index)]);
             // Otherwise the batch would no longer match its `jobs_digest`, and count as cancelled.
             assert_eq!(hash_jobs([&spec]), hash_value("jobs", &vec![old_spec]));
             assert_eq!((new.claim_count, new.defender), (old.claim_count, old.defender));
