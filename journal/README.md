@@ -123,6 +123,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [Redesigning the translator around trees](engine-trees.md)
 - [Proving each translation](engine-equivalence.md)
 - [Translating floating point](engine-floating-point.md)
+- [Real models on the warm engine](engine-real-models.md)
 - [Hashes and snapshots](engine-commitments.md)
 - [The translator's warm-up, and its remaining headroom](engine-warm-up.md)
 - [The first job of a large program, and a job's fixed cost](engine-patches.md)
