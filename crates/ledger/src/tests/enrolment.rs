@@ -131,3 +131,22 @@ fn an_owner_of_batches_cannot_enrol() {
     let enrolment = Action::EnrolWorker { worker: WORKERS[0] };
     chain.assert_refused(SUBMITTER, enrolment, KeyRefusal::NotBondAccount.into());
 }
+
+/// Revoking the enroller changes no worker's row, so only revoking the worker ends its leases at once.
+#[test]
+fn a_worker_of_a_revoked_enroller_gets_leases_until_one_is_late() {
+    let (mut chain, worker) = (TestChain::with_default_job(&[]).0, WORKERS[0]);
+    let registration = create_registration(Role::Executor, 1, 1);
+    chain.set_enroller(EXECUTOR, ENROLLERS[0], FEE_LIMIT);
+    chain.submit_worker_action(EXECUTOR, ENROLLERS[0], Action::EnrolWorker { worker }).unwrap();
+    chain.submit_worker_action(EXECUTOR, worker, registration.clone()).unwrap();
+    chain.set_enroller(EXECUTOR, ENROLLERS[1], FEE_LIMIT);
+    chain.submit_batch(&[chain.get_row::<JobSpecs>(&JOB)], &[]);
+    chain.advance_blocks(1);
+    assert_eq!(chain.list_tasks(worker).len(), 1);
+
+    chain.advance_blocks(200);
+    assert!(chain.get_row::<Workers>(&worker).is_suspended && chain.list_tasks(worker).is_empty());
+    let refusal = Refusal::UnauthorizedWorker { account: EXECUTOR, signer: worker };
+    assert_eq!(chain.submit_worker_action(EXECUTOR, worker, registration).unwrap_err(), refusal);
+}

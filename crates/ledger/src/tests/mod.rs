@@ -24,6 +24,7 @@ mod games;
 mod job_sets;
 mod lane_prices;
 mod lease_failures;
+mod lease_runs;
 mod machines;
 mod model;
 mod night;
