@@ -53,6 +53,9 @@ A lie among the last checks adds a dispute and a window, about 4 s. Moving the j
 gave ends of 2.6 to 4.6 s, against 4.2 s in the one night without it. It raised a claim's cost from under 71 µs to 100, and with it the blocks that 400,000 jobs
 need. We dropped it.
 
+That was probably the larger of the two gains. Three nights with seed 9407, the proportional step and no such order took 1.25, 1.21 and 1.23 times their floors, where
+the profiled night with both took 1.18. Their longest windows after a check or dispute were 4 to 10 s. Next: charge the move only to the claims that make it.
+
 ## What is left
 
 | Seconds of 94 | Cause |
@@ -72,6 +75,14 @@ Letting its leases overtake those that a worker holds was not built: 20-minute j
 One executor and one watcher of 14 threads each were 95% busy from their first job to their last. With 12 threads and 60,000 tiny jobs they were 42% busy:
 768 slots allow 710 jobs a second when each is occupied for a second. The default is now 512 slots per thread.
 
+A worker of 64 threads on a busy machine then sent no claim for 27 s, and its poll timed out. By the code, a pool thread exited when it found no work, so the daemon created one
+per job, each behind the lock on the address space, and no queue ever formed. Threads now wait for a second.
+
+| One run each | Before | With the slots, waiting threads and the engine's reuse of memory |
+|---|--:|--:|
+| 60,000 tiny jobs, 12 threads per pool, idle machine | 93 s, 7.3 ms of CPU per job | 37 s, 5.7 ms |
+| 3,000 jobs of 10^6 steps, 64 threads per pool on 32 cores | 40 and 41 s with the slots alone, in a debug build on a busy machine | 10.5 s on an idle one |
+
 | CPU time of a tiny job, ms, on a busy machine | `stencil` | `scatter` | `montecarlo` |
 |---|--:|--:|--:|
 | One thread | 1.2 | 3.0 | 0.5 |
@@ -79,9 +90,12 @@ One executor and one watcher of 14 threads each were 95% busy from their first j
 | One thread, without huge pages | 3.4 | 9.0 | 0.7 |
 
 Zeroing huge pages is 21% of that, hashing 25%, and the TLB shootdowns of `mprotect` and `munmap` 18% at four threads. The interpreter saves 23%, but would silently
-replace the translator in every test with a small step limit. Reusing a thread's address space would remove the shootdowns, and is not built.
+replace the translator in every test with a small step limit. These figures precede the engine's reuse of a thread's memory.
 
 ## The backlog of results
 
 A worker kept 256 results in files, and dropped every one whose upload task waited behind the ledger's 4,096. It executed the others again, so a backlog drained at the
 speed of its jobs. One unlinked file with holes needs one descriptor for any number of results. It is bounded in bytes, because `TMPDIR` can be memory.
+One thread's backlog of 10,000 tiny results took over 32 s to drain, and now takes 5 s. A restarted worker still executes the jobs of its unstored results again.
+
+An uploading worker of 64 threads had at most three connections to a validator, so 1,000 machines with both roles need up to 6,000 of its 6,144 established ones.
