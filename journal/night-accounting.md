@@ -81,7 +81,7 @@ per job, each behind the lock on the address space, and no queue ever formed. Th
 | One run each | Before | With the slots, waiting threads and the engine's reuse of memory |
 |---|--:|--:|
 | 60,000 tiny jobs, 12 threads per pool, idle machine | 93 s, 7.3 ms of CPU per job | 37 s, 5.7 ms |
-| 3,000 jobs of 10^6 steps, 64 threads per pool on 32 cores | 40 and 41 s with the slots alone, in a debug build on a busy machine | 10.5 s on an idle one |
+| 3,000 jobs of 10^6 steps, 64 threads per pool on 32 cores | 46 s with the slots alone, in a debug build on a busy machine | 16 s likewise; 10.5 s in a release build on an idle one |
 
 | CPU time of a tiny job, ms, on a busy machine | `stencil` | `scatter` | `montecarlo` |
 |---|--:|--:|--:|

@@ -12,3 +12,4 @@ then had another result for the same key, 333.85. Both exports refused and asked
 A run that waits logs its stalled clients with their last errors, every validator's state, and the unfinished jobs, tasks and workers, each minute and in its failure.
 
 **Test.** `only_a_released_wrong_outcome_makes_a_copy_ambiguous`.
+Afterwards 7 runs with the test's seed passed, and one of them met such a refusal.
