@@ -2,8 +2,8 @@
 
 use crate::{error::ApiError, records::BatchRecords, runs::RunView};
 use gerdt_client::{Client, ClientError, Payment, PaymentState, SubmissionState, WaitReason};
-use gerdt_payments::{EventHistory, JobFacts, JobOutcome, has_later_correction};
-use gerdt_types::{Amount, Batch, BatchNumber, Job, JobSpec, JobStatus};
+use gerdt_payments::{EventHistory, JobFacts, JobOutcome};
+use gerdt_types::{Amount, Batch, BatchNumber, Job, JobSpec, JobStatus, tables::ExecutionCounts};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -216,15 +216,16 @@ impl BatchSnapshot {
     ) -> Result<Arc<BatchPayments>, ClientError> {
         let (number, batch) = (self.records.header.number, self.get_batch());
         let sequence = client.fetch_payment_sequence(batch.owner).await?;
-        // The event's other jobs settle, and a correction is aborted, without a sequence number.
-        let valid_payments = previous.and_then(|row| row.payments.as_ref()).filter(|payments| {
-            let history = &payments.history;
-            (history.sequence, payments.rows.len()) == (sequence, self.specs.len())
-                && !has_later_correction(&history.batches, number)
-                && history.batches.iter().filter(|row| *row.0 != number).all(|(_, batch)| {
-                    batch.jobs.iter().all(|job| job.outcome != JobOutcome::Unsettled)
-                })
-        });
+        let valid_payments = match previous.and_then(|row| row.payments.as_ref()) {
+            Some(payments)
+                if (payments.history.sequence, payments.rows.len())
+                    == (sequence, self.specs.len())
+                    && are_other_batches_current(client, &payments.history).await? =>
+            {
+                Some(payments)
+            }
+            _ => None,
+        };
         let history = match valid_payments {
             Some(payments) if previous.is_some_and(|row| row.has_equal_jobs(&self.records)) => {
                 return Ok(payments.clone());
@@ -233,6 +234,8 @@ impl BatchSnapshot {
                 let mut history = payments.history.clone();
                 let own_batch = history.get_batch_mut();
                 own_batch.is_aborted = batch.is_aborted();
+                let counts = client.scan_rows::<ExecutionCounts>(&number).await?.value.into_iter();
+                own_batch.execution_counts = counts.map(|(id, count)| (id.index, count)).collect();
                 for (facts, view) in own_batch.jobs.iter_mut().zip(self.iter_jobs()) {
                     if facts.outcome == JobOutcome::Unsettled && view.job.has_ended() {
                         *facts = create_facts(view);
@@ -248,6 +251,22 @@ impl BatchSnapshot {
         let runs = history.get_batch().runs.iter().map(RunView::new).collect();
         Ok(Arc::new(BatchPayments { rows: history.list_payments(), runs, history }))
     }
+}
+
+/// The other batches of the event get jobs, settle them and are aborted without a sequence number.
+async fn are_other_batches_current(
+    client: &Client,
+    history: &EventHistory,
+) -> Result<bool, ClientError> {
+    for (&number, known) in history.batches.iter().filter(|row| *row.0 != history.number) {
+        let batch = client.fetch_batch(number).await?;
+        if (known.is_aborted, known.jobs.len()) != (batch.is_aborted(), batch.added_count as usize)
+            || known.jobs.iter().any(|job| job.outcome == JobOutcome::Unsettled)
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 fn create_facts(view: JobView) -> JobFacts {

@@ -28,12 +28,6 @@ pub(crate) fn find_correction(batches: &EventBatches, number: BatchNumber) -> Op
     list_lineage(batches, number).find(is_correction)
 }
 
-/// Returns whether a batch of the event corrects batch `number`.
-pub fn has_later_correction(batches: &EventBatches, number: BatchNumber) -> bool {
-    let correction = find_correction(batches, number);
-    batches.keys().any(|&other| find_correction(batches, other) > correction)
-}
-
 /// Checks that batch `number` of `batches` can take `event`. The batches that declare it as their
 /// original follow it. Each one that stays behind must be among `distinct_batches`, because both
 /// parts could then pay the same job.

@@ -28,10 +28,7 @@ mod validation;
 
 pub use bank::{Address, BankAccount, BankDetails, MissingAccount};
 pub use error::{PaymentError, Question};
-pub use event::{
-    EventBatches, has_event_name, has_later_correction, list_lineage, validate_move,
-    validate_repeated_ids,
-};
+pub use event::{EventBatches, has_event_name, list_lineage, validate_move, validate_repeated_ids};
 pub use file::{Notice, PaymentFile, PaymentFormat};
 pub use history::{BatchHistory, EventHistory, RecordedRun};
 pub use iban::{Iban, IbanError};

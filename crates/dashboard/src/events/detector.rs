@@ -13,7 +13,7 @@ use crate::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use gerdt_client::{BatchState, Client};
-use gerdt_types::{AccountId, BatchNumber, Height, JobId};
+use gerdt_types::{AccountId, Batch, BatchNumber, Height, JobId};
 use jiff::civil::Time;
 use std::time::{Duration, Instant};
 use tokio::{sync::watch, time::sleep};
@@ -98,7 +98,7 @@ impl Detector {
     async fn detect_batch_events(&self) -> Result<bool, ApiError> {
         let batches = self.client.fetch_batches(self.owner).await?.value.into_iter();
         let batches = batches.map(|(number, batch)| {
-            (format_end_id(number), (number, batch.settled_count == batch.spec.job_count))
+            (format_end_id(number, &batch), (number, batch.settled_count == batch.spec.job_count))
         });
         let batches = self.log.select_unlogged(batches.collect()).await?.into_iter();
         let (ended, running): (Vec<_>, Vec<_>) = batches.map(|row| row.1).partition(|row| row.1);
@@ -172,10 +172,15 @@ impl Detector {
 
     fn create_end_event(&self, records: &BatchRecords, now_s: f64) -> Event {
         let summary = BatchSummary::new(records, self.cutoff);
-        let (id, time_s) = (format_end_id(summary.number), summary.finished_s.unwrap_or(now_s));
+        let id = format_end_id(summary.number, &records.header.batch);
         match summary.state {
-            BatchState::Settled => Event::new(id, time_s, EventKind::BatchSettled(summary)),
-            _ => Event::new(id, time_s, EventKind::BatchWithdrawn(summary)),
+            BatchState::Settled => Event::new(
+                id,
+                summary.finished_s.unwrap_or(now_s),
+                EventKind::BatchSettled(summary),
+            ),
+            // The ledger keeps no time of a withdrawal, which can follow the last settlement.
+            _ => Event::new(id, now_s, EventKind::BatchWithdrawn(summary)),
         }
     }
 
@@ -214,6 +219,8 @@ impl Detector {
     }
 }
 
-fn format_end_id(number: BatchNumber) -> String {
-    format!("batch-ended-{number}")
+/// A settled batch can still be aborted, which is a further event.
+fn format_end_id(number: BatchNumber, batch: &Batch) -> String {
+    let name = if batch.termination.is_some() { "withdrawn" } else { "settled" };
+    format!("batch-{name}-{number}")
 }

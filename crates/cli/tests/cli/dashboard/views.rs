@@ -190,3 +190,40 @@ async fn the_api_agrees_with_the_commands_and_refuses_bad_parameters() {
         assert_eq!(send_request(&url, path).await.status(), expected, "{path}");
     }
 }
+
+#[tokio::test]
+async fn cached_payments_and_events_follow_settlements_and_the_abort_of_a_settled_batch() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let mut network = TestNetwork::start(options).await;
+    let (_server, url) = start_dashboard(&network, &format_cutoff(-3600)).await;
+    let write_job = |network: &TestNetwork, seed: u8| {
+        let text = format!("job_id,beneficiary,limit,steps,seed\njob,p,250000,100000,{seed}\n");
+        fs::write(network.get_file_path("jobs.csv"), text).unwrap();
+    };
+    let wait_for_state = async |network: &TestNetwork, expected: &str| {
+        let rows: Value = network.run_json("payment list second").await;
+        assert_eq!(rows[0]["state"], expected);
+        wait_until(&format!("the API shows {rows}"), async || {
+            fetch_json(&url, "batches/1/payments").await["payments"] == rows
+        })
+        .await;
+    };
+    write_job(&network, 1);
+    network.run_command("batch submit jobs.csv --batch-id first --event flood").await;
+    network.run_command("batch wait first").await;
+    network.run_command("events").await;
+
+    network.devnet.kill_nodes(|node| node.name == "executor-0").unwrap();
+    write_job(&network, 2);
+    network.run_command("batch submit jobs.csv --batch-id second --event flood").await;
+    wait_for_state(&network, "unsettled").await;
+    network.devnet.start_nodes(|node| node.name == "executor-0").unwrap();
+    network.run_command("batch wait second").await;
+    wait_for_state(&network, "ambiguous").await;
+    network.run_command("batch abort first").await;
+    wait_for_state(&network, "payable").await;
+    let events = network.run_command("events").await;
+    for expected in ["batch.settled first", "batch.withdrawn first"] {
+        assert_eq!(events.matches(expected).count(), 1, "{events}");
+    }
+}
