@@ -208,6 +208,7 @@ async fn a_follower_survives_kills_a_pause_a_wiped_disk_and_a_lying_validator() 
     .await;
     network.devnet.reopen().unwrap().kill_nodes(|_| true).unwrap();
     follower.wait_for_component("consensus", "0 of 3").await;
+    assert!(follower.read_log().contains("too few validators reply"));
     fs::remove_file(network.get_file_path("client.height")).unwrap();
     assert_eq!(
         network.run_command("batch report night --config reader.toml").await,

@@ -142,6 +142,7 @@ impl Upstream {
         let (urls, deadline) = (self.list_urls(), Instant::now() + IDLE_TIMEOUT);
         let requests = urls.iter().map(async |url| (url, self.fetch_certificate(url).await));
         let (mut requests, mut replied_urls) = (FuturesUnordered::from_iter(requests), Vec::new());
+        let mut last_error = None;
         loop {
             // A reply may have changed the set.
             let verifier = self.node.get_consensus().get_finality_verifier();
@@ -153,8 +154,17 @@ impl Upstream {
             }
             match timeout_at(deadline, requests.next()).await {
                 Ok(Some((url, Ok(())))) => replied_urls.push(url),
-                Ok(Some((url, Err(error)))) => tracing::debug!(url, %error, "no certificate"),
-                _ => return counts,
+                Ok(Some((url, Err(error)))) => last_error = Some(format!("{url}: {error:#}")),
+                _ => {
+                    let (reply_count, quorum_count) = counts;
+                    tracing::warn!(
+                        reply_count,
+                        quorum_count,
+                        last_error,
+                        "too few validators reply"
+                    );
+                    return counts;
+                }
             }
         }
     }
