@@ -3,7 +3,8 @@
 ## Problem
 
 A validator spent 210 to 310 µs on a job without compute. The targets are 25 µs, and 400,000 such jobs in 35 s with 100 validators.
-**Both are missed.** Groups of claims left 113 to 152 µs, and [a second pass](#second-pass-the-same-rows-for-less) made executing and committing a third cheaper.
+**Both are missed.** Groups of claims left 113 to 152 µs, and [a second pass](#second-pass-the-same-rows-for-less) took a batch of 200,000 from
+170-207 µs to 101-128.
 
 ## Roofline
 
@@ -124,6 +125,24 @@ The changes within one row were not timed apart. Real nights gain less, because 
 | Estimates of 9 µs per admitted job and 18 per adjacent member, instead of 14 and 36 | 7,700 jobs per block instead of 4,600, if claims come in runs | By calculation |
 
 Scattered claims keep their estimates, and the other timers their budgets.
+
+### Whole validators
+
+The network of the first pass with 2,048 slots per worker, on an idle machine: 200,000 jobs with the seed 9411, alternately. Other changes lie between the
+two commits too. The phases are one validator's wall times.
+
+| | db232e78 | ae15af7a |
+|---|---|---|
+| CPU time per job in µs, over the four validators | 170-195, 178-207, 172-186 | 105-121, 107-128, 101-127 |
+| Until all are final, s | 41, 40, 41 | 27, 27, 28 |
+| Execution, µs per job | 68, 73, 68 | 41, 42, 42 |
+| Tree | 20, 21, 20 | 10, 10, 11 |
+| Log | 12, 11, 11 | 6, 6, 6 |
+| Checkpoints | 16, 13, 11 | 5, 6, 6 |
+| Changed rows per job | 22, 23, 22 | 25, 24, 23 |
+| Highest peak of memory, MiB | 533, 560, 534 | 537, 505, 500 |
+
+The older commit costs more here than in the first pass, whose batch had a quarter of the jobs. Neither that nor the added rows were profiled.
 
 ### What failed
 
