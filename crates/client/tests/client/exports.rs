@@ -96,7 +96,7 @@ async fn a_hold_or_an_abort_during_an_export_keeps_its_jobs_out_of_the_run() {
                 .await;
             match is_abort {
                 true => drop(exchange.client.abort_batch(&create_signer(0), 0).await.unwrap()),
-                false => drop(exchange.decide_payments(0, select_jobs(&[0]), Hold).await.unwrap()),
+                false => _ = exchange.decide_payments(0, select_jobs(&[0]), Hold).await.unwrap(),
             }
             exchange.network.chain.lock().excluded_transactions.clear();
         };
@@ -241,6 +241,42 @@ async fn a_run_covers_a_release_and_a_settlement_that_a_stale_state_lacks() {
     exchange.settle_jobs(0, [1], true);
     exchange.network.set_all_faults(create_lag_until_receipt(stale_height));
     assert_eq!(exchange.export_amounts("night", "run").await, [1, 2]);
+}
+
+/// Every job has ended in the stale state, so the export first sends its run without a barrier.
+#[tokio::test]
+async fn a_first_run_from_a_stale_state_misses_no_decision_run_or_abort() {
+    for (change, expected) in [
+        ("hold", Some(vec![2])),
+        ("release", Some(vec![1, 2])),
+        ("other run", Some(vec![])),
+        ("same run", Some(vec![1, 2])),
+        ("abort", None),
+    ] {
+        let exchange = Exchange::start(create_genesis()).await;
+        exchange.settle_batch(&create_night("night", 0, &[1, 2], None)).await.unwrap();
+        let decision = if change == "release" { Hold } else { Release };
+        let stale_height =
+            exchange.decide_payments(0, select_jobs(&[0]), decision).await.unwrap().height;
+        match change {
+            "hold" => _ = exchange.decide_payments(0, select_jobs(&[0]), Hold).await.unwrap(),
+            "release" => _ = exchange.decide_payments(0, select_jobs(&[0]), Release).await.unwrap(),
+            "other run" => drop(exchange.export_amounts("night", "other").await),
+            "same run" => drop(exchange.export_amounts("night", "run").await),
+            _ => _ = exchange.client.abort_batch(&create_signer(0), 0).await.unwrap(),
+        }
+        exchange.network.set_all_faults(create_lag_until_receipt(stale_height));
+        match expected {
+            Some(amounts) => {
+                assert_eq!(exchange.export_amounts("night", "run").await, amounts, "{change}")
+            }
+            None => {
+                let error = exchange.export_rows("night", "run").await.unwrap_err();
+                assert!(error.to_string().contains("aborted"), "{error}");
+                assert!(!exchange.create_export("night", "run").output_path.exists());
+            }
+        }
+    }
 }
 
 /// Returns the rows that an export of `batch_id` reads from validators.
