@@ -2,7 +2,7 @@
 
 use crate::support::{TIMEOUT, acquire_network_permit, create_command, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
-use std::{fs, path::Path, process::Stdio};
+use std::{fs, path::Path};
 
 const DEMO_NODE_COUNT: usize = 9;
 
@@ -36,9 +36,9 @@ async fn interrupted_or_killed_demo_leaves_no_process() {
     for signal in [Signal::INT, Signal::KILL] {
         let directory = tempfile::tempdir().unwrap();
         let mut command = create_command(directory.path(), "demo");
-        let mut demo =
-            command.env("TMPDIR", directory.path()).stderr(Stdio::null()).spawn().unwrap();
+        let mut demo = command.env("TMPDIR", directory.path()).spawn().unwrap();
         wait_until("every node runs", async || {
+            assert_eq!(demo.try_wait().unwrap(), None, "the demo has exited before the signal");
             count_processes(directory.path()) == DEMO_NODE_COUNT
         })
         .await;
