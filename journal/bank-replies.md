@@ -85,7 +85,7 @@ A debit, its return and a new debit in three notifications of one day passed the
 | An upper bound of the debits against a lower bound of the returns | 1.6 MB, or 4 bytes for a batch booking | Chosen |
 
 Only the last was built. Debits are counted by four bytes of a hash of their reference, date and occurrence in the file, and by the file without a reference.
-Returns are counted by their dates. So each error withholds a payment and lists it, and the owner's `unpaid` answers that.
+Returns are counted by their dates or by their references, whichever are fewer. So each error withholds a payment and lists it, and the owner's `unpaid` answers that.
 It first had no date, and so also answered for every later debit. Taking the date of the last imported return would have made the state depend on the order of imports.
 
 ## A second copy
@@ -100,5 +100,5 @@ A confirmation of every rejection was rejected: a nightly script would always pa
 ## Limits
 
 - A debit whose file is never imported is not counted.
-- A return that two files report with different booking dates counts twice, so it also undoes a second debit that is no later than the second date.
+- A return whose two reports share neither a booking date nor a reference counts as two, because nothing tells it from two.
 - A payment that the bank has executed twice and not returned is listed only if one file has both debits. Two references may also be one debit.

@@ -15,8 +15,8 @@ pub type PaidKey = (KeyGroup, KeyMember);
 pub type KeyGroup = [u8; 2];
 pub type KeyMember = [u8; 8];
 
-/// A short hash of what identifies a debit in a bank's files. It is compared only within one payment.
-pub type DebitId = [u8; 4];
+/// A short hash of what identifies a debit or a return in a bank's files. It is compared only within one payment.
+pub type BookingId = [u8; 4];
 
 /// The end of the year 9999, the latest time that a payment file can state.
 pub const MAX_RUN_TIMESTAMP_S: u64 = 253_402_207_200;
@@ -118,8 +118,8 @@ wire_types! {
         pub booking_date: Option<u32>,
         /// Positions in the run's list of payments, each a start and an exclusive end.
         pub position_ranges: Vec<(u32, u32)>,
-        /// Those of a booked debit: one for all positions, or one for each.
-        pub debit_ids: Vec<DebitId>,
+        /// Those of a booked debit or return: one for all positions, or one for each.
+        pub booking_ids: Vec<BookingId>,
     }
 
     #[derive(Copy, PartialOrd, Ord)]
@@ -357,8 +357,8 @@ impl LogChange {
             }
             Self::Append(PaymentEntry::BankReplies { replies, .. }) => {
                 let range_count = replies.iter().map(|reply| reply.position_ranges.len()).sum();
-                let id_count = replies.iter().map(|reply| reply.debit_ids.len()).sum();
-                validate_count("the number of debit ids", id_count, MAX_DECISION_RANGE_COUNT)?;
+                let id_count = replies.iter().map(|reply| reply.booking_ids.len()).sum();
+                validate_count("the number of booking ids", id_count, MAX_DECISION_RANGE_COUNT)?;
                 validate_count("the number of replies", replies.len(), MAX_BANK_REPLY_COUNT)?;
                 validate_count("the number of ranges", range_count, MAX_DECISION_RANGE_COUNT)?;
                 replies.iter().filter_map(|reply| reply.reason.as_ref()).try_for_each(|reason| {

@@ -19,7 +19,7 @@ pub fn create_bank_replies(reason: &str, reply_count: usize, range_count: usize)
         reason: Some(reason.into()),
         booking_date: Some(20_270_301),
         position_ranges: vec![(0, 1); range_count],
-        debit_ids: vec![[1; 4]; range_count],
+        booking_ids: vec![[1; 4]; range_count],
     };
     let replies = vec![reply; reply_count];
     LogChange::Append(PaymentEntry::BankReplies { file_digest: Hash([2; 32]), replies })

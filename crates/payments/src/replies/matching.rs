@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{BatchHistory, RecordedRun};
 use gerdt_types::{
-    Amount, BankAnswer, BankReply, BatchNumber, ChainId, DebitId, Hash, MAX_BANK_REPLY_COUNT,
+    Amount, BankAnswer, BankReply, BatchNumber, BookingId, ChainId, Hash, MAX_BANK_REPLY_COUNT,
     MAX_DECISION_RANGE_COUNT, PaymentEntry, hash_value,
 };
 use hashbrown::{HashMap, HashSet};
@@ -56,7 +56,7 @@ pub struct Matcher<'a> {
     targets: HashMap<&'a str, Target>,
     /// The batches that the files name.
     pub batches: BTreeMap<BatchNumber, BatchHistory>,
-    answers: BTreeMap<ReplyKey, BTreeSet<(usize, Option<DebitId>)>>,
+    answers: BTreeMap<ReplyKey, BTreeSet<(usize, Option<BookingId>)>>,
     pub unmatched: Vec<UnmatchedEntry>,
 }
 
@@ -308,13 +308,19 @@ impl<'a> Matcher<'a> {
             booking_date: entry.booking_date,
             total_target: matches!(answer, BankAnswer::BookedTotal(_)).then_some(target),
         };
-        let debit_id = entry.is_debit.then(|| {
-            // Without a reference, a debit may differ from that of any other file.
-            let source = entry.booking_reference.as_ref().ok_or(self.files[file_index].digest);
-            let hash = hash_value("bank debit", &(source, entry.booking_date, occurrence));
-            std::array::from_fn(|index| hash.0[index])
-        });
-        let rows = positions.into_iter().map(|position| (position, debit_id));
+        let (reference, date) = (entry.booking_reference.as_ref(), entry.booking_date);
+        let hash = match answer {
+            BankAnswer::Returned => {
+                date.map(|date| hash_value("bank return", &reference.ok_or(date)))
+            }
+            _ => entry.is_debit.then(|| {
+                // Without a reference, a debit may differ from that of any other file.
+                let source = reference.ok_or(self.files[file_index].digest);
+                hash_value("bank debit", &(source, date, occurrence))
+            }),
+        };
+        let booking_id = hash.map(|hash| std::array::from_fn(|index| hash.0[index]));
+        let rows = positions.into_iter().map(|position| (position, booking_id));
         self.answers.entry(key).or_default().extend(rows);
     }
 }
@@ -337,14 +343,15 @@ impl BankEntry {
 fn create_new_replies(
     run: &RecordedRun,
     key: &ReplyKey,
-    rows: &BTreeSet<(usize, Option<DebitId>)>,
+    rows: &BTreeSet<(usize, Option<BookingId>)>,
 ) -> Vec<BankReply> {
     let known = run.replies.iter().filter(|row| {
         (row.answer, &row.reason, row.booking_date) == (key.answer, &key.reason, key.booking_date)
     });
     let mut known = known.map(|reply| {
-        let mut debit_ids = reply.debit_ids.iter().copied().cycle();
-        list_positions(reply, run.payments.len()).map(move |position| (position, debit_ids.next()))
+        let mut booking_ids = reply.booking_ids.iter().copied().cycle();
+        list_positions(reply, run.payments.len())
+            .map(move |position| (position, booking_ids.next()))
     });
     let mut rows = rows.clone();
     if key.total_target.is_none() {
@@ -353,7 +360,7 @@ fn create_new_replies(
         rows.clear();
     }
     let rows = Vec::from_iter(rows);
-    let create_replies = |rows: &[(usize, Option<DebitId>)], id_count: usize| {
+    let create_replies = |rows: &[(usize, Option<BookingId>)], id_count: usize| {
         let groups = rows.chunk_by(|left, right| left.0 + 1 == right.0);
         let ranges = groups.map(|group| (group[0].0 as u32, (group[0].0 + group.len()) as u32));
         let create_reply = |ranges: &[_]| BankReply {
@@ -362,7 +369,7 @@ fn create_new_replies(
             reason: key.reason.clone(),
             booking_date: key.booking_date,
             position_ranges: ranges.to_vec(),
-            debit_ids: rows.iter().take(id_count).filter_map(|row| row.1).collect(),
+            booking_ids: rows.iter().take(id_count).filter_map(|row| row.1).collect(),
         };
         Vec::from_iter(Vec::from_iter(ranges).chunks(MAX_DECISION_RANGE_COUNT).map(create_reply))
     };
@@ -387,7 +394,7 @@ fn append_reply(
         && replies.len() < MAX_BANK_REPLY_COUNT
         && replies.iter().chain([&reply]).map(|row| row.position_ranges.len()).sum::<usize>()
             <= MAX_DECISION_RANGE_COUNT
-        && replies.iter().chain([&reply]).map(|row| row.debit_ids.len()).sum::<usize>()
+        && replies.iter().chain([&reply]).map(|row| row.booking_ids.len()).sum::<usize>()
             <= MAX_DECISION_RANGE_COUNT
     {
         return replies.push(reply);

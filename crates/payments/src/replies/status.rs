@@ -1,7 +1,7 @@
 //! What the bank's answers and a cancellation say about each payment of a run.
 
 use crate::RecordedRun;
-use gerdt_types::{BankAnswer, BankReply, BatchNumber, ChainId, DebitId};
+use gerdt_types::{BankAnswer, BankReply, BatchNumber, BookingId, ChainId};
 use serde::Serialize;
 use std::collections::BTreeSet;
 
@@ -74,13 +74,14 @@ struct Answers<'a> {
 #[derive(Clone, Default)]
 struct Bookings<'a> {
     /// One debit may have several ids, but two debits never share one.
-    debit_ids: BTreeSet<DebitId>,
+    debit_ids: BTreeSet<BookingId>,
     /// That of a booked or pending debit.
     last_debit_date: Option<u32>,
     /// A booked total exceeds that of its payments.
     has_excess_debit: bool,
-    /// Each has at least one return.
+    /// One return may have several dates or several ids, but not both.
     return_dates: BTreeSet<u32>,
+    return_ids: BTreeSet<BookingId>,
     return_reason: Option<&'a str>,
     is_reinstated: bool,
     /// The owner declares that every debit up to this date is returned.
@@ -88,9 +89,10 @@ struct Bookings<'a> {
 }
 
 impl<'a> Bookings<'a> {
-    fn add_reply(&mut self, reply: &'a BankReply, debit_id: Option<&DebitId>) {
+    fn add_reply(&mut self, reply: &'a BankReply, booking_id: Option<&BookingId>) {
         let date = reply.booking_date;
-        self.debit_ids.extend(debit_id);
+        let ids = if is_return(reply.answer) { &mut self.return_ids } else { &mut self.debit_ids };
+        ids.extend(booking_id);
         match reply.answer {
             BankAnswer::Returned => self.return_dates.extend(date),
             BankAnswer::Unpaid => self.unpaid_date = self.unpaid_date.max(date),
@@ -106,7 +108,8 @@ impl<'a> Bookings<'a> {
     fn is_netted(&self) -> bool {
         let debit_count = self.debit_ids.len() + usize::from(self.has_excess_debit);
         let covers_debits = |date: u32| self.last_debit_date <= Some(date);
-        let has_enough_returns = debit_count <= self.return_dates.len().max(1)
+        let return_count = self.return_dates.len().min(self.return_ids.len()).max(1);
+        let has_enough_returns = debit_count <= return_count
             && self.return_dates.last().copied().or(self.unpaid_date).is_none_or(covers_debits);
         !self.is_reinstated && (has_enough_returns || self.unpaid_date.is_some_and(covers_debits))
     }
@@ -176,13 +179,13 @@ impl RecordedRun {
             list_positions(reply, answers.len()).for_each(|row| answers[row].add_reply(reply));
         }
         for reply in &self.replies {
-            let mut debit_ids = reply.debit_ids.iter().cycle();
+            let mut booking_ids = reply.booking_ids.iter().cycle();
             for position in list_positions(reply, answers.len()) {
-                let debit_id = debit_ids.next();
+                let booking_id = booking_ids.next();
                 answers[position]
                     .bookings
                     .iter_mut()
-                    .for_each(|row| row.add_reply(reply, debit_id));
+                    .for_each(|row| row.add_reply(reply, booking_id));
             }
             let BankAnswer::BookedTotal(total) = reply.answer else { continue };
             let positions = list_positions(reply, answers.len());

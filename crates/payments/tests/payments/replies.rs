@@ -433,6 +433,20 @@ fn an_unpaid_declaration_covers_no_debit_after_its_date() {
 }
 
 #[test]
+fn a_return_that_two_files_date_differently_undoes_one_debit() {
+    let TestRun { ids, .. } = &create_run();
+    let (debit, credit) = (Debit(&ids[0], 10), Return(&ids[0], 10, "AC04"));
+    for (reference, expected) in [(2, Paid), (4, Returned)] {
+        let texts = [
+            create_dated_statement(true, 1, &[(debit, Some(1))]),
+            create_dated_statement(true, 2, &[(credit, Some(2))]),
+            create_dated_statement(false, 3, &[(credit, Some(reference)), (debit, Some(3))]),
+        ];
+        assert_statuses(&texts, [expected, Unanswered, Unanswered]);
+    }
+}
+
+#[test]
 fn a_pending_debit_after_a_return_withholds_the_repayment() {
     let TestRun { ids, .. } = &create_run();
     let (debit, credit) = (Debit(&ids[0], 10), Return(&ids[0], 10, "AC04"));
