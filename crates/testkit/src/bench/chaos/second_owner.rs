@@ -8,10 +8,11 @@ use gerdt_client::{BatchRequest, Client, ReportRow};
 use gerdt_engine::{Engine, workloads::Kernel};
 use gerdt_jobs_file::{JobList, read_jobs};
 use gerdt_reference::execute_jobs;
-use gerdt_types::{Action, JobSpec, JobStatus, Role, limits::MAX_STEP_LIMIT};
+use gerdt_types::{Action, JobSpec, JobStatus, Registration, Role, limits::MAX_STEP_LIMIT};
 use gerdt_worker::{Capacity, HonestHooks, WorkerRuntime, run_daemon};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
+use std::convert::Infallible;
 use std::{collections::BTreeSet, future::pending, num::NonZeroUsize, ops::Range, sync::OnceLock};
 use tokio::task::block_in_place;
 use tokio::time::{Duration, sleep};
@@ -58,11 +59,13 @@ impl RecordingClient {
                     let list = generate_jobs(Kernel::Inundation, SHORT_JOB_STEPS, &mut rng)?;
                     let rows = compute_rows(&list)?;
                     request.verifiers.push(owner);
-                    if load.has_absent_verifier && round % 8 == 4 {
-                        request.verifiers.push(load.outsider.get_account());
-                    }
+                    let has_outsider = load.has_absent_verifier && round % 8 == 4;
+                    request.verifiers.extend(has_outsider.then(|| load.outsider.get_account()));
                     (request.jobs, request.programs) = (list.jobs, list.programs);
-                    self.submit_request(&request, None, &rows).await;
+                    tokio::select! {
+                        _ = self.submit_request(&request, None, &rows) => {}
+                        never = self.renew_absent_watcher(), if has_outsider => match never {},
+                    }
                 }
                 1 => {
                     let list = generate_jobs(Kernel::Montecarlo, ENDLESS_JOB_STEPS, &mut rng)?;
@@ -79,6 +82,17 @@ impl RecordingClient {
             sleep(BATCH_INTERVAL).await;
         }
         Ok(())
+    }
+
+    /// A client refuses a verifier whose watchers are outdated or suspended, and the outsider's is
+    /// suspended at each late lease.
+    async fn renew_absent_watcher(&self) -> Infallible {
+        let registration = Registration::new(Role::Watcher, 1, 1, gerdt_vm::MACHINE_VERSION);
+        loop {
+            let action = Action::RegisterWorker(registration.clone());
+            self.apply_action(&self.load.outsider, action).await;
+            sleep(BATCH_INTERVAL).await;
+        }
     }
 
     /// Copies jobs of the submitter, whose payments must not become duplicates of these. The
