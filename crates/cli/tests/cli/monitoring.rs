@@ -72,7 +72,8 @@ async fn metrics_show_fraud_and_a_lost_quorum_and_cover_every_alert() {
 
     wait_until("the worker reports its slashed bond", async || {
         let text = scrape_metrics(worker_url).await;
-        text.contains("\ngerdt_worker_slots 512") && !text.contains("\ngerdt_worker_slashed_cents 0")
+        text.contains("\ngerdt_worker_slots 512")
+            && !text.contains("\ngerdt_worker_slashed_cents 0")
     })
     .await;
 
