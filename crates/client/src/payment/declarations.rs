@@ -88,11 +88,11 @@ impl Client {
         let (owner, mut attempts) = (signer.get_account(), Attempts::default());
         while request.event.is_some() {
             attempts.start_next()?;
-            self.wait_for_pending_run(owner).await?;
             let Some((sequence, event)) = self.plan_submitted_event(owner, batch, request).await?
             else {
                 break;
             };
+            self.wait_for_pending_run(owner).await?;
             let entry = PaymentEntry::Declaration { event, distinct_batches: Vec::new() };
             if self.submit_change(signer, batch, sequence, LogChange::Append(entry)).await? {
                 break;
