@@ -37,9 +37,58 @@ We stopped the benchmark while it waited for the last results, so it printed no 
 | Loss | Cause | Change |
 |---|---|---|
 | 85 s of exports | The `general` lane held 2,000 acknowledgements of shards, and a block took five. Each validator repeated all its unrecorded bits every five blocks, and the estimate charged a repeated bit again. Blocks that were estimated at 400 ms took 6. An owner's transaction waited for one of each validator | A validator sends none while one is pending, and only a new bit is charged |
-| 18 s of windows | The caps had been measured on a loaded machine, at 0.4 times the workers' rates | The caps are measured on the slowest worker |
+| 18 s of windows | Probably our genesis: its caps came from a loaded machine, at 0.4 times the workers' rates, and `watch_cores` counted one pool | The caps are measured on the slowest worker, and `watch_cores` counts both pools, as on one machine |
 | 9 s before the workers were busy | 2.7 s of reads and checks, then four writes in series at 1.1 s each: programs, batch, event and first jobs | None. Programs are new only on a first night |
-| Validators at 100% for 30 s | Two convicted liars kept their leases, lost 2,980 games on eight cores each, and 412 of those games expired into replays | A conviction lowers the account's allowance |
-| Watchers 68 to 87% busy | They ran out of leases | See [the catastrophe](catastrophe.md) |
+| Validators at 100% for 30 s | Two convicted liars kept their leases, lost 2,980 games on eight cores each, and 412 of those games expired into replays | None: [a rule against liars](storm-order.md#liars-that-cannot-keep-up) was built and reverted |
+| Watchers 68 to 87% busy | They ran out of leases | [A proportional prefetch window](night-accounting.md#idle-cores) |
 
 Nothing on 32 cores had shown the first row: with 7 validators the harmonic sum of the shares is small, and all acknowledge in the same block.
+
+## Second runs, at e821b49e
+
+These are other machines of the same kind. With all workers busy, a step took 1.75 times as long as on the first ones, although the two binaries
+are equally fast on one machine. So differences between the two series are not those of the code alone, and no change was timed by itself.
+
+### The whole catastrophe
+
+400,000 jobs took 830 s, or 1.55 times the floor of 534 s. The `general` lane had no backlog in the blocks that we sampled. An export took 7 to 16 s.
+
+| Second | Claimed | Checked | Challenged | Resolved | Final |
+|--:|--:|--:|--:|--:|--:|
+| 108 | 7,489 | 6,565 | 413 | 392 | 6,360 |
+| 323 | 93,493 | 79,754 | 3,003 | 2,913 | 79,596 |
+| 535 | 215,763 | 177,644 | 6,271 | 6,251 | 177,615 |
+| 638 | 400,000 | 222,055 | 7,503 | 7,175 | 221,634 |
+| 695 | 400,000 | 324,170 | 12,679 | 9,846 | 321,061 |
+| 748 | 400,000 | 400,000 | 16,410 | 12,741 | 396,106 |
+| 802 | 400,000 | 400,000 | 16,410 | 16,039 | 399,390 |
+
+| Seconds | Where | What we know |
+|--:|---|---|
+| 96 | The executors end at 630 s | They were 67 to 94% busy for the first three minutes, while the longest jobs ran, and then fully. The floor omits erasure coding, uploads, and the runs and results that a kill loses. Their shares were not measured |
+| 118 | The watchers end at 748 s | They were fully busy, and played 16,410 disputes. Half of those came in the last 110 s, when they also sent more bytes than the executors ever had: probably start states of escalated games |
+| 66 | The last replays | The liars' cores were full, so their games outlasted G. Validators were at 98% |
+| 16 | The largest export | |
+
+**Wrong guess: a longer night would hide the ends.** Longest-first puts half of all jobs, and so half of all lies, into the last fifth of the night. The two liars
+lost a bond for each of them and never lost a lease. So the reverted rule against liars addresses the two largest rows. It should be measured next.
+
+### Without compute
+
+The 400,000 jobs were final after 104 s and exported after 121 s. A block still had about 1,700 jobs, in 160 + 55 + 25 ms. A job's check waited at most 12 s
+instead of 108. The client still sent 2 to 6 MB/s, so the adaptive window removed only about a third of the repeats.
+
+### A power loss and a partition
+
+170,000 such jobs ran beside 33 censors and 400 hostile executors. About 34 s in, every validator lost its unsynced writes and was restarted within 5 s.
+At about 85 s, two sites were cut off from the other two for 10 s. Every payout was right, 4,279 lies lost, and no honest bond did.
+The longest gap between blocks was 13.3 s, at the partition. The last job was final after 108 s. The export then took 21 s, and we did not find out why.
+
+### The silent storm
+
+At the timeout of 478 s, 827 of 5,000 disputes were still open, and about six ended each second. **That is worse than 8dea540**, whose last ended after 396 s on other machines in three sites.
+Half had ended after about 300 s, as then. No outcome was wrong.
+
+Validators had spent 16,708 CPU-s on replays, or 0.55 cores on each honest one. A sampled validator gave replays 43% of its two cores, the tunnel 20%, consensus and
+execution 17%, and the API, with its 2,128 established connections, 13%. They received 211 GB of start states. The queue model of [the new order](storm-order.md) had
+predicted 135 and 280 s: it assumed 1.15 idle cores. Whether the order or the machines explain the later end is open.
