@@ -91,4 +91,14 @@ Half had ended after about 300 s, as then. No outcome was wrong.
 
 Validators had spent 16,708 CPU-s on replays, or 0.55 cores on each honest one. A sampled validator gave replays 43% of its two cores, the tunnel 20%, consensus and
 execution 17%, and the API, with its 2,128 established connections, 13%. They received 211 GB of start states. The queue model of [the new order](storm-order.md) had
-predicted 135 and 280 s: it assumed 1.15 idle cores. Whether the order or the machines explain the later end is open.
+predicted 135 and 280 s: it assumed 1.15 idle cores.
+
+We suspected the new order, and repeated the storm on the same machines with 0b079659, which has the old one. Each row is one run.
+
+| Settled jobs, by seconds after the challenges | 110 | 220 | 330 | 450 |
+|---|--:|--:|--:|--:|
+| Old order | 405 | 861 | 1,352 | 2,338 |
+| New order | about 600 | about 1,790 | about 2,950 | 3,970 |
+
+So the order helps. What is slower than at 8dea540 is these machines, the fourth site, or an earlier change of protocol version 6, such as the
+workers' established connections. A run of 8dea540 on the same machines would tell.
