@@ -6,7 +6,6 @@ It runs the `gerdt` on the PATH, checks that the interfaces agree, and prints a 
 import argparse
 import csv
 import json
-import shlex
 import statistics
 import subprocess
 import tempfile
@@ -14,12 +13,9 @@ import time
 import urllib.request
 from collections import defaultdict
 from contextlib import chdir, contextmanager
-from pathlib import Path
 
 import gerdt
 
-# With the default, workers wait for leases rather than execute such short jobs.
-SLOT_COUNT = 1024
 BENEFICIARY_COUNT = 10_000
 # More job ids would exceed the length of a command line.
 MAX_HELD_COUNT = 40_000
@@ -80,16 +76,7 @@ def run_command(arguments):
 def run_devnet():
     with tempfile.TemporaryDirectory() as directory, chdir(directory):
         run_command("devnet up --dir .")
-        run_command("devnet down --dir .")
-        for path in Path("nodes").glob("*/*.toml"):
-            if not path.parent.name.startswith("validator"):
-                path.write_text(f"{path.read_text()}slot_count = {SLOT_COUNT}\n")
         try:
-            run_command("devnet start --dir .")
-            # It fails until the validators listen.
-            command = create_command("account workers")
-            while f",{SLOT_COUNT}," not in subprocess.getoutput(shlex.join(command)):
-                time.sleep(1)
             yield
         finally:
             run_command("devnet down --dir .")
