@@ -154,7 +154,7 @@ impl Parameters {
         self.compute_run_ms(spec, rates).max(self.compute_run_ms(spec, capped_rates))
     }
 
-    /// Returns the declared time per core from which a worker gets no further lease (S2).
+    /// Returns the declared time that a worker's further lease may be expected to wait (S2).
     pub fn compute_prefetch_ms(&self) -> u64 {
         self.convert_steps_to_ms(self.prefetch_steps / PREFETCH_SPEED_FACTOR)
     }

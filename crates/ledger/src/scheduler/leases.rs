@@ -108,7 +108,7 @@ impl Ledger<'_> {
             record.backlog_steps -= job.state.terms.run_steps;
             state.backlog_ms -= declared_ms;
             state.has_ended_lease = true;
-            worker.adapt_prefetch(declared_ms, held_ms.saturating_sub(declared_ms), max_ms);
+            worker.adapt_prefetch(declared_ms, held_ms, max_ms);
         })
     }
 

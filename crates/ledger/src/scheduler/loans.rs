@@ -29,7 +29,7 @@ impl WorkerEntry {
         {
             return None;
         }
-        self.find_wait_ms(core_count)
+        self.find_wait(core_count).map(|wait| wait.max_ms)
     }
 
     /// An owner must not pause its own late leases in order to start more jobs that overrun.

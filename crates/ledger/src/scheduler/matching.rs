@@ -150,10 +150,11 @@ impl Ledger<'_> {
             && total_ms < MAX_VISIT_MS
             && let Some((wait_ms, ..)) = self.compute_worker_rank(&worker)
             && wait_ms <= self.rules.compute_prefetch_ms()
+            && let Some(wait) = worker.find_own_wait()
             && let Some(offer) = create_offer(self, queue.id, (id, &worker))?
             && let Some(mut job) = queue.take_job(self, &offer)?
         {
-            self.start_lease(&mut job, queue.id.0, &offer, &mut worker, wait_ms)?;
+            self.start_lease(&mut job, queue.id.0, &offer, &mut worker, wait.max_ms)?;
             total_ms += job.state.schedule.declared_ms;
             lease_count += 1;
             // A new lease makes no run obsolete, so this does not change the row of `worker`.
@@ -303,7 +304,8 @@ impl Matching {
             if loan_wait_ms.is_some() {
                 ledger.record_loan(&mut worker, job.state.schedule.declared_ms);
             }
-            let wait_ms = loan_wait_ms.unwrap_or(rank.0);
+            let own_wait_ms = old.find_own_wait().map(|wait| wait.max_ms);
+            let wait_ms = loan_wait_ms.or(own_wait_ms).expect("a ready worker has a wait");
             ledger.start_lease(&mut job, queue.id.0, &offer, &mut worker, wait_ms)?;
             worker.record.is_shared = indexes.len() > 1 || worker.state.owner_loads.len() > 1;
             let declared_ms = job.state.schedule.declared_ms;

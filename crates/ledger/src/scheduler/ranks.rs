@@ -8,10 +8,25 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::MAX_SLOT_COUNT;
 use gerdt_types::{AccountId, Height, OwnerLoad, Role, WorkerId};
 
-/// The backlog per core up to which every worker gets a further lease.
+/// The expected wait up to which every worker gets a further lease.
 const MIN_PREFETCH_MS: u64 = 250;
+/// A lease never waits for over this many prefetch windows of declared time. Behind longer jobs it
+/// would save little, and could hold a batch's last job while other workers are idle.
+const MAX_WAIT_FACTOR: u64 = 16;
+/// Up to this multiple of its declared time, a job counts as running and not as waiting. Owners
+/// declare the rate of an idle machine, and a smaller window makes no job run faster.
+const TOLERATED_SLOWDOWN_FACTOR: u64 = 2;
 /// The owners whose loads a worker's row keeps. Further ones get leases in rotation.
 const MAX_OWNER_LOAD_COUNT: usize = 32;
+
+/// The declared time for which a further lease waits for a core.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LeaseWait {
+    /// If the worker's jobs end evenly spaced. The prefetch window bounds it.
+    pub expected_ms: u64,
+    /// If they all end together. The lease's deadlines cover it.
+    pub max_ms: u64,
+}
 
 /// The declared time that a new job would wait for (0 with an idle core), the share of used cores,
 /// the age of the latest answer, and the height of the latest lease.
@@ -75,11 +90,12 @@ impl WorkerEntry {
     }
 
     /// Moves the prefetch window towards that in which a lease waits for `target_ms`, so that slow or
-    /// shared cores stay on time. One of `declared_ms` has just ended, `wait_ms` later than declared.
+    /// shared cores stay on time. One of `declared_ms` has just ended, after `held_ms`.
     ///
     /// The step is proportional to the error, because the whole backlog reports the same one. With a
     /// fixed step, a slight excess closed the window and idled the cores (journal/night-accounting.md).
-    pub(super) fn adapt_prefetch(&mut self, declared_ms: u64, wait_ms: u64, target_ms: u64) {
+    pub(super) fn adapt_prefetch(&mut self, declared_ms: u64, held_ms: u64, target_ms: u64) {
+        let wait_ms = held_ms.saturating_sub(declared_ms * TOLERATED_SLOWDOWN_FACTOR);
         let step_ms = (declared_ms.saturating_mul(wait_ms.abs_diff(target_ms)))
             .div_ceil(wait_ms.max(target_ms).max(1));
         let extra_ms = match wait_ms <= target_ms {
@@ -92,14 +108,25 @@ impl WorkerEntry {
 
     /// Returns how long a further lease waits for those that are on time, if they have `core_count`
     /// cores and that is within the prefetch window.
-    pub(super) fn find_wait_ms(&self, core_count: u32) -> Option<u64> {
-        if self.record.used_slot_count - self.state.late_count < core_count {
-            return Some(0);
+    pub(super) fn find_wait(&self, core_count: u32) -> Option<LeaseWait> {
+        let lease_count = self.record.used_slot_count - self.state.late_count;
+        if lease_count < core_count {
+            return Some(LeaseWait::default());
         }
         let backlog_ms = self.state.backlog_ms - self.state.late_backlog_ms;
-        let wait_ms = (core_count > 0).then(|| backlog_ms.div_ceil(core_count.into()))?;
+        let max_ms = (core_count > 0).then(|| backlog_ms.div_ceil(core_count.into()))?;
+        // It starts while the last `core_count - 1` of them still run.
+        let ended_count = u64::from(lease_count - core_count + 1);
+        let expected_ms = (max_ms * ended_count).div_ceil(lease_count.into());
+        let expected_ms = expected_ms.max(max_ms / MAX_WAIT_FACTOR);
         // After a failure its backlog may be far longer than declared, and would never leave a core idle.
-        (wait_ms <= self.get_prefetch_ms() && !self.state.has_failed).then_some(wait_ms)
+        (expected_ms <= self.get_prefetch_ms() && !self.state.has_failed)
+            .then_some(LeaseWait { expected_ms, max_ms })
+    }
+
+    /// Nothing is prefetched behind a late lease, which may never end.
+    pub(super) fn find_own_wait(&self) -> Option<LeaseWait> {
+        self.find_wait(self.record.core_count.saturating_sub(self.state.late_count))
     }
 
     pub(super) fn record_answer(&mut self, held: RunLease, height: Height) {
@@ -134,8 +161,7 @@ impl Ledger<'_> {
         if record.is_suspended || record.slot_count == 0 {
             return None;
         }
-        // Nothing is prefetched behind a late lease, which may never end.
-        let wait_ms = entry.find_wait_ms(record.core_count.saturating_sub(state.late_count));
+        let wait_ms = entry.find_own_wait().map(|wait| wait.expected_ms);
         let Some(wait_ms) = wait_ms.filter(|_| record.used_slot_count < record.slot_count) else {
             return Some(self.find_loan_rank(entry).unwrap_or(BUSY_RANK));
         };

@@ -100,12 +100,29 @@ fn nothing_is_prefetched_behind_a_long_job() {
     assert_eq!(deadlines, [25, 3, 5, 8].map(|run_blocks| 1 + 4 * (10 + run_blocks)));
 }
 
+/// The window is 10 blocks, so a lease is prefetched if it starts within 10 blocks when the running jobs
+/// end evenly spaced, and within 160 when they end together.
+#[test]
+fn a_wide_worker_prefetches_behind_jobs_that_are_longer_than_its_window() {
+    for (core_count, run_blocks, expected) in [(4, 20, 6), (32, 160, 33), (32, 200, 32)] {
+        let (mut chain, _) = create_chain(&[run_blocks * 1000; 40]);
+        register_executor(&mut chain, EXECUTOR, 64, core_count);
+        open_prefetch_window(&mut chain, EXECUTOR);
+        chain.advance_blocks(1);
+        assert_eq!(list_job_ids(&chain, EXECUTOR).len(), expected, "run_blocks is {run_blocks}");
+        let leases = chain.list_rows::<Jobs>(&()).into_iter().filter_map(|(_, job)| job.lease);
+        let last_height = leases.map(|lease| lease.deadline_height).max().unwrap();
+        let wave_count = (expected as u64).div_ceil(core_count.into());
+        assert!(last_height >= 5 * wave_count * run_blocks, "run_blocks is {run_blocks}");
+    }
+}
+
 #[test]
 fn the_prefetch_window_grows_with_prompt_claims_and_shrinks_with_slow_ones() {
     let (mut chain, trace) = create_chain(&[1000; 30]);
     register_executor(&mut chain, EXECUTOR, 16, 1);
     // The eight leases wait for a tenth longer than the target, which costs that part of the window.
-    let lease_counts = [1, 1, 1, 12, 1].map(|block_count| {
+    let lease_counts = [1, 1, 1, 13, 1].map(|block_count| {
         chain.advance_blocks(block_count);
         let ids = list_job_ids(&chain, EXECUTOR);
         ids.iter().for_each(|&id| _ = chain.apply_action(EXECUTOR, create_claim(id, &trace)));

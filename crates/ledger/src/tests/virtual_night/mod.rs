@@ -16,8 +16,6 @@ use rand_chacha::ChaCha8Rng;
 use std::{collections::BTreeMap, ops::Range};
 use workers::{Behavior, Machine, SimulatedWorker};
 
-/// Blocks until a worker sees a row: its state root must first be certified by a later block.
-const READ_DELAY_BLOCKS: u64 = 3;
 const RIGHT_PAYOUT: u64 = 5;
 /// The time in which a replay's committee receives its start state and attests.
 const REPLAY_OVERHEAD_MS: u64 = 2000;
@@ -34,12 +32,16 @@ struct Night {
     machine_core_count: usize,
     /// The jobs that a worker executes at a time.
     worker_thread_count: u32,
+    /// Blocks until a worker sees a row: its state root must first be certified by a later block.
+    read_delay_blocks: u64,
     /// The chain's `watch_cores`, if its validators have not set it to `core_count`.
     watch_core_count: Option<usize>,
     /// Step counts are log-uniform in this range.
     step_counts: (u64, u64),
     /// The program's steps per second on an average machine.
     rate: u64,
+    /// An owner declares 90% of the rate that it measures, which may be that of a faster machine.
+    declared_rate_percent: u64,
     /// A machine is up to this much slower or faster.
     speed_spread_percent: u64,
     has_cap: bool,
@@ -168,8 +170,7 @@ impl Simulation {
     /// Submits `jobs[indexes]`, which follow those of the previous batch.
     fn submit_batch(&mut self, owner: AccountId, indexes: Range<usize>) {
         self.batch_offsets.push(indexes.start);
-        // The owner declares 90% of the rate that it measures.
-        let rate = Some(self.night.rate / 10 * 9);
+        let rate = Some(self.night.rate / 100 * self.night.declared_rate_percent);
         self.chain.submit_rated_batch(owner, &self.jobs[indexes], &[SUBMITTER], rate);
     }
 
@@ -235,7 +236,7 @@ impl Simulation {
 
     fn observe_change(&mut self, key: &[u8], value: Option<&[u8]>) {
         let (table_id, mut input) = (key[0], &key[1..]);
-        let delay_ms = self.convert_blocks_to_ms(READ_DELAY_BLOCKS);
+        let delay_ms = self.convert_blocks_to_ms(self.night.read_delay_blocks);
         if table_id == Tasks::ID
             && let Some((id, job, TaskKey::Execute)) = KeyPart::read_key(&mut input)
         {
@@ -378,9 +379,11 @@ fn create_real_length_night(rate: u64) -> Night {
         core_count: 200,
         machine_core_count: 1,
         worker_thread_count: 1,
+        read_delay_blocks: 3,
         watch_core_count: None,
         step_counts: (18 * 60 * rate, 22 * 60 * rate),
         rate,
+        declared_rate_percent: 90,
         speed_spread_percent: 10,
         has_cap: true,
         adversaries: &[],
@@ -479,4 +482,26 @@ fn night_on_shared_cores_meets_its_targets() {
     }
     let adversaries = &[(Behavior::Hoard, 5), (Behavior::Delay, 5)];
     Night { adversaries, ..night }.assert_settles_within("shared cores, attacked", 1.5);
+}
+
+/// Jobs of 0.1 to 10 s on one worker per machine, 3.5 s from a job's end to the lease that replaces it.
+#[test]
+fn wide_workers_keep_their_cores_busy_during_long_round_trips() {
+    let night = Night {
+        job_count: 4000,
+        executor_count: 2,
+        watcher_count: 2,
+        core_count: 32,
+        machine_core_count: 8,
+        worker_thread_count: 8,
+        read_delay_blocks: 12,
+        rate: 1_000_000_000,
+        speed_spread_percent: 0,
+        ..create_shared_core_night()
+    };
+    let slow_night = Night { declared_rate_percent: 150, ..night };
+    for (name, night) in [("wide workers", night), ("wide and slower than declared", slow_night)] {
+        let figures = night.assert_settles_within(name, 1.1);
+        assert_eq!(figures.suspension_count, 0, "{name}: {figures:?}");
+    }
 }
