@@ -3,7 +3,7 @@
 use crate::{
     number::resembles_number,
     policies::POLICY_NAME_COLUMNS,
-    record::{Record, TableError, create_cell_error, format_value_error},
+    record::{CellKind, Record, TableError, create_cell_error, format_value_error},
     values::define_pattern,
 };
 use iso_currency::Currency;
@@ -35,11 +35,13 @@ define_pattern!(
 );
 define_pattern!(
     CURRENCY_HEADING,
-    r"(?i).*(?:currency|ccy|w(?:ä|ae|.)hrung|devise|valuta|moneda).*"
+    r"(?i).*(?:currency|ccy|w(?:ä|ae|.)hrung|devise|valuta|moneda).*|(?:.*[\W_])?(?:curr?|crcy|waers)(?:[\W_]*(?:code|cd|key))?\W*"
 );
+// `Cap per year` is a rate, whatever its last word.
+define_pattern!(RATE_HEADING, r"(?i).*[\W_]per[\W_].*");
 define_pattern!(
     pub(crate) SCALE,
-    r"(?i)(?:.*[\W_])?(?:cents?|pence|percent|pct|thousands?|[mb]illions?|k|mn|mio|bn|tsd|t(?:eur|usd)|k(?:eur|usd)|000s?)(?:[\W_].*)?|.*[%％٪‰‱¢￠].*"
+    r"(?i)(?:.*[\W_])?(?:cents?|pence|percent|pct|thousands?|[mb]illions?|k|ml?n|mio|bn|tsd|[kmt](?:eur|usd|gbp|chf|\p{Sc})|000s?)(?:[\W_].*)?|.*[%％٪‰‱¢￠].*"
 );
 define_pattern!(CURRENCY_SIGN, r"[\p{Sc}--¤]");
 
@@ -155,10 +157,13 @@ impl Schema {
         let is_amount = matches!(name, "limit" | "aggregate_limit");
         let has_scale = |text: &str| {
             let is_other_script = |letter: char| !letter.is_ascii() && letter.is_alphanumeric();
-            SCALE.is_match(text) || (!is_mapped && text.contains(is_other_script))
+            let has_millions = list_words(text).iter().any(|word| matches!(&**word, "M" | "MM"));
+            SCALE.is_match(text) || has_millions || (!is_mapped && text.contains(is_other_script))
         };
         let is_foreign = |text: &str| {
-            is_amount && self.currency.is_some_and(|currency| names_other_currency(text, currency))
+            // Elsewhere in a heading, `top` or `pen` is more often a word than a code.
+            let text = format!("{text} {}", list_words(text).pop().unwrap_or_default());
+            is_amount && self.currency.is_some_and(|currency| names_other_currency(&text, currency))
         };
         let readings = decode_heading(heading);
         if readings.iter().any(|text| !has_scale(text) && !is_foreign(text)) {
@@ -171,6 +176,12 @@ impl Schema {
             String::from_utf8_lossy(heading)
         ))
     }
+}
+
+/// Returns the words of `tiv_usd` or `TivUSD` in upper case.
+fn list_words(heading: &str) -> Vec<String> {
+    let word = regex::Regex::new(r"\p{Lu}*\p{Ll}+|\p{Lu}+").expect("valid pattern");
+    word.find_iter(heading).map(|word| word.as_str().to_uppercase()).collect()
 }
 
 /// Returns `heading` as UTF-8, or else each reading in a legacy encoding that adds at most one
@@ -294,7 +305,8 @@ impl<'a> Header<'a> {
             "" => Role::Unnamed,
             _ if schema.is_declared_ignored(heading) => Role::Ignored,
             _ if has_limit && CURRENCY_HEADING.is_match(heading) => Role::Currency,
-            _ if schema.is_declared_ignored("*") || DESCRIPTIVE_HEADING.is_match(heading) => {
+            _ if schema.is_declared_ignored("*") => Role::Ignored,
+            _ if DESCRIPTIVE_HEADING.is_match(heading) && !RATE_HEADING.is_match(heading) => {
                 Role::Ignored
             }
             // It may be a misspelling of that column, which would silently get its default.
@@ -329,20 +341,21 @@ impl<'a> Header<'a> {
         for (index, cell) in record.cells.iter().enumerate().filter(|(_, cell)| !cell.is_empty()) {
             let text = cell.get_text();
             let reason = match self.roles.get(index).unwrap_or(&Role::Unnamed) {
-                Role::Unnamed => {
+                Role::Unnamed if !text.is_empty() => {
                     let reason = format!(
                         "a value has no heading, in column {}; quote values that contain the separator",
                         index + 1
                     );
                     return Err(TableError::Row { line: record.line, reason });
                 }
+                Role::Currency if let CellKind::Unusable(reason) = cell.kind => reason.into(),
                 Role::Currency
                     if !text.eq_ignore_ascii_case(currency.code())
                         && text != currency.symbol().symbol =>
                 {
                     format!("expected {}, the currency of every limit and payout", currency.code())
                 }
-                Role::Unknown if could_change_amount(&text, currency) => {
+                Role::Unknown if resembles_number(&text) || is_other_unit(&text, currency) => {
                     format!(
                         "the column is unknown, and the value could change an amount; {IGNORE_ADVICE}"
                     )
@@ -361,8 +374,8 @@ impl<'a> Header<'a> {
     }
 }
 
-/// Returns whether `text` is a number, or at most two words with a scale or another currency.
-fn could_change_amount(text: &str, currency: Currency) -> bool {
-    let is_unit = || SCALE.is_match(text) || names_other_currency(text, currency);
-    resembles_number(text) || (text.split_whitespace().count() <= 2 && is_unit())
+/// Returns whether `text` is at most two words with a scale or another currency.
+pub(crate) fn is_other_unit(text: &str, currency: Currency) -> bool {
+    text.split_whitespace().count() <= 2
+        && (SCALE.is_match(text) || names_other_currency(text, currency))
 }

@@ -235,7 +235,7 @@ impl JobReader {
 
     /// Two spellings of one payer would give it two files and two statements.
     fn parse_payer(&mut self, row: &TableRow) -> Result<Option<String>, TableError> {
-        if row.get_text("payer").is_empty() {
+        if row.list_cells("payer").all(|(_, cell)| cell.is_empty()) {
             return Ok(None);
         }
         let payer = parse_id(row, "payer")?;

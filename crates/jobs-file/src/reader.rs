@@ -31,7 +31,13 @@ pub fn read_table(
             let mut workbook = workbook::Workbook::open(&bytes)?;
             let sheet = workbook.find_sheet(schema)?;
             let foreign_cells = workbook.find_foreign_cells(&sheet, schema)?;
-            read_records(workbook.list_records(&sheet, foreign_cells)?, schema, visit_row)
+            let mut merged_cells = workbook.find_merged_cells(&sheet)?;
+            let records = workbook.list_records(&sheet, foreign_cells)?;
+            read_records(
+                records.map(|record| Ok(merged_cells.mark_cells(record?))),
+                schema,
+                visit_row,
+            )
         }
         // A page header follows the signature, so a title such as `PAR1 flood` is text.
         [b'P', b'A', b'R', b'1', 0x15, ..] => {

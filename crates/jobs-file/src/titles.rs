@@ -2,9 +2,9 @@
 
 use crate::{
     delimited::{SEPARATORS, is_spaced, join_cells, split_line},
-    header::{Header, NUMBER_COLUMNS},
+    header::{Header, NUMBER_COLUMNS, is_other_unit},
     number::resembles_number,
-    record::{Record, TableError},
+    record::{Record, TableError, format_value_error},
     row::TableRow,
     values::{DATE, contains_iban, define_pattern},
 };
@@ -15,6 +15,7 @@ const MIN_VALUE_COUNT: usize = 3;
 
 // Years that are also round amounts are left out.
 define_pattern!(YEAR, r"(?:FY ?|Q[1-4] )?(?:19|20)(?:[0-9][1-9]|[1-46-9]0)|Q[1-4]|v[0-9][0-9.]*");
+define_pattern!(UNIT_PHRASE, r"(?is)(?:.*\W)?in\s+(\S+(?:\s+\S+)?).*");
 define_pattern!(LABEL, r"(?s)[^:]+:(?: .*)?");
 
 /// The lines above the header that are titles unless a row resembles them, by their pattern.
@@ -35,6 +36,7 @@ impl Titles {
             {
                 return Err(create_error(record.line));
             }
+            validate_unit(&title)?;
             let [beneficiary, both] = compute_patterns(&title);
             if !beneficiary.is_empty() {
                 let pattern =
@@ -49,6 +51,25 @@ impl Titles {
         let patterns = (!self.0.is_empty()).then(|| compute_patterns(row));
         let line = patterns.iter().flatten().find_map(|pattern| self.0.get(pattern));
         line.map_or(Ok(()), |&line| Err(create_error(line)))
+    }
+}
+
+/// Refuses a title such as `Amounts in thousands` or `Currency: USD`, as a heading would be.
+fn validate_unit(title: &TableRow) -> Result<(), TableError> {
+    let Some(currency) = title.header.schema.currency else { return Ok(()) };
+    let line = String::from_utf8_lossy(&join_cells(title.record)).into_owned();
+    let phrase = UNIT_PHRASE.captures(&line).map(|captures| captures[1].to_owned());
+    // A text with its own number, such as `2 million`, is no unit of the rows.
+    let texts = title.record.cells.iter().map(|cell| cell.get_text().into_owned());
+    let texts = texts.filter(|text| {
+        !text.starts_with(char::is_numeric) && !text.contains(|digit| matches!(digit, '1'..='9'))
+    });
+    match texts.chain(phrase).find(|text| is_other_unit(text, currency)) {
+        Some(text) => Err(title.create_row_error(format_value_error(&text, format!(
+            "the title states a scale or another currency; expected every limit in {}, and no such title",
+            currency.code()
+        )))),
+        None => Ok(()),
     }
 }
 

@@ -5,20 +5,33 @@ use crate::{
     record::{
         Cell, CellKind, HEADER_SEARCH_COUNT, MAX_TABLE_BYTES, Record, TableError, round_float,
     },
+    values::define_pattern,
 };
-use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx};
+use calamine::{DataRef, Dimensions, Reader, SheetType, SheetVisible, Xlsx};
 use std::{
-    collections::HashSet,
+    collections::{BTreeMap, HashSet},
     io::{self, Cursor, Read},
 };
 
 /// The format's own limit.
 const MAX_COLUMN_COUNT: u32 = 16_384;
-/// The library fills in the formats below this id, whose currency is that of the reader's locale.
-const FIRST_CUSTOM_FORMAT_ID: u32 = 164;
 const MAX_SHEET_COUNT: usize = 256;
 
-pub(crate) struct Workbook<'a>(Xlsx<Cursor<&'a [u8]>>);
+const NO_RESULT: CellKind = CellKind::Unusable(
+    "the formula has no saved result, or one that may be a placeholder; recalculate the workbook in a spreadsheet and save it",
+);
+
+define_pattern!(RECALCULATION_FLAG, r#"(?s).*\sfullCalcOnLoad=["'](?:1|true).*"#);
+
+type Archive<'a> = zip::ZipArchive<Cursor<&'a [u8]>>;
+
+pub(crate) struct Workbook<'a> {
+    file: Xlsx<Cursor<&'a [u8]>>,
+    /// A library that cannot compute formulas sets this flag, and saves 0 or an earlier result.
+    needs_recalculation: bool,
+    /// The ids of the formats that the file defines. Any other has the reader's local currency.
+    format_ids: HashSet<u32>,
+}
 
 fn convert_error(error: impl std::fmt::Display) -> TableError {
     TableError::from_format(".xlsx workbook", error)
@@ -26,13 +39,21 @@ fn convert_error(error: impl std::fmt::Display) -> TableError {
 
 impl<'a> Workbook<'a> {
     pub fn open(bytes: &'a [u8]) -> Result<Self, TableError> {
-        validate_archive_size(bytes)?;
-        Xlsx::new(Cursor::new(bytes)).map(Self).map_err(convert_error)
+        let mut archive = zip::ZipArchive::new(Cursor::new(bytes)).map_err(convert_error)?;
+        validate_archive_size(&mut archive)?;
+        let file = Xlsx::new(Cursor::new(bytes)).map_err(convert_error)?;
+        let settings = read_member(&mut archive, "xl/workbook.xml")?;
+        let styles = read_member(&mut archive, "xl/styles.xml")?;
+        let format =
+            regex::Regex::new(r#"numFmt\s[^>]*numFmtId=["']([0-9]+)"#).expect("valid pattern");
+        let format_ids = format.captures_iter(&styles).flat_map(|captures| captures[1].parse());
+        let needs_recalculation = RECALCULATION_FLAG.is_match(&settings);
+        Ok(Self { file, needs_recalculation, format_ids: format_ids.collect() })
     }
 
     /// Returns the name of the sheet with the table.
     pub fn find_sheet(&mut self, schema: &Schema) -> Result<String, TableError> {
-        let mut sheets = self.0.sheets_metadata().to_vec();
+        let mut sheets = self.file.sheets_metadata().to_vec();
         if sheets.len() > MAX_SHEET_COUNT {
             return Err(convert_error(format!("it has more than {MAX_SHEET_COUNT} sheets")));
         }
@@ -63,12 +84,12 @@ impl<'a> Workbook<'a> {
         sheet: &str,
         schema: &Schema,
     ) -> Result<HashSet<(u32, u32)>, TableError> {
-        let mut reader = self.0.worksheet_cells_reader(sheet).map_err(convert_error)?;
+        let mut reader = self.file.worksheet_cells_reader(sheet).map_err(convert_error)?;
         let foreign_flags = Vec::from_iter(reader.styles().iter().map(|style| {
             let format = style
                 .number_format
                 .as_ref()
-                .filter(|format| format.format_id >= Some(FIRST_CUSTOM_FORMAT_ID));
+                .filter(|format| format.format_id.is_some_and(|id| self.format_ids.contains(&id)));
             // `[$€-407]` is the sign `€` in a locale.
             format.zip(schema.currency).is_some_and(|(format, currency)| {
                 names_other_currency(&format.format_code.replace("[$", "["), currency)
@@ -85,12 +106,19 @@ impl<'a> Workbook<'a> {
         Ok(positions)
     }
 
+    pub fn find_merged_cells(&mut self, sheet: &str) -> Result<MergedCells, TableError> {
+        let mut ranges = self.file.merge_cells_by_sheet_name(sheet).map_err(convert_error)?;
+        ranges.sort_unstable_by_key(|range| std::cmp::Reverse(range.start));
+        Ok(MergedCells { ranges, last_rows: BTreeMap::new() })
+    }
+
     pub fn list_records(
         &mut self,
         sheet: &str,
         foreign_cells: HashSet<(u32, u32)>,
     ) -> Result<impl Iterator<Item = Result<Record, TableError>>, TableError> {
-        let mut reader = self.0.worksheet_cells_reader(sheet).map_err(convert_error)?;
+        let needs_recalculation = self.needs_recalculation;
+        let mut reader = self.file.worksheet_cells_reader(sheet).map_err(convert_error)?;
         let mut pending: Option<Record> = None;
         let mut is_finished = false;
         let mut read_record = move || {
@@ -100,7 +128,11 @@ impl<'a> Workbook<'a> {
                     break;
                 };
                 let (line, column) = (u64::from(source.pos.0) + 1, source.pos.1);
-                let mut cell = convert_cell(source.value, source.formula.is_some());
+                let lacks_result = needs_recalculation || source.value == DataRef::Empty;
+                let mut cell = convert_cell(source.value);
+                if source.formula.is_some() && lacks_result {
+                    cell.kind = NO_RESULT;
+                }
                 if cell.is_number() && foreign_cells.contains(&source.pos) {
                     cell.kind = CellKind::Unusable(
                         "the cell's format shows another currency than the chain's",
@@ -133,9 +165,43 @@ impl<'a> Workbook<'a> {
     }
 }
 
+/// A merged range shows its value beside all of its rows, but stores it only in the first.
+pub(crate) struct MergedCells {
+    /// The ranges that start below the last marked row, in descending order.
+    ranges: Vec<Dimensions>,
+    /// By column, the last row of the range that covers the last marked row.
+    last_rows: BTreeMap<u32, u32>,
+}
+
+impl MergedCells {
+    /// Makes each cell that continues a range unusable. Records must be in ascending order.
+    pub fn mark_cells(&mut self, mut record: Record) -> Record {
+        let row = (record.line - 1) as u32;
+        while let Some(range) = self.ranges.pop_if(|range| range.start.0 < row) {
+            self.last_rows.insert(range.start.1.min(MAX_COLUMN_COUNT - 1), range.end.0);
+        }
+        self.last_rows.retain(|_, last_row| *last_row >= row);
+        for index in self.last_rows.keys().map(|&column| column as usize) {
+            record.cells.resize_with(record.cells.len().max(index + 1), Cell::default);
+            record.cells[index].kind = CellKind::Unusable(
+                "the cell is merged with the one above; unmerge them, and give each row its value",
+            );
+        }
+        record
+    }
+}
+
+/// Returns the member `name`, for what the library does not report. An absent one is empty.
+fn read_member(archive: &mut Archive, name: &str) -> Result<String, TableError> {
+    let mut xml = Vec::new();
+    if let Ok(mut member) = archive.by_name(name) {
+        member.read_to_end(&mut xml).map_err(convert_error)?;
+    }
+    Ok(String::from_utf8_lossy(&xml).into_owned())
+}
+
 /// Decompresses every member, because the sizes that an archive states can be false.
-fn validate_archive_size(bytes: &[u8]) -> Result<(), TableError> {
-    let mut archive = zip::ZipArchive::new(Cursor::new(bytes)).map_err(convert_error)?;
+fn validate_archive_size(archive: &mut Archive) -> Result<(), TableError> {
     let mut remaining_bytes = MAX_TABLE_BYTES;
     for index in 0..archive.len() {
         let mut member = archive.by_index(index).map_err(convert_error)?.take(remaining_bytes + 1);
@@ -145,7 +211,7 @@ fn validate_archive_size(bytes: &[u8]) -> Result<(), TableError> {
     Ok(())
 }
 
-fn convert_cell(value: DataRef, has_formula: bool) -> Cell {
+fn convert_cell(value: DataRef) -> Cell {
     const DATE: CellKind = CellKind::Unusable(
         "the cell is a date or a time, which a spreadsheet also makes of a number or an id; store it as text",
     );
@@ -163,12 +229,6 @@ fn convert_cell(value: DataRef, has_formula: bool) -> Cell {
         DataRef::Error(error) => {
             Cell::new(error, CellKind::Unusable("the cell is a spreadsheet's error value"))
         }
-        DataRef::Empty if has_formula => Cell::new(
-            "",
-            CellKind::Unusable(
-                "the formula has no saved result; open the workbook in a spreadsheet and save it",
-            ),
-        ),
         DataRef::Empty => Cell::default(),
     }
 }

@@ -79,7 +79,10 @@ fn a_column_that_could_change_an_amount_is_honoured_or_refused() {
     for (heading, cell) in [
         ("currency", "JPY"),
         ("Currency code", "yen"),
+        ("curr_code", "JPY"),
+        ("Crcy", "JPY"),
         ("para", "JPY"),
+        ("Cap per year", "1000"),
         ("sign", "$"),
         ("deductible", "500"),
         ("Selbstbehalt", "€ 500"),
@@ -89,7 +92,36 @@ fn a_column_that_could_change_an_amount_is_honoured_or_refused() {
         assert_refused(read_column(heading, cell, &[]), &format!("line 2, column 8 ({heading})"));
         assert_eq!(read_column(heading, cell, &[heading]), expected, "{heading}");
     }
-    assert_refused(read_column("currency", "JPY", &["*"]), "expected EUR");
+    for heading in ["currency", "Curr.", "WAERS"] {
+        assert_refused(read_column(heading, "JPY", &["*"]), "expected EUR");
+    }
+    assert_eq!(read_column("curr_level", "3.2", &["*"]), expected);
+}
+
+#[test]
+fn a_title_states_no_scale_or_other_currency() {
+    let read_titled_file = |title| {
+        read_file(format!("{title}\n{HEADER}\nj,p,9,9,5"), &create_options("EUR", &[], &[]))
+    };
+    for title in [
+        "All amounts in USD",
+        "Amounts in thousands",
+        "(in EUR '000)",
+        "Beträge in 1.000 EUR",
+        "Currency: USD",
+        ",,TEUR",
+    ] {
+        assert_refused(read_titled_file(title), "the title states a scale or another currency");
+    }
+    for title in [
+        "All amounts in EUR",
+        "Flood in 2000",
+        "Total: 2 million",
+        "Total limit: 1,000,000",
+        "THE TOP CLAIMS",
+    ] {
+        assert_eq!(read_titled_file(title), read_rows("j,p,9,9,5"), "{title}");
+    }
 }
 
 #[test]
@@ -296,6 +328,14 @@ fn declared_headings_map_and_join_the_columns_of_a_location_file() {
         ("TIV (JPY)", false),
         ("TIV (000s)", false),
         ("TIV in millions", false),
+        ("TIV (M€)", false),
+        ("TIV (T€)", false),
+        ("TIV (MEUR)", false),
+        ("tiv_eur_m", false),
+        ("tiv_usd", false),
+        ("TivUSD", false),
+        ("tiv_eur", true),
+        ("Top layer sum", true),
     ] {
         let options = create_options("EUR", &[&format!("limit={heading}")], &[]);
         let result =

@@ -22,7 +22,8 @@ fn read_csv(rows: &str) -> Result<Vec<JobSpec>, String> {
     Ok(read_bytes(format!("{}\n{rows}", HEADINGS.join(","))).unwrap())
 }
 
-/// A cell is its XML, a number, or else text. The styles 1 to 3 are a date, euros and yen.
+/// A cell is its XML, a number, or else text. The styles 1 to 5 are a date, euros, yen, Excel's
+/// accounting format in dollars, and the reader's local currency.
 fn format_sheet(rows: &[[&str; 5]]) -> String {
     let format_cell = |cell: &&str| match cell.parse::<f64>() {
         _ if cell.starts_with("<c") => cell.to_string(),
@@ -35,8 +36,8 @@ fn format_sheet(rows: &[[&str; 5]]) -> String {
     format!("<worksheet><sheetData>{}</sheetData></worksheet>", String::from_iter(rows))
 }
 
-/// Each sheet is its state and its XML.
-fn create_archive(sheets: &[(&str, &[u8])]) -> ZipWriter<Cursor<Vec<u8>>> {
+/// Each sheet is its state and its XML. `settings` is XML that follows the list of sheets.
+fn create_archive(sheets: &[(&str, &[u8])], settings: &str) -> ZipWriter<Cursor<Vec<u8>>> {
     const SCHEMA: &str = "http://schemas.openxmlformats.org/officeDocument/2006/relationships";
     let mut archive = ZipWriter::new(Cursor::new(Vec::new()));
     let mut add_member = |name: &str, content: &[u8]| {
@@ -60,17 +61,20 @@ fn create_archive(sheets: &[(&str, &[u8])]) -> ZipWriter<Cursor<Vec<u8>>> {
     );
     add_member(
         "xl/workbook.xml",
-        format!("<workbook xmlns:r='{SCHEMA}'><sheets>{list}</sheets></workbook>").as_bytes(),
+        format!("<workbook xmlns:r='{SCHEMA}'><sheets>{list}</sheets>{settings}</workbook>")
+            .as_bytes(),
     );
     let styles = "<styleSheet><numFmts><numFmt numFmtId='164' formatCode='0.00 [$€-407]'/>\
-        <numFmt numFmtId='165' formatCode='[$¥-411]0'/></numFmts><cellXfs><xf numFmtId='0'/>\
-        <xf numFmtId='14'/><xf numFmtId='164'/><xf numFmtId='165'/></cellXfs></styleSheet>";
+        <numFmt numFmtId='165' formatCode='[$¥-411]0'/>\
+        <numFmt numFmtId='44' formatCode='_($* 0.00_)'/></numFmts><cellXfs><xf numFmtId='0'/>\
+        <xf numFmtId='14'/><xf numFmtId='164'/><xf numFmtId='165'/>\
+        <xf numFmtId='44'/><xf numFmtId='7'/></cellXfs></styleSheet>";
     add_member("xl/styles.xml", styles.as_bytes());
     archive
 }
 
 fn create_workbook(sheets: &[(&str, &[u8])]) -> Vec<u8> {
-    create_archive(sheets).finish().unwrap().into_inner()
+    create_archive(sheets, "").finish().unwrap().into_inner()
 }
 
 fn read_sheet(rows: &[[&str; 5]]) -> Result<Vec<JobSpec>, String> {
@@ -84,7 +88,7 @@ fn typed_cells_of_a_workbook_need_no_guess() {
         HEADINGS,
         ["1001", "Acme, Ltd", "<c s='2'><v>1234.5600000000002</v></c>", "1E+9", "250.125"],
         [""; 5],
-        ["j2", "17", "<c><f>3*4</f><v>12</v></c>", "9", "2.9999999999999996"],
+        ["j2", "17", "<c s='5'><f>3*4</f><v>12</v></c>", "9", "2.9999999999999996"],
         ["Total", "", "1246.56", "", ""],
     ]);
     assert_eq!(jobs, read_csv("1001,\"Acme, Ltd\",1234.56,1e9,250.125\nj2,17,12,9,3"));
@@ -96,6 +100,7 @@ fn a_cell_of_a_workbook_that_has_lost_its_value_is_refused() {
         (0, "4000123456789011", "rounded it to 15 digits"),
         (2, "1.234", "at most 2 decimals"),
         (2, "<c s='3'><v>80000</v></c>", "another currency"),
+        (2, "<c s='4'><v>80000</v></c>", "another currency"),
         (4, "<c s='1'><v>46571</v></c>", "\"2027-07-03\": the cell is a date"),
         (4, "<c t='e'><v>#DIV/0!</v></c>", "error value"),
         (4, "<c><f>A1</f></c>", "no saved result"),
@@ -107,6 +112,44 @@ fn a_cell_of_a_workbook_that_has_lost_its_value_is_refused() {
         assert_refused(read_sheet(&[HEADINGS, row]), &format!("line 2, column {}", index + 1));
     }
     assert_refused(read_sheet(&[ROW, HEADINGS]), "line 1: the row is above the header");
+}
+
+/// XlsxWriter, and so pandas, saves 0 as the result of every formula.
+#[test]
+fn a_formula_that_awaits_recalculation_is_refused() {
+    let read_limit = |cell, flag| {
+        let sheet = format_sheet(&[HEADINGS, ["j", "p", cell, "9", "5"]]);
+        let settings = format!("<calcPr calcId='124519' fullCalcOnLoad='{flag}'/>");
+        let archive = create_archive(&[("visible", sheet.as_bytes())], &settings);
+        read_bytes(archive.finish().unwrap().into_inner())
+    };
+    assert_refused(read_limit("<c><f>3*3</f><v>0</v></c>", 1), "recalculate the workbook");
+    assert_eq!(read_limit("<c><f>3*3</f><v>9</v></c>", 0), read_csv("j,p,9,9,5"));
+    assert_eq!(read_limit("9", 1), read_csv("j,p,9,9,5"));
+}
+
+/// pandas merges the equal cells of an index.
+#[test]
+fn a_merged_cell_is_no_empty_cell() {
+    let read_column = |heading, range| {
+        let rows = [
+            ["job_id", "beneficiary", "limit", "step_limit", heading],
+            ["j1", "p", "9", "9", "EUR"],
+            ["j2", "p", "9", "9", ""],
+            ["j3", "p", "9", "9", "EUR"],
+        ];
+        let ranges = format!("</sheetData><mergeCells><mergeCell ref='{range}'/></mergeCells>");
+        let sheet = format_sheet(&rows).replace("</sheetData>", &ranges);
+        read_bytes(create_workbook(&[("visible", sheet.as_bytes())]))
+    };
+    for heading in ["payer", "input", "currency"] {
+        let expected = format!("line 3, column 5 ({heading}): \"\": the cell is merged");
+        assert_refused(read_column(heading, "E2:E3"), &expected);
+    }
+    let expected = read_csv("j1,p,9,9,\nj2,p,9,9,\nj3,p,9,9,");
+    assert_eq!(read_column("Remarks", "E2:E3"), expected);
+    assert_eq!(read_column("currency", "E2:F2"), expected);
+    assert_eq!(read_column("currency", "G1:G9"), expected);
 }
 
 #[test]
@@ -122,7 +165,7 @@ fn exactly_one_visible_sheet_has_the_header() {
 
 #[test]
 fn a_small_archive_with_a_huge_content_is_refused() {
-    let mut archive = create_archive(&[("visible", &vec![b' '; 16 << 20])]);
+    let mut archive = create_archive(&[("visible", &vec![b' '; 16 << 20])], "");
     for index in 0..64 {
         archive.deep_copy_file("xl/worksheets/0.xml", &format!("copy-{index}")).unwrap();
     }
