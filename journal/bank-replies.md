@@ -72,7 +72,7 @@ on 32 cores with a load average near 40. Real validators are not measured.
 | A rejection, and its fee under the same id | Never repaid | A charge is no booking of the payment |
 | A single rejection, then `ACSC` for the file | Counted as paid | That status omits single rejections |
 
-## One rule for debits and returns
+## Netting debits and returns
 
 Each of three fixes had added a case to tell a second debit from a second report of the first: twice in one file, a later date, more dates.
 A debit, its return and a new debit in three notifications of one day passed them all, and so did a second debit after a batch booking.
@@ -82,11 +82,45 @@ A debit, its return and a new debit in three notifications of one day passed the
 | Net the debits and returns by `AcctSvcrRef` | 1.6 MB | Banks are only advised to repeat it in a statement. A return under two references would undo two debits |
 | Count per kind of message, and take the greatest | Nothing | Misses a first debit that is only in a camt.052, with a second that is only in a camt.054 |
 | Any debit in two files is ambiguous | Nothing | Asks about every return of an owner who imports notifications and statements |
-| An upper bound of the debits against a lower bound of the returns | 1.6 MB, or 4 bytes for a batch booking | Chosen |
+| An upper bound of the debits against a lower bound of the returns | 1.6 MB, or 4 bytes for a batch booking | Chosen at first, and [replaced](#two-patterns-and-a-declaration) |
 
-Only the last was built. Debits are counted by four bytes of a hash of their reference, date and occurrence in the file, and by the file without a reference.
-Returns are counted by their dates or by their references, whichever are fewer. So each error withholds a payment and lists it, and the owner's `unpaid` answers that.
+Only the last was built. Debits were counted by four bytes of a hash of their reference, date and occurrence in the file, and by the file without a reference.
+Returns were counted by their dates or by their references, whichever were fewer. Each error was to withhold a payment and list it, and the owner's `unpaid` answered that.
 It first had no date, and so also answered for every later debit. Taking the date of the last imported return would have made the state depend on the order of imports.
+
+## Two patterns and a declaration
+
+The netting gained a condition with each check, and a third check found more:
+
+| Replies | Gave |
+|---|---|
+| A debit, its return, and a pending debit of that day or without a booking date | Paid again |
+| A rejection, and a debit that is pending or in another currency | Paid again |
+| A batch booking net of a rejection, and a second debit that names only the file | Paid again after a return, because the sum stayed below the file's total |
+| A batch booking and a second, single debit in one statement without references | Paid again: both had the same id. The model bank found this one |
+| A return, its reversal, and a second return | Never payable again, even with `unpaid` |
+| A partial return or a reversal | Listed by one import, and `paid` from then on |
+| A batch booking that no rejections explain | Listed by one import, and missing from `no answer` from then on |
+
+The cause was that the code tried to explain every sequence. Now it knows two: a rejection without a debit, and a return after at most one debit.
+Anything else has the status `conflict`, which stays listed until a dated declaration. That deleted the ids and counts of returns, the excess debit,
+the final `reinstated`, and the confirmation of returns by an option that covered every file of an import.
+
+The model bank executed 10,000 seeded files with 39,947 payments, of which 20,124 ended unpaid. It is far more erratic than a real bank, so the counts only compare the rules.
+Every file was imported, and only the rejections of whole files were confirmed.
+
+| Rule | Paid, but released | Unpaid, but `paid` without a conflict | Unpaid, and needs a declaration |
+|---|--:|--:|--:|
+| Netting (cce9042f) | 593 | 1,704 | 1,489 |
+| One debit, not later than the return | 0 | 0 | 7,043 |
+| One debit, on an earlier day than the return (chosen) | 0 | 0 | 9,178 |
+
+The last two differ in a case that the model lacks. If a batch booking names no file, the first debit is unmatched, and a repeated debit on the day of the return
+has the bytes of a first one. The same holds if a bank gives both debits one reference. The price is a declaration for each return on the day of its debit.
+
+A return without any debit releases its payment. Requiring the debit would protect nothing, since a return proves one, and the missing file may as well be that of a second debit.
+
+The guess that the code would shrink was wrong: `replies/` went from 1,240 to 1,270 lines. The rule is one match of seven arms, but the entries that were only listed are now recorded.
 
 ## A second copy
 
@@ -100,5 +134,6 @@ A confirmation of every rejection was rejected: a nightly script would always pa
 ## Limits
 
 - A debit whose file is never imported is not counted.
-- A return whose two reports share neither a booking date nor a reference counts as two, because nothing tells it from two.
+- A declaration covers every booking without a date.
+- Status reports have no order, so an acceptance after a rejection does not end it. The debit then does.
 - A payment that the bank has executed twice and not returned is listed only if one file has both debits. Two references may also be one debit.

@@ -23,7 +23,9 @@ PaymentState = Literal[
     "overpaid",
     "over_limit",
 ]
-BankStatus = Literal["unanswered", "cancelled", "accepted", "rejected", "paid", "returned"]
+BankStatus = Literal[
+    "unanswered", "cancelled", "accepted", "rejected", "paid", "returned", "conflict"
+]
 RunState = Literal["recorded", "needs_approval", "approved", "cancelled"]
 Record = TypeVar("Record")
 
@@ -311,6 +313,7 @@ class ExportSummary:
     executed_count: int
     differing_job_ids: list[str]
     unapproved_count: int
+    conflict_count: int
 
 
 @dataclass(frozen=True, slots=True)

@@ -8,6 +8,7 @@ export const BANK_LABELS = {
   rejected: "rejected by the bank",
   returned: "returned by the bank",
   cancelled: "cancelled",
+  conflict: "in conflict at the bank",
 };
 
 function populateElement(element, attributes, children) {

@@ -170,7 +170,7 @@ impl BatchHistory {
                 let standing_total = &mut totals[position];
                 let total = *standing_total + u128::from(payment.amount.0);
                 // A later run may have repeated it before a booking contradicted its rejection.
-                if !state.status.is_released() && !state.has_conflict {
+                if !state.may_be_repeated {
                     *standing_total = total;
                 }
                 payment.amount > Amount::ZERO

@@ -1,7 +1,7 @@
 //! The attempts at one key: what the key is owed, and what runs have instructed.
 
 use crate::{
-    BankState, BatchHistory, EventHistory, JobFacts, JobOutcome, Question, RecordedRun,
+    BankState, BankStatus, BatchHistory, EventHistory, JobFacts, JobOutcome, Question, RecordedRun,
     event::find_correction, history::JobDecision,
 };
 use gerdt_types::{Amount, BatchNumber, Hash, PaidKey, RunPayment};
@@ -214,6 +214,12 @@ impl<'a> Key<'a> {
             false => self.sum_instructed(&attempt.job.beneficiary),
         };
         Amount(attempt.job.get_payout().0.saturating_sub(instructed.0))
+    }
+
+    /// Returns whether only the owner can say if one of its payments is paid.
+    pub fn has_conflict(&self) -> bool {
+        let mut instructions = self.attempts.iter().flat_map(|row| &row.instructions);
+        instructions.any(|row| row.state.status == BankStatus::Conflict)
     }
 
     /// Returns whether the owner holds the key's newest version, or it has a result that is paid.

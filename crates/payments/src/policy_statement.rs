@@ -28,7 +28,7 @@ pub struct PolicyTotals {
     pub owed: Amount,
     /// The transfers that the bank has confirmed.
     pub paid: Amount,
-    /// The transfers that it has neither confirmed nor refused.
+    /// The transfers that it has neither confirmed nor refused, and those in conflict.
     pub unconfirmed: Amount,
     /// What the next runs pay.
     pub due: Amount,
@@ -151,7 +151,7 @@ impl PolicyStatement {
         let PolicyTotals { paid, unconfirmed, rejected, returned, .. } = &mut self.totals;
         match transfer.bank_status {
             BankStatus::Paid => add_amount(paid, transfer.amount),
-            BankStatus::Unanswered | BankStatus::Accepted => {
+            BankStatus::Unanswered | BankStatus::Accepted | BankStatus::Conflict => {
                 add_amount(unconfirmed, transfer.amount)
             }
             BankStatus::Rejected => add_amount(rejected, transfer.amount),

@@ -341,8 +341,8 @@ impl<'a> Judge<'a> {
 
     fn describe_job(&self, key: &Key, attempt: &Attempt) -> Payment {
         use PaymentState::{
-            Ambiguous, Exported, Failed, Held, OverLimit, Payable, Superseded, Unsettled,
-            Unverified,
+            Ambiguous, Duplicate, Exported, Failed, Held, OverLimit, Overpaid, Payable, Superseded,
+            Unsettled, Unverified,
         };
         let (Attempt { job, instructions, .. }, Verdict { state, other_batch, question }) =
             (attempt, self.judge_job(key, attempt));
@@ -382,7 +382,9 @@ impl<'a> Judge<'a> {
             is_open: match state {
                 _ if attempt.decision.is_held => false,
                 Failed | Superseded => !key.is_closed(),
-                _ => matches!(state, Unsettled | Unverified | Held | Payable | Ambiguous),
+                Unsettled | Unverified | Held | Payable | Ambiguous => true,
+                Exported | Duplicate | Overpaid | OverLimit => key.has_conflict(),
+                _ => false,
             },
         }
     }

@@ -21,7 +21,7 @@ const MAX_BANK_FILE_BYTES: u64 = 4 << 30;
 #[derive(Clone, Debug, Default, Deserialize)]
 pub struct ReconcileRequest {
     pub paths: Vec<PathBuf>,
-    /// The owner has checked that the rejections and returns which are in doubt concern no duplicate.
+    /// The owner has checked that the rejections which are in doubt concern no duplicate.
     pub confirms_rejections: bool,
     /// Report, and record nothing.
     pub is_dry_run: bool,
@@ -41,7 +41,7 @@ pub struct ReconcileSummary {
     pub returned_count: usize,
     /// The rejected and returned payments. A new run pays their keys again.
     pub released: Vec<InstructedPayment>,
-    /// Payments that are rejected or cancelled, but count as instructed because of another answer.
+    /// The payments of any run that await a declaration, and the answered ones of a cancelled run.
     pub conflicts: Vec<InstructedPayment>,
     pub unmatched: Vec<UnmatchedEntry>,
     /// The payments that are not paid, rejected or returned, from the owner's first answered run on.
@@ -162,12 +162,12 @@ impl ReconcileSummary {
                 && (!run.header.needs_approval || run.approvers.is_some())
         };
         for (number, batch) in other_batches {
-            if batch
-                .runs
-                .iter()
-                .any(|run| awaits_answers(run) && !run.is_cancelled() && !run.is_answered())
-            {
-                batches.insert(number, read_payments(reader, number, batch).await?);
+            if batch.runs.iter().any(|run| awaits_answers(run) && run.may_be_open()) {
+                let batch = read_payments(reader, number, batch).await?;
+                let mut states = batch.runs.iter().flat_map(RecordedRun::list_bank_states);
+                if states.any(|state| state.status.is_open()) {
+                    batches.insert(number, batch);
+                }
             }
         }
         for (number, batch) in batches {
@@ -182,9 +182,11 @@ impl ReconcileSummary {
                         BankStatus::Paid => self.paid_count += 1,
                         BankStatus::Rejected => self.rejected_count += 1,
                         BankStatus::Returned => self.returned_count += 1,
+                        BankStatus::Conflict => {}
                         _ => self.accepted_count += 1,
                     }
                     let list = match state.status {
+                        BankStatus::Conflict => &mut self.conflicts,
                         _ if is_named && state.has_conflict => &mut self.conflicts,
                         status if is_named && status.is_released() => &mut self.released,
                         status if status.awaits_answer() && awaits_answers(run) => {

@@ -43,6 +43,8 @@ pub struct ExportSummary {
     pub payable_count: usize,
     /// Jobs that a run of the event pays once it is approved.
     pub unapproved_count: usize,
+    /// Jobs with a payment about which the bank's answers are in conflict.
+    pub conflict_count: usize,
     pub failed_count: usize,
     /// Failed or superseded jobs whose keys have no paid result in another batch, and no hold.
     pub unresolved_count: usize,
@@ -117,6 +119,10 @@ impl ExportSummary {
         let count_jobs = |state| get_count(state, false) + get_count(state, true);
         let is_recorded = batch.find_run(&run_id).is_some();
         let count_open = |state| get_count(state, true);
+        let paid_states = {
+            use PaymentState::{Duplicate, Exported, OverLimit, Overpaid};
+            [Exported, Duplicate, Overpaid, OverLimit]
+        };
         let other_runs = batch.runs.iter().filter(|run| {
             run.header.name != run_id && !run.payments.is_empty() && !run.is_cancelled()
         });
@@ -146,6 +152,7 @@ impl ExportSummary {
             // The preview of a new run has them all.
             payable_count: if is_recorded { count_jobs(PaymentState::Payable) } else { 0 },
             unapproved_count: history.count_unapproved_jobs(),
+            conflict_count: paid_states.map(count_open).iter().sum(),
             failed_count: count_jobs(PaymentState::Failed),
             duplicate_count: count_jobs(PaymentState::Duplicate),
             aborted_count: count_jobs(PaymentState::Aborted),
@@ -184,6 +191,10 @@ impl ExportSummary {
             (self.unresolved_count, "failed or superseded, and not paid by a retry or correction"),
             (self.differing_job_ids.len(), "held, because this machine computes another outcome"),
             (self.unapproved_count, "in another run that lacks approvals"),
+            (
+                self.conflict_count,
+                "in conflict at the bank (declare each with `payment reconcile`)",
+            ),
             (self.payable_count, "payable"),
             (self.ambiguous_count, "ambiguous"),
         ];

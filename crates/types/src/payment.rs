@@ -15,7 +15,7 @@ pub type PaidKey = (KeyGroup, KeyMember);
 pub type KeyGroup = [u8; 2];
 pub type KeyMember = [u8; 8];
 
-/// A short hash of what identifies a debit or a return in a bank's files. It is compared only within one payment.
+/// A short hash of what identifies a debit in a bank's files. It is compared only within one payment.
 pub type BookingId = [u8; 4];
 
 /// The end of the year 9999, the latest time that a payment file can state.
@@ -114,11 +114,11 @@ wire_types! {
         pub answer: BankAnswer,
         /// The bank's reason code.
         pub reason: Option<String>,
-        /// The booking date of a debit or a return, as the number YYYYMMDD.
+        /// The date of a booking or a declaration, as the number YYYYMMDD.
         pub booking_date: Option<u32>,
         /// Positions in the run's list of payments, each a start and an exclusive end.
         pub position_ranges: Vec<(u32, u32)>,
-        /// Those of a booked debit or return: one for all positions, or one for each.
+        /// Those of a booked or pending debit: one for all positions, or one for each.
         pub booking_ids: Vec<BookingId>,
     }
 
@@ -134,10 +134,16 @@ wire_types! {
         BookedTotal(Amount),
         /// The bank has paid the file, apart from what it has rejected singly.
         FilePaid,
-        /// The bank has taken back the return.
+        /// The owner declares that the payment is paid at the end of `booking_date`.
         Reinstated,
-        /// The owner declares that the bank has returned every debit up to `booking_date`.
+        /// The owner declares that nothing of the payment is paid at the end of `booking_date`.
         Unpaid,
+        /// A debit that reverses a return, or has no amount in the ledger's currency.
+        UnclearDebit,
+        /// A booked credit that is no full return.
+        UnclearCredit,
+        /// A rejection in a report about the first copy of a file, without a specific reason.
+        UnclearRejection,
     }
 
     /// The owner's statement of what a batch is.

@@ -44,8 +44,12 @@ async fn a_rejected_or_returned_payment_is_paid_once_more_under_a_new_id_and_oth
         [list_amounts(&summary.released), list_amounts(&summary.unanswered)],
         [vec![10], vec![20, 30]]
     );
-    let bookings = [BatchDebit(&message_id, 50), Return(&ids[1], 20, "AC06"), Debit("rent", 7)];
-    let summary = exchange.import_replies(&[&create_statement(false, &bookings)]).await;
+    let debits = [(BatchDebit(&message_id, 50), None), (Debit("rent", 7), None)];
+    let statements = [
+        create_dated_statement(false, 1, &debits),
+        create_dated_statement(false, 2, &[(Return(&ids[1], 20, "AC06"), None)]),
+    ];
+    let summary = exchange.import_replies(&[&statements[0], &statements[1]]).await;
     assert_eq!((summary.paid_count, summary.unanswered.len(), summary.unmatched.len()), (1, 0, 1));
     let rows = exchange.fetch_payments(0).await;
     let rows =
@@ -87,6 +91,32 @@ async fn a_booking_after_the_repayment_makes_that_recoverable() {
     assert_eq!(list_amounts(&summary.conflicts), [20]);
     let rows = exchange.fetch_payments(0).await;
     assert_eq!(Vec::from_iter(rows.iter().map(|row| row.recoverable.0)), [0, 20, 0]);
+    let table = format!("payment_id,status,booking_date\n{},reinstated,2027-03-01\n", ids[1]);
+    assert_eq!(exchange.import_replies(&[&table]).await.conflicts, []);
+    assert!(exchange.export_amounts("night", "third").await.is_empty());
+    assert_eq!(exchange.fetch_payments(0).await[1].recoverable.0, 20);
+}
+
+#[tokio::test]
+async fn a_conflict_and_an_unexplained_total_are_listed_until_they_are_answered() {
+    let (exchange, message_id, ids) = start_paid_night().await;
+    let statement = create_dated_statement(false, 1, &[(BatchDebit(&message_id, 50), None)]);
+    exchange.import_replies(&[&statement]).await;
+    let other_statement = create_statement(false, &[]);
+    let summary = exchange.import_replies(&[&other_statement]).await;
+    assert_eq!(list_amounts(&summary.unanswered), [10, 20, 30]);
+
+    let report = create_status_report(&message_id, "PART", &[(&ids[0], "RJCT MS03")]);
+    exchange.import_replies(&[&report]).await;
+    let summary = exchange.import_replies(&[&other_statement]).await;
+    assert_eq!((list_amounts(&summary.conflicts), summary.unanswered.len()), (vec![10], 0));
+    assert!(exchange.export_amounts("night", "second").await.is_empty());
+    assert!(!exchange.is_export_complete("night", "second").await);
+
+    let table = format!("payment_id,status,booking_date\n{},unpaid,2027-03-01\n", ids[0]);
+    assert_eq!(exchange.import_replies(&[&table]).await.conflicts, []);
+    assert_eq!(exchange.export_amounts("night", "third").await, [10]);
+    assert!(exchange.is_export_complete("night", "third").await);
 }
 
 #[tokio::test]

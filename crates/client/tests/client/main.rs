@@ -18,6 +18,7 @@ mod height_file;
 mod heights;
 mod late_close;
 mod mock;
+#[path = "../../../payments/tests/payments/model_bank.rs"]
 mod model_bank;
 mod payment_nights;
 mod payout_units;

@@ -1,8 +1,8 @@
-//! Random nights with retries, corrections, holds, aggregate limits, rejections, returns, repeated debits, second copies,
+//! Random nights with retries, corrections, holds, aggregate limits, rejections, returns, repeated and pending debits, reversals, charges, second copies,
 //! cancellations, crashes and concurrent commands. A model that knows only the submitted files and a bank's balances
 //! says what each key must have been paid.
 
-use crate::{exchange::*, mock::*, model_bank::*};
+use crate::{bank_messages::create_statement, exchange::*, mock::*, model_bank::*};
 use futures::future::join_all;
 use gerdt_client::{BatchError, PaymentError, PaymentState};
 use gerdt_payments::{BankStatus, derive_message_id};
@@ -242,7 +242,7 @@ impl Nights {
     }
 
     /// Settles and releases everything, and repeats each run as the manual says. Then it imports every
-    /// reply, exports each batch to a bank that now pays everything, and imports the new replies.
+    /// reply, declares each conflict, exports each batch to a bank that now pays everything, and imports the new replies.
     async fn finish_payments(&mut self) {
         for batch in 0..self.batches.len() {
             self.settle_jobs(batch, 1.0);
@@ -258,6 +258,12 @@ impl Nights {
             let mut messages = std::mem::take(&mut self.bank.messages);
             messages.shuffle(&mut self.rng);
             self.run_concurrently(Vec::new(), None, (&messages, None)).await;
+            // A statement that names no payment lists every conflict too.
+            let summary = self.exchange.import_replies(&[&create_statement(false, &[])]).await;
+            if !summary.conflicts.is_empty() {
+                let ids = summary.conflicts.iter().map(|row| &row.payment_id);
+                self.exchange.import_replies(&[&self.bank.declare_conflicts(ids)]).await;
+            }
         }
     }
 
@@ -273,7 +279,7 @@ impl Nights {
                     [Exported, Duplicate, NoPayout, OverLimit, Overpaid, Superseded]
                         .contains(&row.state)
                         && !row.is_open
-                        && !row.bank_status.is_some_and(BankStatus::awaits_answer),
+                        && !row.bank_status.is_some_and(BankStatus::is_open),
                     "{row:?}"
                 );
                 let (key, payout) = ((batch.event, index), batch.payouts[index]);

@@ -30,6 +30,9 @@ struct Booking {
     status: Code,
     #[serde(rename = "BookgDt")]
     booking_date: DateChoice,
+    /// A pending entry often has no other date.
+    #[serde(rename = "ValDt")]
+    value_date: DateChoice,
     #[serde(rename = "AcctSvcrRef")]
     entry_reference: Option<String>,
     #[serde(rename = "BkTxCd")]
@@ -128,19 +131,21 @@ fn create_entry(entry: &Booking, batch: &References, transaction: &Booking) -> B
     let has_code = |codes: &[&str]| levels.iter().any(|level| level.has_sub_family(codes));
     let is_return = transaction.return_information.is_some() || has_code(&RETURN_CODES);
     let is_reversal = levels.iter().any(|level| level.is_reversal) || has_code(&REVERSAL_CODES);
-    let (answer, doubt) = match (direction, is_return || is_reversal, is_booked) {
+    let (answer, doubt) = match (direction, is_booked) {
         _ if has_code(&CHARGE_CODES) => (None, Some("it is a charge")),
-        (Some("DBIT"), false, true) => (Some(BankAnswer::Paid), None),
-        (Some("DBIT"), true, true) => (Some(BankAnswer::Reinstated), None),
-        (Some("DBIT"), _, false) => (Some(BankAnswer::Accepted), None),
-        (Some("CRDT"), true, true) => {
-            let doubt = "it reverses a booking without a return, so the bank may book it again";
-            (Some(BankAnswer::Returned), (!is_return).then_some(doubt))
+        (Some("DBIT"), _) if is_return || is_reversal => {
+            (Some(BankAnswer::UnclearDebit), Some("it reverses a credit"))
         }
-        (Some("CRDT"), true, false) => (None, Some("the return is not booked yet")),
-        (Some("CRDT"), false, _) => (None, Some("the credit is not marked as a return")),
+        (Some("DBIT"), true) => (Some(BankAnswer::Paid), None),
+        (Some("DBIT"), false) => (Some(BankAnswer::Accepted), None),
+        (Some("CRDT"), true) if is_return => (Some(BankAnswer::Returned), None),
+        (Some("CRDT"), true) => {
+            (Some(BankAnswer::UnclearCredit), Some("the credit is not marked as a return"))
+        }
+        (Some("CRDT"), false) => (None, Some("the credit is not booked yet")),
         _ => (None, Some("it is neither a debit nor a credit")),
     };
+    let dates = [&entry.booking_date, &entry.value_date];
     let references = [&transaction.references, batch].into_iter();
     let message_ids = references.flat_map(|row| [&row.instruction_id, &row.message_id]);
     let mut row = BankEntry {
@@ -148,11 +153,11 @@ fn create_entry(entry: &Booking, batch: &References, transaction: &Booking) -> B
         message_ids: message_ids.filter_map(|id| normalize_reference(id.clone())).collect(),
         answer,
         doubt,
-        booking_date: entry.booking_date.text.as_deref().and_then(parse_booking_date),
+        booking_date: dates.iter().find_map(|date| parse_booking_date(date.text.as_deref()?)),
         booking_reference: [&entry.entry_reference, &transaction.references.entry_reference]
             .into_iter()
             .find_map(|text| normalize_reference(text.clone())),
-        is_debit: answer == Some(BankAnswer::Paid),
+        is_debit: direction == Some("DBIT"),
         text: levels.iter().find_map(|level| level.text.clone()).unwrap_or_default(),
         ..BankEntry::default()
     };

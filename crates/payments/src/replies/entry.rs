@@ -43,11 +43,11 @@ pub(super) struct BankEntry {
     pub message_ids: Vec<String>,
     /// Absent if the entry says nothing that can be recorded.
     pub answer: Option<BankAnswer>,
-    /// Why the answer is absent, or needs the owner's confirmation.
+    /// Why the answer is absent or unclear, or needs the owner's confirmation.
     pub doubt: Option<&'static str>,
-    /// Whether `amounts` are those of a booked debit.
+    /// Whether it is a booked or pending debit.
     pub is_debit: bool,
-    /// The ways in which the bank states the amount, the most exact one first.
+    /// The ways in which the bank states the amount.
     pub amounts: Vec<Money>,
     pub reason: Option<String>,
     pub booking_date: Option<u32>,
@@ -179,15 +179,23 @@ fn parse_table(bytes: &[u8]) -> Result<Vec<BankEntry>, TableError> {
         let payment_id = normalize_reference(Some(row.parse_required("payment_id", str::parse)?));
         let reason = row.parse_optional("reason", str::parse::<String>)?;
         let reason = Code { standard: reason, proprietary: None };
-        let mut entry = BankEntry { payment_id, answer: Some(answer), ..BankEntry::default() };
+        let booking_date = row.parse_optional("booking_date", |text| {
+            parse_booking_date(text).ok_or("expected a date such as 2027-03-01")
+        })?;
+        if matches!(answer, BankAnswer::Reinstated | BankAnswer::Unpaid) {
+            row.parse_required("status", |_| booking_date.ok_or("it needs a booking_date"))?;
+        }
+        let mut entry = BankEntry {
+            payment_id,
+            answer: Some(answer),
+            is_debit: answer == BankAnswer::Paid && booking_date.is_some(),
+            booking_date,
+            // A later table may repeat the rows of an earlier one.
+            booking_reference: Some(String::new()),
+            ..BankEntry::default()
+        };
         entry.add_reasons(&[&ReasonInformation { reason, texts: Vec::new() }]);
         entry.doubt = entry.doubt.filter(|_| answer == BankAnswer::Returned);
-        if answer == BankAnswer::Unpaid {
-            let text = row.parse_optional("booking_date", str::parse::<String>)?;
-            let date = text.as_deref().and_then(parse_booking_date);
-            let error = "unpaid needs a booking_date such as 2027-03-01";
-            entry.booking_date = Some(row.parse_required("status", |_| date.ok_or(error))?);
-        }
         entries.push(entry);
         Ok(())
     })?;
@@ -257,6 +265,7 @@ impl BankEntry {
                 self.doubt = Some("no specific reason code excludes that it rejects a second copy");
             }
             Some(BankAnswer::Returned) if is_suspect => {
+                self.answer = Some(BankAnswer::UnclearCredit);
                 self.doubt = Some("it returns a duplicate, so another copy may be paid");
             }
             _ => {}

@@ -49,7 +49,7 @@ pub struct Matcher<'a> {
     chain_id: ChainId,
     currency: &'a str,
     files: &'a [BankFile],
-    /// The owner has confirmed the rejections and returns that are in doubt.
+    /// The owner has confirmed the rejections that are in doubt.
     is_confirmed: bool,
     /// The payment and message ids that no added run has.
     missing_ids: HashSet<&'a str>,
@@ -156,6 +156,7 @@ impl<'a> Matcher<'a> {
             file.entries.iter().partition(|entry| entry.payment_id.is_some());
         let (mut listed, mut counts, mut totals) =
             (HashSet::new(), HashMap::new(), BTreeMap::new());
+        let mut debited = HashSet::new();
         let has_rejection = file.entries.iter().any(|entry| entry.may_reject_copy);
         let first_copies =
             if has_rejection { self.list_first_copies(file) } else { HashSet::new() };
@@ -166,74 +167,38 @@ impl<'a> Matcher<'a> {
                 continue;
             };
             let is_payment = entry.payment_id.is_some();
-            let mut amounts = entry.amounts.iter().filter_map(|row| row.parse_amount(currency));
-            let has_amount = match entry.amounts.is_empty() {
-                true => {
-                    is_payment || !(entry.is_debit || entry.answer == Some(BankAnswer::Returned))
-                }
-                false => amounts.clone().any(|amount| amount == target.amount),
-            };
-            let is_partial_return = entry.answer == Some(BankAnswer::Returned)
-                && amounts.clone().any(|amount| amount < target.amount);
-            let may_reject_copy = entry.may_reject_copy
-                && entry.answer == Some(BankAnswer::Rejected)
-                && !first_copies.contains(&self.locate_file(target));
-            let doubt = (entry.doubt.or(may_reject_copy.then_some(COPY_DOUBT)))
-                .or(is_partial_return.then_some("less than the payment has come back"));
-            let return_date = entry.booking_date.filter(|_| is_payment && !entry.is_debit);
             if is_payment {
                 listed.insert(target.locate_payment(target.start));
             }
-            let problem = match entry.answer {
-                None => entry.doubt.unwrap_or_default().into(),
-                Some(_)
-                    if entry.is_debit
-                        && !has_amount
-                        && let Some(amount) = amounts.next() =>
-                {
-                    // A bank may book one file in several parts.
-                    let (total, _) = totals.entry(target).or_insert((Amount::ZERO, entry));
-                    total.0 = total.0.saturating_add(amount.0);
-                    continue;
-                }
-                Some(answer) if !has_amount && answer != BankAnswer::Accepted => {
-                    format!("expected {} {currency}", target.amount)
-                }
-                Some(answer) => {
-                    let key = (target, answer, entry.is_debit, doubt, return_date);
-                    let count: &mut u32 = counts.entry(key).or_default();
-                    *count += 1;
-                    if *count > 1 && entry.is_debit {
-                        let problem = "the file books it twice".into();
-                        self.unmatched.push(entry.describe_problem(file, problem));
-                    }
-                    // Each repetition about a file would cost the number of its payments again.
-                    let max_count = match (entry.is_debit, is_payment) {
-                        (true, true) => u32::MAX,
-                        (true, false) => 2,
-                        (false, _) => 1,
-                    };
-                    if *count > max_count {
-                        continue;
-                    }
-                    // A status of a single payment is an exception to that of its file.
-                    let has_exceptions = !is_payment && !entry.is_debit && entry.amounts.is_empty();
-                    let positions =
-                        Vec::from_iter((target.start..target.end).filter(|&position| {
-                            !(has_exceptions && listed.contains(&target.locate_payment(position)))
-                        }));
-                    match doubt {
-                        Some(doubt) if !self.is_confirmed && !positions.is_empty() => {
-                            format!("{doubt}; if nothing of it is paid, pass --confirm-rejections")
-                        }
-                        _ => {
-                            self.add_answer(file_index, target, answer, (entry, *count), positions);
-                            continue;
-                        }
-                    }
-                }
-            };
-            self.unmatched.push(entry.describe_problem(file, problem));
+            let is_booked_debit = entry.is_debit && entry.answer == Some(BankAnswer::Paid);
+            if is_booked_debit
+                && let Some(amount) = entry.find_amount(currency)
+                && amount != target.amount
+            {
+                // A bank may book one file in several parts.
+                let (total, last_entry) = totals.entry(target).or_insert((Amount::ZERO, entry));
+                total.0 = total.0.saturating_add(amount.0);
+                *last_entry = std::cmp::max_by_key(entry, last_entry, |row| row.booking_date);
+                continue;
+            }
+            let (answer, mut problem) = self.judge_entry(entry, target, &first_copies);
+            if is_booked_debit && problem.is_none() && !debited.insert(target) {
+                problem = Some("the file books it twice".into());
+            }
+            // A status of a single payment is an exception to that of its file.
+            let has_exceptions = !is_payment && !entry.is_debit && entry.amounts.is_empty();
+            let mut positions = (target.start..target.end).filter(|&position| {
+                !(has_exceptions && listed.contains(&target.locate_payment(position)))
+            });
+            let count: &mut u32 = counts.entry((target, answer, entry.booking_date)).or_default();
+            *count += 1;
+            // A third equal entry changes no status, and would cost the number of its payments again.
+            if let Some(answer) = answer.filter(|_| *count <= 2) {
+                self.add_answer(file_index, target, answer, (entry, *count), positions.clone());
+            }
+            if let Some(problem) = problem.filter(|_| positions.next().is_some()) {
+                self.unmatched.push(entry.describe_problem(file, problem));
+            }
         }
         let totals = totals.into_iter().map(|(target, (total, entry))| {
             let answer = BankAnswer::BookedTotal(total);
@@ -245,6 +210,42 @@ impl<'a> Matcher<'a> {
             (target, entry.describe_problem(file, problem))
         });
         totals.collect()
+    }
+
+    /// Returns what can be recorded of `entry`, and why that is less than the entry seems to say.
+    fn judge_entry(
+        &self,
+        entry: &BankEntry,
+        target: Target,
+        first_copies: &HashSet<PaymentLocation>,
+    ) -> (Option<BankAnswer>, Option<String>) {
+        use BankAnswer::{Accepted, Paid, Rejected, Returned, UnclearCredit, UnclearDebit};
+        let is_payment = entry.payment_id.is_some();
+        let is_credit = matches!(entry.answer, Some(Returned | UnclearCredit));
+        let has_amount = match entry.amounts.is_empty() {
+            true => is_payment || !(entry.is_debit || is_credit),
+            false => entry.find_amount(self.currency) == Some(target.amount),
+        };
+        let describe_amount = || Some(format!("expected {} {}", target.amount, self.currency));
+        match entry.answer {
+            None | Some(Accepted | UnclearDebit) => (entry.answer, entry.doubt.map(Into::into)),
+            Some(Paid) if !has_amount && entry.is_debit => (Some(UnclearDebit), describe_amount()),
+            _ if !has_amount => {
+                ((is_credit && is_payment).then_some(UnclearCredit), describe_amount())
+            }
+            Some(Rejected) if self.is_confirmed => (Some(Rejected), None),
+            Some(Rejected) => {
+                let may_reject_copy =
+                    entry.may_reject_copy && !first_copies.contains(&self.locate_file(target));
+                let Some(doubt) = entry.doubt.or(may_reject_copy.then_some(COPY_DOUBT)) else {
+                    return (Some(Rejected), None);
+                };
+                let problem =
+                    format!("{doubt}; if nothing of it is paid, pass --confirm-rejections");
+                ((!may_reject_copy).then_some(BankAnswer::UnclearRejection), Some(problem))
+            }
+            answer => (answer, entry.doubt.map(Into::into)),
+        }
     }
 
     /// Returns the payment files of which `file` accepts a part, without calling any part a duplicate.
@@ -308,17 +309,12 @@ impl<'a> Matcher<'a> {
             booking_date: entry.booking_date,
             total_target: matches!(answer, BankAnswer::BookedTotal(_)).then_some(target),
         };
-        let (reference, date) = (entry.booking_reference.as_ref(), entry.booking_date);
-        let hash = match answer {
-            BankAnswer::Returned => {
-                date.map(|date| hash_value("bank return", &reference.ok_or(date)))
-            }
-            _ => entry.is_debit.then(|| {
-                // Without a reference, a debit may differ from that of any other file.
-                let source = reference.ok_or(self.files[file_index].digest);
-                hash_value("bank debit", &(source, date, occurrence))
-            }),
-        };
+        let hash = entry.is_debit.then(|| {
+            // Without a reference, a debit may differ from that of any other entry.
+            let location = (self.files[file_index].digest, answer, entry.payment_id.is_some());
+            let source = entry.booking_reference.as_ref().ok_or(location);
+            hash_value("bank debit", &(source, entry.booking_date, occurrence))
+        });
         let booking_id = hash.map(|hash| std::array::from_fn(|index| hash.0[index]));
         let rows = positions.into_iter().map(|position| (position, booking_id));
         self.answers.entry(key).or_default().extend(rows);
@@ -332,6 +328,11 @@ impl Target {
 }
 
 impl BankEntry {
+    /// Returns the least of its amounts in `currency`. Another may include charges, or what is not booked.
+    fn find_amount(&self, currency: &str) -> Option<Amount> {
+        self.amounts.iter().filter_map(|row| row.parse_amount(currency)).min()
+    }
+
     /// An entry that names a payment says nothing about the others of its file.
     fn list_ids(&self) -> impl Iterator<Item = &str> {
         let message_ids = self.message_ids.iter().filter(|_| self.payment_id.is_none());

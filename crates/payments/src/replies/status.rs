@@ -1,7 +1,9 @@
 //! What the bank's answers and a cancellation say about each payment of a run.
 
 use crate::RecordedRun;
-use gerdt_types::{BankAnswer, BankReply, BatchNumber, BookingId, ChainId};
+use gerdt_types::{
+    BankAnswer, BankReply, BatchNumber, BookingId, ChainId, MAX_CHUNK_PAYMENT_COUNT,
+};
 use serde::Serialize;
 use std::collections::BTreeSet;
 
@@ -28,13 +30,17 @@ pub enum BankStatus {
     Rejected,
     Paid,
     Returned,
+    /// The answers do not show whether it is paid. It counts as instructed until the owner declares that.
+    Conflict,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct BankState<'a> {
     pub status: BankStatus,
     pub reason: Option<&'a str>,
-    /// It was rejected, returned or cancelled, but another answer says that it is or may be paid.
+    /// It is released, or may have been before some answer. So a later run may have repeated it.
+    pub may_be_repeated: bool,
+    /// Its status is a conflict, or the bank has it although its run is cancelled.
     pub has_conflict: bool,
 }
 
@@ -46,6 +52,11 @@ impl BankStatus {
 
     pub fn awaits_answer(self) -> bool {
         matches!(self, Self::Unanswered | Self::Accepted)
+    }
+
+    /// Returns whether it awaits an answer or a declaration.
+    pub fn is_open(self) -> bool {
+        self.awaits_answer() || self == Self::Conflict
     }
 }
 
@@ -60,97 +71,107 @@ impl std::fmt::Display for BankStatus {
 struct Answers<'a> {
     has_answer: bool,
     duplicate_reason: Option<&'a str>,
-    /// The greatest reason of a rejection, if there is one.
-    rejection: Option<Option<&'a str>>,
-    /// A booked total includes some rejected payment, which may be this one.
-    may_be_booked: bool,
+    is_rejected: bool,
+    has_unclear_rejection: bool,
+    has_unclear_credit: bool,
+    /// The greatest reason of a rejection or a return.
+    release_reason: Option<&'a str>,
     is_file_paid: bool,
     is_paid: bool,
-    /// Present if the payment has a return.
-    bookings: Option<Box<Bookings<'a>>>,
+    debits: Debits,
+    /// Present if it has a return. An absent date is the earliest.
+    first_return_date: Option<Option<u32>>,
+    last_booking_date: Option<u32>,
+    /// The date of the owner's latest declaration, and whether that says paid.
+    declaration: Option<(u32, bool)>,
 }
 
-/// The debits and returns of one payment.
-#[derive(Clone, Default)]
-struct Bookings<'a> {
-    /// One debit may have several ids, but two debits never share one.
-    debit_ids: BTreeSet<BookingId>,
-    /// That of a booked or pending debit.
-    last_debit_date: Option<u32>,
-    /// A booked total exceeds that of its payments.
-    has_excess_debit: bool,
-    /// One return may have several dates or several ids, but not both.
-    return_dates: BTreeSet<u32>,
-    return_ids: BTreeSet<BookingId>,
-    return_reason: Option<&'a str>,
-    is_reinstated: bool,
-    /// The owner declares that every debit up to this date is returned.
-    unpaid_date: Option<u32>,
-}
-
-impl<'a> Bookings<'a> {
-    fn add_reply(&mut self, reply: &'a BankReply, booking_id: Option<&BookingId>) {
-        let date = reply.booking_date;
-        let ids = if is_return(reply.answer) { &mut self.return_ids } else { &mut self.debit_ids };
-        ids.extend(booking_id);
-        match reply.answer {
-            BankAnswer::Returned => self.return_dates.extend(date),
-            BankAnswer::Unpaid => self.unpaid_date = self.unpaid_date.max(date),
-            BankAnswer::Reinstated => self.is_reinstated = true,
-            _ => self.last_debit_date = self.last_debit_date.max(date),
-        }
-        if is_return(reply.answer) {
-            self.return_reason = self.return_reason.max(reply.reason.as_deref());
-        }
-    }
-
-    /// Returns whether the fewest returns that explain the answers undo the most debits that do.
-    fn is_netted(&self) -> bool {
-        let debit_count = self.debit_ids.len() + usize::from(self.has_excess_debit);
-        let covers_debits = |date: u32| self.last_debit_date <= Some(date);
-        let return_count = self.return_dates.len().min(self.return_ids.len()).max(1);
-        let has_enough_returns = debit_count <= return_count
-            && self.return_dates.last().copied().or(self.unpaid_date).is_none_or(covers_debits);
-        !self.is_reinstated && (has_enough_returns || self.unpaid_date.is_some_and(covers_debits))
-    }
+/// The booked and pending debits of one payment.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Debits {
+    #[default]
+    Absent,
+    /// Each report of a debit has this id and date.
+    Single(BookingId, u32),
+    /// They may be several, or one lacks its date or amount.
+    Ambiguous,
 }
 
 impl<'a> Answers<'a> {
     fn add_reply(&mut self, reply: &'a BankReply) {
-        let reason = reply.reason.as_deref();
-        self.has_answer = true;
+        let (reason, date) = (reply.reason.as_deref(), reply.booking_date);
         match reply.answer {
             BankAnswer::Accepted => self.duplicate_reason = self.duplicate_reason.max(reason),
-            BankAnswer::Rejected => self.rejection = self.rejection.max(Some(reason)),
-            BankAnswer::BookedTotal(_) => {}
+            BankAnswer::Rejected => self.is_rejected = true,
+            BankAnswer::UnclearRejection => self.has_unclear_rejection = true,
+            BankAnswer::UnclearCredit => self.has_unclear_credit = true,
             BankAnswer::FilePaid => self.is_file_paid = true,
-            BankAnswer::Paid | BankAnswer::Reinstated => self.is_paid = true,
-            BankAnswer::Returned | BankAnswer::Unpaid => {
-                self.bookings.get_or_insert_default();
+            BankAnswer::Paid => self.is_paid = true,
+            BankAnswer::BookedTotal(_) | BankAnswer::UnclearDebit => {}
+            BankAnswer::Returned => {
+                self.first_return_date = Some(self.first_return_date.unwrap_or(date).min(date));
             }
+            BankAnswer::Reinstated | BankAnswer::Unpaid => {
+                let is_paid = reply.answer == BankAnswer::Reinstated;
+                self.declaration = self.declaration.max(date.map(|date| (date, is_paid)));
+            }
+        }
+        if reply.answer != BankAnswer::Accepted {
+            self.release_reason = self.release_reason.max(reason);
+        }
+        self.last_booking_date = self.last_booking_date.max(date);
+        self.has_answer = true;
+    }
+
+    fn has_rejection(&self) -> bool {
+        self.is_rejected || self.has_unclear_rejection
+    }
+
+    /// `debit` is the id and the date of one that has the payment's amount.
+    fn add_debit(&mut self, debit: Option<(BookingId, u32)>) {
+        let debit = debit.map_or(Debits::Ambiguous, |(id, date)| Debits::Single(id, date));
+        let is_first = self.debits == Debits::Absent || self.debits == debit;
+        self.debits = if is_first { debit } else { Debits::Ambiguous };
+    }
+
+    /// Returns what became of a payment that has a rejection, a credit or a declaration.
+    /// Banks do not order the bookings of one day, so a debit on the day of a return may follow it.
+    fn judge_release(&self, is_paid: bool) -> BankStatus {
+        match (self.declaration, self.first_return_date, self.debits) {
+            (Some((date, _)), ..) if Some(date) < self.last_booking_date => BankStatus::Conflict,
+            (Some((_, true)), ..) => BankStatus::Paid,
+            (Some((_, false)), ..) => BankStatus::Returned,
+            (_, None, Debits::Absent) if self.is_rejected && !is_paid => BankStatus::Rejected,
+            _ if self.has_unclear_credit => BankStatus::Conflict,
+            (_, Some(_), Debits::Absent) => BankStatus::Returned,
+            (_, Some(Some(return_date)), Debits::Single(_, date)) if date < return_date => {
+                BankStatus::Returned
+            }
+            _ => BankStatus::Conflict,
         }
     }
 
-    /// Bookings override a rejection, and any answer about its file overrides a cancellation.
+    /// Any answer about its file overrides a cancellation.
     fn derive_state(&self, is_cancelled: bool, file: FileState) -> BankState<'a> {
         // The status of a file omits its rejected payments, unless they are all.
         let is_paid =
-            self.is_paid || (self.is_file_paid && (self.rejection.is_none() || file.is_rejected));
-        let (status, reason) = match (&self.bookings, self.rejection) {
-            (Some(bookings), _) if bookings.is_netted() => {
-                (BankStatus::Returned, bookings.return_reason)
-            }
-            (bookings, _) if is_paid || bookings.is_some() => (BankStatus::Paid, None),
-            (_, Some(reason)) if self.may_be_booked => (BankStatus::Accepted, reason),
-            (_, Some(reason)) => (BankStatus::Rejected, reason),
+            self.is_paid || (self.is_file_paid && (!self.is_rejected || file.is_rejected));
+        let has_release = self.has_rejection()
+            || self.has_unclear_credit
+            || self.first_return_date.is_some()
+            || self.declaration.is_some();
+        let (status, reason) = match () {
+            _ if has_release => (self.judge_release(is_paid), self.release_reason),
+            _ if is_paid => (BankStatus::Paid, None),
             _ if self.has_answer || (is_cancelled && file.is_sent) => {
                 (BankStatus::Accepted, self.duplicate_reason)
             }
             _ if is_cancelled => (BankStatus::Cancelled, None),
             _ => (BankStatus::Unanswered, None),
         };
-        let was_released = is_cancelled || self.rejection.is_some() || self.bookings.is_some();
-        BankState { status, reason, has_conflict: was_released && !status.is_released() }
+        let has_conflict =
+            status == BankStatus::Conflict || (is_cancelled && !status.is_released());
+        BankState { status, reason, may_be_repeated: has_release || is_cancelled, has_conflict }
     }
 }
 
@@ -174,30 +195,31 @@ pub(super) fn list_positions(
 impl RecordedRun {
     /// Returns the state of each of `payments`.
     pub fn list_bank_states(&self) -> Vec<BankState<'_>> {
-        let mut answers = vec![Answers::default(); self.payments.len()];
+        self.derive_states(self.payments.len())
+    }
+
+    /// Only a booked total needs `payments`.
+    fn derive_states(&self, count: usize) -> Vec<BankState<'_>> {
+        let mut answers = vec![Answers::default(); count];
         for reply in &self.replies {
-            list_positions(reply, answers.len()).for_each(|row| answers[row].add_reply(reply));
+            list_positions(reply, count).for_each(|row| answers[row].add_reply(reply));
         }
         for reply in &self.replies {
-            let mut booking_ids = reply.booking_ids.iter().cycle();
-            for position in list_positions(reply, answers.len()) {
-                let booking_id = booking_ids.next();
-                answers[position]
-                    .bookings
-                    .iter_mut()
-                    .for_each(|row| row.add_reply(reply, booking_id));
+            let positions = list_positions(reply, count);
+            let mut is_exact = reply.answer != BankAnswer::UnclearDebit;
+            let is_total = matches!(reply.answer, BankAnswer::BookedTotal(_));
+            if let BankAnswer::BookedTotal(total) = reply.answer {
+                let booked = positions.clone().filter(|&row| !answers[row].has_rejection());
+                let amounts = booked.map(|row| u128::from(self.payments[row].amount.0));
+                is_exact = amounts.sum::<u128>() == total.0.into();
             }
-            let BankAnswer::BookedTotal(total) = reply.answer else { continue };
-            let positions = list_positions(reply, answers.len());
-            let get_amount = |position: usize| u128::from(self.payments[position].amount.0);
-            let gross: u128 = positions.clone().map(get_amount).sum();
-            let standing = positions.clone().filter(|&row| answers[row].rejection.is_none());
-            let (total, net) = (u128::from(total.0), standing.map(get_amount).sum());
-            for position in positions {
+            for (position, &id) in positions.zip(reply.booking_ids.iter().cycle()) {
                 let row = &mut answers[position];
-                row.is_paid |= total == gross || (total == net && row.rejection.is_none());
-                row.may_be_booked |= total > net;
-                row.bookings.iter_mut().for_each(|row| row.has_excess_debit |= total > gross);
+                // An exact total omits the rejected payments. Any other may include each payment.
+                if !(is_total && is_exact && row.has_rejection()) {
+                    row.is_paid |= is_total && is_exact;
+                    row.add_debit(reply.booking_date.filter(|_| is_exact).map(|date| (id, date)));
+                }
             }
         }
         let (mut states, mut rest) = (Vec::with_capacity(answers.len()), &answers[..]);
@@ -207,7 +229,7 @@ impl RecordedRun {
             let file = rest.split_off(..count.min(rest.len())).unwrap_or_default();
             let state = FileState {
                 is_sent: file.iter().any(|row| row.has_answer),
-                is_rejected: file.iter().all(|row| row.rejection.is_some()),
+                is_rejected: file.iter().all(|row| row.is_rejected),
             };
             states.extend(file.iter().map(|row| row.derive_state(self.is_cancelled(), state)));
         }
@@ -224,17 +246,14 @@ impl RecordedRun {
         ranges.any(is_covered) || (self.is_cancelled() && !positions.is_empty())
     }
 
-    /// Returns, without `payments`, whether each payment has an answer beyond its acceptance.
-    pub fn is_answered(&self) -> bool {
-        let replies = self.replies.iter().filter(|reply| reply.answer != BankAnswer::Accepted);
-        let mut ranges = Vec::from_iter(replies.flat_map(|reply| &reply.position_ranges));
-        ranges.sort_unstable();
-        let extend_prefix = |end: u32, range: &(u32, u32)| match range.0 <= end {
-            true => end.max(range.1),
-            false => end,
-        };
-        let count: u64 = self.header.files.iter().map(|file| u64::from(file.payment_count)).sum();
-        u64::from(ranges.into_iter().fold(0, extend_prefix)) >= count
+    /// Returns, without `payments`, whether one of them can await an answer or a declaration.
+    pub fn may_be_open(&self) -> bool {
+        let count = self.header.files.iter().map(|file| file.payment_count as usize).sum::<usize>();
+        // The ledger does not check the counts of the files.
+        let count = count.min(self.header.chunk_count as usize * MAX_CHUNK_PAYMENT_COUNT);
+        let is_open = |state: &BankState| state.status.is_open();
+        self.replies.iter().any(|reply| matches!(reply.answer, BankAnswer::BookedTotal(_)))
+            || self.derive_states(count).iter().any(is_open)
     }
 
     /// Returns whether every payment of one of its files is released. A bank may then have no record of
@@ -257,9 +276,5 @@ impl RecordedRun {
 }
 
 pub(super) fn is_release(answer: BankAnswer) -> bool {
-    answer == BankAnswer::Rejected || is_return(answer)
-}
-
-fn is_return(answer: BankAnswer) -> bool {
-    matches!(answer, BankAnswer::Returned | BankAnswer::Unpaid)
+    matches!(answer, BankAnswer::Rejected | BankAnswer::Returned | BankAnswer::Unpaid)
 }

@@ -52,6 +52,12 @@ pub enum Booking<'a> {
     BatchDebit(&'a str, u64),
     /// The last field is the reason.
     Return(&'a str, u64, &'a str),
+    PendingDebit(&'a str, u64),
+    /// A credit that has only `RvslInd`.
+    ReversedDebit(&'a str, u64),
+    /// A debit with `RvslInd`.
+    ReversedReturn(&'a str, u64),
+    Charge(&'a str, u64),
 }
 
 /// Like [`create_statement`], with `day` of March 2027 as the booking date, and each entry's reference.
@@ -72,25 +78,40 @@ pub fn create_dated_statement(
 /// Returns a camt.053.001.02 statement, or a camt.054.001.08 notification.
 pub fn create_statement(is_notification: bool, bookings: &[Booking]) -> String {
     let entries = String::from_iter(bookings.iter().map(|booking| {
-        let (Booking::Debit(id, amount) | Booking::BatchDebit(id, amount) | Booking::Return(id, amount, _)) =
-            *booking;
+        use Booking::*;
+        let (Debit(id, amount)
+        | BatchDebit(id, amount)
+        | Return(id, amount, _)
+        | PendingDebit(id, amount)
+        | ReversedDebit(id, amount)
+        | ReversedReturn(id, amount)
+        | Charge(id, amount)) = *booking;
         let amount = format!(r#"<Amt Ccy="EUR">{}</Amt>"#, Amount(amount));
         let references = format!("<Refs><EndToEndId>{id}</EndToEndId></Refs>");
         let amounts = match is_notification {
             true => amount.clone(),
             false => format!("<AmtDtls><TxAmt>{amount}</TxAmt></AmtDtls>"),
         };
-        let (direction, details) = match booking {
-            Booking::Debit(..) => ("DBIT", format!("<TxDtls>{references}{amounts}</TxDtls>")),
-            Booking::BatchDebit(..) => ("DBIT", format!("<Btch><PmtInfId>{id}</PmtInfId></Btch>")),
-            Booking::Return(_, _, reason) => (
-                "CRDT",
-                format!("<TxDtls>{references}{amounts}<RtrInf><Rsn><Cd>{reason}</Cd></Rsn></RtrInf></TxDtls>"),
-            ),
+        let details = match booking {
+            BatchDebit(..) => format!("<Btch><PmtInfId>{id}</PmtInfId></Btch>"),
+            Return(_, _, reason) => {
+                format!("<TxDtls>{references}{amounts}<RtrInf><Rsn><Cd>{reason}</Cd></Rsn></RtrInf></TxDtls>")
+            }
+            _ => format!("<TxDtls>{references}{amounts}</TxDtls>"),
         };
-        let status = if is_notification { "<Cd>BOOK</Cd>" } else { "BOOK" };
+        let direction = if matches!(booking, Return(..) | ReversedDebit(..)) { "CRDT" } else { "DBIT" };
+        let is_reversal = matches!(booking, ReversedDebit(..) | ReversedReturn(..));
+        let reversal = if is_reversal { "<RvslInd>true</RvslInd>" } else { "" };
+        let status = if matches!(booking, PendingDebit(..)) { "PDNG" } else { "BOOK" };
+        let status = if is_notification { format!("<Cd>{status}</Cd>") } else { status.into() };
+        let code = match booking {
+            Charge(..) => {
+                "<BkTxCd><Domn><Cd>PMNT</Cd><Fmly><Cd>ICDT</Cd><SubFmlyCd>CHRG</SubFmlyCd></Fmly></Domn></BkTxCd>"
+            }
+            _ => "<BkTxCd/>",
+        };
         format!(
-            "<Ntry>{amount}<CdtDbtInd>{direction}</CdtDbtInd><Sts>{status}</Sts><BkTxCd/><NtryDtls>{details}</NtryDtls></Ntry>\n"
+            "<Ntry>{amount}<CdtDbtInd>{direction}</CdtDbtInd>{reversal}<Sts>{status}</Sts>{code}<NtryDtls>{details}</NtryDtls></Ntry>\n"
         )
     }));
     let (version, message, report, balance) = match is_notification {

@@ -2,4 +2,5 @@
 
 mod bank_messages;
 mod files;
+mod model_bank;
 mod replies;

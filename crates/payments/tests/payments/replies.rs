@@ -1,8 +1,12 @@
 //! A bank's files against one run of 10, 20 and 30 minor units.
 
-use crate::bank_messages::{Booking::*, *};
+use crate::{
+    bank_messages::{Booking::*, *},
+    model_bank::*,
+};
 use gerdt_payments::{BankStatus::*, *};
 use gerdt_types::*;
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 const CHAIN_ID: ChainId = Hash([1; 32]);
 
@@ -65,8 +69,8 @@ impl TestRun {
     }
 }
 
-fn mark_reversal(statement: &str) -> String {
-    statement.replace("<Sts>", "<RvslInd>true</RvslInd><Sts>")
+fn create_declaration(payment_id: &str, status: &str, date: &str) -> String {
+    format!("payment_id,status,booking_date\n{payment_id},{status},{date}\n")
 }
 
 fn create_run() -> TestRun {
@@ -132,17 +136,11 @@ fn a_rejection_of_a_second_copy_releases_nothing() {
 }
 
 #[test]
-fn a_release_that_may_concern_a_second_copy_needs_a_confirmation() {
+fn a_rejection_that_may_concern_a_second_copy_needs_a_confirmation() {
     let TestRun { message_id, ids, .. } = &create_run();
     let create_rejection = |status| create_status_report(message_id, status, &[]);
     let vague_rejection =
         create_status_report(message_id, "PART", &[(&ids[0], "RJCT NARR Exists")]);
-    let duplicate_return = create_statement(true, &[Return(&ids[0], 10, "AM05")]);
-    let reversal =
-        mark_reversal(&create_statement(true, &[Debit(&ids[0], 10)])).replace("DBIT", "CRDT");
-    let original = r#"<AmtDtls><InstdAmt><Amt Ccy="EUR">0.10</Amt></InstdAmt>"#;
-    let partial_return =
-        create_statement(false, &[Return(&ids[0], 1, "AM09")]).replace("<AmtDtls>", original);
     for (text, before, after) in [
         (create_rejection("RJCT"), [Unanswered; 3], [Rejected; 3]),
         (create_rejection("RJCT NARR This id exists"), [Unanswered; 3], [Rejected; 3]),
@@ -150,15 +148,36 @@ fn a_release_that_may_concern_a_second_copy_needs_a_confirmation() {
         (create_rejection("RJCT X117").replace("Cd>", "Prtry>"), [Unanswered; 3], [Rejected; 3]),
         (create_rejection("RJCT MS03 Doppeleinreichung"), [Unanswered; 3], [Rejected; 3]),
         (create_rejection("RJCT DT01"), [Unanswered; 3], [Rejected; 3]),
-        (vague_rejection, [Unanswered, Accepted, Accepted], [Rejected, Accepted, Accepted]),
-        (reversal, [Unanswered; 3], [Returned, Unanswered, Unanswered]),
-        (partial_return, [Unanswered; 3], [Returned, Unanswered, Unanswered]),
-        (duplicate_return, [Unanswered; 3], [Returned, Unanswered, Unanswered]),
+        (vague_rejection, [Conflict, Accepted, Accepted], [Rejected, Accepted, Accepted]),
     ] {
         assert_unmatched(&text, "--confirm-rejections", before);
         let mut run = create_run();
         assert_eq!(run.import_file(&text, true), (1, vec![]));
         assert_eq!(run.list_statuses(), after);
+    }
+}
+
+#[test]
+fn a_credit_that_is_no_full_return_is_a_conflict_that_only_a_declaration_ends() {
+    let TestRun { ids, .. } = &create_run();
+    let create_credit = |booking| create_dated_statement(false, 2, &[(booking, None)]);
+    let original = r#"<AmtDtls><InstdAmt><Amt Ccy="EUR">0.10</Amt></InstdAmt>"#;
+    let partial_return = create_credit(Return(&ids[0], 9, "AC04"));
+    for (text, problem) in [
+        (create_credit(Return(&ids[0], 10, "AM05")), "returns a duplicate"),
+        (create_credit(ReversedDebit(&ids[0], 10)), "not marked as a return"),
+        (create_credit(Debit(&ids[0], 10)).replace("DBIT", "CRDT"), "not marked as a return"),
+        (partial_return.replace("<AmtDtls>", original), "expected 0.10 EUR"),
+        (partial_return, "expected 0.10 EUR"),
+    ] {
+        assert_unmatched(&text, problem, [Conflict, Unanswered, Unanswered]);
+        let mut run = create_run();
+        run.import_file(&text, true);
+        assert_eq!(run.list_statuses()[0], Conflict);
+        for (status, expected) in [("unpaid", Returned), ("reinstated", Paid)] {
+            let texts = [text.clone(), create_declaration(&ids[0], status, "2027-03-02")];
+            assert_statuses(&texts, [expected, Unanswered, Unanswered]);
+        }
     }
 }
 
@@ -186,17 +205,18 @@ fn a_rejection_counts_by_itself_only_in_a_report_that_accepts_a_part_of_its_file
 }
 
 #[test]
-fn a_booking_overrides_a_rejection_and_a_return_overrides_both() {
+fn a_debit_contradicts_a_rejection_unless_it_is_returned() {
     let TestRun { message_id, ids, .. } = &create_run();
+    let debits = [(Debit(&ids[0], 10), None), (Debit(&ids[1], 20), None)];
     for is_notification in [false, true] {
         let rejections = Vec::from_iter(ids.iter().map(|id| (&**id, "RJCT AC04")));
         let texts = [
             create_status_report(message_id, "PART", &rejections[..1]),
             create_status_report(message_id, "PART", &rejections[1..]),
-            create_statement(is_notification, &[Debit(&ids[0], 10), Debit(&ids[1], 20)]),
-            create_statement(is_notification, &[Return(&ids[1], 20, "AC06")]),
+            create_dated_statement(is_notification, 1, &debits),
+            create_dated_statement(is_notification, 2, &[(Return(&ids[1], 20, "AC06"), None)]),
         ];
-        assert_statuses(&texts, [Paid, Returned, Rejected]);
+        assert_statuses(&texts, [Conflict, Returned, Rejected]);
     }
 }
 
@@ -205,19 +225,26 @@ fn a_batch_booking_confirms_the_payments_that_add_up_to_it() {
     let TestRun { message_id, ids, .. } = &create_run();
     let rejection = create_status_report(message_id, "PART", &[(&ids[1], "RJCT AC04")]);
     for (totals, expected) in [
-        (vec![60], [Paid; 3]),
+        (vec![60], [Paid, Conflict, Paid]),
         (vec![40], [Paid, Rejected, Paid]),
         (vec![10, 30], [Paid, Rejected, Paid]),
-        (vec![30], [Accepted, Rejected, Accepted]),
-        // It includes a rejected payment.
-        (vec![50], [Accepted; 3]),
-        (vec![70], [Accepted; 3]),
+        // These may include the rejected payment.
+        (vec![30], [Accepted, Conflict, Accepted]),
+        (vec![50], [Accepted, Conflict, Accepted]),
+        (vec![70], [Accepted, Conflict, Accepted]),
     ] {
         let bookings = Vec::from_iter(totals.iter().map(|&total| BatchDebit(message_id, total)));
         assert_statuses(&[rejection.clone(), create_statement(false, &bookings)], expected);
     }
     let net_booking = create_statement(false, &[BatchDebit(message_id, 40)]);
     assert_unmatched(&net_booking, "books 0.40 of 0.60 EUR", [Accepted; 3]);
+    let mut run = create_run();
+    run.import_file(&net_booking, false);
+    assert!(run.batch.runs[0].may_be_open());
+    let gross_total = r#"<TtlAmt Ccy="EUR">0.60</TtlAmt></Btch>"#;
+    assert_statuses(&[net_booking.replace("</Btch>", gross_total)], [Accepted; 3]);
+    let vague_rejection = create_status_report(message_id, "PART", &[(&ids[1], "RJCT MS03")]);
+    assert_statuses(&[vague_rejection, net_booking], [Paid, Conflict, Paid]);
 }
 
 #[test]
@@ -230,17 +257,18 @@ fn an_entry_that_differs_from_its_payment_is_listed_and_releases_nothing() {
         (debit.replace(&ids[0], "invoice-7"), "no known payment", Unanswered),
         (debit.replace(&ids[0], &"0".repeat(32)), "no known payment", Unanswered),
         (debit.replace("0.10", "0.11"), "books 0.11 of 0.10", Accepted),
-        (debit.replace("EUR", "CHF"), "expected 0.10 EUR", Unanswered),
-        (debit.replace("DBIT", "CRDT"), "not marked as a return", Unanswered),
+        (debit.replace("EUR", "CHF"), "expected 0.10 EUR", Accepted),
         (create_statement(true, &[Debit(&ids[0], 10); 2]), "twice", Paid),
-        (credit.replace("0.10", "0.09"), "expected 0.10 EUR", Unanswered),
         (credit.replace("BOOK", "PDNG"), "not booked yet", Unanswered),
         (whole_return, "expected 0.60 EUR", Unanswered),
     ] {
         assert_unmatched(&text, problem, [first_status, Unanswered, Unanswered]);
     }
     let rejection = create_status_report(message_id, "PART", &[(&ids[0], "RJCT AC04")]);
-    assert_statuses(&[rejection, debit.replace("0.10", "0.11")], [Accepted; 3]);
+    let pending = create_statement(true, &[PendingDebit(&ids[0], 10)]);
+    for debit in [debit.replace("0.10", "0.11"), debit.replace("EUR", "CHF"), pending] {
+        assert_statuses(&[rejection.clone(), debit], [Conflict, Accepted, Accepted]);
+    }
 }
 
 #[test]
@@ -303,7 +331,7 @@ fn scattered_answers_are_split_into_entries_that_record_each_release_last() {
     assert!(run.list_statuses().chunks(2).all(|pair| pair == [Rejected, Paid]));
     let recorded = &run.batch.runs[0];
     assert!(recorded.replies.is_sorted_by_key(|reply| reply.answer == BankAnswer::Rejected));
-    assert!(recorded.is_answered() && !create_run().batch.runs[0].is_answered());
+    assert!(!recorded.may_be_open() && create_run().batch.runs[0].may_be_open());
 }
 
 #[test]
@@ -348,7 +376,7 @@ fn a_status_of_a_whole_file_yields_to_what_contradicts_it() {
         run.import_file(&rejection, true);
         assert_eq!(run.list_statuses(), [Rejected; 3]);
         run.import_file(&create_report("ACSC"), false);
-        assert_eq!(run.list_statuses(), [Paid; 3]);
+        assert_eq!(run.list_statuses(), [Conflict; 3]);
     }
 }
 
@@ -356,18 +384,12 @@ fn a_status_of_a_whole_file_yields_to_what_contradicts_it() {
 fn a_return_that_is_debited_again_releases_nothing_and_a_charge_blocks_nothing() {
     let TestRun { message_id, ids, .. } = &create_run();
     let (debit, credit) = (Debit(&ids[0], 10), Return(&ids[0], 10, "AC04"));
-    for second_debit in [
-        mark_reversal(&create_statement(false, &[debit])),
-        create_statement(false, &[debit, debit]),
-        format!("payment_id,status\n{},reinstated\n", ids[0]),
-    ] {
-        assert_statuses(
-            &[create_statement(false, &[credit]), second_debit],
-            [Paid, Unanswered, Unanswered],
-        );
+    let credit = create_dated_statement(false, 2, &[(credit, None)]);
+    for debits in [&[(ReversedReturn(&ids[0], 10), None)][..], &[(debit, None); 2]] {
+        let texts = [credit.clone(), create_dated_statement(false, 1, debits)];
+        assert_statuses(&texts, [Conflict, Unanswered, Unanswered]);
     }
-    let code = "<BkTxCd><Domn><Cd>PMNT</Cd><Fmly><Cd>ICDT</Cd><SubFmlyCd>CHRG</SubFmlyCd></Fmly></Domn></BkTxCd>";
-    let charge = create_statement(false, &[Debit(&ids[0], 3)]).replace("<BkTxCd/>", code);
+    let charge = create_statement(false, &[Charge(&ids[0], 3)]);
     let rejection = create_status_report(message_id, "PART", &[(&ids[0], "RJCT AC04")]);
     assert_statuses(&[rejection, charge], [Rejected, Accepted, Accepted]);
 }
@@ -382,79 +404,94 @@ fn any_answer_about_a_file_shows_that_its_cancellation_was_wrong() {
 }
 
 #[test]
-fn a_return_releases_a_payment_only_if_it_undoes_each_distinct_debit_of_its_day() {
+fn a_return_releases_a_payment_only_if_all_its_debits_are_one_of_an_earlier_day() {
     let TestRun { message_id, ids, .. } = &create_run();
     let (debit, credit) = (Debit(&ids[0], 10), Return(&ids[0], 10, "AC04"));
-    let notify = |booking, reference| create_dated_statement(true, 1, &[(booking, reference)]);
-    let statement = |bookings: &[_]| create_dated_statement(false, 1, bookings);
-    let (first, returned) = (notify(debit, Some(1)), notify(credit, Some(2)));
-    let unpaid = format!("payment_id,status,booking_date\n{},unpaid,2027-03-01\n", ids[0]);
-    let later_debit = create_dated_statement(true, 2, &[(debit, Some(3))]);
-    for (texts, expected) in [
-        (vec![notify(debit, Some(3))], Paid),
-        (vec![statement(&[(debit, Some(1)), (credit, Some(2))])], Returned),
-        (vec![statement(&[(debit, Some(1)), (debit, Some(1))])], Paid),
-        // These may be one debit or two.
-        (vec![statement(&[(debit, None), (credit, None)])], Paid),
-        (vec![statement(&[(debit, Some(3)), (credit, Some(4))])], Paid),
-        (vec![statement(&[(debit, None), (credit, None)]), unpaid.clone()], Returned),
-        (vec![unpaid, later_debit], Paid),
+    let (pending, batch) = (PendingDebit(&ids[0], 10), BatchDebit(message_id, 60));
+    for (bookings, expected) in [
+        (vec![], Returned),
+        (vec![(debit, 1, None)], Returned),
+        (vec![(debit, 1, Some(1)), (debit, 1, Some(1)), (pending, 1, Some(1))], Returned),
+        (vec![(batch, 1, Some(1)), (debit, 1, Some(1))], Returned),
+        (vec![(debit, 1, Some(1)), (credit, 3, Some(2))], Returned),
+        // Another debit may precede the return, in a booking that names no payment.
+        (vec![(debit, 2, Some(1))], Conflict),
+        (vec![(debit, 1, Some(1)), (debit, 1, Some(3))], Conflict),
+        (vec![(debit, 1, None), (debit, 1, None)], Conflict),
+        (vec![(batch, 1, Some(1)), (debit, 1, Some(3))], Conflict),
+        (vec![(debit, 1, Some(1)), (debit, 2, Some(1))], Conflict),
+        (vec![(debit, 1, Some(1)), (pending, 2, Some(3))], Conflict),
+        (vec![(debit, 1, Some(1)), (pending, 3, None)], Conflict),
+        (vec![(debit, 1, Some(1)), (debit, 3, Some(3)), (credit, 3, Some(4))], Conflict),
+        (vec![(debit, 3, Some(3)), (credit, 4, Some(4))], Conflict),
     ] {
-        let texts = [vec![first.clone(), returned.clone()], texts].concat();
-        assert_statuses(&texts, [expected, Unanswered, Unanswered]);
-    }
-    let batch_debit = notify(BatchDebit(message_id, 60), Some(1));
-    assert_statuses(&[batch_debit.clone(), returned.clone(), first], [Returned, Paid, Paid]);
-    assert_statuses(&[batch_debit, returned.clone(), notify(debit, Some(3))], [Paid; 3]);
-    let parts = [(BatchDebit(message_id, 30), Some(1)), (BatchDebit(message_id, 40), Some(3))];
-    assert_statuses(&[statement(&parts), returned], [Paid, Accepted, Accepted]);
-}
-
-#[test]
-fn an_unpaid_declaration_covers_no_debit_after_its_date() {
-    let TestRun { ids, .. } = &create_run();
-    let (debit, credit) = (Debit(&ids[0], 10), Return(&ids[0], 10, "AC04"));
-    let notify =
-        |booking, day, reference| create_dated_statement(true, day, &[(booking, Some(reference))]);
-    let declare = |date| format!("payment_id,status,booking_date\n{},unpaid,{date}\n", ids[0]);
-    let mut texts = vec![notify(debit, 1, 1), declare("2027-03-02")];
-    assert_statuses(&texts, [Returned, Unanswered, Unanswered]);
-    for text in [notify(debit, 3, 2), notify(credit, 4, 3), notify(debit, 4, 4)] {
-        texts.push(text);
-        assert_statuses(&texts, [Paid, Unanswered, Unanswered]);
-    }
-    texts.push(declare("2027-03-04"));
-    assert_statuses(&texts, [Returned, Unanswered, Unanswered]);
-    let undated = format!("payment_id,status\n{},unpaid\n", ids[0]);
-    for text in [undated, declare(""), declare("46447"), declare("2027-13-01")] {
-        let error = parse_file(&text).unwrap_err().to_string();
-        assert!(error.contains("booking_date"), "{error}");
+        let bookings = [(credit, 2, Some(2))].into_iter().chain(bookings).enumerate();
+        let texts = Vec::from_iter(bookings.map(|(index, (booking, day, reference))| {
+            create_dated_statement(index % 2 == 0, day, &[(booking, reference)])
+        }));
+        let has_batch = texts.concat().contains(message_id);
+        let others = if has_batch { Paid } else { Unanswered };
+        assert_statuses(&texts, [expected, others, others]);
     }
 }
 
 #[test]
-fn a_return_that_two_files_date_differently_undoes_one_debit() {
+fn a_booking_has_its_booking_date_or_else_its_value_date() {
     let TestRun { ids, .. } = &create_run();
-    let (debit, credit) = (Debit(&ids[0], 10), Return(&ids[0], 10, "AC04"));
-    for (reference, expected) in [(2, Paid), (4, Returned)] {
-        let texts = [
-            create_dated_statement(true, 1, &[(debit, Some(1))]),
-            create_dated_statement(true, 2, &[(credit, Some(2))]),
-            create_dated_statement(false, 3, &[(credit, Some(reference)), (debit, Some(3))]),
-        ];
+    let debit = create_dated_statement(false, 1, &[(Debit(&ids[0], 10), None)]);
+    let credit = create_dated_statement(false, 2, &[(Return(&ids[0], 10, "AC04"), None)]);
+    let time = "<BookgDt><DtTm>2027-03-01T08:00:00+01:00</DtTm>";
+    let create_table = |status, date| create_declaration(&ids[0], status, date);
+    for (texts, expected) in [
+        ([debit.replace("<BookgDt><Dt>2027-03-01</Dt>", time), credit.clone()], Returned),
+        ([debit.replace("BookgDt", "ValDt"), credit.clone()], Returned),
+        ([debit.replace("BookgDt", "Other"), credit.clone()], Conflict),
+        ([debit.clone(), credit.replace("BookgDt", "Other")], Conflict),
+        ([debit.clone(), create_table("returned", "")], Conflict),
+        ([debit, create_table("returned", "2027-03-02")], Returned),
+        ([create_table("paid", ""), create_table("returned", "")], Returned),
+        ([create_table("paid", "2027-03-03"), create_table("returned", "2027-03-02")], Conflict),
+    ] {
         assert_statuses(&texts, [expected, Unanswered, Unanswered]);
     }
 }
 
 #[test]
-fn a_pending_debit_after_a_return_withholds_the_repayment() {
+fn a_total_that_hides_a_second_debit_releases_no_return() {
+    let TestRun { message_id, ids, .. } = &create_run();
+    let parts = [(BatchDebit(message_id, 40), Some(1)), (BatchDebit(message_id, 10), Some(2))];
+    let texts = [
+        create_status_report(message_id, "PART", &[(&ids[1], "RJCT AC04")]),
+        create_dated_statement(false, 1, &parts),
+        create_dated_statement(false, 2, &[(Return(&ids[0], 10, "AC04"), Some(3))]),
+    ];
+    assert_statuses(&texts, [Conflict, Conflict, Accepted]);
+}
+
+#[test]
+fn the_latest_declaration_decides_until_a_later_booking() {
     let TestRun { ids, .. } = &create_run();
-    let (debit, credit) = (Debit(&ids[0], 10), Return(&ids[0], 10, "AC04"));
     let notify = |booking, day| create_dated_statement(true, day, &[(booking, None)]);
-    for (day, expected) in [(1, Returned), (3, Paid)] {
-        let pending = notify(debit, day).replace(">BOOK<", ">PDNG<");
-        let texts = [notify(debit, 1), notify(credit, 2), pending];
+    let declare = |status, date| create_declaration(&ids[0], status, date);
+    let mut texts = Vec::new();
+    for (text, expected) in [
+        (notify(Debit(&ids[0], 10), 1), Paid),
+        (declare("unpaid", "2027-03-02"), Returned),
+        (notify(ReversedReturn(&ids[0], 10), 3), Conflict),
+        (declare("reinstated", "2027-03-03"), Paid),
+        (declare("unpaid", "2027-03-03"), Paid),
+        (notify(Return(&ids[0], 10, "AC04"), 4), Conflict),
+        (declare("unpaid", "2027-03-04"), Returned),
+    ] {
+        texts.push(text);
         assert_statuses(&texts, [expected, Unanswered, Unanswered]);
+    }
+    let undated = format!("payment_id,status\n{},reinstated\n", ids[0]);
+    for text in
+        ["", "46447", "2027-13-01"].map(|date| declare("unpaid", date)).iter().chain([&undated])
+    {
+        let error = parse_file(text).unwrap_err().to_string();
+        assert!(error.contains("booking_date"), "{error}");
     }
 }
 
@@ -464,35 +501,45 @@ fn debits_with_their_own_references_are_split_into_entries_and_recorded_once() {
     let ids = run.ids.clone();
     let debits = Vec::from_iter(ids.iter().zip(0..).map(|(id, index)| (Debit(id, 5), Some(index))));
     assert_eq!(run.import_file(&create_dated_statement(false, 1, &debits), false), (2, vec![]));
-    let last_id = &ids[ids.len() - 1];
-    let bookings = [debits[ids.len() - 1], (Return(last_id, 5, "AC04"), None)];
-    run.import_file(&create_dated_statement(true, 1, &bookings), false);
+    run.import_file(&create_dated_statement(true, 1, &debits[ids.len() - 1..]), false);
+    let credit = (Return(&ids[ids.len() - 1], 5, "AC04"), None);
+    run.import_file(&create_dated_statement(true, 2, &[credit]), false);
     assert_eq!(run.list_statuses()[ids.len() - 2..], [Paid, Returned]);
     assert_eq!(run.import_file(&create_dated_statement(true, 1, &debits[1..]), false).0, 0);
 }
 
 #[test]
-fn a_debit_on_a_later_day_than_its_return_counts_as_paid() {
-    let TestRun { ids, .. } = &create_run();
-    let (debit, credit) = (Debit(&ids[0], 10), Return(&ids[0], 10, "AC04"));
-    let create_day = |booking, day: u8| {
-        let date = match day % 2 {
-            0 => format!("<DtTm>2027-03-0{day}T08:00:00+01:00</DtTm>"),
-            _ => format!("<Dt>2027-03-0{day}</Dt>"),
-        };
-        create_statement(false, &[booking])
-            .replace("</Sts>", &format!("</Sts><BookgDt>{date}</BookgDt>"))
-    };
-    for (bookings, expected) in [
-        (vec![(debit, 1), (credit, 1)], Returned),
-        (vec![(debit, 1), (credit, 2)], Returned),
-        (vec![(debit, 1), (credit, 2), (debit, 2)], Paid),
-        (vec![(debit, 1), (credit, 2), (debit, 3)], Paid),
-        (vec![(debit, 1), (credit, 2), (debit, 3), (credit, 3)], Returned),
-        (vec![(debit, 1), (credit, 2), (debit, 3), (credit, 4)], Returned),
-    ] {
-        let texts =
-            Vec::from_iter(bookings.into_iter().map(|(booking, day)| create_day(booking, day)));
-        assert_statuses(&texts, [expected, Unanswered, Unanswered]);
+fn each_status_is_what_the_model_bank_has_done_or_a_conflict_that_a_declaration_ends() {
+    for seed in 0..500 {
+        let (rng, mut bank) = (&mut StdRng::seed_from_u64(seed), ModelBank::default());
+        let amounts =
+            Vec::from_iter((0..rng.random_range(1..8)).map(|_| rng.random_range(1..4) * 10));
+        let TestRun { message_id, ids, .. } = &TestRun::new(&amounts);
+        let transfers = Vec::from_iter(ids.iter().zip(&amounts).map(|(id, &amount)| Transfer {
+            key: (0, 0),
+            amount,
+            payment_id: id.clone(),
+        }));
+        bank.execute_file(rng, message_id, &transfers, 0);
+        let [mut run, other_run] = [1, 2].map(|copy_count| {
+            let mut run = TestRun::new(&amounts);
+            let mut texts = Vec::from_iter(&bank.messages).repeat(copy_count);
+            texts.shuffle(rng);
+            for text in texts {
+                run.import_file(text, bank.confirmed_messages.contains(text));
+            }
+            run
+        });
+        let states = run.batch.runs[0].list_bank_states();
+        assert_eq!(states, other_run.batch.runs[0].list_bank_states(), "seed {seed}");
+        let rows = ids.iter().zip(run.list_statuses()).filter(|row| row.1 == Conflict);
+        let conflicts = Vec::from_iter(rows.map(|row| row.0));
+        if !conflicts.is_empty() {
+            run.import_file(&bank.declare_conflicts(conflicts.into_iter()), false);
+        }
+        for (id, status) in ids.iter().zip(run.list_statuses()) {
+            let is_right = if bank.outcomes[id] { status == Paid } else { status.is_released() };
+            assert!(is_right, "seed {seed}: {id} is {status}");
+        }
     }
 }

@@ -15,10 +15,10 @@ use std::{
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A pain.002, camt.052, camt.053 or camt.054 file, or a table of payment_id,status and optionally reason
+    /// A pain.002, camt.052, camt.053 or camt.054 file, or a table of payment_id,status and optionally reason,booking_date
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
-    /// Also record the rejections and returns that may concern a second copy, after you have ruled that out
+    /// Also record the rejections that may concern a second copy, after you have ruled that out
     #[arg(long)]
     confirm_rejections: bool,
     /// Print the same report, but record nothing
@@ -39,9 +39,9 @@ impl Arguments {
         let advice = match summary.conflicts.is_empty() {
             true => "",
             false => {
-                "; `payment recoverable` shows whether a later run has repeated a conflicting payment. If \
-                 the account has a returned payment's money, import a table that gives it the status `unpaid` \
-                 and a `booking_date`"
+                "; declare each conflict in a table of payment_id,status,booking_date: `unpaid` if the \
+                 account has its money at the end of that day, or `reinstated` if it is paid. `payment \
+                 recoverable` shows whether a later run has repeated it"
             }
         };
         match [summary.unmatched.len(), summary.conflicts.len()] {
@@ -64,7 +64,7 @@ fn write_summary(output: &mut dyn Write, summary: &ReconcileSummary) -> io::Resu
     }
     for (label, payments) in [
         ("no answer", &summary.unanswered),
-        ("conflict, counts as paid", &summary.conflicts),
+        ("conflict, not paid again", &summary.conflicts),
         ("to pay in a new run", &summary.released),
     ] {
         payments.iter().try_for_each(|row| writeln!(output, "{label}: {}", format_payment(row)))?;
