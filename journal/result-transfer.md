@@ -101,6 +101,21 @@ During the direct transfer, at about 80 MB/s. The host took another 0.28 cores.
 | Writeback and other kernel threads | 7% |
 | Idle | 11 to 14% |
 
+## Small results
+
+An eight-core executor of the catastrophe produces 36 results of 100 KB a second, so a shard has 3 KB and no batch fills. Every block made it send an offer and an upload
+to each of 100 holders. A sender now starts a partial batch to one holder at most every 20 ms times their number. A full batch, the first after a pause, and networks of up to ten validators wait no longer than before.
+
+432 such results in 12 s to 100 mock holders on loopback, three alternating runs on a busy machine:
+
+| Per job | Every 200 ms | Every 2 s |
+|---|--:|--:|
+| Requests | 22.2 | 3.7 |
+| The sender's CPU time, ms, without the encoding | 1.82, 1.53, 1.57 | 1.03, 0.98, 0.98 |
+
+We had guessed several percent of a worker's time, and it is 0.3% of a 228 ms job. The change stays for the validators, which get a sixth of the requests; their gain was not measured.
+A result is stored up to 1.8 s later.
+
 ## Not built
 
 - **Fewer copies.** All copies in the process are under 2%.

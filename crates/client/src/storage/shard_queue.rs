@@ -13,13 +13,17 @@ use gerdt_types::storage::{
 use gerdt_types::{Height, decode, encode};
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::task::unconstrained;
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// A batch takes no further shard once it has this size. At 1 Gbit/s, one such batch from each of
 /// 2,000 workers arrives within the time that a holder lets an offer wait.
 const BATCH_BYTES: usize = SHARD_BATCH_BYTES / 5;
 /// How long a shard that does not fill a batch waits for others.
 const BATCH_DELAY: Duration = Duration::from_millis(200);
+/// A sender starts one such batch in this time, over all holders. With 100 of them it would otherwise
+/// make 1,000 requests a second, of a few shards each (journal/result-transfer.md).
+const PARTIAL_BATCH_INTERVAL: Duration = Duration::from_millis(20);
 /// A fifth of the request timeout.
 const TARGET_UPLOAD_TIME: Duration = Duration::from_secs(3);
 /// An older shard is dropped, which bounds the delay that a slow holder causes. It repairs later.
@@ -65,6 +69,8 @@ pub(super) async fn run_shard_queue(
     mut queue: mpsc::UnboundedReceiver<QueuedShard>,
 ) {
     let client = holders.client.clone();
+    let batch_interval = PARTIAL_BATCH_INTERVAL * holders.urls.len() as u32;
+    let mut next_batch_time = Instant::now();
     let mut link = HolderLink {
         holders,
         index,
@@ -77,18 +83,18 @@ pub(super) async fn run_shard_queue(
         if first.queue_time.elapsed() > MAX_QUEUE_TIME {
             continue;
         }
-        if first.size_bytes < BATCH_BYTES {
-            sleep_until(first.queue_time + BATCH_DELAY).await;
-        }
-        let _permit = client.shared.transport.upload_permits.acquire().await;
+        let deadline = next_batch_time.max(first.queue_time + BATCH_DELAY);
         let (mut size_bytes, mut batch) = (first.size_bytes, vec![first]);
+        // Without `unconstrained`, the runtime's budget would end a batch whose shards are all queued.
         while size_bytes < link.max_batch_bytes
             && batch.len() < MAX_OFFERED_COUNT
-            && let Ok(next) = queue.try_recv()
+            && let Ok(Some(next)) = timeout_at(deadline, unconstrained(queue.recv())).await
         {
             size_bytes += next.size_bytes;
             batch.push(next);
         }
+        let _permit = client.shared.transport.upload_permits.acquire().await;
+        next_batch_time = Instant::now() + batch_interval;
         match link.send_batch(&batch).await {
             Ok(()) => batch.iter().for_each(|queued| _ = queued.receipts.send(())),
             Err(error) => {

@@ -92,6 +92,10 @@ async fn start_endpoints(fault: Behavior, faulty_count: usize) -> (Arc<Endpoints
 
 /// Returns whether 2f+1 holders accepted every result.
 async fn send_results(sender: &ShardSender) -> bool {
+    send_spaced_results(sender, Duration::ZERO).await
+}
+
+async fn send_spaced_results(sender: &ShardSender, interval: Duration) -> bool {
     let encoding = ResultEncoding {
         subject: gerdt_types::storage::EncodingSubject::Result(JobId { batch: 0, index: 0 }),
         result_root: Hash([0; 32]),
@@ -107,6 +111,9 @@ async fn send_results(sender: &ShardSender) -> bool {
     for number in 0..RESULT_COUNT {
         let permit = sender.acquire_capacity(&encoding).await;
         quorums.push(sender.send_shards((number, 0), shards.clone(), permit).wait_for_quorum());
+        if !interval.is_zero() {
+            tokio::time::sleep(interval).await;
+        }
     }
     !run_with_timeout(join_all(quorums)).await.contains(&false)
 }
@@ -131,6 +138,16 @@ async fn shards_share_a_request_and_a_repeated_upload_transfers_none() {
         assert!(send_results(&sender).await);
         assert_single_uploads(&endpoints, 0).await;
     }
+}
+
+#[tokio::test]
+async fn a_steady_sender_uploads_to_each_of_100_holders_every_two_seconds() {
+    let (endpoints, sender) = start_endpoints(Behavior::Honest, 0).await;
+    let start_time = std::time::Instant::now();
+    assert!(send_spaced_results(&sender, Duration::from_millis(100)).await);
+    let upload_count = endpoints.uploads.lock().iter().map(Vec::len).max().unwrap();
+    let elapsed_s = start_time.elapsed().as_secs() as usize;
+    assert!(upload_count <= 1 + elapsed_s / 2, "{upload_count} uploads in {elapsed_s} s");
 }
 
 #[tokio::test]
