@@ -13,7 +13,7 @@ pub enum WorkerCondition {
     Active,
     /// It takes no new lease.
     Draining,
-    /// It gets no new lease until it registers again.
+    /// It gets no new lease until it registers again, and until its exclusion for a false claim has ended.
     Suspended,
     Unregistered,
 }
@@ -54,12 +54,17 @@ impl WorkerRow {
         "barred_by",
     ];
 
-    fn new(worker: WorkerId, record: Option<&Worker>, task_count: usize) -> Self {
+    fn new(
+        worker: WorkerId,
+        record: Option<&Worker>,
+        is_excluded: bool,
+        task_count: usize,
+    ) -> Self {
         let slot_count = record.map_or(0, |record| record.slot_count);
         let state = match record {
             None if task_count == 0 => WorkerCondition::Unregistered,
-            Some(Worker { is_suspended: true, slot_count: 1.., .. }) => WorkerCondition::Suspended,
             _ if slot_count == 0 => WorkerCondition::Draining,
+            Some(record) if record.is_suspended || is_excluded => WorkerCondition::Suspended,
             _ => WorkerCondition::Active,
         };
         Self {
@@ -101,12 +106,12 @@ impl Client {
         let rows = ids.iter().enumerate().map(|(index, &id)| {
             let record = records.value[index].as_ref().filter(|record| record.account == account);
             let conviction = bonds.get(&(account, id)).and_then(|bond| bond.conviction);
+            let state = record.and(states.value[index].as_ref());
+            let is_excluded = state.is_some_and(|state| state.is_excluded);
             WorkerRow {
-                late_count: record
-                    .and(states.value[index].as_ref())
-                    .map_or(0, |row| row.late_count),
+                late_count: state.map_or(0, |state| state.late_count),
                 barred_by: conviction.map(|conviction| conviction.job.to_string()),
-                ..WorkerRow::new(id, record, tasks[index].len())
+                ..WorkerRow::new(id, record, is_excluded, tasks[index].len())
             }
         });
         Ok(Verified { height, value: rows.collect() })

@@ -25,7 +25,7 @@ const MAX_NIGHT_COUNT = 31;
 /** The class, label and advice of each condition of a worker, the most urgent first. */
 const WORKER_CONDITIONS = {
   barred: ["error", "barred", "A claim was proven wrong. Check its machine, then start a new key."],
-  suspended: ["error", "suspended", "It gets no lease until it registers again. Check its log."],
+  suspended: ["error", "suspended", "It gets no lease until it registers again, or for a while after a false claim. Check its log."],
   late: ["warning", "late", "Leases are overdue. Check that it runs."],
   draining: ["warning", "draining", "It takes no new lease."],
   active: ["ok", "active", ""],

@@ -30,6 +30,9 @@ impl Ledger<'_> {
         self.update_worker(claim.worker, |worker| {
             (worker.record.is_suspended, worker.state.has_failed) = (true, true)
         })?;
+        if job.state.executor_claim == Some(index) {
+            self.exclude_executor(claim.worker)?;
+        }
         if job.state.is_verifier(claim.account) {
             self.bar_key(job, &claim)?;
         }

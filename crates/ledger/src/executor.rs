@@ -140,6 +140,7 @@ impl<'a> BlockExecutor<'a> {
         let inclusion_heights = ledger.get_inclusion_heights(&ledger.validators)?;
         ledger.visit_barred_keys()?;
         ledger.fire_timers(inclusion_heights)?;
+        ledger.fire_exclusion_timers()?;
 
         ledger.grant_leases()?;
         if let Some(validators) = &header.next_validators {

@@ -6,6 +6,7 @@ use crate::packed::Packed;
 use crate::programs::Upload;
 use crate::replays::SegmentRequest;
 use crate::review::Challenge;
+use crate::scheduler::exclusions::Exclusion;
 use crate::scheduler::queues::{QueueId, Share};
 use crate::scheduler::ranks::{ShareLoad, WorkerGroup, WorkerRank};
 use crate::scheduler::reputation::{Reputation, ReputationId};
@@ -54,7 +55,7 @@ define_tables! {
     /// The standing claims that were admitted as challenges.
     Challenges = 141: (JobId, ClaimIndex) => Challenge;
     SegmentRequests = 143: (JobId, ReplayTarget) => SegmentRequest;
-    /// The workers that are neither suspended nor draining, in the order in which they get leases.
+    /// The workers that are not suspended, excluded or draining, in the order in which they get leases.
     RankedWorkers = 145: (WorkerGroup, WorkerRank, WorkerId) => ();
     /// The jobs that await a worker, by share and rank.
     JobQueues = 146: (QueueId, PageIndex) => JobBitmap;
@@ -64,6 +65,9 @@ define_tables! {
     ShareCursors = 94: Tier => ShareId;
     ShareLoads = 96: ShareId => ShareLoad;
     Reputations = 95: ReputationId => Reputation;
+    Exclusions = 97: WorkerId => Exclusion;
+    /// When each excluded key is visited next, and the first job whose lease that visit returns (L5).
+    ExclusionTimers = 98: (Height, WorkerId) => JobId;
     /// The jobs that have each deadline.
     Timers = 150: (TimerGroup, PageIndex) => JobBitmap;
     /// The height at which each incomplete program is deleted.

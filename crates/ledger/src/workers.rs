@@ -88,6 +88,7 @@ impl Ledger<'_> {
         let mut state = old.as_ref().map(|old| old.state.clone()).unwrap_or_default();
         (state.machine_version, state.owners) = (machine_version, registration.owners.clone());
         state.has_ended_lease = false;
+        state.is_excluded = self.is_excluded(id)? && !is_planted!(RegistrationEndsExclusion);
         // Sybil executors could register for 0.01 each, so only their claims count as answers.
         if role == Role::Watcher {
             state.answer_height = height;

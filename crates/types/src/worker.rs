@@ -97,6 +97,8 @@ wire_types! {
         pub answer_height: Height,
         /// Whether an executor has had a late lease or an eliminated claim since its last claim on time (S4).
         pub has_failed: bool,
+        /// Whether it gets no lease, because a claim of it was eliminated (L5). A registration does not clear it.
+        pub is_excluded: bool,
         /// Whether a lease has ended since its latest registration.
         pub has_ended_lease: bool,
         pub owner_loads: BTreeMap<AccountId, OwnerLoad>,

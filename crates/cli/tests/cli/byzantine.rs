@@ -35,9 +35,8 @@ async fn settle_disputed_jobs(
     let devnet = &mut network.devnet;
     let behavior = create_behavior(devnet);
     devnet.set_behavior(FAULTY_VALIDATOR, &behavior).unwrap();
-    devnet
-        .set_behavior("executor-0", &WorkerBehavior { strategy, ..WorkerBehavior::create_liar(1) })
-        .unwrap();
+    let liar = WorkerBehavior { strategy, changes_keys: true, ..WorkerBehavior::create_liar(1) };
+    devnet.set_behavior("executor-0", &liar).unwrap();
     let start = Instant::now();
     devnet.start_network().await.unwrap();
 

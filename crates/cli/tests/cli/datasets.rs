@@ -127,6 +127,7 @@ async fn tiles_are_paid_beside_a_liar_with_wiped_validators_and_across_a_validat
     let step = find_read_step(&dataset);
     let liar = WorkerBehavior {
         claim_policy: ClaimPolicy::Lie(LiePosition::Step(step + 1)),
+        changes_keys: true,
         ..Default::default()
     };
     network.devnet.set_behavior("executor-0", &liar).unwrap();

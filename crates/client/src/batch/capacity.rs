@@ -31,6 +31,7 @@ fn count_cores(workers: &[(Worker, WorkerState)], role: Role, machine_version: u
         worker.role == role
             && worker.slot_count > 0
             && !worker.is_suspended
+            && !state.is_excluded
             && state.machine_version >= machine_version
     });
     active.map(|(worker, _)| u64::from(worker.core_count)).sum()

@@ -49,21 +49,31 @@ impl Ledger<'_> {
         let plan = Plan::new(move |ledger| {
             for &id in ids {
                 if ledger.is_updatable(worker, id, update)? {
-                    let mut job = ledger.load_job(id)?;
-                    let lease = job.state.schedule.find_worker_lease(worker);
-                    let (run_index, held) = lease.expect("a task is derived from a lease");
-                    match update {
-                        LeaseUpdate::Release => ledger.release_slot(&mut job, run_index, held)?,
-                        LeaseUpdate::Return(_) => ledger.return_lease(&mut job, run_index, held)?,
-                    }
-                    ledger.open_failed_job(&mut job);
-                    ledger.save_job(job)?;
+                    ledger.update_lease(worker, id, update)?;
                 }
             }
             Ok(())
         });
         let conflict_key = Some(hash_value("lease update", &(worker, ids[0], is_release)));
         Ok(Plan { lane: Lane::Claim, conflict_key, is_prepaid: true, ..plan })
+    }
+
+    /// Applies `update` to the lease that `worker` has of the job `id`.
+    pub(super) fn update_lease(
+        &mut self,
+        worker: WorkerId,
+        id: JobId,
+        update: LeaseUpdate,
+    ) -> Result<()> {
+        let mut job = self.load_job(id)?;
+        let lease = job.state.schedule.find_worker_lease(worker);
+        let (run_index, held) = lease.expect("a task is derived from a lease");
+        match update {
+            LeaseUpdate::Release => self.release_slot(&mut job, run_index, held)?,
+            LeaseUpdate::Return(_) => self.return_lease(&mut job, run_index, held)?,
+        }
+        self.open_failed_job(&mut job);
+        self.save_job(job)
     }
 
     /// Makes `held` its run's only lease.

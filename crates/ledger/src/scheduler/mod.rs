@@ -5,6 +5,7 @@
 //! [`leases`] follows a lease from its start to its end, and [`matching`] grants new ones.
 
 pub mod actions;
+pub mod exclusions;
 mod leases;
 mod loans;
 pub mod matching;

@@ -155,10 +155,10 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// Returns the rank of a worker that is neither suspended nor draining.
+    /// Returns the rank of a worker that is not suspended, excluded or draining.
     pub fn compute_worker_rank(&self, entry: &WorkerEntry) -> Option<WorkerRank> {
         let WorkerEntry { record, state } = entry;
-        if record.is_suspended || record.slot_count == 0 {
+        if record.is_suspended || state.is_excluded || record.slot_count == 0 {
             return None;
         }
         let wait_ms = entry.find_own_wait().map(|wait| wait.expected_ms);

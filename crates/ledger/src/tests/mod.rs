@@ -15,6 +15,7 @@ mod deadlines;
 mod dispute_prices;
 mod encoding_checks;
 mod enrolment;
+mod exclusions;
 mod extensions;
 mod extremes;
 mod floods;
@@ -107,6 +108,12 @@ pub enum Fault {
     LatenessKeepsAllowance,
     /// A failed job stays with an untrusted account, although a trusted one is idle.
     SybilsKeepJobs,
+    /// L5 leaves a convicted key the leases that it holds.
+    ConvictionKeepsLeases,
+    /// A key that registers again gets leases during its exclusion.
+    RegistrationEndsExclusion,
+    /// Every exclusion is as long as a key's first.
+    ExclusionNeverGrows,
     /// The ledger ignores the CPU time that workers report.
     SharesIgnoreCorrections,
     /// L4 lends no core of a late lease to another owner.

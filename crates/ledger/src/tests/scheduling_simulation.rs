@@ -11,11 +11,13 @@ use crate::schema::Reputations;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Sorts before the honest owner, so it would win every tie by key.
 const HOSTILE_OWNER: AccountId = SUBMITTER;
 const HONEST_OWNER: AccountId = get_sybil(9);
+/// It registers again at once, and lies on each honest job that it gets.
+const LIAR: AccountId = get_sybil(3);
 const HONEST_BATCH: BatchNumber = 0;
 const JOB_COUNT: usize = 6;
 const CORE_COUNT: u32 = 4;
@@ -26,6 +28,8 @@ const JOB_BLOCKS: u64 = 4;
 const MAX_RUN_BLOCKS: u64 = 4 * JOB_BLOCKS + 4;
 /// The backoff after a second round of late leases.
 const BACKOFF_BLOCKS: u64 = 10;
+/// The exclusion after a key's first eliminated claim, and the longest one.
+const EXCLUSION_BLOCKS: (u64, u64) = (10, 200);
 const RIGHT_PAYOUT: u64 = 0;
 /// Each of an honest job's turns on the honest executor's cores can follow one hostile lease.
 const MAX_DELAY_BLOCKS: u64 = 700;
@@ -37,6 +41,8 @@ struct Simulation {
     random: ChaCha8Rng,
     program: Hash,
     is_verifier_alive: bool,
+    /// Whether [`LIAR`] takes part.
+    has_liar: bool,
     run_blocks: Vec<u64>,
     /// The executors' leases after the previous block.
     leases: Leases,
@@ -45,6 +51,10 @@ struct Simulation {
     late_rounds: BTreeMap<(AccountId, bool), (u32, Height)>,
     /// Whether the honest executor has had a final claim since its last failed lease.
     is_executor_trusted: bool,
+    /// The eliminated claims that have been seen.
+    false_claims: BTreeSet<(JobId, ClaimIndex)>,
+    /// By key, the length and the end of its latest exclusion.
+    exclusions: BTreeMap<WorkerId, (u64, Height)>,
 }
 
 fn create_jobs(program: Hash, job_count: usize) -> Vec<JobSpec> {
@@ -60,7 +70,7 @@ fn create_job_claim(job: JobId, payout: u64) -> Action {
 }
 
 impl Simulation {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, has_liar: bool) -> Self {
         let (mut random, mut genesis) = (ChaCha8Rng::seed_from_u64(seed), create_genesis(10));
         genesis.parameters.watch_cores = random.random_range(1..4);
         genesis.parameters.prefetch_steps = 0;
@@ -74,6 +84,7 @@ impl Simulation {
         let run_blocks = (0..JOB_COUNT).map(|_| random.random_range(1..=4 * JOB_BLOCKS)).collect();
         Self {
             is_verifier_alive: random.random(),
+            has_liar,
             chain,
             random,
             program,
@@ -81,6 +92,8 @@ impl Simulation {
             leases: BTreeMap::new(),
             late_rounds: BTreeMap::new(),
             is_executor_trusted: false,
+            false_claims: BTreeSet::new(),
+            exclusions: BTreeMap::new(),
         }
     }
 
@@ -114,6 +127,15 @@ impl Simulation {
                 _ => return,
             };
             _ = self.chain.submit_worker_action(account, worker, action);
+        }
+    }
+
+    fn act_as_liar(&mut self) {
+        if self.chain.find_row::<Workers>(&LIAR).is_none_or(|worker| worker.is_suspended) {
+            self.chain.apply_action(LIAR, create_registration(Role::Executor, 4, 4));
+        }
+        for ((_, job, _), _) in self.chain.list_rows::<Tasks>(&(LIAR, HONEST_BATCH)) {
+            _ = self.chain.submit_action(LIAR, create_job_claim(job, 7));
         }
     }
 
@@ -198,10 +220,31 @@ impl Simulation {
         is_cut_short
     }
 
+    /// Checks that exactly the keys with a recently eliminated claim get no leases.
+    fn find_exclusion_violation(&mut self) -> Option<&'static str> {
+        let (height, (min_blocks, max_blocks)) = (self.chain.height - 1, EXCLUSION_BLOCKS);
+        for (id, claim) in self.chain.list_rows::<Claims>(&HONEST_BATCH) {
+            if claim.eliminated_by.is_some() && self.false_claims.insert(id) {
+                let (blocks, end_height) = self.exclusions.entry(claim.worker).or_default();
+                let is_recent = height < *end_height + max_blocks;
+                *blocks = (u64::from(is_recent) * 2 * *blocks).clamp(min_blocks, max_blocks);
+                *end_height = height + *blocks;
+            }
+        }
+        let is_excluded = |id| self.exclusions.get(&id).is_some_and(|row| height < row.1);
+        if self.leases.keys().any(|&(_, worker)| is_excluded(worker)) {
+            return Some("L5: lease");
+        }
+        let states = self.chain.list_rows::<WorkerStates>(&());
+        states.iter().any(|(id, state)| state.is_excluded && !is_excluded(*id)).then_some("L5: end")
+    }
+
     /// Checks the leases that the latest block has granted and ended.
     fn find_lease_violation(&mut self) -> Option<&'static str> {
         if self.update_leases() {
             return Some("P8");
+        } else if let Some(rule) = self.find_exclusion_violation() {
+            return Some(rule);
         }
         let (chain, height) = (&self.chain, self.chain.height - 1);
         let mut has_hostile_lease = false;
@@ -271,6 +314,9 @@ impl Simulation {
             }
             self.act_as_hostile_owner();
             self.act_as_sybils();
+            if self.has_liar {
+                self.act_as_liar();
+            }
             self.act_as_honest_parties();
             let Account { balance, bonded, earnings, .. } = self.chain.get_account(EXECUTOR);
             // The fee of its first registration.
@@ -297,7 +343,10 @@ fn hostile_owner_and_executors_violate_no_property() {
         println!(
             "to replay: GERDT_SEED={seed} GERDT_SEED_COUNT=1 cargo test -p gerdt-ledger hostile_owner_and"
         );
-        assert_eq!(Simulation::new(seed).find_violation(), None);
+        for has_liar in [false, true] {
+            let violation = Simulation::new(seed, has_liar).find_violation();
+            assert_eq!(violation, None, "has_liar = {has_liar}");
+        }
     }
 }
 
@@ -307,6 +356,9 @@ fn hostile_owner_and_executors_find_each_planted_fault() {
         (Fault::SharesIgnoreLoad, "S6"),
         (Fault::LatenessKeepsAllowance, "L1: allowance"),
         (Fault::SybilsKeepJobs, "L1: trust"),
+        (Fault::ConvictionKeepsLeases, "L5: lease"),
+        (Fault::RegistrationEndsExclusion, "L5: lease"),
+        (Fault::ExclusionNeverGrows, "L5: lease"),
         (Fault::SharesIgnoreLoadAndWaitTime, "P6"),
         (Fault::WindowIgnoresQueue, "P7"),
         (Fault::LateLeaseExpires, "P8"),
@@ -315,7 +367,7 @@ fn hostile_owner_and_executors_find_each_planted_fault() {
     ] {
         PLANTED_FAULT.set(Some(fault));
         let find_violation = |seed| {
-            let mut simulation = Simulation::new(seed);
+            let mut simulation = Simulation::new(seed, fault == Fault::ExclusionNeverGrows);
             simulation.chain.is_audited = false;
             simulation.find_violation()
         };

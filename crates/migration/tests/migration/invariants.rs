@@ -36,7 +36,7 @@ impl TestChain {
             RivalOrder Challenges SegmentRequests WorkerStates JobQueues Timers UploadTimers
             UnpaidFees ResultDeadlines RetentionCursor RetentionTimers
             DeferredTallies RivalExecutions PaymentLogs PaymentEntries RunPayments DeclaredBatches
-            PaidKeys MigratedRuns IssuanceProposals NightOpenings
+            PaidKeys MigratedRuns IssuanceProposals NightOpenings Exclusions ExclusionTimers
         )
     }
 

@@ -1,5 +1,6 @@
 //! Misbehaving nodes, built from the honest code and its hooks. They run only on a test network.
 
+mod key_changes;
 mod results;
 mod scenario;
 mod sybil;

@@ -16,6 +16,8 @@ use gerdt_worker::{
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use super::key_changes::run_further_keys;
+
 /// A staller makes this many moves in G blocks, which is too few to finish a game (D4).
 const STALLER_MOVES_PER_GAME: u32 = 3;
 
@@ -26,6 +28,8 @@ pub struct WorkerBehavior {
     /// Determines the lies. Workers with one seed collude: they claim the same false traces.
     pub seed: u64,
     pub claim_policy: ClaimPolicy,
+    /// Whether an executor continues with a new key whenever its latest one is excluded (L5).
+    pub changes_keys: bool,
     pub strategy: Strategy,
     pub result_policy: super::ResultPolicy,
     /// Added to every execution.
@@ -86,7 +90,10 @@ pub async fn run_adversarial_worker(
     exits_on_signal: &AtomicBool,
 ) -> anyhow::Result<()> {
     ensure_test_network(&load_genesis(&config.genesis)?)?;
-    Ok(run_worker(config, role, behavior, exits_on_signal).await?)
+    tokio::select! {
+        result = run_worker(config.clone(), role, behavior, exits_on_signal) => Ok(result?),
+        result = run_further_keys(&config, behavior), if behavior.changes_keys => result,
+    }
 }
 
 pub(crate) fn ensure_test_network(genesis: &Genesis) -> anyhow::Result<()> {

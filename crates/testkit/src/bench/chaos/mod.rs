@@ -267,7 +267,8 @@ async fn start_network(
     let (mut proxies, mut rng) = (None, ChaCha8Rng::seed_from_u64(seed));
     let mut configure_nodes = |devnet: &mut Devnet| {
         for (index, strategy) in LIAR_STRATEGIES.into_iter().enumerate() {
-            let behavior = WorkerBehavior { strategy, ..WorkerBehavior::create_liar(rng.random()) };
+            let liar = WorkerBehavior::create_liar(rng.random());
+            let behavior = WorkerBehavior { strategy, changes_keys: true, ..liar };
             devnet.set_behavior(&format!("executor-{index}"), &behavior)?;
         }
         for (index, result_policy) in (LIAR_STRATEGIES.len()..).zip(RESULT_POLICIES) {
