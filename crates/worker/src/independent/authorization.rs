@@ -2,8 +2,9 @@
 
 use std::convert::Infallible;
 
-use gerdt_client::{Client, Signer};
-use gerdt_types::{KeyRole, Refusal, tables::Authorizations};
+use gerdt_client::{Client, Signer, decode_rows};
+use gerdt_types::tables::{Authorizations, Enrolments, Table, VerifierBonds};
+use gerdt_types::{KeyRefusal, KeyRole, Refusal};
 
 use super::create_poll_interval;
 use crate::{WorkerError, requests::skip_outage};
@@ -25,11 +26,22 @@ pub(super) async fn poll_authorization(
 
 async fn validate_authorization(client: &Client, signer: &Signer) -> Result<(), WorkerError> {
     let (account, signer) = (signer.get_account(), signer.get_public_key());
-    let result = if account == signer {
+    let key = (account, signer);
+    let ranges = vec![
+        VerifierBonds::get_prefix_range(&key),
+        Enrolments::get_prefix_range(&key),
+        Authorizations::get_prefix_range(&key),
+    ];
+    let rows = client.read_live_ranges(ranges).await?.value;
+    let bond = decode_rows::<VerifierBonds>(&rows[0])?.pop();
+    let result = if let Some(conviction) = bond.and_then(|(_, bond)| bond.conviction) {
+        Err(Refusal::KeyBarred(conviction.job))
+    } else if !rows[1].is_empty() {
+        Err(KeyRefusal::EnrolledWatcher.into())
+    } else if account == signer {
         client.fetch_key_policy(account).await?.validate_roles(signer, &[KeyRole::Admin])
     } else {
-        let row = client.get_row::<Authorizations>(&(account, signer)).await?.value;
-        row.ok_or(Refusal::UnauthorizedWorker { account, signer })
+        rows[2].first().map(drop).ok_or(Refusal::UnauthorizedWorker { account, signer })
     };
     result.map_err(WorkerError::Unauthorized)
 }

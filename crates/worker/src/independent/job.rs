@@ -1,7 +1,7 @@
 //! What an independent watcher knows about one unsettled job.
 
 use gerdt_types::limits::MAX_EXTENSION_COUNT;
-use gerdt_types::{AccountId, Claim, Height, Job, JobId, Trace, get_encoded_length};
+use gerdt_types::{AccountId, Claim, Evidence, Height, Job, JobId, Trace, get_encoded_length};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -52,9 +52,9 @@ pub(super) struct Comparison {
     pub event_count: u32,
     /// Whether a standing trace differs.
     pub has_lie: bool,
-    /// Whether this watcher's account has claimed the job, which it can do only once (C4).
+    /// Whether this watcher's account has claimed the job, which it can do only once (C4). A void claim does not count (W3).
     pub has_account_claimed: bool,
-    /// Whether that claim is on this watcher's trace, so that the job needs nothing more (P1).
+    /// Whether that claim stands on this watcher's trace, so that the job needs nothing more (P1).
     pub has_own_claim: bool,
 }
 
@@ -92,14 +92,18 @@ impl WatchedJob {
     /// A right leading trace is no reason to abstain, because its claimant can lose on purpose (D3).
     pub fn compare_claims(&mut self, id: JobId, claims: &[Claim], account: AccountId) {
         let digest = self.trace.as_ref().expect("the job is executed").compute_digest();
-        let own_claim = claims.iter().find(|claim| claim.account == account);
+        let own_claims = claims.iter().filter(|claim| claim.account == account);
         let had_lie = self.progress.comparison.has_lie;
         self.progress.comparison = Comparison {
             event_count: self.progress.record.as_deref().map_or(0, count_claim_events),
             has_lie: (claims.iter())
                 .any(|claim| claim.eliminated_by.is_none() && claim.trace_digest != digest),
-            has_account_claimed: own_claim.is_some(),
-            has_own_claim: own_claim.is_some_and(|claim| claim.trace_digest == digest),
+            has_account_claimed: own_claims
+                .clone()
+                .any(|claim| claim.eliminated_by != Some(Evidence::KeyBarred)),
+            has_own_claim: own_claims
+                .clone()
+                .any(|claim| claim.eliminated_by.is_none() && claim.trace_digest == digest),
         };
         if self.progress.comparison.has_lie && !had_lie {
             tracing::warn!(job = %id, name = self.spec.fields.name, "a standing trace differs");

@@ -123,10 +123,20 @@ impl Fixture {
 
     /// Produces a block with `actions` of the account `seed`.
     fn apply_actions(&self, seed: u8, actions: impl IntoIterator<Item = Action>) {
+        self.apply_actions_for(None, seed, actions)
+    }
+
+    /// Produces a block with `actions` that the key `seed` signs for the account `principal`.
+    fn apply_actions_for(
+        &self,
+        principal: Option<AccountId>,
+        seed: u8,
+        actions: impl IntoIterator<Item = Action>,
+    ) {
         let mut chain = self.network.chain.lock();
         let (chain_id, key) = (chain.genesis.compute_chain_id(), create_signer(seed).key);
         let expiry = Some(Expiry { height: chain.get_height() + 10, salt: 0 });
-        let sign_action = |action| Transaction::sign(&chain_id, &key, None, expiry, action);
+        let sign_action = |action| Transaction::sign(&chain_id, &key, principal, expiry, action);
         chain.mempool.extend(actions.into_iter().map(sign_action));
         chain.produce_block();
     }
@@ -240,7 +250,14 @@ impl Fixture {
         batch_ids: &[&str],
         thread_count: usize,
     ) -> RunningWatcher {
-        let config = self.create_config(thread_count);
+        self.start_watcher_with_config(batch_ids, self.create_config(thread_count)).await
+    }
+
+    async fn start_watcher_with_config(
+        &self,
+        batch_ids: &[&str],
+        config: WorkerConfig,
+    ) -> RunningWatcher {
         let selection = JobSelection {
             owner: create_signer(OWNER).get_account(),
             batch_ids: batch_ids.iter().map(|id| id.to_string()).collect(),
