@@ -61,6 +61,8 @@ size. Nothing was measured on 100 validators or between regions.
 - **Any shard count within a factor of two will do**, as for results. A handover protects only the counts that validator sets have had.
 - **A lease with a dataset needs a permit, like one with a data file.** One owner's leases would have held them all, and kept another's from the
   cores that late leases lend. Only the lease that opens a dataset takes one.
+- **A cache in `data_dir` is a fine default.** Each worker has its own `data_dir`, so a machine downloaded a pack once per worker unless its operator
+  configured a shared directory. The default is now the user's cache directory. A sibling of `data_dir` is read-only under systemd, and other users can write to `/var/tmp`.
 
 ## Not built
 

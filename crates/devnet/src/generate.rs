@@ -207,6 +207,8 @@ impl Generator<'_> {
             key_file: KEY_FILE.into(),
             account: Some(node.account),
             data_dir: "data".into(),
+            // Each node stands for a machine, and deleting the network must leave no files behind.
+            dataset_cache_dir: Some("data/datasets".into()),
             thread_count: Some(self.options.worker_thread_count),
             snapshot_cache_mib: Some(self.options.snapshot_cache_mib),
             ..WorkerConfig::default()

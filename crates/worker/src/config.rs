@@ -45,8 +45,8 @@ pub struct WorkerConfig {
     pub slot_count: Option<u32>,
     /// Memory for the snapshots that shorten dispute moves. The default is 1,024.
     pub snapshot_cache_mib: Option<u32>,
-    /// Keeps the downloaded parts of datasets. The workers of a machine can share one. The default is
-    /// `datasets` in `data_dir`.
+    /// Keeps the downloaded parts of datasets. The default is `gerdt/datasets` in the user's cache
+    /// directory, which the workers of a machine share, or else `datasets` in `data_dir`.
     pub dataset_cache_dir: Option<PathBuf>,
     /// The size of `dataset_cache_dir`. The default is 32,768.
     pub dataset_cache_mib: Option<u32>,
@@ -71,10 +71,27 @@ impl ConfigFile for WorkerConfig {
     }
 }
 
+/// Follows the XDG base directory specification, which ignores relative paths.
+fn find_user_cache_dir() -> Option<PathBuf> {
+    let home_path = std::env::home_dir().map(|path| path.join(".cache"));
+    let paths = [std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from), home_path];
+    paths.into_iter().flatten().find(|path| path.is_absolute())
+}
+
 impl WorkerConfig {
     fn resolve_thread_count(&self) -> NonZeroUsize {
         let get_core_count = || std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
         self.thread_count.unwrap_or_else(get_core_count)
+    }
+
+    /// A service or container may have no `user_cache_dir`, or a read-only one.
+    fn resolve_dataset_cache_dir(&self, user_cache_dir: Option<PathBuf>) -> PathBuf {
+        let is_writable = |path: &PathBuf| {
+            std::fs::create_dir_all(path).is_ok() && tempfile::tempfile_in(path).is_ok()
+        };
+        (self.dataset_cache_dir.clone())
+            .or_else(|| user_cache_dir.map(|path| path.join("gerdt/datasets")).filter(is_writable))
+            .unwrap_or_else(|| self.data_dir.join("datasets"))
     }
 
     pub fn resolve_capacity(&self, role: Role) -> Result<Capacity, WorkerError> {
@@ -135,7 +152,7 @@ impl WorkerConfig {
         )
         .inspect_err(|error| tracing::warn!(%error, "cannot save progress in data_dir"));
         let dataset_cache = gerdt_dataset::DiskCache::new(
-            self.dataset_cache_dir.clone().unwrap_or_else(|| self.data_dir.join("datasets")),
+            self.resolve_dataset_cache_dir(find_user_cache_dir()),
             u64::from(self.dataset_cache_mib.unwrap_or(DEFAULT_DATASET_CACHE_MIB)) << 20,
         );
         Ok(WorkerRuntime::with_files(
@@ -159,6 +176,21 @@ mod tests {
         let config = WorkerConfig { thread_count, slot_count, ..WorkerConfig::default() };
         let capacity = config.resolve_capacity(Role::Executor);
         capacity.map(|capacity| capacity.slot_count).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn workers_share_the_dataset_cache_unless_it_is_unwritable_or_configured() {
+        let directory = tempfile::tempdir().unwrap();
+        let [cache_path, file_path] = ["cache", "file"].map(|name| directory.path().join(name));
+        std::fs::write(&file_path, "").unwrap();
+        let mut config = WorkerConfig { data_dir: "data".into(), ..WorkerConfig::default() };
+        let paths = [Some(cache_path.clone()), Some(file_path), None];
+        assert_eq!(
+            paths.map(|path| config.resolve_dataset_cache_dir(path)),
+            [cache_path.join("gerdt/datasets"), "data/datasets".into(), "data/datasets".into()]
+        );
+        config.dataset_cache_dir = Some("own".into());
+        assert_eq!(config.resolve_dataset_cache_dir(Some(cache_path)), PathBuf::from("own"));
     }
 
     #[test]
