@@ -6,6 +6,7 @@ mod archive;
 mod bank_messages;
 mod bank_replies;
 mod batches;
+mod chunk_window;
 mod declarations;
 mod downloads;
 mod erasure_coder;

@@ -1,5 +1,6 @@
 //! Validators on real sockets and disks, driven through the HTTP API.
 
+mod acknowledgements;
 mod api;
 mod back_pressure;
 mod bootstrap;
