@@ -7,7 +7,7 @@ use gerdt_types::storage::{
     AcknowledgementGroup, EncodingNumber, GROUP_SIZE, MAX_ACKNOWLEDGED_GROUP_COUNT, ShardHolder,
     can_survive_faults, get_group_bit, list_group_members, set_holder_bits,
 };
-use gerdt_types::tables::{AcknowledgementGroups, Encodings, ShardHolders};
+use gerdt_types::tables::{AcknowledgementGroups, Encodings, HolderGenerations, ShardHolders};
 use gerdt_types::{
     PublicKey, Refusal, TableRead, ValidatorIndex, ValidatorInfo, ValidatorSet, hash_value,
     validate_range,
@@ -39,16 +39,9 @@ impl Ledger<'_> {
         }
         // The number of holders determines the shards for which an acknowledgement stands.
         let is_reassigned = holders.len() != old_holders.len();
-        for (group_index, mut group) in
-            self.state.scan_rows::<AcknowledgementGroups>(&(), usize::MAX)?
-        {
-            for (index, bits) in group.holder_bits.iter_mut().enumerate() {
-                if is_reassigned || holders.get(index) != old_holders.get(index) {
-                    *bits = 0;
-                }
-            }
-            self.put_row::<AcknowledgementGroups>(&group_index, &group);
-        }
+        let changed_indexes = (0..old_holders.len())
+            .filter(|&index| is_reassigned || holders.get(index) != old_holders.get(index));
+        self.drop_acknowledgements(&old_holders, Vec::from_iter(changed_indexes))?;
         self.restart_checks()?;
         self.put_row::<ShardHolders>(&(), &holders);
         self.shard_holders = holders.into();
@@ -58,15 +51,30 @@ impl Ledger<'_> {
     /// Drops the pending acknowledgements of the holders that have moved since the set `previous`.
     /// Their new machines may have empty disks, although the holder's `rpc_url` is the same.
     pub fn drop_moved_acknowledgements(&mut self, previous: &ValidatorSet) -> Result<()> {
+        let holders = self.get_row::<ShardHolders>(&())?.unwrap_or_default();
         let moved_members = previous.0.iter().filter(|member| !self.validators.has_node(member));
-        let indexes = (moved_members.map(|member| self.find_holder_index(member.operator_key)))
-            .filter_map(Result::transpose)
-            .collect::<Result<Vec<_>>>()?;
+        let find_index = |member: &ValidatorInfo| {
+            holders.iter().position(|holder| holder.operator_key == member.operator_key)
+        };
+        self.drop_acknowledgements(&holders, moved_members.filter_map(find_index).collect())
+    }
+
+    /// Clears the bits of those of `holders` at `indexes`. It also raises their generations, because
+    /// anyone could send an old acknowledgement again, which would then stand for other shards (R13).
+    fn drop_acknowledgements(
+        &mut self,
+        holders: &[ShardHolder],
+        indexes: Vec<usize>,
+    ) -> Result<()> {
+        for key in indexes.iter().map(|&index| &holders[index].operator_key) {
+            let generation = self.get_row::<HolderGenerations>(key)?.unwrap_or(0);
+            self.put_row::<HolderGenerations>(key, &(generation + 1));
+        }
         for (group_index, mut group) in
             self.state.scan_rows::<AcknowledgementGroups>(&(), usize::MAX)?
         {
             for &index in &indexes {
-                if let Some(bits) = group.holder_bits.get_mut(usize::from(index)) {
+                if let Some(bits) = group.holder_bits.get_mut(index) {
                     *bits = 0;
                 }
             }

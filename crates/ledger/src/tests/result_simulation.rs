@@ -47,8 +47,8 @@ struct Simulation {
     /// The history of every job.
     truth: History,
     planted_fault: Option<PlantedFault>,
-    /// The shards on the validators' disks.
-    held_shards: BTreeSet<(EncodingNumber, PublicKey)>,
+    /// The shards on the validators' disks, each with the number of holders that has assigned it (R6).
+    held_shards: BTreeSet<(EncodingNumber, usize, PublicKey)>,
     /// The validator that has lost its disk and not yet recovered, and its generation at that time.
     wiped_validator: Option<(PublicKey, u64)>,
     sent_acknowledgements: Vec<(PublicKey, Action)>,
@@ -122,13 +122,18 @@ impl Simulation {
             13..50 if self.wiped_validator.is_none() => {
                 let validator_count = self.count_validators();
                 let key = get_validator(self.random.random_range(0..validator_count));
-                self.held_shards.retain(|(_, holder)| *holder != key);
+                self.held_shards.retain(|(.., holder)| *holder != key);
                 if self.planted_fault != Some(PlantedFault::SkipsWithdrawals) {
                     self.wiped_validator = Some((key, self.get_generation(key)));
                 }
             }
             _ => {}
         }
+    }
+
+    /// It follows [`Self::count_validators`] at the end of a block.
+    fn count_holders(&self) -> usize {
+        self.chain.find_row::<ShardHolders>(&()).unwrap_or_default().len()
     }
 
     fn get_generation(&self, key: PublicKey) -> u64 {
@@ -198,10 +203,10 @@ impl Simulation {
     }
 
     fn upload_result(&mut self, number: u64) {
-        for key in (0..self.count_validators()).map(get_validator) {
+        for key in (0..self.count_holders()).map(get_validator) {
             if self.random.random_ratio(1, 3) {
                 let (generation, groups) = (self.get_generation(key), vec![(0, 1 << number)]);
-                self.held_shards.insert((number, key));
+                self.held_shards.insert((number, self.count_holders(), key));
                 self.sent_acknowledgements
                     .push((key, Action::AcknowledgeShards { generation, groups }));
             }
@@ -273,9 +278,10 @@ impl Simulation {
     /// Checks the encodings after a block. Only the wiped validator may lack an acknowledged shard.
     fn check_encodings(&self, old_count: usize) -> Result<(), Violation> {
         let quorum_count =
-            create_validators(old_count.min(self.count_validators())).get_quorum_count();
+            create_validators(old_count.clamp(1, self.count_validators())).get_quorum_count();
         for (number, encoding) in self.chain.list_rows::<Encodings>(&()) {
-            let holder_count = self.held_shards.iter().filter(|shard| shard.0 == number).count();
+            let shards = self.held_shards.iter();
+            let holder_count = shards.filter(|row| (row.0, row.1) == (number, old_count)).count();
             if encoding.dispersed_height == Some(self.chain.height - 1)
                 && holder_count + usize::from(self.wiped_validator.is_some()) < quorum_count
             {
@@ -292,7 +298,7 @@ impl Simulation {
     fn store_every_result(mut self) -> Result<(), Violation> {
         let true_digest = self.chain.create_trace(&self.truth).compute_digest();
         for _ in 0..END_HEIGHT {
-            let old_count = self.count_validators();
+            let old_count = self.count_holders();
             self.run_block();
             self.check_encodings(old_count)?;
             let encodings = self.chain.list_rows::<Encodings>(&()).into_iter();

@@ -33,10 +33,11 @@ impl TestChain {
     }
 
     pub fn acknowledge_as_operators(&mut self, seeds: &[u8], number: EncodingNumber) {
-        self.apply_as_operators(
-            seeds,
-            Action::AcknowledgeShards { generation: 0, groups: vec![(0, 1 << number)] },
-        );
+        for key in seeds.iter().copied().map(get_operator) {
+            let generation = self.find_row::<HolderGenerations>(&key).unwrap_or(0);
+            let groups = vec![(0, 1 << number)];
+            self.apply_action(key, Action::AcknowledgeShards { generation, groups });
+        }
     }
 
     fn confirm_handover(&mut self, seeds: &[u8]) {
@@ -79,6 +80,24 @@ fn a_change_waits_until_the_remaining_validators_hold_an_earlier_result() {
         (chain.find_row::<Handovers>(&()), chain.find_row::<HandoverValidators>(&())),
         (None, None)
     );
+}
+
+/// Each of these validators has one of seven shards, and after the change it would stand for two.
+#[test]
+fn an_acknowledgement_from_before_a_change_of_the_shard_assignment_cannot_be_repeated() {
+    let mut chain = create_chain(SEVEN, 7);
+    let old_action = Action::AcknowledgeShards { generation: 0, groups: vec![(0, 1)] };
+    chain.apply_as_operators(&[0, 1, 2], old_action.clone());
+    chain.apply_as_operators(&[0, 1, 2, 3, 4], create_approval(0, FOUR));
+    chain.confirm_handover(FOUR);
+    assert!(chain.advance_to_next_epoch());
+    chain.end_epoch(FOUR);
+    for seed in [0, 1, 2] {
+        chain.assert_refused(get_operator(seed), old_action.clone(), Refusal::Duplicate);
+    }
+    assert!(!chain.is_dispersed(0));
+    chain.acknowledge_as_operators(&[0, 1, 2], 0);
+    assert!(chain.is_dispersed(0));
 }
 
 #[test]
