@@ -30,6 +30,8 @@ pub struct EventLog {
 #[derive(Default)]
 struct LogState {
     inode: u64,
+    /// While it is open, the file system cannot give `inode` to a log that replaces it.
+    open_file: Option<File>,
     length_bytes: u64,
     events: Vec<Event>,
     ids: HashSet<String>,
@@ -128,8 +130,11 @@ impl EventLog {
             let mut state = log.state.lock();
             let file = File::options().read(true).append(true).create(true).open(&log.path)?;
             file.lock()?;
-            state.read_lines(&file, &log.source)?;
-            use_log(&log, &state, &file)
+            let result =
+                state.read_lines(&file, &log.source).and_then(|()| use_log(&log, &state, &file));
+            file.unlock()?;
+            state.open_file = Some(file);
+            result
         });
         let result = task.await.unwrap_or_else(|error| Err(error.into()));
         result.map_err(|error| FileError::new(&self.path, error))
