@@ -104,6 +104,11 @@ export function createAccountLink(account) {
   return createLink({ view: "account", account }, account.slice(0, 8));
 }
 
+export function createPayoutContent({ payout, limit }) {
+  const amount = createElement("b", {}, payout === null ? "–" : formatAmount(payout));
+  return [amount, createMutedText(`limit ${formatAmount(limit)}`)];
+}
+
 export function createCard(className, label, value, note) {
   const content = [createElement("b", {}, label), createElement("strong", {}, value)];
   return createElement("div", { class: className }, ...content, createMutedText(note));

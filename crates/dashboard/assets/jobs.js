@@ -8,6 +8,7 @@ import {
   createElement,
   createLink,
   createMutedText,
+  createPayoutContent,
   formatAmount,
   formatCode,
   formatCount,
@@ -45,14 +46,12 @@ function renderSortLink(route) {
 function createJobRow(route, row) {
   const href = formatRoute({ ...route, job: row.index });
   const link = createElement("a", { href, "data-key": row.index }, row.job_id);
-  const payout = row.payout === null ? "–" : formatAmount(row.payout);
   const cells = [
     [link, row.beneficiary],
     [createBadge(row.status, row.status), row.description],
     [row.payment === "unsettled" ? "" : createPaymentBadge(row), describePaymentSource(row)],
-    [createElement("b", {}, payout), `limit ${formatAmount(row.limit)}`],
   ].map(([content, note]) => createElement("td", {}, content, createMutedText(note)));
-  cells.at(-1).className = "number";
+  cells.push(createElement("td", { class: "number" }, ...createPayoutContent(row)));
   return createElement("tr", { "aria-current": Number(route.job) === row.index }, ...cells);
 }
 

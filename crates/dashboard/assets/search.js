@@ -5,9 +5,8 @@ import {
   createBadge,
   createElement,
   createLink,
-  createMutedText,
+  createPayoutContent,
   createTable,
-  formatAmount,
   formatCount,
   formatRoute,
   setChildren,
@@ -24,16 +23,12 @@ async function loadMatches({ text = "", before }, { currency }, signal) {
   const { matches, match_count, searched_batch_count, next_before } = result;
   const describeJob = ({ batch_id, index, job_id }) =>
     createLink({ batch: batch_id, search: job_id, job: index }, job_id);
-  const describePayout = ({ payout, limit }) => [
-    createElement("b", {}, payout === null ? "–" : formatAmount(payout)),
-    createMutedText(`limit ${formatAmount(limit)}`),
-  ];
   const columns = [
     ["Job", describeJob],
     ["Beneficiary", (row) => row.beneficiary],
     ["Batch", (row) => createLink({ batch: row.batch_id, search: text }, row.batch_id)],
     ["Status", (row) => createBadge(row.status, row.status)],
-    [`Payout, ${currency}`, describePayout, "number"],
+    [`Payout, ${currency}`, createPayoutContent, "number"],
   ];
   const scope = `${formatCount(searched_batch_count)}${before === undefined ? "" : " older"} batch(es)`;
   const parts = [`${formatCount(match_count)} matching in ${scope}`];

@@ -8,7 +8,7 @@ use crate::{
 use axum::http::StatusCode;
 use gerdt_client::PaymentState;
 use gerdt_payments::BankStatus;
-use gerdt_types::{Amount, Height, Job, JobStatus, validate_range};
+use gerdt_types::{Amount, Height, Job, JobSpec, JobStatus, validate_range};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::{cmp::Reverse, collections::HashSet};
@@ -62,7 +62,7 @@ pub struct JobQuery {
 }
 
 #[derive(Serialize, JsonSchema)]
-pub struct JobRow {
+pub struct JobSummary {
     index: u32,
     job_id: String,
     beneficiary: String,
@@ -70,6 +70,12 @@ pub struct JobRow {
     limit: Amount,
     /// Absent until the job has settled.
     payout: Option<Amount>,
+}
+
+#[derive(Serialize, JsonSchema)]
+pub struct JobRow {
+    #[serde(flatten)]
+    summary: JobSummary,
     /// What the job waits for, or how it settled.
     description: String,
     payment: PaymentState,
@@ -91,15 +97,23 @@ pub struct JobPage {
     rows: Vec<JobRow>,
 }
 
+impl JobSummary {
+    pub fn new(index: u32, spec: &JobSpec, job: &Job) -> Self {
+        Self {
+            index,
+            job_id: spec.name.clone(),
+            beneficiary: spec.beneficiary.clone(),
+            status: DisplayStatus::classify_job(job),
+            limit: spec.limit,
+            payout: job.settlement.as_ref().map(|settlement| settlement.payout),
+        }
+    }
+}
+
 impl JobRow {
     pub fn new(view: &JobView, snapshot: &BatchSnapshot) -> Self {
         Self {
-            index: view.index,
-            job_id: view.spec.name.clone(),
-            beneficiary: view.spec.beneficiary.clone(),
-            status: view.get_status(),
-            limit: view.spec.limit,
-            payout: view.job.settlement.as_ref().map(|settlement| settlement.payout),
+            summary: JobSummary::new(view.index, view.spec, view.job),
             description: describe_job(view.job, snapshot),
             payment: view.payment,
             payment_source: view.get_payment_source().cloned(),

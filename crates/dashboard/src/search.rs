@@ -1,9 +1,9 @@
 //! The search for job ids and beneficiaries, across all batches of an owner.
 
-use crate::{error::ApiError, snapshot::DisplayStatus};
+use crate::{error::ApiError, jobs::JobSummary};
 use futures::future::try_join_all;
 use gerdt_client::{Client, ClientError};
-use gerdt_types::{AccountId, Amount, Batch, BatchNumber, JobId};
+use gerdt_types::{AccountId, Batch, BatchNumber, JobId};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::{collections::VecDeque, sync::Arc};
@@ -43,12 +43,8 @@ pub struct SearchQuery {
 struct SearchMatch {
     batch_number: BatchNumber,
     batch_id: String,
-    index: u32,
-    job_id: String,
-    beneficiary: String,
-    status: DisplayStatus,
-    limit: Amount,
-    payout: Option<Amount>,
+    #[serde(flatten)]
+    summary: JobSummary,
 }
 
 /// The matches in the newest batches.
@@ -165,14 +161,6 @@ async fn fetch_match(
     id: JobId,
 ) -> Result<SearchMatch, ApiError> {
     let (spec, job) = client.fetch_job(id).await?.value;
-    Ok(SearchMatch {
-        batch_number: id.batch,
-        batch_id,
-        index: id.index,
-        job_id: spec.name,
-        beneficiary: spec.beneficiary,
-        status: DisplayStatus::classify_job(&job),
-        limit: spec.limit,
-        payout: job.settlement.map(|settlement| settlement.payout),
-    })
+    let summary = JobSummary::new(id.index, &spec, &job);
+    Ok(SearchMatch { batch_number: id.batch, batch_id, summary })
 }
