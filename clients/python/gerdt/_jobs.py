@@ -131,6 +131,12 @@ class JobTable:
     payout_routine: bytes | None = None
 
     def __post_init__(self) -> None:
+        for name in ["program", "data", "payout_routine"]:
+            if isinstance(getattr(self, name), str | os.PathLike):
+                raise TypeError(f"{name} is a path or text, expected the file's bytes")
+        for name in ["ignore_columns", "optional_paths", "read_to_end", "output_files"]:
+            if isinstance(getattr(self, name), str):
+                raise TypeError(f"{name} is a str, expected a sequence of str")
         for name in ["rate", "step_limit", "expect_job_count"]:
             value = getattr(self, name)
             if isinstance(value, int) and not 0 <= value < 1 << 64:

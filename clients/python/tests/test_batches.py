@@ -176,6 +176,10 @@ def test_invalid_arguments_are_rejected(client, tmp_path):
         client.submit_batch("invalid", [create_job()], data=b"")
     with pytest.raises(TypeError, match="expected ProgramJob"):
         client.submit_batch("invalid", [create_job()], program=b"")
+    with pytest.raises(TypeError, match="program is a path or text, expected the file's bytes"):
+        client.submit_batch("invalid", [], program="model.elf")
+    with pytest.raises(TypeError, match="output_files is a str, expected a sequence"):
+        client.submit_batch("invalid", [], program=b"", output_files="depths.asc")
     with pytest.raises(errors.InvalidInputError, match="timeout_s is nan"):
         client.wait_for_batch("invalid", timeout_s=float("nan"))
     with pytest.raises(errors.ConfigError, match=r"absent\.toml"):

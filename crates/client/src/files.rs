@@ -165,8 +165,10 @@ impl<'a> AtomicFile<'a> {
         if is_key_file(path) {
             return Err(FileError::new(path, "it is a key file, which is never overwritten"));
         }
-        tempfile::tempfile_in(get_parent_directory(path))
-            .map_err(|error| FileError::new(path, error.kind()))?;
+        tempfile::tempfile_in(get_parent_directory(path)).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => FileError::new(path, "its directory does not exist"),
+            kind => FileError::new(path, kind),
+        })?;
         Ok(Self { path })
     }
 
@@ -304,6 +306,12 @@ mod tests {
             assert!(reason.starts_with("line 1: ") && !reason.contains("abab"), "{reason}");
             assert!(AtomicFile::create(path).is_err_and(|error| error.reason.contains("key file")));
         }
+    }
+
+    #[test]
+    fn an_absent_output_directory_is_named() {
+        let path = tempfile::tempdir().unwrap().path().join("payments.csv");
+        assert_eq!(AtomicFile::create(&path).err().unwrap().reason, "its directory does not exist");
     }
 
     #[test]
