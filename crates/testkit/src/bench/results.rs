@@ -6,6 +6,7 @@ use futures::future::try_join_all;
 use gerdt_client::{Client, ResultCounts};
 use gerdt_types::{BatchNumber, Height, JobId, tables::Encodings};
 use std::time::{Duration, Instant};
+use tracing::info;
 
 const SAMPLED_RESULT_COUNT: u32 = 16;
 
@@ -34,20 +35,28 @@ pub async fn measure_storage(
 ) -> Result<StorageFigures> {
     let timeout = if violations.stuck_jobs == 0 { network.timeout } else { Duration::ZERO };
     let client = &network.client;
-    let uploads = try_join_all(batches.iter().map(|batch| client.wait_for_results(*batch)));
-    tokio::time::timeout(timeout, uploads).await.ok().transpose()?;
+    let checks = batches.iter().map(|&batch| async move {
+        let counts = match tokio::time::timeout(timeout, client.wait_for_results(batch)).await {
+            Ok(counts) => counts?,
+            Err(_) => client.count_stored_results(batch).await?,
+        };
+        info!(%batch, ?counts, "counted the results");
+        let record = client.fetch_batch(batch).await?;
+        let job_count = record.spec.job_count;
+        let times_s = match [record.settled_count, counts.stored_count] == [job_count; 2] {
+            true => time_downloads(client, batch, job_count).await?,
+            false => Vec::new(),
+        };
+        anyhow::Ok((counts, times_s, record.created_height))
+    });
     let (mut counts, mut download_times) = (ResultCounts::default(), Vec::new());
     let mut start_height = Height::MAX;
-    for &batch in batches {
-        let batch_counts = client.count_stored_results(batch).await?;
-        let record = client.fetch_batch(batch).await?;
-        if [record.settled_count, batch_counts.stored_count] == [record.spec.job_count; 2] {
-            download_times.extend(time_downloads(client, batch, record.spec.job_count).await?);
-        }
+    for (batch_counts, times_s, created_height) in try_join_all(checks).await? {
         counts.stored_count += batch_counts.stored_count;
         counts.pending_count += batch_counts.pending_count;
         counts.missing_count += batch_counts.missing_count;
-        start_height = start_height.min(record.created_height);
+        download_times.extend(times_s);
+        start_height = start_height.min(created_height);
     }
     let rows = client.scan_rows::<Encodings>(&()).await?.value;
     let encodings = rows

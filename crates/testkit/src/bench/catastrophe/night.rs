@@ -156,6 +156,7 @@ impl Night<'_> {
         if let Some(path) = self.timeline {
             write_timeline(path, &jobs, &clock)?;
         }
+        info!(?violations, "checked the payments and bonds");
         let numbers = Vec::from_iter(paid_batches.iter().map(|paid| paid.number));
         let storage = measure_storage(network, &numbers, &clock, &violations).await?;
         violations.check_results(&storage.counts);
