@@ -9,6 +9,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 
 - [The catastrophe's benchmark, and preemption](catastrophe.md)
 - [The catastrophe with 100 validators](catastrophe-at-scale.md)
+- [Where the catastrophe's time goes](where-the-time-goes.md)
 - [Where the catastrophe's seconds go](night-accounting.md)
 - [Leases that wide workers prefetch](wide-prefetch.md)
 - [The night on separate machines](night-at-scale.md)
