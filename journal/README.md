@@ -146,6 +146,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 ## Testing
 
 - [The independent check](independent-check.md)
+- [The earlier bug reports under protocol version 6](old-bugs.md)
 - [The time of CI](ci-time.md)
 - [Fuzzing, and assumptions about libraries](fuzzing-and-libraries.md)
 - [How often the simulation exposes a planted bug](simulation-sensitivity.md)
