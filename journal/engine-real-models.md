@@ -93,4 +93,5 @@ x86-64 saves six, and its 31 integer registers share 13.
 ## Tests
 
 The floating-point and corruption tests passed 1,500 new seeds each. `random_programs_with_checked_arithmetic_agree` stopped at seed 1918, with equal states but a rejected translation:
-an integer division by a register from which the program had also computed a jump's target. That costs only speed, and was not fixed.
+a division with a predicted divisor, one of whose bits was known to be set. The proof concluded that the host's instruction cannot fault, but still expected the guest's to.
+Both sides now use the known bits. We had first blamed a jump that was computed from the same register.

@@ -174,6 +174,15 @@ fn raising_the_invalid_flag_agrees_after_translation() {
 }
 
 #[test]
+fn a_predicted_divisor_with_a_known_set_bit_is_proven() {
+    for division in [divu(A0, A1, A2), divuw(A0, A1, A2), remuw(A0, A1, A2), div(A0, A1, A2)] {
+        let body = [andi(A2, A2, 0x7ff), ori(A2, A2, 8), division, add(S2, S2, A0)];
+        let valid = (0..).map(|index| [index * 1001, 100, 0]);
+        assert_eq!(compare_engines(&body, valid, [7, 0, 0]), Status::StepLimit);
+    }
+}
+
+#[test]
 fn random_programs_with_checked_arithmetic_agree() {
     for_each_seed(150, |rng| compare_at_random_steps(&generate_valid_program(rng), rng));
 }

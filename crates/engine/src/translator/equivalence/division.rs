@@ -5,7 +5,7 @@ use iced_x86::{Instruction, Mnemonic};
 
 use super::host::{Host, HostCode};
 use super::operations::get_operand_width;
-use super::terms::{Atom, Bit, TRUE, Terms, Word, ZERO, invert_bit};
+use super::terms::{Atom, Bit, FALSE, TRUE, Terms, Word, ZERO, invert_bit};
 use super::{Proof, require};
 use crate::translator::x86::{Location, RAX, RDX};
 
@@ -46,7 +46,12 @@ impl Terms {
                 operation.find_invalid_division(left, right).is_some()
             }
             (_, Word::Constant(right)) => operation.is_unsafe_divisor(right),
-            _ => true,
+            // Its known bits can exclude both unsafe divisors.
+            _ => [0, u64::MAX].into_iter().any(|divisor| {
+                let word =
+                    self.truncate_word(Word::Constant(divisor), get_operand_width(operation));
+                operation.is_unsafe_divisor(divisor) && self.test_equality(right, word) != FALSE
+            }),
         };
         can_fault.then(|| self.intern_atom(Atom::Operation(operation as u8, left, right)))
     }
