@@ -119,3 +119,20 @@ machines. We rejected CPU times reported by the workers: they contain the overhe
 - A worker still offers the ledger a whole core per thread when it shares that core. On the slow machine above, with the queue,
   25 suspensions followed expired leases, as many as without it. An executor pays the lease penalty for each.
 - Executors' leases never move, so a slow machine's executors still claim last.
+
+## The queue was deleted
+
+It was last present at e4763352. A machine with one worker was thought to be unaffected, and that was wrong. In the catastrophe with 100 validators, a restarted worker of eight
+threads often used exactly two cores for up to 5 s, with dozens of leases. Over 98 kills that lasted 5 s, its machine was idle for 7.0 s on average. The night's first 40 s
+had 10 to 13% of idle time with leases for all cores.
+
+Programs finish loading in any order, so a lease of a lower rank often starts later, and the pool pauses another for it. The paused job kept its record, and its
+successor waited for that to expire.
+
+| Option | Verdict |
+|---|---|
+| A paused job deletes its record | Not built. The pool would have to know the queue, and a resumed job would have to queue again |
+| Count at most `thread_count` records of one process | Not built. One more rule for a case that production does not have |
+| **Delete the queue (chosen)** | 250 lines and a file in `/dev/shm` go. It only ordered the first 5 s of a job, on machines with more threads than cores |
+
+Nights with several workers per core lose its gain. That was 4 to 11 s of about 75 when it was [last measured](worker-roofline.md#what-stays), with six per core.

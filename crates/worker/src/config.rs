@@ -11,7 +11,7 @@ use gerdt_types::{AccountId, Role, validate_range};
 use serde::{Deserialize, Serialize};
 
 use crate::progress::ProgressDirectory;
-use crate::{Capacity, WorkerError, WorkerRuntime, core_queue::CoreQueue};
+use crate::{Capacity, WorkerError, WorkerRuntime};
 
 /// Jobs of 7 ms keep a core busy during the 3.5 s for which 100 validators hold a slot. The ledger
 /// also bounds a worker's backlog in time, so long jobs do not fill these slots.
@@ -138,13 +138,9 @@ impl WorkerConfig {
         })
     }
 
-    pub(crate) fn create_runtime(&self, role: Role) -> Result<Arc<WorkerRuntime>, WorkerError> {
+    pub(crate) fn create_runtime(&self) -> Result<Arc<WorkerRuntime>, WorkerError> {
         let client_options = self.create_client_options()?;
         let cache_mib = self.snapshot_cache_mib.unwrap_or(DEFAULT_SNAPSHOT_CACHE_MIB);
-        let core_queue = CoreQueue::open_shared(role).unwrap_or_else(|error| {
-            tracing::warn!(%error, "cannot open the core queue; jobs will not wait for a free core");
-            None
-        });
         let interval_s = self.progress_interval_s.unwrap_or(DEFAULT_PROGRESS_INTERVAL_S).into();
         let progress = ProgressDirectory::open(
             self.data_dir.join("progress"),
@@ -160,7 +156,6 @@ impl WorkerConfig {
             self.engine,
             self.resolve_thread_count(),
             u64::from(cache_mib) << 20,
-            core_queue,
             progress.ok(),
             Some(dataset_cache),
         ))

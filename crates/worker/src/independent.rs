@@ -96,7 +96,7 @@ pub async fn run_independent_watcher(
     on_change: impl FnMut(&WatchStatus),
 ) -> Result<WatchStatus, WorkerError> {
     let core_count = config.resolve_capacity(Role::Watcher)?.core_count as usize;
-    let (signer, runtime) = (config.load_signer()?, config.create_runtime(Role::Watcher)?);
+    let (signer, runtime) = (config.load_signer()?, config.create_runtime()?);
     gerdt_engine::run_self_test(config.engine)?;
     let (client, chain_id) = (runtime.client.clone(), runtime.client.get_chain_id());
     let store = TraceStore::open(&config.data_dir, chain_id, config.engine)?;

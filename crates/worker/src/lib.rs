@@ -7,7 +7,6 @@
 //! after a restart. See `docs/guides/workers.md`.
 
 mod config;
-mod core_queue;
 mod cpu_time;
 mod daemon;
 mod downloads;
@@ -56,7 +55,7 @@ pub async fn run_worker(
 ) -> Result<(), WorkerError> {
     let capacity = config.resolve_capacity(role)?;
     let signer = config.load_signer()?;
-    let runtime = config.create_runtime(role)?;
+    let runtime = config.create_runtime()?;
     // An engine that miscounts a step on this processor would lose every bond that it posts.
     gerdt_engine::run_self_test(config.engine)?;
     let (worker, account) = (signer.key.get_public_key(), signer.get_account());

@@ -44,19 +44,25 @@ impl ResultBuffer {
 }
 
 /// Executes the job, and returns the content of its claim.
-pub(crate) async fn execute_job(context: &TaskContext) -> Result<TaskOutput, WorkerError> {
+pub(crate) async fn execute_job(
+    context: &TaskContext,
+    declared_ms: u64,
+) -> Result<TaskOutput, WorkerError> {
     let shard_count = context.runtime.client.get_validators().0.len() as u16;
     let (runtime, job) = (context.runtime.clone(), context.job);
-    let run = context.run_lease(move |execution, cancellation| {
-        let JobOutput { trace, result, .. } = match &runtime.progress {
-            Some(directory) => {
-                let mut file = directory.open_file(job);
-                execution.resume_trace(&mut file, cancellation).inspect(|_| file.remove())?
-            }
-            None => execution.compute_trace(cancellation)?,
-        };
-        let shards = (!result.is_empty()).then(|| compute_shard_commitment(&result, shard_count));
-        Ok((trace, result, shards))
+    let run = context.run_engine(move |execution, cancellation| {
+        runtime.cpu_meter.measure_execution(job.batch, declared_ms, || {
+            let JobOutput { trace, result, .. } = match &runtime.progress {
+                Some(directory) => {
+                    let mut file = directory.open_file(job);
+                    execution.resume_trace(&mut file, cancellation).inspect(|_| file.remove())?
+                }
+                None => execution.compute_trace(cancellation)?,
+            };
+            let shards =
+                (!result.is_empty()).then(|| compute_shard_commitment(&result, shard_count));
+            Ok((trace, result, shards))
+        })
     });
     let (trace, result, shards) = run.await?;
     tracing::debug!(job = %context.job, state = ?trace.terminal_state, "executed");

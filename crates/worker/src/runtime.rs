@@ -21,7 +21,7 @@ use crate::file_thread::FileThread;
 use crate::game::GameResources;
 use crate::progress::ProgressDirectory;
 use crate::supply::SupplyPermits;
-use crate::{WorkerError, core_queue::CoreQueue, results::ResultBuffer, sweep::Sweep};
+use crate::{WorkerError, results::ResultBuffer, sweep::Sweep};
 
 const MAX_CACHED_PROGRAM_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 /// Further data files stay in memory only while a task uses them.
@@ -65,7 +65,6 @@ pub struct WorkerRuntime {
     pub pool: ComputePool,
     /// Loads programs and data files. In `pool` a lease's load would wait for all of a long move.
     load_pool: ComputePool,
-    pub(crate) core_queue: Option<CoreQueue>,
     pub(crate) progress: Option<ProgressDirectory>,
     pub(crate) cpu_meter: CpuMeter,
     pub(crate) supply_permits: SupplyPermits,
@@ -91,7 +90,7 @@ impl WorkerRuntime {
         thread_count: NonZeroUsize,
         snapshot_cache_bytes: u64,
     ) -> Arc<Self> {
-        Self::with_files(client, engine, thread_count, snapshot_cache_bytes, None, None, None)
+        Self::with_files(client, engine, thread_count, snapshot_cache_bytes, None, None)
     }
 
     pub(crate) fn with_files(
@@ -99,12 +98,10 @@ impl WorkerRuntime {
         engine: Engine,
         thread_count: NonZeroUsize,
         snapshot_cache_bytes: u64,
-        core_queue: Option<CoreQueue>,
         progress: Option<ProgressDirectory>,
         dataset_cache: Option<DiskCache>,
     ) -> Arc<Self> {
         Arc::new(Self {
-            core_queue,
             progress,
             cpu_meter: CpuMeter::default(),
             results: ResultBuffer::new(thread_count.get()),

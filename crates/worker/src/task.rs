@@ -7,13 +7,9 @@ use gerdt_engine::{Cancellation, EngineError, Execution, Priority};
 use gerdt_types::storage::ShardCommitment;
 use gerdt_types::{Action, Height, Interval, JobId, JobSpec, ReplayTarget, Task, Trace};
 
-use crate::core_queue::read_clock_ms;
 use crate::results::{execute_job, store_result};
 use crate::sweep::{get_prepared_rank, is_move_prepared};
 use crate::{WorkerError, WorkerRuntime, play_game, supply_state};
-
-/// A shorter job takes less time than handing a core from one process to the next.
-const MIN_QUEUED_STEPS: u64 = 1 << 25;
 
 /// Everything that one task needs.
 #[derive(Clone)]
@@ -70,7 +66,7 @@ impl WorkerHooks for HonestHooks {
 /// Answers `context.task` correctly for `context.execution`.
 pub async fn perform_task(context: TaskContext) -> Result<TaskOutput, WorkerError> {
     match context.task {
-        Task::Execute { .. } => execute_job(&context).await,
+        Task::Execute { declared_ms, .. } => execute_job(&context, declared_ms).await,
         Task::Store { number } => {
             store_result(&context.runtime, context.job, &context.spec, number).await
         }
@@ -110,27 +106,6 @@ pub(crate) fn create_late_rank_map(
 }
 
 impl TaskContext {
-    /// Like [`Self::run_engine`], but `work` also waits for a core that no other worker uses.
-    pub(crate) async fn run_lease<T: Send + 'static>(
-        &self,
-        work: impl FnOnce(&Execution, &Cancellation) -> Result<T, EngineError> + Send + 'static,
-    ) -> Result<T, EngineError> {
-        let (runtime, run_steps) = (self.runtime.clone(), self.spec.get_run_steps());
-        let (rank, batch) = (read_clock_ms(), self.job.batch);
-        let declared_ms = match self.task {
-            Task::Execute { declared_ms, .. } => declared_ms,
-            _ => 0,
-        };
-        self.run_engine(move |execution, cancellation| {
-            let queue = runtime.core_queue.as_ref().filter(|_| run_steps >= MIN_QUEUED_STEPS);
-            let _core = queue.map(|queue| queue.wait_for_core(rank, cancellation)).transpose()?;
-            runtime
-                .cpu_meter
-                .measure_execution(batch, declared_ms, || work(execution, cancellation))
-        })
-        .await
-    }
-
     /// Runs `work` on a core: executions in the order of their leases, and start states ahead of them.
     pub async fn run_engine<T: Send + 'static>(
         &self,
