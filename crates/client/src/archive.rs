@@ -1,23 +1,13 @@
-//! Completes reads with the rows that the ledger has moved into its archive.
+//! Downloads the pages of the archive.
 
-use crate::{Client, ClientError, ReplyError, RowSource, payment::LiveSource};
+use crate::{Client, ClientError, ReplyError};
 use futures::{StreamExt, TryStreamExt, stream};
 use gerdt_types::archive::{PageReference, group_downloads};
-use gerdt_types::{KeyRange, Row};
 
 /// The requests in flight for the pages of one read.
 const CONCURRENT_DOWNLOAD_COUNT: usize = 4;
 
 impl Client {
-    /// Adds their archived rows to the live `rows` of `ranges`, which the caller has just read.
-    pub(crate) async fn add_archived_rows(
-        &self,
-        ranges: &[KeyRange],
-        rows: &mut [Vec<Row>],
-    ) -> Result<(), ClientError> {
-        LiveSource(self).add_archived_rows(ranges, rows, |_| true).await
-    }
-
     /// Returns the pages of `references` in order, from any validators that hold them.
     pub async fn download_archive_pages(
         &self,

@@ -1,7 +1,7 @@
 //! Typed and paginated reads, and long polls.
 
 use crate::{
-    Client, ClientError,
+    Client, ClientError, LiveSource, RowSource,
     query::{RETRY_DELAY, WaitCondition},
 };
 use futures::{StreamExt, TryStreamExt, stream};
@@ -41,12 +41,6 @@ pub fn decode_rows<T: Table>(rows: &[Row]) -> Result<Vec<TableRow<T>>, ClientErr
     Ok(rows.iter().map(T::decode_row).collect::<Result<_, _>>()?)
 }
 
-fn decode_first_range<T: Table>(
-    Verified { height, value }: Verified<Vec<Vec<Row>>>,
-) -> Result<Verified<Vec<TableRow<T>>>, ClientError> {
-    Ok(Verified { height, value: decode_rows::<T>(&value[0])? })
-}
-
 /// Awaits `reads`, `request_count` at a time, and concatenates their items. The height is the lowest.
 pub(crate) async fn read_concurrently<T>(
     reads: Vec<impl Future<Output = Result<Verified<Vec<T>>, ClientError>>>,
@@ -81,10 +75,7 @@ impl Client {
         &self,
         key: &T::Key,
     ) -> Result<T::Value, ClientError> {
-        self.get_row::<T>(key).await?.value.ok_or_else(|| {
-            let key = hex::encode(T::encode_key(key));
-            ClientError::IncompatibleState(format!("the referenced row {key} is absent"))
-        })
+        LiveSource(self).get_required_row::<T>(key).await
     }
 
     /// Returns the value at each of `keys`, in order.
@@ -129,7 +120,7 @@ impl Client {
         ranges: Vec<KeyRange>,
     ) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
         let mut rows = self.read_live_ranges(ranges.clone()).await?;
-        self.add_archived_rows(&ranges, &mut rows.value).await?;
+        LiveSource(self).add_archived_rows(&ranges, &mut rows.value, |_| true).await?;
         Ok(rows)
     }
 
@@ -154,7 +145,7 @@ impl Client {
         range_count: usize,
     ) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
         let mut rows = self.read_pages(ranges.clone(), WaitCondition::None, range_count).await?;
-        self.add_archived_rows(&ranges, &mut rows.value).await?;
+        LiveSource(self).add_archived_rows(&ranges, &mut rows.value, |_| true).await?;
         Ok(rows)
     }
 
@@ -239,6 +230,7 @@ impl RangeWatch {
 impl<T: Table> Watch<T> {
     /// The typed form of [`RangeWatch::wait_for_update`].
     pub async fn wait_for_update(&mut self) -> Result<Verified<Vec<TableRow<T>>>, ClientError> {
-        decode_first_range::<T>(self.0.wait_for_update().await?)
+        let Verified { height, value } = self.0.wait_for_update().await?;
+        Ok(Verified { height, value: decode_rows::<T>(&value[0])? })
     }
 }

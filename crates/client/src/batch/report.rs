@@ -4,7 +4,7 @@ use super::{BatchError, validate_complete};
 use crate::{Client, ClientError, Verified};
 use gerdt_types::{
     Amount, Batch, BatchNumber, Hash, Height, Job, JobSpec, JobStatus, Settlement, TableRow,
-    tables::{ExecutionCounts, JobSpecs, Jobs},
+    tables::ExecutionCounts,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
@@ -98,19 +98,13 @@ impl Client {
     ) -> Result<Verified<Vec<crate::SavedJob>>, BatchError> {
         let batch = self.fetch_batch(number).await?;
         validate_complete(&batch)?;
-        let (specs, jobs) = tokio::try_join!(
-            self.scan_job_rows::<JobSpecs>(number, batch.end_index),
-            self.scan_job_rows::<Jobs>(number, batch.end_index)
-        )?;
-        let (expected, actual) =
-            (batch.spec.job_count as usize, [specs.value.len(), jobs.value.len()]);
-        if actual != [expected; 2] {
-            let reason = format!("batch {number} has {actual:?} rows, expected {expected} each");
+        let jobs = self.fetch_saved_jobs(number, &batch).await?;
+        let (expected, actual) = (batch.spec.job_count as usize, jobs.value.len());
+        if actual != expected {
+            let reason = format!("batch {number} has {actual} jobs, expected {expected}");
             return Err(ClientError::IncompatibleState(reason).into());
         }
-        let rows =
-            specs.value.into_iter().zip(jobs.value).map(|((id, spec), (_, job))| (id, (spec, job)));
-        Ok(Verified { height: jobs.height, value: rows.collect() })
+        Ok(jobs)
     }
 
     /// Returns the report of a batch in submission order. Range proofs show that it is complete.

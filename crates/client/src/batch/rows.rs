@@ -1,7 +1,7 @@
 //! Typed queries of the rows that the ledger archives. Their answers do not depend on where a row is.
 
 use super::BatchError;
-use crate::{Client, ClientError, Verified, read::read_concurrently};
+use crate::{Client, ClientError, LiveSource, RowSource, Verified, read::read_concurrently};
 use gerdt_types::tables::{BlockTimes, Claims, JobSpecs, Jobs, Penalties, Table};
 use gerdt_types::{
     AccountId, Batch, BatchNumber, Height, Job, JobId, JobSpec, KeyRange, Penalty, TableRow,
@@ -113,7 +113,7 @@ impl Client {
                     [create_job_range::<T>(JobId { batch, index }, index + PAGE_JOB_COUNT)];
                 let Verified { height, mut value } = self.read_live_ranges(ranges.to_vec()).await?;
                 if value[0].len() < PAGE_JOB_COUNT as usize {
-                    self.add_archived_rows(&ranges, &mut value).await?;
+                    LiveSource(self).add_archived_rows(&ranges, &mut value, |_| true).await?;
                 }
                 Ok(Verified { height, value: vec![value.remove(0)] })
             });

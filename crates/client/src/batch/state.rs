@@ -1,9 +1,9 @@
 //! How much of a submitted file a batch will run. The ledger records only the batch's rows.
 
 use super::BatchError;
-use crate::{Client, ClientError, payment::join_jobs};
+use crate::{Client, ClientError, SavedJob, Verified, payment::join_jobs};
 use gerdt_types::{
-    Batch, BatchNumber, Job, JobId, JobSpec, JobStatus, hash_jobs,
+    Batch, BatchNumber, Job, JobSpec, JobStatus, hash_jobs,
     tables::{JobSpecs, Jobs},
 };
 use serde::Serialize;
@@ -49,12 +49,12 @@ impl Client {
         &self,
         number: BatchNumber,
         batch: &Batch,
-    ) -> Result<Vec<(JobId, (JobSpec, Job))>, ClientError> {
+    ) -> Result<Verified<Vec<SavedJob>>, ClientError> {
         let (specs, jobs) = tokio::try_join!(
             self.scan_job_rows::<JobSpecs>(number, batch.end_index),
             self.scan_job_rows::<Jobs>(number, batch.end_index)
         )?;
-        Ok(join_jobs(specs.value, jobs.value))
+        Ok(Verified { height: jobs.height, value: join_jobs(specs.value, jobs.value) })
     }
 
     /// Refuses a batch of which some jobs will never run.
@@ -63,7 +63,7 @@ impl Client {
         number: BatchNumber,
     ) -> Result<(), BatchError> {
         let batch = self.fetch_batch(number).await?;
-        let rows = self.fetch_saved_jobs(number, &batch).await?;
+        let rows = self.fetch_saved_jobs(number, &batch).await?.value;
         let jobs = rows.iter().map(|(_, (spec, job))| (spec, job));
         let cause = match SubmissionState::classify_batch(&batch, jobs) {
             SubmissionState::Complete | SubmissionState::Partial => return Ok(()),

@@ -16,13 +16,12 @@ use serde::Serialize;
 use std::{
     collections::{BTreeMap, HashSet},
     sync::OnceLock,
-    time::Duration,
 };
 
 const CREATED_BATCH: &str = "a batch with this id, perhaps without all of its jobs,";
 /// A running watcher that is suspended registers again within this many polls (S4).
 const SUSPENSION_POLL_COUNT: usize = 8;
-const SUSPENSION_POLL_BLOCKS: u64 = 4;
+const SUSPENSION_POLL_BLOCKS: u32 = 4;
 
 /// A batch to submit.
 #[derive(Clone, Debug, Default)]
@@ -190,7 +189,7 @@ impl Client {
     ) -> Result<Option<FundsEstimate>, BatchError> {
         (self.get_genesis().validate_minor_unit())
             .map_err(|error| BatchError::InvalidBatch(error.to_string()))?;
-        let (genesis, accepted_estimate) = (self.get_genesis(), OnceLock::new());
+        let accepted_estimate = OnceLock::new();
         let machine_version = self.fetch_machine_version(request).await?;
         let validate_state = || async {
             let consents = Vec::from_iter(spec.verifiers.iter().map(|&id| (id, account)));
@@ -221,8 +220,7 @@ impl Client {
         let mut verdict = self.validate_with_refresh(validate_state).await;
         for _ in 0..SUSPENSION_POLL_COUNT {
             if matches!(verdict, Err(BatchError::SuspendedWatchers(_))) {
-                let delay_ms = SUSPENSION_POLL_BLOCKS * genesis.parameters.block_interval_ms;
-                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                tokio::time::sleep(self.get_block_interval() * SUSPENSION_POLL_BLOCKS).await;
                 verdict = self.validate_with_refresh(validate_state).await;
             }
         }
@@ -271,8 +269,10 @@ impl Client {
         let default_rate =
             validate_complete(&batch).is_err().then(|| pricing.parameters.compute_default_rate());
         for (program, &requested) in &request.rates {
-            if let Some(saved) = pricing.get_rates(program).declared.or(default_rate) {
-                validate_same_rate(request, saved, requested)?;
+            let saved = pricing.get_rates(program).declared.or(default_rate);
+            if let Some(saved) = saved.filter(|&saved| saved != requested) {
+                let name = request.name.clone();
+                return Err(BatchError::OptionConflict { name, option: "rate", saved, requested });
             }
         }
         Ok(())
@@ -363,17 +363,6 @@ impl Client {
 
 fn is_refused(error: &BatchError) -> bool {
     matches!(error, BatchError::Write(error) if error.get_refusal().is_some())
-}
-
-fn validate_same_rate(
-    request: &BatchRequest,
-    saved: u64,
-    requested: u64,
-) -> Result<(), BatchError> {
-    if saved == requested {
-        return Ok(());
-    }
-    Err(BatchError::OptionConflict { name: request.name.clone(), option: "rate", saved, requested })
 }
 
 fn validate_same_spec(batch: &Batch, spec: &BatchSpec) -> Result<(), BatchError> {

@@ -242,6 +242,6 @@ impl RowSource for LiveSource<'_> {
         number: BatchNumber,
         batch: &Batch,
     ) -> Result<Vec<SavedJob>, ClientError> {
-        self.0.fetch_saved_jobs(number, batch).await
+        Ok(self.0.fetch_saved_jobs(number, batch).await?.value)
     }
 }
