@@ -27,7 +27,7 @@ impl TestChain {
             BatchNames Batches JobNames JobSpecs Jobs Claims AccountClaims Traces DisputeEvents
             Replays SubmitterAuthorizations GameTasks VerifierBonds FallenTraces VerifierClaims
             BarredKeys BlockTimes Encodings JobEncodings EncodingCounts AcknowledgementGroups
-            ShardHolders DataFiles Handovers HandoverValidators HandoverWaivers
+            ShardHolders DataFiles Handovers HandoverValidators HandoverWaivers HolderGenerations
             EncodingChecks UploadCounts QueuedUploads ActiveValidators ValidatorApprovals
             ValidatorChanges Transfers Penalties ActiveProtocolVersion ExecutionFeeTotals Issuances
             IssuanceApprovals IssuedTotals ActiveParameters ProgramCaps DefaultOwners DeclaredRates
