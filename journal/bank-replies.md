@@ -122,6 +122,13 @@ A return without any debit releases its payment. Requiring the debit would prote
 
 The guess that the code would shrink was wrong: `replies/` went from 1,240 to 1,270 lines. The rule is one match of seven arms, but the entries that were only listed are now recorded.
 
+## Recoveries
+
+A recovered overpayment stayed counted. It used up the policy's limit, and a later correction back to the first amount paid nothing.
+An entry of its own, by key and beneficiary, would need an id against repeated imports and a rule for each order of corrections.
+Instead a declaration states what the beneficiary has kept of one payment: nothing, all, or `kept_amount`. That is a level and no difference, so repeating it changes nothing.
+It also answers a partial return, for which `unpaid` would pay too much and `reinstated` too little.
+
 ## A second copy
 
 A status report names a file by its `MsgId`, and a payment by its `EndToEndId`. Both are equal in two copies. So the rejection of a second copy

@@ -345,8 +345,8 @@ class Client:
 
         Args:
             paths: Files in pain.002, camt.052, camt.053 or camt.054, or tables of `payment_id`,
-                `status` and optionally `reason` and `booking_date`. Their order and repetition
-                do not matter.
+                `status` and optionally `reason`, `booking_date` and `kept_amount`. Their order and
+                repetition do not matter.
             confirm_rejections: Also record the rejections that may concern a second copy.
             dry_run: Record nothing.
         """

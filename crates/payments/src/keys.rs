@@ -101,10 +101,11 @@ pub(crate) fn collect_keys(history: &EventHistory) -> Keys<'_> {
 }
 
 impl Attempt<'_> {
-    /// Omits what is rejected, returned or cancelled.
+    /// Omits what is rejected, returned, recovered or cancelled.
     pub fn sum_instructed(&self) -> Amount {
-        let rows = self.instructions.iter().filter(|row| !row.state.status.is_released());
-        Amount(rows.map(|row| row.payment.amount.0).fold(0, u64::saturating_add))
+        let rows = self.instructions.iter();
+        let amounts = rows.map(|row| row.state.compute_instructed(row.payment.amount).0);
+        Amount(amounts.fold(0, u64::saturating_add))
     }
 
     pub fn is_paid(&self) -> bool {

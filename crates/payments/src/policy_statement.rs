@@ -132,25 +132,35 @@ impl PolicyStatement {
             });
             let id = JobId { batch: history.number, index: job.index };
             for (earlier_count, instruction) in attempt.instructions.iter().enumerate() {
-                self.add_transfer(InstructedPayment {
-                    batch_id: batch.name.clone(),
-                    run_id: instruction.run.map(|run| run.header.name.clone()).unwrap_or_default(),
-                    job_id: job.job_id.clone(),
-                    beneficiary: job.beneficiary.clone(),
-                    payment_id: derive_payment_id(history.chain_id, id, earlier_count),
-                    amount: instruction.payment.amount,
-                    bank_status: instruction.state.status,
-                    bank_reason: instruction.state.reason.map(str::to_owned),
-                });
+                let instructed = instruction.state.compute_instructed(instruction.payment.amount);
+                self.add_transfer(
+                    instructed,
+                    InstructedPayment {
+                        batch_id: batch.name.clone(),
+                        run_id: instruction
+                            .run
+                            .map(|run| run.header.name.clone())
+                            .unwrap_or_default(),
+                        job_id: job.job_id.clone(),
+                        beneficiary: job.beneficiary.clone(),
+                        payment_id: derive_payment_id(history.chain_id, id, earlier_count),
+                        amount: instruction.payment.amount,
+                        bank_status: instruction.state.status,
+                        bank_reason: instruction.state.reason.map(str::to_owned),
+                    },
+                );
             }
             self.jobs.push(row);
         }
     }
 
-    fn add_transfer(&mut self, transfer: InstructedPayment) {
+    fn add_transfer(&mut self, instructed: Amount, transfer: InstructedPayment) {
         let PolicyTotals { paid, unconfirmed, rejected, returned, .. } = &mut self.totals;
         match transfer.bank_status {
-            BankStatus::Paid => add_amount(paid, transfer.amount),
+            BankStatus::Paid => {
+                add_amount(paid, instructed);
+                add_amount(returned, transfer.amount - instructed);
+            }
             BankStatus::Unanswered | BankStatus::Accepted | BankStatus::Conflict => {
                 add_amount(unconfirmed, transfer.amount)
             }

@@ -144,6 +144,8 @@ wire_types! {
         UnclearCredit,
         /// A rejection in a report about the first copy of a file, without a specific reason.
         UnclearRejection,
+        /// The owner declares that only this part of the payment is paid at the end of `booking_date`.
+        PartlyPaid(Amount),
     }
 
     /// The owner's statement of what a batch is.

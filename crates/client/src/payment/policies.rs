@@ -29,10 +29,9 @@ impl<S: RowSource> LogReader<'_, S> {
                 }
                 let states = run.list_bank_states();
                 for (key, position, amount) in rows {
-                    if !states.get(position as usize).is_some_and(|row| row.status.is_released()) {
-                        let total = totals.entry(key).or_default();
-                        total.0 = total.0.saturating_add(amount.0);
-                    }
+                    let state = states.get(position as usize).copied().unwrap_or_default();
+                    let total = totals.entry(key).or_default();
+                    total.0 = total.0.saturating_add(state.compute_instructed(amount).0);
                 }
             }
         }

@@ -81,6 +81,38 @@ async fn only_a_refused_or_cancelled_payment_frees_its_part_of_the_limit() {
 }
 
 #[tokio::test]
+async fn a_recovered_overpayment_frees_its_limit_and_a_later_correction_pays_it_again() {
+    let (exchange, owner) =
+        (Exchange::start(create_genesis()).await, create_signer(0).get_account());
+    for name in ["flood", "storm"] {
+        let payout = if name == "flood" { 100 } else { 15 };
+        exchange.settle_batch(&create_limited_night(name, &[payout], "2027", 100)).await.unwrap();
+    }
+    let ids = exchange.export_payment_ids("flood", "run").await;
+    exchange
+        .settle_batch(&create_night("lower", 1, &[70], create_correction("flood")))
+        .await
+        .unwrap();
+    assert_eq!(exchange.fetch_payments(2).await[0].recoverable, Amount(30));
+    let table = format!(
+        "payment_id,status,booking_date,kept_amount\n{},partly_paid,2027-03-01,0.70\n",
+        ids[0]
+    );
+    exchange.import_replies(&[&table, &table]).await;
+    let row = exchange.fetch_payments(2).await.remove(0);
+    assert_eq!((row.state, row.recoverable), (Duplicate, Amount::ZERO));
+    let totals =
+        exchange.client.fetch_policy_statement(owner, &row.beneficiary, None).await.unwrap().totals;
+    assert_eq!([totals.paid, totals.returned, totals.due], [70, 30, 15].map(Amount));
+    assert_eq!(exchange.export_amounts("storm", "run").await, [15]);
+    exchange
+        .settle_batch(&create_night("higher", 2, &[90], create_correction("flood")))
+        .await
+        .unwrap();
+    assert_eq!(exchange.export_amounts("higher", "run").await, [15]);
+}
+
+#[tokio::test]
 async fn a_statement_has_every_job_and_transfer_of_its_beneficiary_and_evidence_proves_it() {
     let (exchange, owner) =
         (Exchange::start(create_genesis()).await, create_signer(0).get_account());

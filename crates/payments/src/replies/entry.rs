@@ -1,7 +1,7 @@
 //! The entries of a bank's file, whatever its format.
 
 use super::{camt, pain002};
-use gerdt_jobs_file::{Schema, TableError, read_table};
+use gerdt_jobs_file::{Schema, TableError, parse_amount, read_table};
 use gerdt_types::{Amount, BankAnswer, Hash, MAX_REASON_BYTES, escape_text, hash_value};
 use quick_xml::{Reader, events::Event};
 use rayon::prelude::*;
@@ -164,17 +164,24 @@ fn parse_messages(text: &str) -> Result<Vec<BankEntry>, BankFileError> {
 
 /// Reads the answers of a bank that writes no ISO 20022. Its author has confirmed each one.
 fn parse_table(bytes: &[u8]) -> Result<Vec<BankEntry>, TableError> {
-    let (required, supplementary) = (&["payment_id", "status"], &["reason", "booking_date"]);
+    let (required, supplementary) =
+        (&["payment_id", "status"], &["reason", "booking_date", "kept_amount"]);
     let (schema, mut entries) =
         (Schema { required, supplementary, ..Schema::default() }, Vec::new());
     read_table(bytes, &schema, |row| {
-        let answer = row.parse_required("status", |text| match &*text.to_ascii_lowercase() {
-            "paid" => Ok(BankAnswer::Paid),
-            "rejected" => Ok(BankAnswer::Rejected),
-            "returned" => Ok(BankAnswer::Returned),
-            "reinstated" => Ok(BankAnswer::Reinstated),
-            "unpaid" => Ok(BankAnswer::Unpaid),
-            _ => Err("expected paid, rejected, returned, reinstated or unpaid"),
+        let kept_amount = row.parse_optional("kept_amount", parse_amount)?;
+        let answer = row.parse_required("status", |text| {
+            match (&*text.to_ascii_lowercase(), kept_amount) {
+                ("partly_paid", Some(amount)) => Ok(BankAnswer::PartlyPaid(amount)),
+                ("partly_paid", None) => Err("it needs a kept_amount"),
+                (_, Some(_)) => Err("only partly_paid has a kept_amount"),
+                ("paid", _) => Ok(BankAnswer::Paid),
+                ("rejected", _) => Ok(BankAnswer::Rejected),
+                ("returned", _) => Ok(BankAnswer::Returned),
+                ("reinstated", _) => Ok(BankAnswer::Reinstated),
+                ("unpaid", _) => Ok(BankAnswer::Unpaid),
+                _ => Err("expected paid, rejected, returned, reinstated, unpaid or partly_paid"),
+            }
         })?;
         let payment_id = normalize_reference(Some(row.parse_required("payment_id", str::parse)?));
         let reason = row.parse_optional("reason", str::parse::<String>)?;
@@ -182,7 +189,8 @@ fn parse_table(bytes: &[u8]) -> Result<Vec<BankEntry>, TableError> {
         let booking_date = row.parse_optional("booking_date", |text| {
             parse_booking_date(text).ok_or("expected a date such as 2027-03-01")
         })?;
-        if matches!(answer, BankAnswer::Reinstated | BankAnswer::Unpaid) {
+        if matches!(answer, BankAnswer::Reinstated | BankAnswer::Unpaid | BankAnswer::PartlyPaid(_))
+        {
             row.parse_required("status", |_| booking_date.ok_or("it needs a booking_date"))?;
         }
         let mut entry = BankEntry {

@@ -233,6 +233,9 @@ impl<'a> Matcher<'a> {
             _ if !has_amount => {
                 ((is_credit && is_payment).then_some(UnclearCredit), describe_amount())
             }
+            Some(BankAnswer::PartlyPaid(kept_amount)) if kept_amount > target.amount => {
+                (None, Some(format!("kept_amount exceeds the payment's {}", target.amount)))
+            }
             Some(Rejected) if self.is_confirmed => (Some(Rejected), None),
             Some(Rejected) => {
                 let may_reject_copy =

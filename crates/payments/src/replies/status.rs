@@ -2,7 +2,7 @@
 
 use crate::RecordedRun;
 use gerdt_types::{
-    BankAnswer, BankReply, BatchNumber, BookingId, ChainId, MAX_CHUNK_PAYMENT_COUNT,
+    Amount, BankAnswer, BankReply, BatchNumber, BookingId, ChainId, MAX_CHUNK_PAYMENT_COUNT,
 };
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -42,6 +42,19 @@ pub struct BankState<'a> {
     pub may_be_repeated: bool,
     /// Its status is a conflict, or the bank has it although its run is cancelled.
     pub has_conflict: bool,
+    /// Present if the owner declares that the beneficiary has at most this much of it.
+    kept_amount: Option<Amount>,
+}
+
+impl BankState<'_> {
+    /// Returns the part of a payment of `amount` that still counts as instructed.
+    pub fn compute_instructed(&self, amount: Amount) -> Amount {
+        if self.status.is_released() {
+            Amount::ZERO
+        } else {
+            amount.min(self.kept_amount.unwrap_or(amount))
+        }
+    }
 }
 
 impl BankStatus {
@@ -82,8 +95,8 @@ struct Answers<'a> {
     /// Present if it has a return. An absent date is the earliest.
     first_return_date: Option<Option<u32>>,
     last_booking_date: Option<u32>,
-    /// The date of the owner's latest declaration, and whether that says paid.
-    declaration: Option<(u32, bool)>,
+    /// The date of the owner's latest declaration, and the most that the beneficiary has by that.
+    declaration: Option<(u32, Amount)>,
 }
 
 /// The booked and pending debits of one payment.
@@ -111,16 +124,19 @@ impl<'a> Answers<'a> {
             BankAnswer::Returned => {
                 self.first_return_date = Some(self.first_return_date.unwrap_or(date).min(date));
             }
-            BankAnswer::Reinstated | BankAnswer::Unpaid => {
-                let is_paid = reply.answer == BankAnswer::Reinstated;
-                self.declaration = self.declaration.max(date.map(|date| (date, is_paid)));
-            }
+            BankAnswer::Unpaid => self.add_declaration(date, Amount::ZERO),
+            BankAnswer::PartlyPaid(kept_amount) => self.add_declaration(date, kept_amount),
+            BankAnswer::Reinstated => self.add_declaration(date, Amount(u64::MAX)),
         }
         if reply.answer != BankAnswer::Accepted {
             self.release_reason = self.release_reason.max(reason);
         }
         self.last_booking_date = self.last_booking_date.max(date);
         self.has_answer = true;
+    }
+
+    fn add_declaration(&mut self, date: Option<u32>, kept_amount: Amount) {
+        self.declaration = self.declaration.max(date.map(|date| (date, kept_amount)));
     }
 
     fn has_rejection(&self) -> bool {
@@ -139,8 +155,8 @@ impl<'a> Answers<'a> {
     fn judge_release(&self, is_paid: bool) -> BankStatus {
         match (self.declaration, self.first_return_date, self.debits) {
             (Some((date, _)), ..) if Some(date) < self.last_booking_date => BankStatus::Conflict,
-            (Some((_, true)), ..) => BankStatus::Paid,
-            (Some((_, false)), ..) => BankStatus::Returned,
+            (Some((_, Amount::ZERO)), ..) => BankStatus::Returned,
+            (Some(_), ..) => BankStatus::Paid,
             (_, None, Debits::Absent) if self.is_rejected && !is_paid => BankStatus::Rejected,
             _ if self.has_unclear_credit => BankStatus::Conflict,
             (_, Some(_), Debits::Absent) => BankStatus::Returned,
@@ -171,7 +187,9 @@ impl<'a> Answers<'a> {
         };
         let has_conflict =
             status == BankStatus::Conflict || (is_cancelled && !status.is_released());
-        BankState { status, reason, may_be_repeated: has_release || is_cancelled, has_conflict }
+        let kept_amount = self.declaration.filter(|_| status == BankStatus::Paid).map(|row| row.1);
+        let may_be_repeated = has_release || is_cancelled;
+        BankState { status, reason, may_be_repeated, has_conflict, kept_amount }
     }
 }
 
@@ -276,5 +294,6 @@ impl RecordedRun {
 }
 
 pub(super) fn is_release(answer: BankAnswer) -> bool {
-    matches!(answer, BankAnswer::Rejected | BankAnswer::Returned | BankAnswer::Unpaid)
+    use BankAnswer::{PartlyPaid, Rejected, Returned, Unpaid};
+    matches!(answer, Rejected | Returned | Unpaid | PartlyPaid(_))
 }

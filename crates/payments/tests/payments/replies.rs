@@ -496,6 +496,33 @@ fn the_latest_declaration_decides_until_a_later_booking() {
 }
 
 #[test]
+fn a_partly_paid_declaration_counts_its_kept_amount_until_a_later_booking() {
+    let mut run = create_run();
+    let id = &run.ids[0].clone();
+    let declare = |row| format!("payment_id,status,booking_date,kept_amount\n{id},{row}\n");
+    for (text, problem_count, expected) in [
+        (declare("partly_paid,2027-03-01,0.11"), 1, 10),
+        (declare("partly_paid,2027-03-01,0.07"), 0, 7),
+        (declare("partly_paid,2027-03-01,0.06"), 0, 7),
+        (declare("partly_paid,2027-03-02,0.06"), 0, 6),
+        (create_dated_statement(false, 3, &[(Debit(id, 4), None)]), 0, 10),
+        (declare("partly_paid,2027-03-03,0"), 0, 0),
+    ] {
+        assert_eq!(run.import_file(&text, false).1.len(), problem_count, "{text}");
+        let state = run.batch.runs[0].list_bank_states()[0];
+        assert_eq!(state.compute_instructed(Amount(10)), Amount(expected), "{text}");
+    }
+    for row in [
+        "partly_paid,2027-03-01,",
+        "partly_paid,,0.01",
+        "unpaid,2027-03-01,0.01",
+        "partly_paid,2027-03-01,-1",
+    ] {
+        assert!(parse_file(&declare(row)).is_err(), "{row}");
+    }
+}
+
+#[test]
 fn debits_with_their_own_references_are_split_into_entries_and_recorded_once() {
     let mut run = TestRun::new(&[5; MAX_DECISION_RANGE_COUNT + 2]);
     let ids = run.ids.clone();

@@ -15,7 +15,7 @@ use std::{
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A pain.002, camt.052, camt.053 or camt.054 file, or a table of payment_id,status and optionally reason,booking_date
+    /// A pain.002, camt.052, camt.053 or camt.054 file, or a table of payment_id,status and optionally reason,booking_date,kept_amount
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
     /// Also record the rejections that may concern a second copy, after you have ruled that out
