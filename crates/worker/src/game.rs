@@ -60,8 +60,7 @@ pub async fn play_game(
     };
     while interval.get_step_count() > 1 {
         pause().await;
-        let interior_hashes =
-            channel.time_computation(context.compute_dissection(interval)).await?;
+        let interior_hashes = context.compute_dissection(interval).await?;
         let own = Move::Dissection { interval, interior_hashes };
         channel.send_move(own.clone());
         interval =
@@ -74,7 +73,7 @@ pub async fn play_game(
         let hashes = execution.compute_hashes(&[step, step + 1], cancellation)?;
         Ok((hashes, execution.create_witness(step, cancellation)?))
     });
-    let (hashes, witness) = channel.time_computation(run).await?;
+    let (hashes, witness) = run.await?;
     let own = StepAssertion { step, start_hash: hashes[0], end_hash: hashes[1] };
     channel.send_move(Move::Assertion(own));
     if gerdt_vm::verify_step(&own.start_hash, &witness).ok() != Some(own.end_hash) {
@@ -89,8 +88,7 @@ pub async fn play_game(
         _ => None,
     });
     let refutation = refutation.await;
-    let [game_ms, compute_ms] = channel.get_durations().map(|duration| duration.as_millis());
-    tracing::info!(job = %context.job, step, game_ms, compute_ms, "refuting the opponent's assertion");
+    tracing::info!(job = %context.job, step, "refuting the opponent's assertion");
     Ok(TaskOutput::Action(refutation))
 }
 

@@ -5,7 +5,6 @@ use std::{sync::Arc, time::Duration};
 use gerdt_client::Signer;
 use gerdt_types::JobId;
 use gerdt_types::game::{Move, Pairing, SignedMove};
-use tokio::time::Instant;
 
 use super::mailbox::Subscription;
 use crate::{TaskContext, WorkerRuntime};
@@ -23,9 +22,6 @@ pub struct GameChannel {
     pairing: Pairing,
     subscription: Subscription,
     latest_move: Option<Arc<SignedMove>>,
-    start_time: Instant,
-    /// Spent on this player's own moves, including the wait for a core.
-    compute_time: Duration,
 }
 
 impl GameChannel {
@@ -33,16 +29,7 @@ impl GameChannel {
         let (runtime, signer, job) = (context.runtime.clone(), context.signer.clone(), context.job);
         let worker = signer.key.get_public_key();
         let subscription = runtime.games.mailboxes.subscribe(&runtime.client, worker, job, pairing);
-        Self {
-            runtime,
-            signer,
-            job,
-            pairing,
-            subscription,
-            latest_move: None,
-            start_time: Instant::now(),
-            compute_time: Duration::ZERO,
-        }
+        Self { runtime, signer, job, pairing, subscription, latest_move: None }
     }
 
     pub fn sign_move(&self, content: Move) -> SignedMove {
@@ -67,19 +54,6 @@ impl GameChannel {
             self.post_latest_move();
             interval = MAX_RESEND_INTERVAL.min(2 * interval);
         }
-    }
-
-    /// Awaits `computation`, and counts its duration as this player's compute time.
-    pub(super) async fn time_computation<T>(&mut self, computation: impl Future<Output = T>) -> T {
-        let compute_start = Instant::now();
-        let output = computation.await;
-        self.compute_time += compute_start.elapsed();
-        output
-    }
-
-    /// Returns the time since the game's start, and the part that this player spent computing.
-    pub(super) fn get_durations(&self) -> [Duration; 2] {
-        [self.start_time.elapsed(), self.compute_time]
     }
 
     fn post_latest_move(&self) {
