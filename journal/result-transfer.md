@@ -44,6 +44,11 @@ first results would become overdue while they are held, and be executed again. N
 The direct transfer doubled the export's time, so workers now wait one more block per 3,072 settled jobs. A worker reads the batch less
 often the more jobs are unsettled, because each read costs it a certificate check.
 
+**The hold failed under preemption.** It was built for 2,000 workers with 20 short jobs each. In the catastrophe a worker has 18,000, so holding 128 saved 0.7% of the
+transfers. But those were its first and longest jobs, about 100 s of all eight cores, and a kill lost them. Executors recomputed results for 55 to 110 s after their last
+lease, about a tenth of their work. Now a result also counts by its job's steps, and the first that does not fit releases its whole batch. A kill then loses at most 2^35 steps of held results
+per process, which is 17 core-seconds of those jobs. The 20 jobs of the first case have 1.9 x 10^10 on average, so most of those workers still hold all. Neither night has been timed with this change.
+
 ## Direct uploads
 
 We had rejected them for their 200,000 connections and 4 million requests. That was wrong twice. Held results share requests, and the

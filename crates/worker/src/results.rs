@@ -23,7 +23,7 @@ const RECOMPUTED_BYTES: usize = MAX_RESULT_BYTES as usize;
 /// The results of one worker process that are not stored yet.
 pub(crate) struct ResultBuffer {
     pub cache: Arc<ResultCache>,
-    hold: ResultHold,
+    pub hold: ResultHold,
     /// Started by the first upload.
     sender: OnceLock<ResultSender>,
     recomputation_permits: Semaphore,
@@ -84,7 +84,8 @@ pub(crate) async fn store_result(
     let (buffer, client) = (&runtime.results, &runtime.client);
     // A result that the cache has lost is part of a backlog, which a hold would only lengthen.
     if let Some(result_bytes) = buffer.cache.find_size(job) {
-        Box::pin(buffer.hold.wait_for_release(client, job.batch, result_bytes)).await?;
+        let run_steps = spec.get_run_steps();
+        Box::pin(buffer.hold.wait_for_release(client, job.batch, result_bytes, run_steps)).await?;
     }
     let (sender, mut attempt_index) =
         (buffer.sender.get_or_init(|| ResultSender::start(client)), 0);

@@ -11,11 +11,15 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
-/// The size of the results that are held at a time. Further ones are uploaded at once.
+/// The size of the results that are held at a time. A batch with more is released, because this
+/// worker then uploads most of its results anyway.
 pub const HELD_BYTES: usize = 512 << 20;
 /// A smaller result counts as this size, because each poll proves the task of every held result.
 const MIN_COUNTED_BYTES: usize = HELD_BYTES / 128;
+/// A kill loses the held results, so each also counts as one byte for this many steps of its job.
+const STEPS_PER_COUNTED_BYTE: u64 = 64;
 const MAX_CACHED_BATCH_COUNT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 /// A batch is read again once its unsettled jobs could have settled at this rate.
 const SETTLED_JOBS_PER_BLOCK: u64 = 1024;
@@ -26,8 +30,15 @@ const EXPORTED_JOBS_PER_BLOCK: u32 = 3072;
 /// The held results of one worker process.
 pub struct ResultHold {
     capacity: Semaphore,
-    /// A batch's cell is set at its release. All of its results share one reader of the ledger.
-    releases: Mutex<LruCache<BatchNumber, Arc<OnceCell<()>>>>,
+    releases: Mutex<LruCache<BatchNumber, Arc<BatchRelease>>>,
+}
+
+#[derive(Default)]
+struct BatchRelease {
+    /// Set once the ledger allows the release. All of the batch's results share one reader of it.
+    poll: OnceCell<()>,
+    /// Cancelled once one of the batch's results has exceeded the capacity.
+    overflow: CancellationToken,
 }
 
 impl Default for ResultHold {
@@ -38,17 +49,23 @@ impl Default for ResultHold {
 }
 
 impl ResultHold {
-    /// Returns when a result of `result_bytes` in batch `number` is to be uploaded.
+    /// Returns when a result of `result_bytes`, from a job of `run_steps` in batch `number`, is to be uploaded.
     pub async fn wait_for_release(
         &self,
         client: &Client,
         number: BatchNumber,
         result_bytes: usize,
+        run_steps: u64,
     ) -> Result<(), ClientError> {
-        let size_bytes = result_bytes.max(MIN_COUNTED_BYTES) as u32;
-        let Ok(_permit) = self.capacity.try_acquire_many(size_bytes) else { return Ok(()) };
+        let step_bytes = u32::try_from(run_steps / STEPS_PER_COUNTED_BYTE).unwrap_or(u32::MAX);
+        let size_bytes = step_bytes.max(result_bytes.max(MIN_COUNTED_BYTES) as u32);
         let release = self.releases.lock().get_or_insert(number, Arc::default).clone();
-        release.get_or_try_init(|| poll_batch(client, number)).await.copied()
+        let Ok(_permit) = self.capacity.try_acquire_many(size_bytes) else {
+            release.overflow.cancel();
+            return Ok(());
+        };
+        let poll = release.poll.get_or_try_init(|| poll_batch(client, number));
+        release.overflow.run_until_cancelled(poll).await.transpose().map(drop)
     }
 }
 

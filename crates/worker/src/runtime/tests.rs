@@ -179,3 +179,22 @@ async fn a_configured_worker_sends_the_credential_of_its_account() {
         "{head}"
     );
 }
+
+#[tokio::test]
+async fn a_result_beyond_the_held_bytes_or_steps_releases_its_batch_and_no_other() {
+    for (held_count, run_steps) in [(127, 1000), (3, 10_000_000_000)] {
+        let (runtime, _listener) = create_runtime();
+        let start_hold = |batch, run_steps| {
+            runtime.results.hold.wait_for_release(&runtime.client, batch, 100, run_steps).boxed()
+        };
+        let mut other = start_hold(1, 1000);
+        let mut held = Vec::from_iter((0..held_count).map(|_| start_hold(0, run_steps)));
+        assert!((&mut other).now_or_never().is_none());
+        assert!(held.iter_mut().all(|hold| hold.now_or_never().is_none()));
+
+        assert_eq!(start_hold(0, run_steps).now_or_never(), Some(Ok(())));
+        assert!(held.into_iter().all(|hold| hold.now_or_never() == Some(Ok(()))));
+        assert_eq!(start_hold(0, 1000).now_or_never(), Some(Ok(())));
+        assert!(other.now_or_never().is_none());
+    }
+}
