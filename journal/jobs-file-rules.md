@@ -27,6 +27,7 @@ So the manual states this once, and offers two declarations in place of guesses:
 | Question | Tried or considered | Chosen |
 |---|---|---|
 | Equal ids | Unicode's whole confusable skeleton merges `l` with `1` and `O` with `0`, and so refuses base-62 counters. Case folding merges case-sensitive keys. Dropping all trailing zeros merges `1.1` and `1.10` | The skeleton for non-ASCII characters only, and whole numbers by value |
+| Joined ids | Only a whole id was a number. A spreadsheet turned `007/01`, joined from two columns, into `7/1`, and the same event paid it again. Dropping the zeros while joining would change the id in the bank's file | Each part between slashes is compared by value |
 | Other columns | A list of dangerous headings misses `Selbstbehalt`. Refusing all unknown columns refuses every remark | By content: a number, scale or currency needs a descriptive heading or `--ignore-column`. A numeric `rate` or `premium` was ignored, and now needs that flag |
 | Totals row | Skipping by the label alone drops a job. Skipping by the sum alone drops `c,2,200` after two jobs of 100 | Skip only if label, count and sum agree; refuse the doubtful rest |
 | Split amounts | Patterns for postcodes, UUIDs, rates and number lists | The number parser decides whether two cells are one amount, so `250000,042` is two cells in EUR and ambiguous in KWD |

@@ -22,11 +22,11 @@ A script that this page does not name passes unchanged.
 | Script | Finding | Decision |
 |---|---|---|
 | `x86-divergences` | `compute_loss(read_number(), read_number())` pays 0.00, and 75,000.00 on x86-64. Its three other cases fail the job or the sample | [Dropped with the plugin](machine-4.md), and listed in the manual. RISC-V Linux pays 0.00 too |
-| `K17-busy-sybil-stops-queue` | The job that no executor can fund becomes final just after the script's 100 s, in two runs. The batch took 19 s with 8dea540. The other five jobs no longer wait | S5 now waits for any busy executor, without reading its funds. Reading them would not stop a sybil, whose funds stay its own. The protocol lists the delay as a limit |
+| `K17-busy-sybil-stops-queue` | The job that no executor can fund is not final within the script's 100 s, in two runs. It was claimed in one, and final a moment later in the other. The batch took 19 s with 8dea540. The other five jobs no longer wait | S5 now waits for any busy executor, without reading its funds. Reading them would not stop a sybil, whose funds stay its own. The protocol lists the delay as a limit |
 
 ## Adapted
 
-Each keeps its trigger and its timeouts.
+Each keeps its trigger.
 
 | Scripts | Change |
 |---|---|
@@ -70,8 +70,8 @@ Each keeps its trigger and its timeouts.
 | Inputs | Result |
 |---|---|
 | 111 generated variants of a jobs file and 89 of bank details, as CSV and `.xlsx` | None is misread. 53 are refused, each with its line or cause |
-| Files from pandas, Polars, DuckDB, XlsxWriter and openpyxl, and hand-written headings and titles | [Three kinds were misread](jobs-file-rules.md#options): uncomputed formulas, merged cells, and units outside the cells |
-| 79 models in C and Fortran with no payout, a NaN, a division by zero or a short read, and 7 models under 3 payout routines | Each fails, or pays what it would on Linux |
+| Files from pandas, Polars, DuckDB, XlsxWriter and openpyxl, and hand-written headings and titles | [Four kinds gave a wrong payment](jobs-file-rules.md#options): uncomputed formulas, merged cells, units outside the cells, and joined ids that lost their zeros |
+| 79 models in C and Fortran with no payout, a NaN, a division by zero or a short read, and 7 models with payout routines | Each fails or pays the right amount, except those below |
 
-These still pay, as on Linux: `fmaxl` and `pow(x, 0)` of a quiet NaN from a file, a floating-point division by zero that `fmin` then bounds, an unchecked
-`scanf` of a short input, and a short unformatted Fortran `read` whose `iostat` the model ignores.
+These still pay, because no rule covers them: `fmaxl`, `pow(x, 0)`, `==` and printing of a quiet NaN from a file, a floating-point division by zero that `fmin` then bounds, an unchecked
+`scanf` of a short input or an empty output file, and a short unformatted Fortran `read` whose `iostat` the model ignores.

@@ -51,17 +51,25 @@ pub fn validate_csv_name(name: &str) -> Result<(), Refusal> {
 ///
 /// It ignores invisible characters, repeated and outer spaces, Unicode's equivalent and confusable
 /// forms of a character, and what spreadsheets and data frames change in a whole number: leading
-/// zeros and a fraction of zeros. Other ASCII ids stay distinct, such as `a1`, `A1` and `al`.
+/// zeros and a fraction of zeros. A jobs file joins several cells with slashes, so each part between
+/// them can be such a number. Other ASCII ids stay distinct, such as `a1`, `A1` and `al`.
 pub fn normalize_id(id: &str) -> String {
     let text = match id.is_ascii() {
         true => id.to_owned(),
         false => id.nfkd().map(replace_confusable).collect(),
     };
     let text = Vec::from_iter(text.split_ascii_whitespace()).join(" ");
+    Vec::from_iter(text.split('/').map(normalize_integer)).join("/")
+}
+
+/// Returns the significant digits of a whole number, and any other `text` unchanged.
+fn normalize_integer(text: &str) -> &str {
     let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
     let integer = text.strip_suffix(".0").or(text.strip_suffix(".00")).or(text.strip_suffix(",00"));
-    match integer.unwrap_or(&text) {
-        digits if is_digits(digits) => format!("{:0>1}", digits.trim_start_matches('0')),
+    match integer.unwrap_or(text) {
+        digits if is_digits(digits) => {
+            &digits[digits.find(|digit| digit != '0').unwrap_or(digits.len() - 1)..]
+        }
         _ => text,
     }
 }
@@ -109,6 +117,7 @@ mod tests {
         for (expected, ids) in [
             ("12345", &["0012345", "12345.0", "012345.00", "12345,00", "１２３４５"][..]),
             ("0", &["0", "000", "0.0"]),
+            ("7/A01/1", &["007/A01/01", "7.0/A01/1"]),
             ("Mu\u{308}ller", &["Müller", "Mül\u{ad}ler", "\u{feff}Müller\u{200b}"]),
             ("site 1", &["site\u{a0}1", "site  1", " site 1\u{3000}"]),
             ("PI-1", &["\u{420}\u{406}-1", "PI\u{2011}1", "PI\u{2014}1", "PI\u{2212}1"]),

@@ -60,6 +60,17 @@ async fn an_export_asks_once_for_a_batch_whose_ids_were_paid_after_its_submissio
 }
 
 #[tokio::test]
+async fn a_joined_id_that_has_lost_its_zeros_is_paid_once() {
+    let exchange = Exchange::start(create_genesis()).await;
+    for (batch_id, job_id, expected) in [("night", "007/01", &[10][..]), ("again", "7/1", &[])] {
+        let mut request = create_night(batch_id, 0, &[10], create_event("flood"));
+        request.jobs[0].name = job_id.into();
+        exchange.settle_batch(&request).await.unwrap();
+        assert_eq!(exchange.export_amounts(batch_id, "run").await, expected);
+    }
+}
+
+#[tokio::test]
 async fn a_retry_or_correction_has_only_the_ids_of_its_original() {
     let exchange = Exchange::start(create_genesis()).await;
     let create_batch = |name: &str, ids: &[&str], event| {
