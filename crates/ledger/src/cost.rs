@@ -6,7 +6,7 @@
 use crate::job_sets::is_same_page;
 use crate::ledger::{Ledger, Result};
 use crate::packed::Packed;
-use crate::scheduler::{Pool, Run};
+use crate::scheduler::{Pool, Run, Schedule};
 use crate::schema::JobStates;
 use crate::settlement::IMMEDIATE_CLAIM_COUNT;
 use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_PROGRAM_CHUNK_COUNT, MAX_SERVED_OWNER_COUNT};
@@ -41,6 +41,8 @@ const ADJACENT_RESULT_US: u64 = 10;
 const ADDED_JOB_US: u64 = 9;
 /// Each further lease that a claim ends.
 const ENDED_LEASE_US: u64 = 30;
+/// Moving a job forward in one verifier's queue, after a claim of an untrusted account.
+const QUEUE_MOVE_US: u64 = 30;
 /// Starting a game, without the bytes of the job's traces and input.
 const CHALLENGE_US: u64 = 60;
 /// Refunding one claim of a settled job, and paying its reward.
@@ -215,6 +217,7 @@ impl Ledger<'_> {
                 let runs = state.schedule.runs.iter().filter(is_ended);
                 let lease_count = runs.map(|run| run.leases.len() as u64).sum::<u64>();
                 total_us += ENDED_LEASE_US * lease_count.saturating_sub(1);
+                total_us += self.estimate_queue_moves_us(&state.schedule, body.get_account())?;
             }
             if may_start_game(&record, trace, lane) {
                 // It compares two traces of any valid length, and may hash the input.
@@ -229,6 +232,16 @@ impl Ledger<'_> {
             }
         }
         Ok(total_us)
+    }
+
+    fn estimate_queue_moves_us(&self, schedule: &Schedule, account: AccountId) -> Result<u64> {
+        if !schedule.is_lease_holder(account)
+            || self.get_reputation((schedule.owner, account))?.is_trusted(self.height)
+        {
+            return Ok(0);
+        }
+        let queued_runs = schedule.runs.iter().filter(|run| run.leases.is_empty());
+        Ok(QUEUE_MOVE_US * queued_runs.count() as u64)
     }
 
     /// After the window's deadline, the last verifier's claim settles the job `id` (C6).

@@ -143,6 +143,8 @@ impl Ledger<'_> {
             }
             if run_index == EXECUTOR_RUN {
                 job.record.lease = Some(held.lease);
+                let reputation = self.get_reputation((schedule.owner, account))?;
+                schedule.has_untrusted_claim = !reputation.is_trusted(height);
                 // Also if it is late: no other worker was faster, so the declared time may be false.
                 self.double_allowance((schedule.owner, account))?;
             }

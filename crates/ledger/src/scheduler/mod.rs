@@ -46,6 +46,8 @@ pub struct Schedule {
     pub is_unserved: bool,
     /// Whether a watcher has executed the job before its lease was late.
     is_time_confirmed: bool,
+    /// Whether its latest claim under an executor's lease is of an account that was not trusted.
+    has_untrusted_claim: bool,
 }
 
 /// One pool's execution of one job.
@@ -120,6 +122,7 @@ impl Schedule {
             was_leased: false,
             is_unserved: false,
             is_time_confirmed: false,
+            has_untrusted_claim: false,
         }
     }
 

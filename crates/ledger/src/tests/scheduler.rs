@@ -61,6 +61,26 @@ fn wait_until_suspended(chain: &mut TestChain, worker: WorkerId) {
 }
 
 #[test]
+fn a_watcher_gets_the_claims_of_untrusted_accounts_before_longer_jobs() {
+    let (mut chain, trace) = create_chain(&[4000, 3000, 2000, 1000]);
+    register_executor(&mut chain, EXECUTOR, 1, 1);
+    chain.advance_blocks(1);
+    for account in [EXECUTOR, WATCHER] {
+        chain.apply_action(account, create_claim(JOB, &trace));
+    }
+    register_executor(&mut chain, EXECUTOR, 0, 0);
+    chain.wait_for_settlement();
+    for (account, index) in [(EXECUTOR, 1), (get_sybil(0), 2)] {
+        register_executor(&mut chain, account, 1, 1);
+        chain.advance_blocks(1);
+        chain.apply_action(account, create_claim(get_job_id(index), &trace));
+        register_executor(&mut chain, account, 0, 0);
+    }
+    let pool = Pool::Watchers(WATCHER);
+    assert_eq!(chain.list_queued_jobs(&(pool, SUBMITTER)), [2, 1, 3].map(get_job_id));
+}
+
+#[test]
 fn both_pools_get_the_longest_jobs_first() {
     let (mut chain, trace) = create_chain(&[1000, 4000, 2000, 3000]);
     register_executor(&mut chain, EXECUTOR, 2, 2);

@@ -10,6 +10,9 @@ pub struct Scenario {
     /// Executors, among --executors, that lie on every job
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub lying_executors: u16,
+    /// Make each lying executor continue with a new key whenever the ledger excludes its latest one
+    #[arg(long)]
+    pub liars_change_keys: bool,
     /// Executors, among --executors, that take leases and never claim
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub hoarding_executors: u16,
@@ -39,6 +42,9 @@ impl Scenario {
         );
         validate_censor_count(self.censors.into(), validator_count)?;
         options.executor_behaviors = list_liars(self.lying_executors);
+        for behavior in &mut options.executor_behaviors {
+            behavior["changes_keys"] = self.liars_change_keys.into();
+        }
         self.rules.configure_parameters(&mut options.parameters);
         Ok(options)
     }

@@ -45,6 +45,10 @@ struct Night {
     /// A machine is up to this much slower or faster.
     speed_spread_percent: u64,
     has_cap: bool,
+    /// The slots per thread of an executor and of a watcher.
+    thread_slot_counts: [u32; 2],
+    /// What a dispute takes from a watcher's core, as a share of its job's time.
+    dispute_cost_percent: u64,
     /// Executors, among `executor_count`, that are not honest.
     adversaries: &'static [(Behavior, usize)],
     /// The last jobs, which a sybil challenges in the last block of their window.
@@ -232,6 +236,7 @@ impl Simulation {
         let changes = apply_block(&self.chain.genesis, &self.chain.state, &block).unwrap();
         changes.iter().for_each(|(key, value)| self.observe_change(key, value));
         self.chain.commit_block(changes);
+        self.replace_excluded_liars();
     }
 
     fn observe_change(&mut self, key: &[u8], value: Option<&[u8]>) {
@@ -242,10 +247,15 @@ impl Simulation {
         {
             let task = value.map(|value| decode(value).unwrap());
             self.schedule_event(delay_ms, Event::Task(self.worker_indexes[&id], job, task));
-        } else if table_id == Workers::ID && decode::<Worker>(value.unwrap()).unwrap().is_suspended
-        {
+        } else if table_id == Workers::ID {
             let id = KeyPart::read_key(&mut input).unwrap();
-            if !self.chain.get_row::<Workers>(&id).is_suspended {
+            let (old, new) =
+                (self.chain.find_row::<Workers>(&id), decode::<Worker>(value.unwrap()).unwrap());
+            // One block can both register a worker and suspend it again.
+            let was_suspended = old.is_some_and(|old| {
+                old.is_suspended && old.registration_height == new.registration_height
+            });
+            if new.is_suspended && !was_suspended {
                 self.schedule_event(delay_ms, Event::Suspension(self.worker_indexes[&id]));
             }
         } else if table_id == Replays::ID && value.is_some() && !self.chain.state.contains_key(key)
@@ -386,6 +396,8 @@ fn create_real_length_night(rate: u64) -> Night {
         declared_rate_percent: 90,
         speed_spread_percent: 10,
         has_cap: true,
+        thread_slot_counts: [16, 128],
+        dispute_cost_percent: 0,
         adversaries: &[],
         challenged_job_count: 0,
         has_extensions: false,

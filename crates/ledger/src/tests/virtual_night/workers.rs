@@ -15,6 +15,8 @@ pub enum Behavior {
     Lie,
     /// The same, but in the last block before its lease is late.
     LieLate,
+    /// Like [`Self::Lie`], and moves its funds to a new account after each conviction.
+    LieWithNewAccounts,
     /// Never claims.
     Hoard,
     /// Holds each claim back for half of `base_lease_blocks`.
@@ -42,6 +44,8 @@ pub struct SimulatedWorker {
     is_awaiting_core: bool,
     pub is_stopped: bool,
     registration_height: Height,
+    /// The time of its disputes, by which its next job is delayed.
+    dispute_ms: u64,
 }
 
 #[derive(Default)]
@@ -87,11 +91,12 @@ impl SimulatedWorker {
             is_awaiting_core: false,
             is_stopped: false,
             registration_height: 0,
+            dispute_ms: 0,
         }
     }
 
     pub(super) fn create_registration(&self, night: &Night) -> Action {
-        let slots_per_thread = if self.role == Role::Executor { 16 } else { 128 };
+        let slots_per_thread = night.thread_slot_counts[usize::from(self.role == Role::Watcher)];
         let slot_count = (slots_per_thread * night.worker_thread_count).min(limits::MAX_SLOT_COUNT);
         create_registration(self.role, slot_count, night.worker_thread_count)
     }
@@ -180,6 +185,29 @@ impl Simulation {
         self.advance_worker(index);
     }
 
+    pub(super) fn replace_excluded_liars(&mut self) {
+        for index in 0..self.workers.len() {
+            let SimulatedWorker { id, role, behavior, machine_index, is_stopped, .. } =
+                self.workers[index];
+            if behavior == Behavior::LieWithNewAccounts
+                && !is_stopped
+                && self.chain.find_row::<WorkerStates>(&id).is_some_and(|state| state.is_excluded)
+            {
+                self.stop_worker(index);
+                let new_index = self.workers.len();
+                let recipient = get_sybil(new_index);
+                let amount = self.chain.get_account(id).balance - Amount::from_units(1);
+                self.chain.apply_action(id, Action::Transfer { recipient, amount });
+                let worker =
+                    SimulatedWorker::new(recipient, recipient, role, behavior, machine_index);
+                let registration = worker.create_registration(&self.night);
+                self.workers.push(worker);
+                self.worker_indexes.insert(recipient, new_index);
+                self.send_delayed_action(new_index, registration, self.night.read_delay_blocks + 1);
+            }
+        }
+    }
+
     pub(super) fn complete_job(&mut self, index: usize, job: JobId, start_ms: u64) {
         if self.workers[index].running_jobs.get(&job) == Some(&start_ms) {
             self.workers[index]
@@ -239,7 +267,8 @@ impl Simulation {
             self.machines[machine_index].busy_count += 1;
             let step_count = self.get_spec(job).expected_steps;
             let duration_ms = step_count * 1000 / self.machines[machine_index].rate
-                - self.workers[index].leases[&job].saved_ms;
+                - self.workers[index].leases[&job].saved_ms
+                + std::mem::take(&mut self.workers[index].dispute_ms);
             self.schedule_event(duration_ms, Event::Completion(index, job, self.now_ms));
             self.request_core(index);
         }
@@ -288,6 +317,10 @@ impl Simulation {
             }
             _ => 1,
         };
+        if leading_trace.is_some_and(|digest| digest != trace.compute_digest()) {
+            let run_ms = self.get_spec(job).expected_steps * 1000 / self.night.rate;
+            self.workers[index].dispute_ms += run_ms * self.night.dispute_cost_percent / 100;
+        }
         let claim = match leading_trace.filter(|digest| *digest == trace.compute_digest()) {
             Some(digest) => {
                 Action::Claim { job, trace: TraceReference::Digest(digest), shards: None }
