@@ -35,6 +35,8 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [Groups of claims](claim-groups.md)
 - [Priorities](priorities.md)
 - [Leases without fines](leases-without-fines.md)
+- [What a conviction costs an executor](convicted-executors.md)
+- [The end of a night](checking-order.md)
 - [The cores of late leases, and the search of a queue](late-leases.md)
 - [Scheduling and windows of version 4](scheduling.md)
 - [The cheapest ways to stall a payout or fine a worker](cheapest-stalls.md)

@@ -54,7 +54,7 @@ gave ends of 2.6 to 4.6 s, against 4.2 s in the one night without it. It raised 
 need. We dropped it.
 
 That was probably the larger of the two gains. Three nights with seed 9407, the proportional step and no such order took 1.25, 1.21 and 1.23 times their floors, where
-the profiled night with both took 1.18. Their longest windows after a check or dispute were 4 to 10 s. Next: charge the move only to the claims that make it.
+the profiled night with both took 1.18. Their longest windows after a check or dispute were 4 to 10 s. It [returned](checking-order.md) with the move charged only to the claims that make it.
 
 ## What is left
 

@@ -73,4 +73,4 @@ The production G is 120 s.
 
 A convicted executor registers again and keeps its 512 leases. Commit fd4a58c8 halves its allowance twice per
 conviction. It was reverted without a measurement: a liar evades it with new accounts or by lying on fewer than half of its jobs, and the liars of
-`bench chaos` would get no job after their first batch. It would help against a faulty machine, once that check has liars that change accounts.
+`bench chaos` would get no job after their first batch. It would help against a faulty machine, once that check has liars that change accounts. [A later rule](convicted-executors.md) does that.
