@@ -123,7 +123,7 @@ machines. We rejected CPU times reported by the workers: they contain the overhe
 ## The queue was deleted
 
 It was last present at e4763352. A machine with one worker was thought to be unaffected, and that was wrong. In the catastrophe with 100 validators, a restarted worker of eight
-threads often used exactly two cores for up to 5 s, with dozens of leases. Over 98 kills that lasted 5 s, its machine was idle for 7.0 s on average. The night's first 40 s
+threads often stayed at a whole number of cores, as few as one or two, for up to 5 s. Of 123 restarts with over 16 leases, 59 used under 6.5 cores after 3 s. Over 98 kills that lasted 5 s, its machine was idle for 7.0 s on average. The night's first 40 s
 had 10 to 13% of idle time with leases for all cores.
 
 Programs finish loading in any order, so a lease of a lower rank often starts later, and the pool pauses another for it. The paused job kept its record, and its
@@ -134,5 +134,8 @@ successor waited for that to expire.
 | A paused job deletes its record | Not built. The pool would have to know the queue, and a resumed job would have to queue again |
 | Count at most `thread_count` records of one process | Not built. One more rule for a case that production does not have |
 | **Delete the queue (chosen)** | 250 lines and a file in `/dev/shm` go. It only ordered the first 5 s of a job, on machines with more threads than cores |
+
+On one busy machine, an executor of eight threads was killed and restarted beside leases of three programs. In its first 5 s it lacked 2.6, 3.3, 3.3, 3.7, 4.3 and 12 runnable thread-seconds
+at cce9042f, and 1.3 to 1.8 in six restarts at 9fb8c767, which also prefetches more. A first attempt with another batch showed no loss, probably because its leases had one program.
 
 Nights with several workers per core lose its gain. That was 4 to 11 s of about 75 when it was [last measured](worker-roofline.md#what-stays), with six per core.

@@ -98,7 +98,7 @@ Seconds for the attacked night, in three runs. Shares are the cores of executors
 
 | Switched off | Effect | Verdict |
 |---|---|---|
-| The core queue | The night takes 4 to 11 s longer than with 6:2. Time-sliced jobs are late, and a sixth of the CPU goes to runs that are cancelled | Kept. It does nothing for a machine with one worker |
+| The core queue | The night takes 4 to 11 s longer than with 6:2. Time-sliced jobs are late, and a sixth of the CPU goes to runs that are cancelled | Kept, and [deleted later](shared-cores.md#the-queue-was-deleted) |
 | The prefetcher | `run-local` takes 278, 247 and 245 s instead of 229, 206 and 203: `scatter` is 30 to 34% slower | Kept |
 
 There is one allocator, jemalloc, with two options and no re-execution.
@@ -108,3 +108,32 @@ There is one allocator, jemalloc, with two options and no re-execution.
 - Longest first puts two thirds of the disputes into the last 14 s. On the cluster the night's last 8 s had one busy core on each of three
   machines, while defenders waited up to 9 s for moves. Those are probably one-thread liars with dozens of games each.
 - The ledger does not know that six workers share a core, so the first long leases are late and some run twice.
+
+## A job of the catastrophe
+
+We suspected that erasure coding, uploads and polls explained why executors ended 18% after their floor with 100 validators. They do not.
+
+600 of its jobs ran at cce9042f on 13 validators, beside an honest executor, a liar and a watcher of three threads each. The watcher played 258 disputes. Figures are CPU-s
+from `perf`, in one run on a busy machine, whose load changes the speed of translated code. So compare each row with the first of its column.
+
+| | `run-local` | The honest executor | The watcher |
+|---|--:|--:|--:|
+| Translated code | 73.5 | 53.8 | 132.4 |
+| Merkle hashing | 1.2 | 1.7 | 20.7 |
+| Copies and comparisons | 1.0 | 1.2 | 5.1 |
+| The kernel, on compute threads | 0.4 | 0.5 | 5.6 |
+| Translator, interpreter and the rest of those threads | 0.7 | 0.9 | 5.6 |
+| The daemon, in 230 s | | 1.6 | 5.9 |
+| **Over the translated code** | 4.4% | 11% | 32% |
+
+With 100 shards, a commitment takes 0.4 to 0.7 ms, an upload encodes once more, and its requests [took 1.6 ms](result-transfer.md#small-results). That is about 1% of a 228 ms job.
+A dispute costs the watcher about two jobs, a quarter of it for hashes.
+
+The larger losses were idle cores and repeated executions:
+
+| Loss | Change |
+|---|---|
+| No prefetched lease behind jobs of several seconds | [The expected wait](wide-prefetch.md) |
+| Up to 5 s on few cores after each start | [No core queue](shared-cores.md#the-queue-was-deleted) |
+| Held results that a kill loses | [An earlier release](result-transfer.md#holding-r10) |
+| A dispute's first move executes its segment again | None. It needs 15 hashes of every job's memory in advance, or to know who lies, and a convicted key now gets no leases |
