@@ -100,5 +100,27 @@ We suspected the new order, and repeated the storm on the same machines with 0b0
 | Old order | 405 | 861 | 1,352 | 2,338 |
 | New order | about 600 | about 1,790 | about 2,950 | 3,970 |
 
-So the order helps. What is slower than at 8dea540 is these machines, the fourth site, or an earlier change of protocol version 6, such as the
-workers' established connections. A run of 8dea540 on the same machines would tell.
+So the order helps.
+
+## The silent storm against 8dea540 on the same machines
+
+A third cluster ran both in turn, once each, with the same jobs, 2,000 executors and 128 watchers. Neither had a wrong outcome.
+
+| | 8dea540 | cce9042f |
+|---|--:|--:|
+| Seconds until a tenth, a quarter and half of the disputes have ended | 138, 255, 329 | 102, 167, 300 |
+| Until 90% and the last have | 383, 498 | 534, 565 |
+| An ordinary job's delay at p99, s | 3.4 | 4.5 |
+| An honest validator's cores: replays | 31 to 39% | 28 to 34% |
+| Its API thread: before and during the storm | 2%, 5% | 8%, 11% |
+| The network tunnel; taken by the host | 16%, 14% | 17%, 16% |
+| Start states received, GB | 158 | 221 |
+
+So most of the difference to 8dea540's published 396 s was the machines. The last dispute is still 13% later, and the 90% are 39% later, for two reasons that we keep:
+
+- The [new order](storm-order.md) ends short replays first, so the long ones come last. Its model had predicted 7% for the last.
+- Every worker now keeps an [established connection](authenticated-connections.md) to every validator, so that no flood can silence a watcher. 2,128 of them cost
+  a validator about 6% of its two cores, which is a sixth of what replays get. One worker per machine would need a small part of that.
+
+We did not find out why more start states were sent. On one machine with ten validators, both releases take the same time.
+Validators were full throughout, and replays got a third of them. So the target of 200 s needs more cores, or fewer replays per dispute.
