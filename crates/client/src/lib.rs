@@ -33,9 +33,9 @@ mod status;
 mod storage;
 mod tasks;
 mod transfer;
+mod transfer_window;
 mod transport;
 mod upgrade;
-mod upload_window;
 mod workers;
 mod write;
 
@@ -118,7 +118,8 @@ struct SharedState {
     /// Orders the validators that are asked for pages of the archive.
     archive_seed: gerdt_types::Hash,
     redundant_write_permits: tokio::sync::Semaphore,
-    bulk_window: upload_window::UploadWindow,
+    bulk_window: transfer_window::TransferWindow,
+    download_window: transfer_window::TransferWindow,
     last_cross_check: Mutex<Option<tokio::time::Instant>>,
     primary_choice: std::sync::Once,
     /// Whether the state at the floor is known to have the live rows.
@@ -161,10 +162,11 @@ impl Client {
             primary_choice: std::sync::Once::new(),
             is_live: (genesis.protocol_version >= gerdt_types::PROTOCOL_VERSION).into(),
             redundant_write_permits: tokio::sync::Semaphore::new(write::MAX_REDUNDANT_WRITE_COUNT),
-            bulk_window: upload_window::UploadWindow::new(
+            bulk_window: transfer_window::TransferWindow::new(
                 1..=program::MAX_PENDING_CHUNK_COUNT,
                 query::HEDGE_DELAY,
             ),
+            download_window: storage::create_download_window(),
             storage_timeouts: Mutex::default(),
             archive_seed: gerdt_types::Hash(rand::random()),
             genesis,

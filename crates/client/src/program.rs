@@ -1,6 +1,6 @@
 //! Programs on the ledger.
 
-use crate::upload_window::UploadWindow;
+use crate::transfer_window::TransferWindow;
 use crate::{BatchError, Client, Signer, WriteError, split_by_size};
 use futures::{StreamExt, stream};
 use gerdt_types::{
@@ -82,7 +82,7 @@ impl Client {
         let (lengths, mut actions) = (Vec::from_iter(lengths), actions.into_iter().enumerate());
         let (mut next_send_time, interval) = (Instant::now(), self.get_block_interval());
         let sizes = MIN_PENDING_CHUNK_COUNT..=MAX_PENDING_CHUNK_COUNT;
-        let window = &UploadWindow::new(sizes, interval * TARGET_RECEIPT_BLOCKS);
+        let window = &TransferWindow::new(sizes, interval * TARGET_RECEIPT_BLOCKS);
         let mut chunk_outcomes = stream::iter(lengths)
             .map(|length| {
                 let send_time = next_send_time.max(Instant::now());

@@ -1,11 +1,12 @@
 //! Downloads from the storage endpoints.
 
-use crate::mock::{Network, create_genesis, run_with_timeout};
-use axum::{body::Bytes, routing::post};
-use gerdt_client::{Client, ClientOptions, DownloadError, StorageClient};
+use crate::mock::{Network, RECIPIENT, VALIDATOR_COUNT, create_genesis, run_with_timeout};
+use axum::{body::Bytes, handler::Handler, routing::post};
+use gerdt_client::{Client, ClientOptions, DownloadError, StorageClient, compute_shard_commitment};
+use gerdt_types::data::{DataEncoding, DataName, FIRST_DATA_NUMBER};
 use gerdt_types::storage::{ChunkId, DATA_CHUNK_BYTES, DataManifest, hash_stored_bytes};
-use gerdt_types::tables::{DataFiles, Table};
-use gerdt_types::{Changes, Hash, api::QUERY_PATH, decode, encode};
+use gerdt_types::tables::{DataFiles, DataIndexes, Encodings, Table};
+use gerdt_types::{Changes, Hash, Row, api::QUERY_PATH, decode, encode};
 use gerdt_vm::SharedData;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{sync::Arc, time::Duration};
@@ -52,35 +53,74 @@ async fn a_download_waits_for_a_busy_validator_until_its_timeout() {
     }
 }
 
-/// The client has the URL of every holder, as it does by default, so it has no further one to ask.
-#[tokio::test]
-async fn a_data_file_is_downloaded_after_every_validator_was_busy() {
+/// Returns a client whose validators prove `rows`, and answer every other request with `handler`.
+async fn create_client_with_rows<T: 'static>(rows: &[Row], handler: impl Handler<T, ()>) -> Client {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (mut genesis, address) = (create_genesis(), listener.local_addr().unwrap());
     for (index, validator) in genesis.validators.0.iter_mut().enumerate() {
         validator.rpc_url = format!("http://{address}/{index}");
     }
     let chain = Network::start_with_genesis(genesis.clone()).await.chain;
-    let data = SharedData::new(vec![7]).unwrap();
-    let key = DataFiles::encode_key(
-        &gerdt_types::data::DataName::File(data.get_commitment()).compute_key(),
-    );
-    let manifest = encode(&DataManifest::new(&data));
-    chain.lock().commit_state(&Changes::from_sorted(&[(&key, Some(&manifest))]));
+    let mut changes = Vec::from_iter(rows.iter().map(|(key, value)| (&key[..], Some(&value[..]))));
+    changes.sort_unstable();
+    chain.lock().commit_state(&Changes::from_sorted(&changes));
     let handle_query = async move |body: Bytes| {
         let chain = chain.lock();
         encode(&chain.create_reply(chain.get_height(), &decode(&body).unwrap()))
     };
-    let (request_count, busy_count) = (Arc::new(AtomicUsize::new(0)), genesis.validators.0.len());
     let routes = axum::Router::new()
         .route(&format!("/{{index}}{QUERY_PATH}"), post(handle_query))
-        .fallback(async move || match request_count.fetch_add(1, Ordering::Relaxed) < busy_count {
+        .fallback(handler);
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    Client::new(genesis, ClientOptions::default()).unwrap()
+}
+
+/// The client has the URL of every holder, as it does by default, so it has no further one to ask.
+#[tokio::test]
+async fn a_data_file_is_downloaded_after_every_validator_was_busy() {
+    let (data, request_count) = (SharedData::new(vec![7]).unwrap(), Arc::new(AtomicUsize::new(0)));
+    let key = DataFiles::encode_key(&DataName::File(data.get_commitment()).compute_key());
+    let handler =
+        async move || match request_count.fetch_add(1, Ordering::Relaxed) < VALIDATOR_COUNT {
             true => Err(axum::http::StatusCode::SERVICE_UNAVAILABLE),
             false => Ok(encode(&vec![7u8])),
-        });
-    tokio::spawn(axum::serve(listener, routes).into_future());
-    let client = Client::new(genesis, ClientOptions::default()).unwrap();
+        };
+    let client =
+        create_client_with_rows(&[(key, encode(&DataManifest::new(&data)))], handler).await;
     assert_eq!(run_with_timeout(client.fetch_data(&data.get_commitment())).await.unwrap(), [7]);
+}
+
+#[tokio::test]
+async fn slow_downloads_of_stored_data_do_not_all_run_at_once() {
+    const DOWNLOAD_COUNT: usize = 32;
+    let file = SharedData::new(vec![7]).unwrap().get_commitment();
+    let (name, shards) =
+        (DataName::File(file), compute_shard_commitment(&[7], VALIDATOR_COUNT as u16));
+    let index = DataEncoding {
+        indexed_name: Some(name),
+        content_root: file.root,
+        size_bytes: 1 << 20,
+        shards,
+    };
+    let rows = [
+        (DataIndexes::encode_key(&name.compute_key()), encode(&FIRST_DATA_NUMBER)),
+        (Encodings::encode_key(&FIRST_DATA_NUMBER), encode(&index.create_row(RECIPIENT, 0))),
+    ];
+    let (count_sender, mut request_count) = tokio::sync::watch::channel(0);
+    let handler = async move || {
+        count_sender.send_modify(|count| *count += 1);
+        std::future::pending::<()>().await
+    };
+    let client = create_client_with_rows(&rows, handler).await;
+    let downloads = (0..DOWNLOAD_COUNT).map(|_| client.fetch_data(&file));
+    let wait_for_hedges = async {
+        request_count.wait_for(|count| *count >= 2 * VALIDATOR_COUNT).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    };
+    tokio::select! {
+        _ = futures::future::join_all(downloads) => panic!("no validator serves a shard"),
+        () = run_with_timeout(wait_for_hedges) => assert!(*request_count.borrow() < DOWNLOAD_COUNT),
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,18 @@
+# A watcher's own dataset downloads made it miss its windows
+
+**Found by** a model that acted as a hostile owner, on a devnet with a lying executor and no verifier.
+
+**Symptom.** `gerdt watch` had 16 threads and a downlink of 600 kB/s, which a proxy divided among its connections. It reported 19 jobs that read
+different packs as covered, and all 19 lies became final. With one thread and 300 kB/s every payout was right. A devnet's `base_window_blocks` last 3 s, and production's 60 s.
+
+**Cause.** Every thread downloaded a pack at once. Each download was then slow enough to be hedged to every validator, so 76 connections shared the
+link, and the polls got 9 kB/s. The extensions came after their deadlines.
+
+**Fix.** Downloads of packs and indexes share the window that uploads use. It starts at two packs, shrinks after a download of over 4 s, and grows only while it is full.
+In the same experiment there were then 4 to 9 connections, and all 19 payouts were right. Validators replayed 16 of those jobs, whose extensions cost the watcher 1,638.
+
+**Wrong guess.** The first experiment lost a lie with one thread. The validators' replays had used the throttled link too.
+
+**Not measured.** With 100 validators, a pack needs 34 connections instead of 2.
+
+**Tests.** `slow_downloads_of_stored_data_do_not_all_run_at_once` and `only_a_full_window_grows_and_each_step_is_the_weight_of_its_request`.
