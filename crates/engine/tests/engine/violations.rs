@@ -183,6 +183,32 @@ fn a_predicted_divisor_with_a_known_set_bit_is_proven() {
 }
 
 #[test]
+fn known_bits_of_a_divisor_hide_no_invalid_division() {
+    let [zero, overflow] = [Violation::DivisionByZero, Violation::DivisionOverflow]
+        .map(|violation| Status::Trapped(violation.to_trap()));
+    let set_low_bit = vec![ori(A2, A2, 4)];
+    let set_high_bit = vec![addi(T1, ZERO, 1), slli(T1, T1, 40), or(A2, A2, T1)];
+    let clear_low_bit = vec![andi(A2, A2, -2)];
+    let set_and_clear_high_bit = vec![ori(A2, A2, 4), slli(A2, A2, 1), srli(A2, A2, 1)];
+    for (operations, prefix, last, expected) in [
+        (&[div, rem][..], &set_low_bit, [1 << 63, u64::MAX, 0], overflow),
+        (&[divw, remw], &set_low_bit, [1 << 31, u64::MAX, 0], overflow),
+        (&[divw, remw], &set_and_clear_high_bit, [1 << 31, u64::MAX, 0], overflow),
+        (&[div, rem], &set_and_clear_high_bit, [1 << 63, u64::MAX, 0], Status::StepLimit),
+        (&[divw, divuw, remw, remuw], &set_high_bit, [5, 0, 0], zero),
+        (&[div, divu, rem, remu], &set_high_bit, [5, 0, 0], Status::StepLimit),
+        (&[div, divu, rem, remu, divw, divuw, remw, remuw], &clear_low_bit, [5, 1, 0], zero),
+    ] {
+        // With one divisor the division is predicted.
+        for (divide, divisor_count) in operations.iter().flat_map(|f| [(f, 1), (f, 50)]) {
+            let body = [prefix.as_slice(), &[divide(A0, A1, A2), add(S2, S2, A0)]].concat();
+            let valid = (0..).map(|index| [index * 1001, 100 + index % divisor_count, 0]);
+            assert_eq!(compare_engines(&body, valid, last), expected, "{body:x?}");
+        }
+    }
+}
+
+#[test]
 fn random_programs_with_checked_arithmetic_agree() {
     for_each_seed(150, |rng| compare_at_random_steps(&generate_valid_program(rng), rng));
 }
