@@ -45,7 +45,7 @@ pub enum Command {
         proposal: PathBuf,
         #[command(flatten)]
         operator: OperatorArgument,
-        /// Do not require that the remaining validators hold the stored results and data files
+        /// Do not require that the remaining validators hold the stored results, the datasets and the archive
         #[arg(long)]
         allow_data_loss: bool,
     },
