@@ -327,11 +327,8 @@ impl Client {
 
         for (index, (write, rows)) in pending.iter().zip(records).enumerate() {
             let [claim_rows, index_rows] = &rows[..] else { continue };
-            for (_, claim) in decode_rows::<Claims>(claim_rows)? {
-                if claim.account == write.transaction.body.get_account() {
-                    claims[index] = Some(claim);
-                }
-            }
+            let mut first_claims = decode_rows::<Claims>(claim_rows)?.into_iter().map(|row| row.1);
+            claims[index] = first_claims.rfind(|claim| write.is_decided_by(claim));
             if claims[index].is_none()
                 && let Some(((job, _), claim_index)) =
                     decode_rows::<AccountClaims>(index_rows)?.pop()
@@ -344,7 +341,7 @@ impl Client {
             for (index, claim) in
                 indexes.into_iter().zip(self.get_rows::<Claims>(&keys).await?.value)
             {
-                claims[index] = claim;
+                claims[index] = claim.filter(|claim| pending[index].is_decided_by(claim));
             }
         }
         Ok(claims)
@@ -375,6 +372,13 @@ struct PendingWrite<'a> {
 }
 
 impl PendingWrite<'_> {
+    /// Another key of a verifier may claim again after `claim` is void or eliminated (W1).
+    fn is_decided_by(&self, claim: &Claim) -> bool {
+        let body = &self.transaction.body;
+        claim.account == body.get_account()
+            && (claim.eliminated_by.is_none() || claim.worker == body.signer)
+    }
+
     /// Returns whether too few validators have been asked to know if a refusal is honest.
     fn needs_more_answers(&self) -> bool {
         let Delivery { pending_count, refusals } = &self.delivery;

@@ -3,7 +3,8 @@
 use crate::mock::*;
 use gerdt_client::{Client, ClientError, ClientOptions, UnknownCause, WriteError};
 use gerdt_types::api::{Admission, Submission, TRANSACTIONS_PATH};
-use gerdt_types::{Action, Amount, Expiry, Refusal, Transaction, decode, encode, limits};
+use gerdt_types::tables::{Claims, Table};
+use gerdt_types::*;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -119,6 +120,35 @@ async fn absence_proves_expiry_only_while_receipts_are_retained() {
     (0..=limits::RECEIPT_RETENTION_BLOCKS).for_each(|_| network.chain.lock().produce_block());
     let expected = vec![Err(WriteError::Unknown(UnknownCause::NoRecord)); 2];
     assert_eq!(client.submit_transactions(&transactions).await, expected);
+}
+
+/// A verifier's second key may claim a job again once the first one's claim is void or eliminated (W1).
+#[tokio::test]
+async fn an_ended_claim_of_another_key_neither_saves_nor_refuses_a_claim() {
+    let network = Network::start().await;
+    let (client, signer) = (network.create_client(), create_signer(0));
+    let (account, chain_id) = (signer.get_account(), client.get_chain_id());
+    let barred_key = create_signer(1).get_account();
+    for (index, worker, trace_digest) in [
+        (0, barred_key, Hash([1; 32])),
+        (1, barred_key, Hash([2; 32])),
+        (2, account, Hash([1; 32])),
+    ] {
+        let (job, eliminated_by) = (JobId { batch: 0, index }, Some(Evidence::KeyBarred));
+        let bond = Amount::ZERO;
+        let row =
+            Claim { account, worker, trace_digest, bond, height: 1, game: None, eliminated_by };
+        let changes = Changes::from([(Claims::encode_key(&(job, 0)), Some(encode(&row)))]);
+        network.chain.lock().commit_state(&changes);
+        let action =
+            Action::Claim { job, trace: TraceReference::Digest(Hash([1; 32])), shards: None };
+        let claim = Transaction::sign(&chain_id, &signer.key, None, None, action);
+        // The job does not exist, so every mempool refuses the claim.
+        match client.submit_transactions(&[claim]).await.remove(0) {
+            outcome if worker == account => assert_eq!(outcome, Ok(1)),
+            outcome => assert!(matches!(outcome, Err(WriteError::Unknown(_))), "{outcome:?}"),
+        }
+    }
 }
 
 #[tokio::test]
