@@ -1,6 +1,6 @@
 //! Account statements.
 
-use crate::{Client, ClientError, Verified, decode_rows};
+use crate::{Client, ClientError, Verified};
 use gerdt_types::tables::{
     Accounts, ActiveProtocolVersion, BatchNames, Batches, ExecutionFeeTotals, Issuances, Penalties,
     Table, Transfers,
@@ -49,7 +49,7 @@ impl Client {
         let first_later_number = own_numbers.last().map_or(0, |number| number + 1);
         let mut ranges = Vec::from_iter(own_numbers.iter().map(Batches::get_prefix_range));
         ranges.push(get_tail_range(first_later_number));
-        let batches = decode_rows::<Batches>(&self.read_ranges(ranges).await?.value.concat())?;
+        let batches = self.scan_ranges::<Batches>(ranges).await?.value;
 
         let end_number = batches.last().map_or(0, |(number, _)| number + 1);
         let numbers = Vec::from_iter(batches.into_iter().filter_map(|(number, batch)| {

@@ -154,7 +154,7 @@ impl Client {
             // A concurrent cancellation fails the above, and an aborted job counts as settled.
             if result.is_ok() && self.fetch_batch(number).await?.settled_count > 0 {
                 self.validate_not_withdrawn(number).await?;
-            } else if result.as_ref().is_err_and(is_refused)
+            } else if matches!(&result, Err(BatchError::Write(error)) if error.get_refusal().is_some())
                 && let Err(error @ BatchError::Withdrawn { .. }) =
                     self.validate_not_withdrawn(number).await
             {
@@ -359,10 +359,6 @@ impl Client {
         self.submit_chunks(signer, actions, record_chunk).await?;
         validate_complete(&self.fetch_batch(batch).await?)
     }
-}
-
-fn is_refused(error: &BatchError) -> bool {
-    matches!(error, BatchError::Write(error) if error.get_refusal().is_some())
 }
 
 fn validate_same_spec(batch: &Batch, spec: &BatchSpec) -> Result<(), BatchError> {

@@ -108,21 +108,10 @@ impl Client {
         let rows = self.scan_rows::<JobEncodings>(prefix).await?.value;
         let mut numbers = Vec::from_iter(rows.into_iter().map(|((_, number), ())| number));
         numbers.sort_unstable();
-        self.read_encodings(&numbers).await
-    }
-
-    /// Reads those of the ascending `numbers` that exist, with one range per consecutive run.
-    async fn read_encodings(
-        &self,
-        numbers: &[u64],
-    ) -> Result<Vec<TableRow<Encodings>>, ClientError> {
-        let ranges =
-            Vec::from_iter(numbers.chunk_by(|left, right| left + 1 == *right).map(|run| {
-                KeyRange {
-                    start: Encodings::encode_key(&run[0]),
-                    end: Some(Encodings::encode_key(&(run[0] + run.len() as u64))),
-                }
-            }));
-        crate::decode_rows::<Encodings>(&self.read_ranges(ranges).await?.value.concat())
+        let ranges = numbers.chunk_by(|left, right| left + 1 == *right).map(|run| KeyRange {
+            start: Encodings::encode_key(&run[0]),
+            end: Some(Encodings::encode_key(&(run[0] + run.len() as u64))),
+        });
+        Ok(self.scan_ranges::<Encodings>(ranges.collect()).await?.value)
     }
 }

@@ -151,8 +151,7 @@ impl HolderLink {
         let (body, is_single) = (Bytes::from(encode(&upload)), upload.shards.len() == 1);
         drop(upload);
         let (size_bytes, start, factor) = (body.len(), Instant::now(), self.timeout_factor);
-        let request =
-            self.holders.post_slow_request(self.index, SHARD_UPLOAD_PATH, body, 0, factor);
+        let request = self.holders.post_request(self.index, SHARD_UPLOAD_PATH, body, 0, factor);
         let outcome = request.await.map(drop);
         if is_single && outcome == Err(ReplyError::Timeout) {
             self.timeout_factor = MAX_TIMEOUT_FACTOR.min(2 * factor);
@@ -169,8 +168,13 @@ impl HolderLink {
     async fn offer_shards(&mut self, offer: ShardOffer) -> Result<Vec<EncodingNumber>, ReplyError> {
         let body = Bytes::from(encode(&offer));
         for _ in 0..if self.needs_offer { MAX_OFFER_ATTEMPT_COUNT } else { 0 } {
-            let request =
-                self.holders.post_request(self.index, SHARD_OFFER_PATH, body.clone(), body.len());
+            let request = self.holders.post_request(
+                self.index,
+                SHARD_OFFER_PATH,
+                body.clone(),
+                body.len(),
+                1,
+            );
             let reply = request.await;
             if matches!(reply, Ok(_) | Err(ReplyError::Status { .. })) {
                 self.reply_time = Some(Instant::now());

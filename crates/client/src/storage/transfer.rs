@@ -92,18 +92,8 @@ impl StorageClient {
         ReplyError::Timeout
     }
 
+    /// Posts `body` to the validator at `index`, with `timeout_factor` times the normal timeout.
     pub(super) async fn post_request(
-        &self,
-        index: usize,
-        path: &str,
-        body: Bytes,
-        max_bytes: usize,
-    ) -> Result<Vec<u8>, ReplyError> {
-        self.post_slow_request(index, path, body, max_bytes, 1).await
-    }
-
-    /// Like [`Self::post_request`], with `timeout_factor` times its timeout.
-    pub(super) async fn post_slow_request(
         &self,
         index: usize,
         path: &str,
@@ -128,7 +118,7 @@ impl StorageClient {
         path: &str,
         body: Bytes,
     ) -> Result<(), ReplyError> {
-        self.post_request(index, path, body, 0).await.map(drop)
+        self.post_request(index, path, body, 0, 1).await.map(drop)
     }
 
     /// Downloads, decodes and verifies the result of each of `encodings`, which must be within
@@ -261,7 +251,7 @@ impl StorageClient {
             let new_count = (missing_count + hedge_count).saturating_sub(requests.len());
             for index in order.by_ref().take(new_count) {
                 unanswered_indexes.insert(index);
-                let request = self.post_request(index, path, body.clone(), max_bytes);
+                let request = self.post_request(index, path, body.clone(), max_bytes, 1);
                 requests.push(async move { (index, counter.count_bytes(request).await) });
             }
             let completion = tokio::select! {
