@@ -433,6 +433,79 @@ Seeds 1901 and 1902 had the timetable of 1701, and then a validator's machine wa
 penalty of an honest executor. Seed 1901 came within 3 s of the timeout. Every job was exported and downloaded after 92 s; the harness then took 141 s to read three
 accounts' statements, one batch at a time and with 12 failed or cancelled attempts. A longer run on such a network needs a larger `--timeout`.
 
+## Sixth pass: protocol version 6
+
+A model that wrote none of the product listed the promises, recorded real processes under faults, and read the code behind each new promise.
+Its checker is a Python program outside this repository. It shares no code with `bench chaos`: it recomputes each payout and result, each Merkle
+root and page hash, and reads the archive with its own decoder. Only the `gerdt` client verifies BLS signatures.
+
+### Promises
+
+| Promise | Check |
+|---|---|
+| Final outcomes never change, and all nodes agree (1) | Headers, state roots and settlements from every honest validator, the follower, reports and bundles |
+| A verified or challenged outcome is right, and no honest bond is lost (2) | The checker's own computation, beside three lying executors. Some batches have only `gerdt watch`, which is killed after its receipts |
+| Saved writes survive (3) | Each confirmed batch, transfer and claim is in every later state |
+| Heights never fall, and a restarted node catches up first (4) | Per client and per process, also through the follower |
+| Nothing finalizes without a quorum, and a retry applies once (5) | No block or write within an outage; killed and concurrent transfers and submissions |
+| Every job settles, and blocks resume within 20 s (6) | Also when the quorum needs a validator that must first sync |
+| Each key is paid what it is owed, or its excess is recoverable (7) | All files of an event, less the bank's rejections. Retries and corrections of archived nights race with holds and killed exports |
+| A stored result survives f lost disks and every change (8) | Downloads without recomputation. A validator that reports `complete` is asked, alone, for its shards |
+| Money is conserved (9) | Every account, in every tenth reply |
+| Bundles and receipts verify, and altered ones do not (10) | Also for archived batches, and through the follower |
+| A3: live and archived rows are complete, and a liar's claims stay | The union of both, in every reply |
+| A4: `complete` means every page | That node alone is asked for each page up to the stated height |
+| A4: without a page, an export fails | All pages are deleted on all validators, and then restored on one |
+| A follower can become a validator with its data | Half of the added validators first run as followers |
+| C11: the members of a group succeed or fail separately | Only indirectly: nights of 2,000 jobs settle beside batches that are aborted meanwhile |
+
+### Method
+
+One run has three networks at once, and takes about six minutes. The first two have 190 s of load and faults.
+
+| Network | Faults |
+|---|---|
+| 4 validators, which seal a job 120 blocks after its finality | Validator changes, rolling wipes, rollbacks, deleted shards, deleted and damaged pages, pauses, partitions and kills of all |
+| 7 validators with a Byzantine one, on which nothing expires | The same without rolling wipes, and rule changes and issuances |
+| 4 validators and a night of 30,000 jobs with policies, which seals the payment indexes | A rolling wipe and the loss of all pages. Copies, a retry, a next night and returns must then pay exactly what is owed |
+
+Workers and the follower of the first two are killed, paused and wiped throughout. The next disk is lost as soon as the last validator reports `complete`.
+After a run has passed, 15 or 16 bugs are planted in each of those two histories, such as a fork, a lost row, page or shard, and a second payment. Each failed its check.
+
+### Runs
+
+Release builds, on a shared machine of 32 cores with a load of 40 to 110.
+
+| Seed | Commit | Outcome |
+|--:|---|---|
+| 1 | cce9042f | Three runs failed in the checker itself: a `nan` in its inputs, a repeated export of a rejected file, a verifier's standing bond, receipts of aborted jobs, a reply above the size limit, and an export before the validators listened |
+| 2 | cce9042f | Passed, without the third network |
+| 3, 4 | 6599bf6f | Passed |
+| 5 | 5528b56f | Passed |
+
+Seeds 2 to 5 had 20 validator changes, 68 state syncs, 47,472 jobs and 38,024 payments on the first two networks. The longest gap between blocks was 5.8 s.
+
+### Findings
+
+The runs found no defect. Reading found these.
+
+| Finding | Outcome |
+|---|---|
+| A validator change cleared pending acknowledgements, but the signed transactions stayed valid. After a change from 7 validators to 4, one that was pending or sent again stood for two shards, of which its signer had one. Three of them stored an encoding that one faulty holder could make unreadable | **Could lose data.** Clearing now raises the holder's generation (R13). The random adversary had both changes and repeated acknowledgements, but did not track which shards a validator held. It does now, and fails at seed 13 without the fix |
+| `Client::submit_transactions` took a void claim of a verifier's barred key as the outcome of its next key's claim: saved, or refused for good | Fixed. No worker or command sends claims that way |
+| The guarantees named three tests that no longer exist, the recovery guide described placeholder jobs, and `--allow-data-loss` did not mention the archive | Corrected |
+
+The set's index in each acknowledgement would also fix the first. It was not built: it changes a transaction's format, and would void the acknowledgements of holders that keep their shards.
+
+Two suspected stalls were wrong guesses. Each has tests now, which fail without the mechanism.
+
+| Suspicion | Why it cannot stall |
+|---|---|
+| A validator sends no acknowledgement while one is pending, and that one has no expiry | A valid one is offered to each leader until it is included. One that a block has made invalid leaves the mempool 8 blocks later |
+| The window of pending chunks shrinks with each late receipt | It never falls below 24, and a chunk returns its permit on every outcome |
+
+This pass did not cover void claims on processes, the migration, datasets beyond one data file, real bank formats, or a power loss.
+
 ## Not covered
 
 The chaos load has no issuance, independent watcher, hoarder or full `claim` lane, and measures no job's delay; each has its own tests. Kills overlap with block
