@@ -33,9 +33,9 @@ So the manual states this once, and offers two declarations in place of guesses:
 | Split amounts | Patterns for postcodes, UUIDs, rates and number lists | The number parser decides whether two cells are one amount, so `250000,042` is two cells in EUR and ambiguous in KWD |
 | Split text | Judging each row alone | A writer appends separators to all rows or none, so one row without a split acquits the file |
 | Signs in headings | A table of 22 byte sequences | Decoding with `encoding_rs`, which also covers Big5 |
-| Formulas | Any saved result counted. But XlsxWriter, and so pandas, saves 0 for every formula: three limits were read as 0.00. Refusing only 0 would miss a stale result | Refuse every formula of a workbook with `fullCalcOnLoad`, which a spreadsheet clears when it saves |
-| Merged cells | They were empty below their first row, so a pandas `MultiIndex` lost `payer` and `aggregate_limit`. Copying the value down would guess that a merged `limit` is each row's | Refuse them in the columns that are read |
-| Units outside the cells | `Amounts in thousands` above the header, `TIV (M€)`, `tiv_usd`, Excel's accounting format in dollars and JPY under `curr_code` all passed as EUR. Refusing a currency code in any ignored column would refuse the country `CHE` and the peril `MNT` | Titles follow the rule for headings. The lists remain incomplete: a format in `zł` or `TEUR`, and JPY under `iso_code`, pass |
+| Formulas | Any saved result counted. But XlsxWriter, and so pandas, saves 0 for every formula: three limits were read as 0.00. Refusing only 0 would miss a stale result | Refuse every formula of a workbook with `fullCalcOnLoad`, which a spreadsheet clears when it saves, or with `calcOnSave` off, which the first fix missed |
+| Merged cells | They were empty below their first row, so a pandas `MultiIndex` lost `payer` and `aggregate_limit`. Copying the value down would guess that a merged `limit` is each row's | Refuse them in the columns that are read. The first fix missed all but the first column of a range |
+| Units outside the cells | `Amounts in thousands` above the header, `TIV (M€)`, `tiv_usd`, Excel's accounting format in dollars and JPY under `curr_code` all passed as EUR. Refusing a currency code in any ignored column would refuse the country `CHE` and the peril `MNT` | Titles follow the rule for headings. The lists remain incomplete: a format in `zł` or `TEUR`, the titles `Amounts in EUR m` and `Limits (EUR '000)`, and JPY under `iso_code`, pass. The titles `Country:,CHE` and `Rainfall in %` are refused |
 | Archive bombs | The sizes that a ZIP file states can be false | Decompress once into a counter, up to 1 GiB. Cells count toward the same limit, which bounds shared strings and run lengths |
 
 ## Measurements

@@ -157,12 +157,16 @@ impl Schema {
         let is_amount = matches!(name, "limit" | "aggregate_limit");
         let has_scale = |text: &str| {
             let is_other_script = |letter: char| !letter.is_ascii() && letter.is_alphanumeric();
-            let has_millions = list_words(text).iter().any(|word| matches!(&**word, "M" | "MM"));
-            SCALE.is_match(text) || has_millions || (!is_mapped && text.contains(is_other_script))
+            let words = list_words(text);
+            // Earlier in a heading, as in `M&E limit`, the letter is no unit.
+            let has_millions = words.iter().rev().take(2).any(|word| matches!(&**word, "M" | "MM"));
+            SCALE.is_match(text)
+                || SCALE.is_match(&words.join(" "))
+                || has_millions
+                || (!is_mapped && text.contains(is_other_script))
         };
         let is_foreign = |text: &str| {
-            // Elsewhere in a heading, `top` or `pen` is more often a word than a code.
-            let text = format!("{text} {}", list_words(text).pop().unwrap_or_default());
+            let text = format!("{text} {}", list_words(text).join(" "));
             is_amount && self.currency.is_some_and(|currency| names_other_currency(&text, currency))
         };
         let readings = decode_heading(heading);
@@ -214,8 +218,10 @@ pub(crate) fn names_other_currency(text: &str, currency: Currency) -> bool {
     let text = text.replace('＄', "$").replace('￡', "£").replace('￥', "¥").replace('￦', "₩");
     let mut signs =
         text.matches(|sign: char| CURRENCY_SIGN.is_match(sign.encode_utf8(&mut [0; 4])));
-    // `ALL` is more often a word than the Albanian lek.
-    let words = text.split(|letter: char| !letter.is_alphabetic()).filter(|&word| word != "ALL");
+    // `ALL` and `TOP` are more often words than the currencies of Albania and Tonga.
+    let words = text
+        .split(|letter: char| !letter.is_alphabetic())
+        .filter(|&word| !matches!(word, "ALL" | "TOP"));
     signs.any(|sign| !currency.symbol().symbol.contains(sign))
         || words.filter_map(Currency::from_code).any(|code| code != currency)
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     delimited::{SEPARATORS, is_spaced, join_cells, split_line},
-    header::{Header, NUMBER_COLUMNS, is_other_unit},
+    header::{Header, NUMBER_COLUMNS, is_other_unit, names_other_currency},
     number::resembles_number,
     record::{Record, TableError, format_value_error},
     row::TableRow,
@@ -64,7 +64,8 @@ fn validate_unit(title: &TableRow) -> Result<(), TableError> {
     let texts = texts.filter(|text| {
         !text.starts_with(char::is_numeric) && !text.contains(|digit| matches!(digit, '1'..='9'))
     });
-    match texts.chain(phrase).find(|text| is_other_unit(text, currency)) {
+    let unit = texts.chain(phrase).find(|text| is_other_unit(text, currency));
+    match unit.or_else(|| names_other_currency(&line, currency).then_some(line)) {
         Some(text) => Err(title.create_row_error(format_value_error(&text, format!(
             "the title states a scale or another currency; expected every limit in {}, and no such title",
             currency.code()

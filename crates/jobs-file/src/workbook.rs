@@ -18,10 +18,13 @@ const MAX_COLUMN_COUNT: u32 = 16_384;
 const MAX_SHEET_COUNT: usize = 256;
 
 const NO_RESULT: CellKind = CellKind::Unusable(
-    "the formula has no saved result, or one that may be a placeholder; recalculate the workbook in a spreadsheet and save it",
+    "the formula has no saved result, or one that may be a placeholder; recalculate the workbook in a spreadsheet, and save it with automatic calculation",
 );
 
-define_pattern!(RECALCULATION_FLAG, r#"(?s).*\sfullCalcOnLoad=["'](?:1|true).*"#);
+define_pattern!(
+    RECALCULATION_FLAG,
+    r#"(?s).*\s(?:fullCalcOnLoad=["'](?:1|true)|calcOnSave=["'](?:0|false)).*"#
+);
 
 type Archive<'a> = zip::ZipArchive<Cursor<&'a [u8]>>;
 
@@ -109,7 +112,7 @@ impl<'a> Workbook<'a> {
     pub fn find_merged_cells(&mut self, sheet: &str) -> Result<MergedCells, TableError> {
         let mut ranges = self.file.merge_cells_by_sheet_name(sheet).map_err(convert_error)?;
         ranges.sort_unstable_by_key(|range| std::cmp::Reverse(range.start));
-        Ok(MergedCells { ranges, last_rows: BTreeMap::new() })
+        Ok(MergedCells { ranges, active_ranges: BTreeMap::new() })
     }
 
     pub fn list_records(
@@ -165,27 +168,33 @@ impl<'a> Workbook<'a> {
     }
 }
 
-/// A merged range shows its value beside all of its rows, but stores it only in the first.
+/// A merged range shows its value across all of its cells, but stores it only in the first.
 pub(crate) struct MergedCells {
     /// The ranges that start below the last marked row, in descending order.
     ranges: Vec<Dimensions>,
-    /// By column, the last row of the range that covers the last marked row.
-    last_rows: BTreeMap<u32, u32>,
+    /// By first column, the ranges that cover the last marked row.
+    active_ranges: BTreeMap<u32, Dimensions>,
 }
 
 impl MergedCells {
     /// Makes each cell that continues a range unusable. Records must be in ascending order.
     pub fn mark_cells(&mut self, mut record: Record) -> Record {
         let row = (record.line - 1) as u32;
-        while let Some(range) = self.ranges.pop_if(|range| range.start.0 < row) {
-            self.last_rows.insert(range.start.1.min(MAX_COLUMN_COUNT - 1), range.end.0);
+        while let Some(range) = self.ranges.pop_if(|range| range.start.0 <= row) {
+            self.active_ranges.insert(range.start.1, range);
         }
-        self.last_rows.retain(|_, last_row| *last_row >= row);
-        for index in self.last_rows.keys().map(|&column| column as usize) {
-            record.cells.resize_with(record.cells.len().max(index + 1), Cell::default);
-            record.cells[index].kind = CellKind::Unusable(
-                "the cell is merged with the one above; unmerge them, and give each row its value",
-            );
+        self.active_ranges.retain(|&column, range| column < MAX_COLUMN_COUNT && range.end.0 >= row);
+        // Overlapping ranges visit no column twice.
+        let mut end_column = 0;
+        for range in self.active_ranges.values() {
+            let start_column = end_column.max(range.start.1 + u32::from(range.start.0 == row));
+            end_column = start_column.max(range.end.1.min(MAX_COLUMN_COUNT - 1) + 1);
+            record.cells.resize_with(record.cells.len().max(end_column as usize), Cell::default);
+            for cell in &mut record.cells[start_column as usize..end_column as usize] {
+                cell.kind = CellKind::Unusable(
+                    "the cell is merged with another; unmerge them, and give each its value",
+                );
+            }
         }
         record
     }

@@ -110,6 +110,8 @@ fn a_title_states_no_scale_or_other_currency() {
         "(in EUR '000)",
         "Beträge in 1.000 EUR",
         "Currency: USD",
+        "Flood bordereau (USD)",
+        "Amounts in USD as agreed in Paris",
         ",,TEUR",
     ] {
         assert_refused(read_titled_file(title), "the title states a scale or another currency");
@@ -335,6 +337,9 @@ fn declared_headings_map_and_join_the_columns_of_a_location_file() {
         ("tiv_eur_m", false),
         ("tiv_usd", false),
         ("TivUSD", false),
+        ("usd_limit", false),
+        ("LimitCents", false),
+        ("M&E limit", true),
         ("tiv_eur", true),
         ("Top layer sum", true),
     ] {

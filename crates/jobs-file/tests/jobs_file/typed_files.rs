@@ -119,13 +119,18 @@ fn a_cell_of_a_workbook_that_has_lost_its_value_is_refused() {
 fn a_formula_that_awaits_recalculation_is_refused() {
     let read_limit = |cell, flag| {
         let sheet = format_sheet(&[HEADINGS, ["j", "p", cell, "9", "5"]]);
-        let settings = format!("<calcPr calcId='124519' fullCalcOnLoad='{flag}'/>");
+        let settings = format!("<calcPr calcId='124519' {flag}/>");
         let archive = create_archive(&[("visible", sheet.as_bytes())], &settings);
         read_bytes(archive.finish().unwrap().into_inner())
     };
-    assert_refused(read_limit("<c><f>3*3</f><v>0</v></c>", 1), "recalculate the workbook");
-    assert_eq!(read_limit("<c><f>3*3</f><v>9</v></c>", 0), read_csv("j,p,9,9,5"));
-    assert_eq!(read_limit("9", 1), read_csv("j,p,9,9,5"));
+    for flag in ["fullCalcOnLoad='1'", "calcMode='manual' calcOnSave='0'"] {
+        assert_refused(read_limit("<c><f>3*3</f><v>0</v></c>", flag), "recalculate the workbook");
+        assert_eq!(read_limit("9", flag), read_csv("j,p,9,9,5"));
+    }
+    assert_eq!(
+        read_limit("<c><f>3*3</f><v>9</v></c>", "fullCalcOnLoad='0'"),
+        read_csv("j,p,9,9,5")
+    );
 }
 
 /// pandas merges the equal cells of an index.
@@ -145,11 +150,24 @@ fn a_merged_cell_is_no_empty_cell() {
     for heading in ["payer", "input", "currency"] {
         let expected = format!("line 3, column 5 ({heading}): \"\": the cell is merged");
         assert_refused(read_column(heading, "E2:E3"), &expected);
+        assert_refused(read_column(heading, "D3:E3"), &expected);
     }
     let expected = read_csv("j1,p,9,9,\nj2,p,9,9,\nj3,p,9,9,");
     assert_eq!(read_column("Remarks", "E2:E3"), expected);
     assert_eq!(read_column("currency", "E2:F2"), expected);
     assert_eq!(read_column("currency", "G1:G9"), expected);
+}
+
+#[test]
+fn a_title_and_the_label_of_a_total_may_be_merged() {
+    let rows = [["Flood jobs", "", "", "", ""], [""; 5], HEADINGS, ROW, ["Total", "", "9", "", ""]];
+    let ranges =
+        "</sheetData><mergeCells><mergeCell ref='A1:E2'/><mergeCell ref='A5:B5'/></mergeCells>";
+    let sheet = format_sheet(&rows).replace("</sheetData>", ranges);
+    assert_eq!(
+        read_bytes(create_workbook(&[("visible", sheet.as_bytes())])),
+        read_csv("j,p,9,9,5")
+    );
 }
 
 #[test]
