@@ -8,12 +8,14 @@ use futures::future::{AbortHandle, BoxFuture, OptionFuture, abortable};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use gerdt_client::{ClientError, RangeWatch, Signer, Verified, decode_rows};
 use gerdt_types::tables::{GameTasks, Table, Tasks, Workers};
-use gerdt_types::{Action, Height, JobId, JobSpec, KeyRange, Refusal, Row, Task, TaskKey};
+use gerdt_types::{Action, Height, JobId, JobSpec, KeyRange, Refusal, Role, Row, Task, TaskKey};
 use tokio::time::timeout_at;
 
 use crate::cpu_time::Corrections;
 use crate::plan::{Effect, WorkerPlan, is_holding_claims, plan_actions};
-use crate::requests::{RETRY_DELAY, fetch_specs, register_worker, send_actions, skip_outage};
+use crate::requests::{
+    RETRY_DELAY, fetch_specs, log_exclusion, register_worker, send_actions, skip_outage,
+};
 use crate::results::store_result;
 use crate::task::create_late_rank_map;
 use crate::view::{
@@ -238,6 +240,11 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
         for effect in effects {
             match effect {
                 Effect::Register(capacity) => {
+                    if capacity.role == Role::Executor
+                        && self.view.worker.as_ref().is_some_and(|worker| worker.is_suspended)
+                    {
+                        self.futures.push(log_exclusion(client, signer).map(|()| None).boxed());
+                    }
                     self.view.is_registering = true;
                     let corrections = self.runtime.cpu_meter.take_corrections();
                     let version = self.hooks.get_machine_version();

@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use gerdt_client::{Client, ClientError, Delivery, Signer, UnknownCause, WriteError, WriteOutcome};
 use gerdt_types::{
-    Action, Height, JobId, JobSpec, Refusal, Registration, Transaction, tables::JobSpecs,
+    Action, Height, JobId, JobSpec, Refusal, Registration, Transaction,
+    tables::{JobSpecs, WorkerStates},
 };
 
 use crate::{Capacity, WorkerError, cpu_time::Corrections};
@@ -67,6 +68,17 @@ pub(crate) async fn register_worker(
                 Ok(None)
             }
         },
+    }
+}
+
+/// Warns if the ledger has excluded the key of `signer` (L5).
+pub(crate) async fn log_exclusion(client: &Client, signer: &Signer) {
+    let row = client.get_row::<WorkerStates>(&signer.key.get_public_key()).await;
+    if row.is_ok_and(|row| row.value.is_some_and(|state| state.is_excluded)) {
+        tracing::warn!(
+            "a claim of this key was proven wrong, so it gets no lease for a time that each false \
+             claim doubles; check this machine, then use a new key"
+        );
     }
 }
 

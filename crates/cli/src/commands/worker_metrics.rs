@@ -5,7 +5,7 @@ use anyhow::Result;
 use gerdt_client::files::{load_genesis, read_key};
 use gerdt_client::{Client, ClientError, ClientOptions, decode_rows};
 use gerdt_types::tables::{Accounts, Table, WorkerStates, Workers};
-use gerdt_types::{Account, AccountId, PublicKey, TaskKey, Worker};
+use gerdt_types::{Account, AccountId, PublicKey, TaskKey, Worker, WorkerState};
 use gerdt_validator::Metrics;
 use gerdt_worker::{Shortage, WatchStatus, WorkerConfig};
 use std::time::Duration;
@@ -26,7 +26,7 @@ pub struct WorkerReader {
 struct WorkerRows {
     account: Account,
     worker: Option<Worker>,
-    has_failed: bool,
+    state: WorkerState,
     tasks: Vec<TaskKey>,
 }
 
@@ -52,9 +52,10 @@ impl WorkerReader {
         Ok(WorkerRows {
             account: decode_rows::<Accounts>(&rows[0])?.pop().map(|row| row.1).unwrap_or_default(),
             worker: decode_rows::<Workers>(&rows[1])?.pop().map(|row| row.1),
-            has_failed: decode_rows::<WorkerStates>(&rows[2])?
+            state: decode_rows::<WorkerStates>(&rows[2])?
                 .pop()
-                .is_some_and(|row| row.1.has_failed),
+                .map(|row| row.1)
+                .unwrap_or_default(),
             tasks: self.client.fetch_task_keys(&[self.signer]).await?.concat(),
         })
     }
@@ -105,6 +106,7 @@ impl WorkerRows {
         match self.worker {
             None => Err("the worker is not registered"),
             Some(Worker { slot_count: 0, .. }) => Err("the worker is draining"),
+            Some(_) if self.state.is_excluded => Err("the worker is suspended for a false claim"),
             Some(Worker { is_suspended: true, .. }) => Err("the worker is suspended"),
             Some(_) => Ok(()),
         }
@@ -143,12 +145,12 @@ impl WorkerRows {
             (
                 "active",
                 "1 while it is registered and not suspended",
-                get_value(|row| (!row.is_suspended).into()),
+                get_value(|row| (!row.is_suspended).into()) * u64::from(!self.state.is_excluded),
             ),
             (
                 "failed",
                 "1 from a late lease or lost claim until its next answer on time",
-                self.has_failed.into(),
+                self.state.has_failed.into(),
             ),
             ("slots", "Leases that it accepts at a time", get_value(|row| row.slot_count.into())),
             ("used_slots", "Leases that it holds", get_value(|row| row.used_slot_count.into())),

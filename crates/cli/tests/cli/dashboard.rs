@@ -73,7 +73,8 @@ async fn search_jobs(browser: &Browser, text: &str) {
 #[ignore = "needs chromium and chromedriver"]
 async fn dashboard_follows_a_disputed_batch_and_an_outage() {
     let parameters = Parameters { base_game_blocks: UNREACHED_BLOCKS, ..Parameters::for_devnet() };
-    let mut network = create_network(parameters, &[WorkerBehavior::create_liar(1)]).await;
+    let liar = WorkerBehavior { changes_keys: true, ..WorkerBehavior::create_liar(1) };
+    let mut network = create_network(parameters, &[liar]).await;
     network.devnet.start_network().await.unwrap();
     let (mut server, url) = start_dashboard(&network, "07:30").await;
     let browser = Browser::open_page(&url, &network.get_file_path("")).await;

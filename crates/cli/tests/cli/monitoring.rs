@@ -70,6 +70,11 @@ async fn metrics_show_fraud_and_a_lost_quorum_and_cover_every_alert() {
     })
     .await;
 
+    let log_path = network.devnet.get_node("executor-0").unwrap().get_log_path();
+    wait_until("the worker logs its exclusion", async || {
+        std::fs::read_to_string(&log_path).unwrap().contains("a claim of this key was proven wrong")
+    })
+    .await;
     wait_until("the worker reports its slashed bond", async || {
         let text = scrape_metrics(worker_url).await;
         text.contains("\ngerdt_worker_slots 512")

@@ -11,7 +11,7 @@ const GUESTS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../guest
 #[tokio::test]
 #[ignore = "needs gcc, g++ and gfortran for riscv64-linux-gnu"]
 async fn a_model_in_each_language_settles_beside_a_liar() {
-    let liars = [WorkerBehavior::create_liar(1)];
+    let liars = [WorkerBehavior { changes_keys: true, ..WorkerBehavior::create_liar(1) }];
     let mut network = create_network(Parameters::for_devnet(), &liars).await;
     network.devnet.start_network().await.unwrap();
     let jobs = "job_id,beneficiary,limit,step_limit,input\nwet,a,250000,1000000,3.2 250000 5000\n\

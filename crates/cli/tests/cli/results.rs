@@ -494,7 +494,9 @@ async fn validators_replay_a_job_that_reads_a_data_file() {
     let parameters = Parameters { base_game_blocks: 4, ..Parameters::for_devnet() };
     let mut network = TestNetwork::create(DevnetOptions { parameters, ..create_options() }).await;
     // A silent liar can be eliminated only by a replay (D5, D6).
-    let behavior = json!({ "claim_policy": { "lie": "terminal_state" }, "strategy": "silent" });
+    let behavior = json!({
+        "claim_policy": { "lie": "terminal_state" }, "strategy": "silent", "changes_keys": true
+    });
     network.devnet.set_behavior("executor-0", &behavior).unwrap();
     network.devnet.start_network().await.unwrap();
     network.submit_model().await;

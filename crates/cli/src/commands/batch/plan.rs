@@ -42,7 +42,7 @@ pub fn write_plan(output: &mut dyn Write, plan: &BatchPlan, currency: &str) -> i
     if plan.executor_core_count == 0 {
         writeln!(
             output,
-            "warning: no executor is registered that is independent of the verifiers, serves this account and runs this machine version"
+            "warning: no executor is active that is independent of the verifiers, serves this account and runs this machine version"
         )?;
     }
     if !plan.is_default_owner {

@@ -61,7 +61,8 @@ fn select_batch_events(events: impl IntoIterator<Item = Value>) -> Vec<Value> {
 #[tokio::test]
 async fn no_event_is_lost_across_a_kill_a_refusing_webhook_or_a_lost_log() {
     let parameters = Parameters { base_game_blocks: UNREACHED_BLOCKS, ..Parameters::for_devnet() };
-    let mut network = create_network(parameters, &[WorkerBehavior::create_liar(1)]).await;
+    let liar = WorkerBehavior { changes_keys: true, ..WorkerBehavior::create_liar(1) };
+    let mut network = create_network(parameters, &[liar]).await;
     network.devnet.start_network().await.unwrap();
     let receiver = Arc::new(Mutex::new(Receiver { capacity: 1, ..Default::default() }));
     let webhook = start_receiver(&network, receiver.clone()).await;
