@@ -65,7 +65,8 @@ a cheaper dispute, and [finding lies early](checking-order.md).
 
 ## The fault tests
 
-The liars of `bench chaos` now change keys, and so do those of the tests with a Byzantine leader and with tiles, which count their lies.
+The liars of `bench chaos` now change keys, and so do those of the tests that count their lies or have several batches.
+We missed one at first: a browser test gave its only executor, excluded for hours, a batch without a verifier, and hung.
 Runs of 120 s on a busy machine compared a release build of cce9042f with a debug build that has L5. All four passed.
 
 | Seed | Jobs with a false first claim, before | After | Eliminated claims, before | After |

@@ -117,7 +117,7 @@ impl WorkerEntry {
         let max_ms = (core_count > 0).then(|| backlog_ms.div_ceil(core_count.into()))?;
         // It starts while the last `core_count - 1` of them still run.
         let ended_count = u64::from(lease_count - core_count + 1);
-        let expected_ms = (max_ms * ended_count).div_ceil(lease_count.into());
+        let expected_ms = max_ms.saturating_mul(ended_count).div_ceil(lease_count.into());
         let expected_ms = expected_ms.max(max_ms / MAX_WAIT_FACTOR);
         // After a failure its backlog may be far longer than declared, and would never leave a core idle.
         (expected_ms <= self.get_prefetch_ms() && !self.state.has_failed)
