@@ -31,7 +31,7 @@ impl<'a> BlockPoller<'a> {
         let start = Instant::now();
         loop {
             let retry_time = Instant::now() + RETRY_DELAY;
-            let error = match self.client.poll_ranges(ranges.to_vec(), condition).await {
+            let error = match self.client.read_pages(ranges.to_vec(), condition, 0).await {
                 Ok(reply) if Some(reply.height) > self.last_height => {
                     self.last_height = Some(reply.height);
                     return Ok(reply);

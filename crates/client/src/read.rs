@@ -95,14 +95,7 @@ impl Client {
         &self,
         prefix: &impl KeyPart,
     ) -> Result<Verified<Vec<TableRow<T>>>, ClientError> {
-        self.scan_range::<T>(T::get_prefix_range(prefix)).await
-    }
-
-    pub(crate) async fn scan_range<T: Table>(
-        &self,
-        range: KeyRange,
-    ) -> Result<Verified<Vec<TableRow<T>>>, ClientError> {
-        self.scan_ranges::<T>(vec![range]).await
+        self.scan_ranges::<T>(vec![T::get_prefix_range(prefix)]).await
     }
 
     pub(crate) async fn scan_ranges<T: Table>(
@@ -130,10 +123,11 @@ impl Client {
         ranges: Vec<KeyRange>,
     ) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
         if ranges.len() <= MAX_QUERY_RANGE_COUNT {
-            return self.poll_ranges(ranges, WaitCondition::None).await;
+            return self.read_pages(ranges, WaitCondition::None, 0).await;
         }
         let chunks = Vec::from_iter(ranges.chunks(MAX_QUERY_RANGE_COUNT).map(<[_]>::to_vec));
-        let reads = chunks.into_iter().map(|ranges| self.poll_ranges(ranges, WaitCondition::None));
+        let reads =
+            chunks.into_iter().map(|ranges| self.read_pages(ranges, WaitCondition::None, 0));
         read_concurrently(reads.collect(), CONCURRENT_REQUEST_COUNT).await
     }
 
@@ -149,17 +143,8 @@ impl Client {
         Ok(rows)
     }
 
-    /// Reads only live rows.
-    pub(crate) async fn poll_ranges(
-        &self,
-        ranges: Vec<KeyRange>,
-        condition: WaitCondition,
-    ) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
-        self.read_pages(ranges, condition, 0).await
-    }
-
-    /// `condition` and `complete_count` apply to the first page.
-    async fn read_pages(
+    /// Reads only live rows. `condition` and `complete_count` apply to the first page.
+    pub(crate) async fn read_pages(
         &self,
         mut ranges: Vec<KeyRange>,
         mut condition: WaitCondition,
@@ -218,7 +203,7 @@ impl RangeWatch {
         let condition = self.last_height.map_or(WaitCondition::None, |height| {
             WaitCondition::ChangeAfter(height, Duration::MAX)
         });
-        let result = self.client.poll_ranges(self.ranges.clone(), condition).await;
+        let result = self.client.read_pages(self.ranges.clone(), condition, 0).await;
         match result.as_ref().map(|update| Some(update.height)) {
             Ok(height) if height > self.last_height => self.last_height = height,
             _ => tokio::time::sleep_until(start + RETRY_DELAY).await,

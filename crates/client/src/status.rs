@@ -57,12 +57,6 @@ pub struct ValidatorHealth {
 }
 
 impl Client {
-    /// Returns the protocol version of the next block.
-    pub async fn fetch_protocol_version(&self) -> Result<u32, ClientError> {
-        let activated_version = self.get_row::<ActiveProtocolVersion>(&()).await?.value;
-        Ok(activated_version.unwrap_or(self.get_genesis().protocol_version))
-    }
-
     /// Asks every validator of the current set, at its `rpc_url`, to prove this client's height.
     pub async fn probe_validators(&self) -> Vec<ValidatorHealth> {
         let validators = self.get_validators().0.into_iter();
@@ -157,7 +151,7 @@ impl Client {
     pub async fn fetch_status(&self) -> Result<NetworkStatus, ClientError> {
         let (page, has_quorum) = self.observe_progress().await?;
         let block_age = page.age.max(self.shared.floor.get_age());
-        let protocol_version = self.fetch_protocol_version().await?;
+        let activated_version = self.get_row::<ActiveProtocolVersion>(&()).await?.value;
         let lane_heights = self.get_row::<LaneHeights>(&()).await?;
         let validators = self.get_validators();
         let inclusion_heights = compute_inclusion_heights(
@@ -172,7 +166,7 @@ impl Client {
         Ok(NetworkStatus {
             chain_name: self.get_genesis().chain_name.clone(),
             chain_id: self.get_chain_id(),
-            protocol_version,
+            protocol_version: activated_version.unwrap_or(self.get_genesis().protocol_version),
             is_migrating: matches!(
                 self.fetch_phase().await?,
                 gerdt_types::ChainPhase::Migrating(_)

@@ -30,21 +30,8 @@ pub struct JobDetails {
 impl Client {
     /// Returns the ledger's identifier of the job that was submitted as `name`.
     pub async fn find_job(&self, batch: BatchNumber, name: &str) -> Result<JobId, BatchError> {
-        Ok(self.find_jobs(batch, &[name.to_owned()]).await?[0])
-    }
-
-    /// Like [`Client::find_job`] for each of `names`, in few requests.
-    pub(crate) async fn find_jobs(
-        &self,
-        batch: BatchNumber,
-        names: &[String],
-    ) -> Result<Vec<JobId>, BatchError> {
-        let keys = Vec::from_iter(names.iter().map(|name| (batch, hash_job_name(name))));
-        let indexes = self.get_rows::<JobNames>(&keys).await?.value;
-        let ids = indexes.into_iter().zip(names).map(|(index, name)| {
-            Ok(JobId { batch, index: index.ok_or_else(|| BatchError::UnknownJob(name.clone()))? })
-        });
-        ids.collect()
+        let index = self.get_row::<JobNames>(&(batch, hash_job_name(name))).await?.value;
+        Ok(JobId { batch, index: index.ok_or_else(|| BatchError::UnknownJob(name.to_owned()))? })
     }
 
     /// Returns a job with its claims and dispute events.

@@ -35,6 +35,7 @@ use gerdt_types::{
     AccountId, Amount, Batch, BatchNumber, Hash, hash_name,
     tables::{BatchNames, Batches, Table},
 };
+use outcomes::retry_through_outages;
 use std::time::Duration;
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -188,15 +189,9 @@ impl Client {
         name: &str,
         mut on_progress: impl FnMut(Result<&Batch, &ClientError>),
     ) -> Result<Batch, BatchError> {
-        loop {
-            match self.find_batch(owner, name).await {
-                Err(BatchError::Read(error @ ClientError::Unavailable { .. })) => {
-                    on_progress(Err(&error));
-                    tokio::time::sleep(RETRY_DELAY).await;
-                }
-                result => return Ok(self.wait_for_batch(result?, on_progress).await?),
-            }
-        }
+        let on_outage = |error: &ClientError| on_progress(Err(error));
+        let number = retry_through_outages(|| self.find_batch(owner, name), on_outage).await?;
+        Ok(self.wait_for_batch(number, on_progress).await?)
     }
 
     /// Waits, through any outage, until every job is final, failed or aborted.

@@ -2,7 +2,7 @@
 
 use super::{BatchError, RETRY_DELAY};
 use crate::{Client, ClientError};
-use gerdt_types::{AccountId, JobStatus, tables::Jobs};
+use gerdt_types::{AccountId, JobStatus};
 use serde::Serialize;
 
 /// A job that failed unverified is in both counts.
@@ -44,7 +44,7 @@ impl Client {
         let scan_jobs = || async {
             let number = self.find_batch(owner, name).await?;
             let batch = self.fetch_batch(number).await?;
-            let jobs = self.scan_job_rows::<Jobs>(number, batch.end_index).await?.value;
+            let jobs = self.fetch_job_records(number, &batch).await?;
             Ok((batch.spec.job_count < batch.end_index || batch.is_cancelled(), jobs))
         };
         let (is_cancelled, jobs) = retry_through_outages(scan_jobs, |_| {}).await?;
@@ -58,7 +58,7 @@ impl Client {
     }
 }
 
-async fn retry_through_outages<T, F: Future<Output = Result<T, BatchError>>>(
+pub(super) async fn retry_through_outages<T, F: Future<Output = Result<T, BatchError>>>(
     read: impl Fn() -> F,
     mut on_outage: impl FnMut(&ClientError),
 ) -> Result<T, BatchError> {

@@ -74,7 +74,7 @@ impl Client {
     ) -> Result<Vec<(Height, u64)>, ClientError> {
         let [start, end] =
             [heights.start, heights.end].map(|height| BlockTimes::encode_key(&height));
-        Ok(self.scan_range::<BlockTimes>(KeyRange { start, end: Some(end) }).await?.value)
+        Ok(self.scan_ranges::<BlockTimes>(vec![KeyRange { start, end: Some(end) }]).await?.value)
     }
 
     /// Like [`Client::fetch_block_times`], for single `heights`.

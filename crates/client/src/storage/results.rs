@@ -26,7 +26,7 @@ impl Client {
         // A later encoding exists because a verifier disagreed with an earlier one.
         for (number, encoding) in self.list_encodings(&job).await?.into_iter().rev() {
             let encoding = ResultEncoding { result_root: outcome.result_root, ..encoding };
-            match self.download_from_holders(&[(number, encoding)]).await.remove(0) {
+            match self.download_from_holders((number, encoding)).await {
                 Ok(result) => return Ok(result),
                 Err(error) => last_error = error.into(),
             }
@@ -38,22 +38,18 @@ impl Client {
     /// it also asks every holder at its `rpc_url`.
     async fn download_from_holders(
         &self,
-        encodings: &[TableRow<Encodings>],
-    ) -> Vec<Result<Vec<u8>, DownloadError>> {
-        let storage = self.create_storage_client().with_busy_timeout(BUSY_TIMEOUT);
-        let holders = self.get_validators().0;
-        let results = storage.download_results(encodings).await;
-        let has_url_per_holder = storage.urls.len() >= holders.len();
-        let is_incomplete = results.iter().any(|result| match result {
-            Err(DownloadError::TooFewShards { have_all_replied, .. }) => {
-                !(*have_all_replied && has_url_per_holder)
-            }
-            _ => false,
-        });
-        match self.create_holder_client(&storage).filter(|_| is_incomplete) {
-            Some(storage) => storage.download_results(encodings).await,
-            None => results,
+        row: TableRow<Encodings>,
+    ) -> Result<Vec<u8>, DownloadError> {
+        let (storage, rows) = (self.create_storage_client().with_busy_timeout(BUSY_TIMEOUT), [row]);
+        let has_url_per_holder = storage.urls.len() >= self.get_validators().0.len();
+        let result = storage.download_results(&rows).await.remove(0);
+        if let Err(DownloadError::TooFewShards { have_all_replied, .. }) = result
+            && !(have_all_replied && has_url_per_holder)
+            && let Some(storage) = self.create_holder_client(&storage)
+        {
+            return storage.download_results(&rows).await.remove(0);
         }
+        result
     }
 
     /// Returns a client for the URLs of `storage` and every `rpc_url`, unless `storage` has them all.
