@@ -129,6 +129,14 @@ An entry of its own, by key and beneficiary, would need an id against repeated i
 Instead a declaration states what the beneficiary has kept of one payment: nothing, all, or `kept_amount`. That is a level and no difference, so repeating it changes nothing.
 It also answers a partial return, for which `unpaid` would pay too much and `reinstated` too little.
 
+## Three sequences that the model bank lacked
+
+| Sequence | Result | Change |
+|---|---|---|
+| A declaration with day and month swapped, then a debit or a return | It overrode every booking for nine months, with exit status 0, and only a still later date could correct it | A table has no date after today. Covering only the answers that precede it in the log would make the state depend on the order of imports |
+| `unpaid`, then `ACSC` | The status had no date, so the job was paid again unless the debit was imported first | A paid status has its report's date |
+| A total less one rejection, then a second rejection with its credit | The total no longer added up: both rejections were conflicts, and the rest of the file had no answer for good | A total omits only the rejections without a credit |
+
 ## A second copy
 
 A status report names a file by its `MsgId`, and a payment by its `EndToEndId`. Both are equal in two copies. So the rejection of a second copy

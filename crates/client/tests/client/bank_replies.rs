@@ -91,7 +91,7 @@ async fn a_booking_after_the_repayment_makes_that_recoverable() {
     assert_eq!(list_amounts(&summary.conflicts), [20]);
     let rows = exchange.fetch_payments(0).await;
     assert_eq!(Vec::from_iter(rows.iter().map(|row| row.recoverable.0)), [0, 20, 0]);
-    let table = format!("payment_id,status,booking_date\n{},reinstated,2027-03-01\n", ids[1]);
+    let table = format!("payment_id,status,booking_date\n{},reinstated,2026-03-01\n", ids[1]);
     assert_eq!(exchange.import_replies(&[&table]).await.conflicts, []);
     assert!(exchange.export_amounts("night", "third").await.is_empty());
     assert_eq!(exchange.fetch_payments(0).await[1].recoverable.0, 20);
@@ -113,7 +113,7 @@ async fn a_conflict_and_an_unexplained_total_are_listed_until_they_are_answered(
     assert!(exchange.export_amounts("night", "second").await.is_empty());
     assert!(!exchange.is_export_complete("night", "second").await);
 
-    let table = format!("payment_id,status,booking_date\n{},unpaid,2027-03-01\n", ids[0]);
+    let table = format!("payment_id,status,booking_date\n{},unpaid,2026-03-01\n", ids[0]);
     assert_eq!(exchange.import_replies(&[&table]).await.conflicts, []);
     assert_eq!(exchange.export_amounts("night", "third").await, [10]);
     assert!(exchange.is_export_complete("night", "third").await);

@@ -95,7 +95,7 @@ async fn a_recovered_overpayment_frees_its_limit_and_a_later_correction_pays_it_
         .unwrap();
     assert_eq!(exchange.fetch_payments(2).await[0].recoverable, Amount(30));
     let table = format!(
-        "payment_id,status,booking_date,kept_amount\n{},partly_paid,2027-03-01,0.70\n",
+        "payment_id,status,booking_date,kept_amount\n{},partly_paid,2026-03-01,0.70\n",
         ids[0]
     );
     exchange.import_replies(&[&table, &table]).await;

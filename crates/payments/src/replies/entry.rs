@@ -3,6 +3,7 @@
 use super::{camt, pain002};
 use gerdt_jobs_file::{Schema, TableError, parse_amount, read_table};
 use gerdt_types::{Amount, BankAnswer, Hash, MAX_REASON_BYTES, escape_text, hash_value};
+use jiff::{Timestamp, tz::Offset};
 use quick_xml::{Reader, events::Event};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,8 @@ const DUPLICATE_CODES: [&str; 8] = ["AM05", "DUPL", "DU01", "DU02", "DU03", "DU0
 /// The codes that state no reason.
 const UNSPECIFIED_CODES: [&str; 4] = ["NARR", "MS01", "MS02", "MS03"];
 const MAX_TEXT_LENGTH: usize = 200;
+/// No time zone has a later date than this one.
+const LATEST_UTC_OFFSET: Offset = Offset::constant(14);
 
 #[derive(Debug, thiserror::Error)]
 pub enum BankFileError {
@@ -168,6 +171,9 @@ fn parse_table(bytes: &[u8]) -> Result<Vec<BankEntry>, TableError> {
         (&["payment_id", "status"], &["reason", "booking_date", "kept_amount"]);
     let (schema, mut entries) =
         (Schema { required, supplementary, ..Schema::default() }, Vec::new());
+    // A mistyped later date would override every booking before it, and no table could correct it.
+    let now = LATEST_UTC_OFFSET.to_datetime(Timestamp::now());
+    let today = parse_booking_date(&now.date().to_string());
     read_table(bytes, &schema, |row| {
         let kept_amount = row.parse_optional("kept_amount", parse_amount)?;
         let answer = row.parse_required("status", |text| {
@@ -187,7 +193,8 @@ fn parse_table(bytes: &[u8]) -> Result<Vec<BankEntry>, TableError> {
         let reason = row.parse_optional("reason", str::parse::<String>)?;
         let reason = Code { standard: reason, proprietary: None };
         let booking_date = row.parse_optional("booking_date", |text| {
-            parse_booking_date(text).ok_or("expected a date such as 2027-03-01")
+            let date = parse_booking_date(text).filter(|&date| Some(date) <= today);
+            date.ok_or("expected today or an earlier date, as YYYY-MM-DD")
         })?;
         if matches!(answer, BankAnswer::Reinstated | BankAnswer::Unpaid | BankAnswer::PartlyPaid(_))
         {

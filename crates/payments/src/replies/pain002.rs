@@ -1,15 +1,23 @@
 //! ISO 20022 customer payment status reports (pain.002), from version 3 on.
 
-use super::entry::{BankEntry, Money, ReasonInformation, normalize_reference};
+use super::entry::{BankEntry, Money, ReasonInformation, normalize_reference, parse_booking_date};
 use gerdt_types::BankAnswer;
 use serde::Deserialize;
 
 #[derive(Deserialize)]
 struct Report {
+    #[serde(rename = "GrpHdr", default)]
+    header: Header,
     #[serde(rename = "OrgnlGrpInfAndSts")]
     group: Status,
     #[serde(rename = "OrgnlPmtInfAndSts", default)]
     instructions: Vec<Status>,
+}
+
+#[derive(Default, Deserialize)]
+struct Header {
+    #[serde(rename = "CreDtTm", default)]
+    creation_time: String,
 }
 
 /// That of a message, of an instruction in it, or of a transaction in that.
@@ -43,7 +51,7 @@ struct OriginalAmount {
 /// `text` is a `CstmrPmtStsRpt` element.
 pub(super) fn list_entries(text: &str) -> Result<Vec<BankEntry>, quick_xml::DeError> {
     let mut entries = Vec::with_capacity(1);
-    let Report { group, instructions } = quick_xml::de::from_str(text)?;
+    let Report { header, group, instructions } = quick_xml::de::from_str(text)?;
     if instructions.is_empty() {
         entries.push(create_file_entry(&[&group]));
     }
@@ -64,6 +72,12 @@ pub(super) fn list_entries(text: &str) -> Result<Vec<BankEntry>, quick_xml::DeEr
             entry.answer = Some(BankAnswer::Accepted);
         }
         entries.push(entry);
+    }
+    // An earlier declaration must not override a status that says paid.
+    let date = parse_booking_date(&header.creation_time);
+    for entry in &mut entries {
+        let is_paid = matches!(entry.answer, Some(BankAnswer::Paid | BankAnswer::FilePaid));
+        entry.booking_date = date.filter(|_| is_paid);
     }
     Ok(entries)
 }

@@ -143,6 +143,15 @@ impl<'a> Answers<'a> {
         self.is_rejected || self.has_unclear_rejection
     }
 
+    fn has_credit(&self) -> bool {
+        self.has_unclear_credit || self.first_return_date.is_some()
+    }
+
+    /// A credit shows that the rejection came after the debit.
+    fn is_rejected_before_debit(&self) -> bool {
+        self.has_rejection() && !self.has_credit()
+    }
+
     /// `debit` is the id and the date of one that has the payment's amount.
     fn add_debit(&mut self, debit: Option<(BookingId, u32)>) {
         let debit = debit.map_or(Debits::Ambiguous, |(id, date)| Debits::Single(id, date));
@@ -172,10 +181,7 @@ impl<'a> Answers<'a> {
         // The status of a file omits its rejected payments, unless they are all.
         let is_paid =
             self.is_paid || (self.is_file_paid && (!self.is_rejected || file.is_rejected));
-        let has_release = self.has_rejection()
-            || self.has_unclear_credit
-            || self.first_return_date.is_some()
-            || self.declaration.is_some();
+        let has_release = self.has_rejection() || self.has_credit() || self.declaration.is_some();
         let (status, reason) = match () {
             _ if has_release => (self.judge_release(is_paid), self.release_reason),
             _ if is_paid => (BankStatus::Paid, None),
@@ -227,14 +233,15 @@ impl RecordedRun {
             let mut is_exact = reply.answer != BankAnswer::UnclearDebit;
             let is_total = matches!(reply.answer, BankAnswer::BookedTotal(_));
             if let BankAnswer::BookedTotal(total) = reply.answer {
-                let booked = positions.clone().filter(|&row| !answers[row].has_rejection());
+                let booked =
+                    positions.clone().filter(|&row| !answers[row].is_rejected_before_debit());
                 let amounts = booked.map(|row| u128::from(self.payments[row].amount.0));
                 is_exact = amounts.sum::<u128>() == total.0.into();
             }
             for (position, &id) in positions.zip(reply.booking_ids.iter().cycle()) {
                 let row = &mut answers[position];
-                // An exact total omits the rejected payments. Any other may include each payment.
-                if !(is_total && is_exact && row.has_rejection()) {
+                // An exact total omits the payments that are rejected before their debit. Any other may include each.
+                if !(is_total && is_exact && row.is_rejected_before_debit()) {
                     row.is_paid |= is_total && is_exact;
                     row.add_debit(reply.booking_date.filter(|_| is_exact).map(|date| (id, date)));
                 }

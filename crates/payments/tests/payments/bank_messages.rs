@@ -5,7 +5,7 @@
 
 use gerdt_types::Amount;
 
-const HEADER: &str = "<GrpHdr><MsgId>1</MsgId><CreDtTm>2027-03-01T08:00:00</CreDtTm></GrpHdr>";
+const HEADER: &str = "<GrpHdr><MsgId>1</MsgId><CreDtTm>2026-03-01T08:00:00</CreDtTm></GrpHdr>";
 
 /// Returns the element `name` with `status`, which is a code and optionally a reason, such as `RJCT AC04`.
 fn format_status(name: &str, status: &str) -> String {
@@ -60,7 +60,7 @@ pub enum Booking<'a> {
     Charge(&'a str, u64),
 }
 
-/// Like [`create_statement`], with `day` of March 2027 as the booking date, and each entry's reference.
+/// Like [`create_statement`], with `day` of March 2026 as the booking date, and each entry's reference.
 pub fn create_dated_statement(
     is_notification: bool,
     day: u8,
@@ -69,7 +69,7 @@ pub fn create_dated_statement(
     let text = create_statement(is_notification, &Vec::from_iter(bookings.iter().map(|row| row.0)));
     let fields = bookings.iter().map(|(_, reference)| {
         let reference = reference.map(|number| format!("<AcctSvcrRef>{number}</AcctSvcrRef>"));
-        format!("<BookgDt><Dt>2027-03-{day:02}</Dt></BookgDt>{}", reference.unwrap_or_default())
+        format!("<BookgDt><Dt>2026-03-{day:02}</Dt></BookgDt>{}", reference.unwrap_or_default())
     });
     let parts = text.split_inclusive("</Sts>").zip(fields.chain([String::new()]));
     parts.map(|(part, fields)| format!("{part}{fields}")).collect()
@@ -120,13 +120,13 @@ pub fn create_statement(is_notification: bool, bookings: &[Booking]) -> String {
             "053.001.02",
             "BkToCstmrStmt",
             "Stmt",
-            r#"<Bal><Tp><CdOrPrtry><Cd>CLBD</Cd></CdOrPrtry></Tp><Amt Ccy="EUR">0</Amt><CdtDbtInd>CRDT</CdtDbtInd><Dt><Dt>2027-03-01</Dt></Dt></Bal>"#,
+            r#"<Bal><Tp><CdOrPrtry><Cd>CLBD</Cd></CdOrPrtry></Tp><Amt Ccy="EUR">0</Amt><CdtDbtInd>CRDT</CdtDbtInd><Dt><Dt>2026-03-01</Dt></Dt></Bal>"#,
         ),
     };
     format!(
         r#"<?xml version="1.0" encoding="UTF-8"?>
 <Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.{version}"><{message}>{HEADER}
-<{report}><Id>1</Id><CreDtTm>2027-03-01T08:00:00</CreDtTm><Acct><Id><IBAN>DE89370400440532013000</IBAN></Id></Acct>{balance}
+<{report}><Id>1</Id><CreDtTm>2026-03-01T08:00:00</CreDtTm><Acct><Id><IBAN>DE89370400440532013000</IBAN></Id></Acct>{balance}
 {entries}</{report}></{message}></Document>"#
     )
 }

@@ -220,7 +220,7 @@ impl ModelBank {
         let rows = String::from_iter(payment_ids.map(|id| {
             assert!(self.unclear_ids.contains(id), "{id} needs a declaration without cause");
             let status = if self.outcomes[id] { "reinstated" } else { "unpaid" };
-            format!("{id},{status},2027-03-{LAST_DAY:02}\n")
+            format!("{id},{status},2026-03-{LAST_DAY:02}\n")
         }));
         format!("payment_id,status,booking_date\n{rows}")
     }

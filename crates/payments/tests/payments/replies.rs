@@ -175,7 +175,7 @@ fn a_credit_that_is_no_full_return_is_a_conflict_that_only_a_declaration_ends() 
         run.import_file(&text, true);
         assert_eq!(run.list_statuses()[0], Conflict);
         for (status, expected) in [("unpaid", Returned), ("reinstated", Paid)] {
-            let texts = [text.clone(), create_declaration(&ids[0], status, "2027-03-02")];
+            let texts = [text.clone(), create_declaration(&ids[0], status, "2026-03-02")];
             assert_statuses(&texts, [expected, Unanswered, Unanswered]);
         }
     }
@@ -245,6 +245,22 @@ fn a_batch_booking_confirms_the_payments_that_add_up_to_it() {
     assert_statuses(&[net_booking.replace("</Btch>", gross_total)], [Accepted; 3]);
     let vague_rejection = create_status_report(message_id, "PART", &[(&ids[1], "RJCT MS03")]);
     assert_statuses(&[vague_rejection, net_booking], [Paid, Conflict, Paid]);
+}
+
+#[test]
+fn a_batch_booking_includes_a_rejected_payment_that_is_credited() {
+    let TestRun { message_id, ids, .. } = &create_run();
+    for (credit, expected) in
+        [(Return(&ids[1], 20, "AC04"), Returned), (ReversedDebit(&ids[1], 20), Conflict)]
+    {
+        let texts = [
+            create_status_report(message_id, "PART", &[(&ids[0], "RJCT AC01")]),
+            create_dated_statement(false, 1, &[(BatchDebit(message_id, 50), None)]),
+            create_status_report(message_id, "PART", &[(&ids[1], "RJCT AC04")]),
+            create_dated_statement(false, 2, &[(credit, None)]),
+        ];
+        assert_statuses(&texts, [Rejected, expected, Paid]);
+    }
 }
 
 #[test]
@@ -440,17 +456,17 @@ fn a_booking_has_its_booking_date_or_else_its_value_date() {
     let TestRun { ids, .. } = &create_run();
     let debit = create_dated_statement(false, 1, &[(Debit(&ids[0], 10), None)]);
     let credit = create_dated_statement(false, 2, &[(Return(&ids[0], 10, "AC04"), None)]);
-    let time = "<BookgDt><DtTm>2027-03-01T08:00:00+01:00</DtTm>";
+    let time = "<BookgDt><DtTm>2026-03-01T08:00:00+01:00</DtTm>";
     let create_table = |status, date| create_declaration(&ids[0], status, date);
     for (texts, expected) in [
-        ([debit.replace("<BookgDt><Dt>2027-03-01</Dt>", time), credit.clone()], Returned),
+        ([debit.replace("<BookgDt><Dt>2026-03-01</Dt>", time), credit.clone()], Returned),
         ([debit.replace("BookgDt", "ValDt"), credit.clone()], Returned),
         ([debit.replace("BookgDt", "Other"), credit.clone()], Conflict),
         ([debit.clone(), credit.replace("BookgDt", "Other")], Conflict),
         ([debit.clone(), create_table("returned", "")], Conflict),
-        ([debit, create_table("returned", "2027-03-02")], Returned),
+        ([debit, create_table("returned", "2026-03-02")], Returned),
         ([create_table("paid", ""), create_table("returned", "")], Returned),
-        ([create_table("paid", "2027-03-03"), create_table("returned", "2027-03-02")], Conflict),
+        ([create_table("paid", "2026-03-03"), create_table("returned", "2026-03-02")], Conflict),
     ] {
         assert_statuses(&texts, [expected, Unanswered, Unanswered]);
     }
@@ -476,19 +492,21 @@ fn the_latest_declaration_decides_until_a_later_booking() {
     let mut texts = Vec::new();
     for (text, expected) in [
         (notify(Debit(&ids[0], 10), 1), Paid),
-        (declare("unpaid", "2027-03-02"), Returned),
+        (declare("unpaid", "2026-03-02"), Returned),
         (notify(ReversedReturn(&ids[0], 10), 3), Conflict),
-        (declare("reinstated", "2027-03-03"), Paid),
-        (declare("unpaid", "2027-03-03"), Paid),
+        (declare("reinstated", "2026-03-03"), Paid),
+        (declare("unpaid", "2026-03-03"), Paid),
         (notify(Return(&ids[0], 10, "AC04"), 4), Conflict),
-        (declare("unpaid", "2027-03-04"), Returned),
+        (declare("unpaid", "2026-03-04"), Returned),
     ] {
         texts.push(text);
         assert_statuses(&texts, [expected, Unanswered, Unanswered]);
     }
     let undated = format!("payment_id,status\n{},reinstated\n", ids[0]);
-    for text in
-        ["", "46447", "2027-13-01"].map(|date| declare("unpaid", date)).iter().chain([&undated])
+    for text in ["", "46447", "2027-13-01", "2927-03-01"]
+        .map(|date| declare("unpaid", date))
+        .iter()
+        .chain([&undated])
     {
         let error = parse_file(text).unwrap_err().to_string();
         assert!(error.contains("booking_date"), "{error}");
@@ -501,24 +519,38 @@ fn a_partly_paid_declaration_counts_its_kept_amount_until_a_later_booking() {
     let id = &run.ids[0].clone();
     let declare = |row| format!("payment_id,status,booking_date,kept_amount\n{id},{row}\n");
     for (text, problem_count, expected) in [
-        (declare("partly_paid,2027-03-01,0.11"), 1, 10),
-        (declare("partly_paid,2027-03-01,0.07"), 0, 7),
-        (declare("partly_paid,2027-03-01,0.06"), 0, 7),
-        (declare("partly_paid,2027-03-02,0.06"), 0, 6),
+        (declare("partly_paid,2026-03-01,0.11"), 1, 10),
+        (declare("partly_paid,2026-03-01,0.07"), 0, 7),
+        (declare("partly_paid,2026-03-01,0.06"), 0, 7),
+        (declare("partly_paid,2026-03-02,0.06"), 0, 6),
         (create_dated_statement(false, 3, &[(Debit(id, 4), None)]), 0, 10),
-        (declare("partly_paid,2027-03-03,0"), 0, 0),
+        (declare("partly_paid,2026-03-03,0"), 0, 0),
     ] {
         assert_eq!(run.import_file(&text, false).1.len(), problem_count, "{text}");
         let state = run.batch.runs[0].list_bank_states()[0];
         assert_eq!(state.compute_instructed(Amount(10)), Amount(expected), "{text}");
     }
     for row in [
-        "partly_paid,2027-03-01,",
+        "partly_paid,2026-03-01,",
         "partly_paid,,0.01",
-        "unpaid,2027-03-01,0.01",
-        "partly_paid,2027-03-01,-1",
+        "unpaid,2026-03-01,0.01",
+        "partly_paid,2026-03-01,-1",
     ] {
         assert!(parse_file(&declare(row)).is_err(), "{row}");
+    }
+}
+
+#[test]
+fn a_paid_status_after_a_declaration_is_a_conflict() {
+    let TestRun { message_id, ids, .. } = &create_run();
+    for (report, others) in [
+        (create_status_report(message_id, "PART", &[(&ids[0], "ACSC")]), Accepted),
+        (create_status_report(message_id, "ACSC", &[]), Paid),
+    ] {
+        for (date, expected) in [("2026-02-28", Conflict), ("2026-03-01", Returned)] {
+            let texts = [report.clone(), create_declaration(&ids[0], "unpaid", date)];
+            assert_statuses(&texts, [expected, others, others]);
+        }
     }
 }
 

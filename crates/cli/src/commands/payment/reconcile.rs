@@ -40,8 +40,8 @@ impl Arguments {
             true => "",
             false => {
                 "; declare each conflict in a table of payment_id,status,booking_date: `unpaid` if the \
-                 account has its money at the end of that day, or `reinstated` if it is paid. `payment \
-                 recoverable` shows whether a later run has repeated it"
+                 beneficiary has nothing of it at the end of that day, `reinstated` if it is paid, or \
+                 `partly_paid` with a kept_amount. `payment recoverable` shows whether a later run has repeated it"
             }
         };
         match [summary.unmatched.len(), summary.conflicts.len()] {
