@@ -541,6 +541,14 @@ fn a_partly_paid_declaration_counts_its_kept_amount_until_a_later_booking() {
 }
 
 #[test]
+fn a_run_may_release_only_the_position_that_is_declared_unpaid() {
+    let mut run = create_run();
+    run.import_file(&create_declaration(&run.ids[1], "unpaid", "2026-03-01"), false);
+    let flags = [0, 1, 2].map(|position| run.batch.runs[0].may_release([position].into()));
+    assert_eq!(flags, [false, true, false]);
+}
+
+#[test]
 fn a_paid_status_after_a_declaration_is_a_conflict() {
     let TestRun { message_id, ids, .. } = &create_run();
     for (report, others) in [
