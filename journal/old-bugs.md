@@ -5,7 +5,7 @@
 The reports on releases 0.3.0 to 0.5.0 have 129 scripts, each of which shows one bug on real processes. Version 6 replaced the scheduler, the bonds, the
 payments and the SDK, and most scripts had not run since. The project's tests were ported with the code, so they could have lost a scenario unnoticed.
 
-The scripts ran against a release build of cce9042f, three at a time on four cores each, on a machine with a load of 25 to 170. Most ran once, so a race can hide.
+The scripts ran against a release build of cce9042f, three at a time on four cores each, on a machine with a load of 25 to 170. A race can hide in so few runs.
 [bugs](bugs) has the reports' causes.
 
 | Outcome | On 0.4.0 | On 0.3.0 and 0.5.0 |
@@ -16,6 +16,10 @@ The scripts ran against a release build of cce9042f, three at a time on four cor
 | Fails | 2 | |
 
 A script that this page does not name passes unchanged.
+
+A second run at 5528b56f omitted those 7, the large export and `timeouts-outlast-outage`. Of its 120 scripts, the same two failed, and four had no verdict.
+Three had loaded the Python package of cce9042f, and passed with that of 5528b56f. In `paused-client-blocks-height-file`, `batch wait` exited before a pause
+found the lock held. The script discards its output, so the cause is unknown; the batch may have settled. It passed when repeated.
 
 ## Failing
 
