@@ -5,11 +5,13 @@ use crate::support::{TestNetwork, wait_until};
 use gerdt_client::{Client, ReplyError, encode_result, files};
 use gerdt_devnet::DevnetOptions;
 use gerdt_types::tables::Encodings;
-use gerdt_types::{Parameters, decode, encode, storage::*};
+use gerdt_types::{Action, Amount, BatchSpec, Height, JobSpec, Parameters};
+use gerdt_types::{decode, encode, storage::*};
 use gerdt_validator::ValidatorConfig;
 use gerdt_worker::WorkerConfig;
 use serde_json::json;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -19,6 +21,8 @@ use tokio::{sync::Mutex, task::JoinSet};
 const LEASE_BLOCKS: u64 = 20;
 /// From finality to the first deadline of a result.
 const PERIOD_BLOCKS: u64 = 3 * LEASE_BLOCKS;
+/// The small results that a worker holds (R10).
+const HELD_COUNT: usize = 128;
 
 async fn create_network(validator_count: usize) -> TestNetwork {
     let parameters = Parameters { base_lease_blocks: LEASE_BLOCKS, ..Parameters::for_devnet() };
@@ -29,6 +33,22 @@ async fn wait_for_blocks(client: &Client, block_count: u64) {
     let end_height = client.fetch_height().await.unwrap() + block_count;
     let is_reached = async || client.fetch_height().await.is_ok_and(|height| height >= end_height);
     wait_until("the blocks are final", is_reached).await;
+}
+
+/// Returns the height at which each encoding was dispersed, or nothing if the read fails.
+async fn list_dispersed_heights(client: &Client) -> Vec<Option<Height>> {
+    let rows = client.scan_rows::<Encodings>(&()).await.map(|rows| rows.value);
+    rows.into_iter().flatten().map(|row| row.1.dispersed_height).collect()
+}
+
+/// Returns the heights at which the encodings were dispersed, once there are `encoding_count`.
+async fn wait_for_dispersal(client: &Client, encoding_count: usize) -> Vec<Height> {
+    let list_heights =
+        async || Vec::from_iter(list_dispersed_heights(client).await.into_iter().flatten());
+    wait_until("the results are dispersed", async || list_heights().await.len() == encoding_count)
+        .await;
+    let rows = client.scan_rows::<Encodings>(&()).await.unwrap().value;
+    rows.iter().map(|row| row.1.dispersed_height.unwrap()).collect()
 }
 
 impl TestNetwork {
@@ -119,14 +139,54 @@ async fn a_result_of_an_unsettled_batch_is_uploaded_after_the_hold_period() {
     // Without its watcher, the batch stays unsettled.
     let mut network = TestNetwork::start(create_options()).await;
     network.devnet.kill_nodes(|node| node.name == "watcher-0").unwrap();
-    network.submit_results(&[1000; 32 * HOLD_BLOCKS as usize]).await;
+    // Empty results lengthen the hold period, but are not held.
+    let mut result_sizes = [0; 32 * HOLD_BLOCKS as usize];
+    result_sizes[..HELD_COUNT].fill(1000);
+    network.submit_results(&result_sizes).await;
     let client = network.devnet.create_client().unwrap();
-    let fetch_stored_height =
-        async || client.get_row::<Encodings>(&0).await.ok()?.value?.dispersed_height;
-    wait_until("the first result is stored", async || fetch_stored_height().await.is_some()).await;
+    let heights = wait_for_dispersal(&client, HELD_COUNT).await;
     let batch = client.fetch_batch(0).await.unwrap();
     assert_eq!(batch.settled_count, 0);
-    assert!(fetch_stored_height().await > Some(batch.created_height + HOLD_BLOCKS));
+    let end_height = batch.created_height + HOLD_BLOCKS;
+    assert!(heights.iter().all(|&height| height > end_height), "{heights:?} <= {end_height}");
+}
+
+#[tokio::test]
+async fn the_first_result_that_exceeds_the_hold_releases_its_batch() {
+    // The second batch stays incomplete, and its hold period outlasts the test's timeouts.
+    let parameters = Parameters { base_lease_blocks: 1000, ..Parameters::for_devnet() };
+    let mut network = TestNetwork::start(DevnetOptions { parameters, ..create_options() }).await;
+    network.devnet.kill_nodes(|node| node.name == "watcher-0").unwrap();
+    network.submit_results(&[1000]).await;
+    let (client, signer) =
+        (network.devnet.create_client().unwrap(), network.devnet.load_submitter().unwrap());
+    wait_for_dispersal(&client, 1).await;
+    let job = client.fetch_jobs(0).await.unwrap().value.remove(0).0;
+    let spec = client.fetch_batch(0).await.unwrap().spec;
+    let spec = BatchSpec { name: "partial".into(), job_count: 320_000, ..spec };
+    client.submit_action(&signer, Action::CreateBatch(spec)).await.unwrap();
+    let add_jobs = async |indices: Range<usize>| {
+        let first_index = indices.start as u32;
+        let create_job =
+            |index| JobSpec { name: format!("{index}"), limit: Amount(0), ..job.clone() };
+        let jobs = indices.map(create_job).collect();
+        client
+            .submit_action(&signer, Action::AddJobs { batch: 1, first_index, jobs })
+            .await
+            .unwrap();
+    };
+
+    add_jobs(0..HELD_COUNT).await;
+    let is_claimed = async || list_dispersed_heights(&client).await.len() == 1 + HELD_COUNT;
+    wait_until("every job is claimed", is_claimed).await;
+    wait_for_blocks(&client, 20).await;
+    assert_eq!(list_dispersed_heights(&client).await[1..], [None; HELD_COUNT]);
+
+    add_jobs(HELD_COUNT..HELD_COUNT + 1).await;
+    let heights = wait_for_dispersal(&client, 2 + HELD_COUNT).await;
+    let batch = client.fetch_batch(1).await.unwrap();
+    let end_height = client.get_genesis().parameters.compute_hold_end_height(&batch);
+    assert!(heights.iter().all(|&height| height < end_height), "{heights:?} >= {end_height}");
 }
 
 #[tokio::test]
