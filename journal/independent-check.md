@@ -474,16 +474,18 @@ After a run has passed, 15 or 16 bugs are planted in each of those two histories
 
 ### Runs
 
-Release builds, on a shared machine of 32 cores with a load of 40 to 110.
+Release builds, on a shared machine of 32 cores with a load of 35 to 110.
 
 | Seed | Commit | Outcome |
 |--:|---|---|
 | 1 | cce9042f | Three runs failed in the checker itself: a `nan` in its inputs, a repeated export of a rejected file, a verifier's standing bond, receipts of aborted jobs, a reply above the size limit, and an export before the validators listened |
 | 2 | cce9042f | Passed, without the third network |
 | 3, 4 | 6599bf6f | Passed |
-| 5 | 5528b56f | Passed |
+| 5, 6 | 5528b56f | Passed. From seed 6 on, a `gerdt watch` that runs to its end must also have left no wrong outcome |
+| 7, 8 | 458ac0ea | Passed |
 
-Seeds 2 to 5 had 20 validator changes, 68 state syncs, 47,472 jobs and 38,024 payments on the first two networks. The longest gap between blocks was 5.8 s.
+Seeds 2 to 8 had 35 validator changes, 95 state syncs, 86,804 jobs and 69,423 payments on the first two networks. The longest gap between blocks was 6.0 s.
+4 lies that nobody had challenged settled as unverified, in batches without a verifier (P9).
 
 ### Findings
 
