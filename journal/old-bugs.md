@@ -78,4 +78,5 @@ Each keeps its trigger.
 | 79 models in C and Fortran with no payout, a NaN, a division by zero or a short read, and 7 models with payout routines | Each fails or pays the right amount, except those below |
 
 These still pay, because no rule covers them: `fmaxl`, `pow(x, 0)`, `==` and printing of a quiet NaN from a file, a floating-point division by zero that `fmin` then bounds, an unchecked
-`scanf` of a short input or an empty output file, and a short unformatted Fortran `read` whose `iostat` the model ignores.
+`scanf` of a short input or an empty output file, and a short unformatted Fortran `read` whose `iostat` the model ignores. They break no rule of the machine, which promises
+the result of RISC-V Linux or a failure, so [the manual](../docs/guides/own-model.md#rules-and-declarations) lists them as the model's to test.
