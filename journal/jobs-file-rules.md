@@ -35,7 +35,8 @@ So the manual states this once, and offers two declarations in place of guesses:
 | Signs in headings | A table of 22 byte sequences | Decoding with `encoding_rs`, which also covers Big5 |
 | Formulas | Any saved result counted. But XlsxWriter, and so pandas, saves 0 for every formula: three limits were read as 0.00. Refusing only 0 would miss a stale result | Refuse every formula of a workbook with `fullCalcOnLoad`, which a spreadsheet clears when it saves, or with `calcOnSave` off, which the first fix missed |
 | Merged cells | They were empty below their first row, so a pandas `MultiIndex` lost `payer` and `aggregate_limit`. Copying the value down would guess that a merged `limit` is each row's | Refuse them in the columns that are read. The first fix missed all but the first column of a range |
-| Units outside the cells | `Amounts in thousands` above the header, `TIV (M€)`, `tiv_usd`, Excel's accounting format in dollars and JPY under `curr_code` all passed as EUR. Refusing a currency code in any ignored column would refuse the country `CHE` and the peril `MNT` | Titles follow the rule for headings. The lists remain incomplete: a format in `zł` or `TEUR`, the titles `Amounts in EUR m` and `Limits (EUR '000)`, and JPY under `iso_code`, pass. The titles `Country:,CHE` and `Rainfall in %` are refused |
+| Units outside the cells | `Amounts in thousands` above the header, `TIV (M€)`, `tiv_usd`, Excel's accounting format in dollars and JPY under `curr_code` all passed as EUR. Refusing a currency code in any ignored column would refuse the country `CHE` and the peril `MNT` | Titles follow the rule for headings. The titles `Country:,CHE` and `Rainfall in %` are refused |
+| Units that the lists missed | A format in `zł` or `TEUR`, JPY under `iso_code` and the title `Amounts in EUR m` still passed. Refusing text in every cell's format would refuse an input in `m`. Refusing every title would refuse `Flood jobs`. The list of currency headings stays, because it also finds `$` and `yen` | Two rules without a list: a limit's format has no text but the chain's currency, and a column of only currency codes has no other. `Fr.` on a chain in CHF and a column of only the peril `MNT` are then refused. Free text is a [known issue](../docs/known-issues.md) |
 | Archive bombs | The sizes that a ZIP file states can be false | Decompress once into a counter, up to 1 GiB. Cells count toward the same limit, which bounds shared strings and run lengths |
 
 ## Measurements

@@ -20,6 +20,7 @@ pub(crate) const NUMBER_COLUMNS: [&str; 8] = [
     "seed",
     "result_bytes",
 ];
+pub(crate) const AMOUNT_COLUMNS: [&str; 2] = ["limit", "aggregate_limit"];
 const JOINABLE_COLUMNS: [&str; 3] = ["job_id", "input", "arguments"];
 const IGNORE_ADVICE: &str = "name it with --column NAME=HEADING, or if it has no effect on a \
     payout with --ignore-column HEADING (Python: columns, ignore_columns)";
@@ -154,7 +155,7 @@ impl Schema {
     /// Refuses a heading that states a scale or another currency, such as `limit (千円)`.
     fn validate_unit(&self, name: &str, heading: &[u8]) -> Result<(), String> {
         let is_mapped = !self.list_mapped_headings(name).is_empty();
-        let is_amount = matches!(name, "limit" | "aggregate_limit");
+        let is_amount = AMOUNT_COLUMNS.contains(&name);
         let has_scale = |text: &str| {
             let is_other_script = |letter: char| !letter.is_ascii() && letter.is_alphanumeric();
             let words = list_words(text);
@@ -336,6 +337,19 @@ impl<'a> Header<'a> {
         self.list_columns().filter(move |column| column.0 == name).map(|column| column.1)
     }
 
+    /// Returns the ignored columns beside a `limit` that no declaration names.
+    pub fn list_undeclared_columns(&self) -> impl Iterator<Item = usize> {
+        (0..self.roles.len()).filter(|&index| {
+            self.roles[index] == Role::Ignored
+                && self.schema.required.contains(&"limit")
+                && !self.schema.is_declared_ignored(&self.record.cells[index].get_text())
+        })
+    }
+
+    pub fn format_heading(&self, index: usize) -> String {
+        format!("{:.60}", self.record.cells[index].get_text())
+    }
+
     /// Returns the number of cells up to the last heading.
     pub fn count_named_cells(&self) -> usize {
         self.roles.iter().rposition(|&role| role != Role::Unnamed).map_or(0, |index| index + 1)
@@ -368,7 +382,7 @@ impl<'a> Header<'a> {
                 }
                 _ => continue,
             };
-            let heading = format!("{:.60}", self.record.cells[index].get_text());
+            let heading = self.format_heading(index);
             return Err(create_cell_error(
                 record.line,
                 index,

@@ -15,6 +15,7 @@ mod row;
 mod shape;
 mod titles;
 mod totals;
+mod units;
 mod values;
 mod workbook;
 

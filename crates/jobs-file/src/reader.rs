@@ -8,6 +8,7 @@ use crate::{
     row::TableRow,
     shape::Shape,
     titles::{Titles, validate_quotes},
+    units::{CodeColumns, shows_other_currency, shows_other_text, validate_amount_formats},
     workbook,
 };
 use std::io::Read;
@@ -19,7 +20,7 @@ const MIN_CELL_BYTES: usize = 8;
 pub fn read_table(
     input: impl Read,
     schema: &Schema,
-    visit_row: impl FnMut(&TableRow) -> Result<(), TableError>,
+    mut visit_row: impl FnMut(&TableRow) -> Result<(), TableError>,
 ) -> Result<(), TableError> {
     let mut bytes = Vec::new();
     if input.take(MAX_TABLE_BYTES + 1).read_to_end(&mut bytes)? as u64 > MAX_TABLE_BYTES {
@@ -30,13 +31,15 @@ pub fn read_table(
         [b'P', b'K', 3, 4, ..] => {
             let mut workbook = workbook::Workbook::open(&bytes)?;
             let sheet = workbook.find_sheet(schema)?;
-            let foreign_cells = workbook.find_foreign_cells(&sheet, schema)?;
+            let foreign_cells =
+                workbook.find_formatted_cells(&sheet, schema, shows_other_currency)?;
+            let text_cells = workbook.find_formatted_cells(&sheet, schema, shows_other_text)?;
             let mut merged_cells = workbook.find_merged_cells(&sheet)?;
             let records = workbook.list_records(&sheet, foreign_cells)?;
             read_records(
                 records.map(|record| Ok(merged_cells.mark_cells(record?))),
                 schema,
-                visit_row,
+                |row| validate_amount_formats(row, &text_cells).and_then(|()| visit_row(row)),
             )
         }
         // A page header follows the signature, so a title such as `PAR1 flood` is text.
@@ -80,14 +83,17 @@ fn read_records(
     let titles = Titles::validate(&header, &titles)?;
     validate_quotes(&TableRow { record: &record, header: &header }, 0)?;
     let mut shape = Shape::default();
+    let mut code_columns = CodeColumns::new(&header);
     for record in records {
         let row = TableRow { record: &record?, header: &header };
         if !row.record.cells.iter().all(Cell::is_empty) {
             shape.validate_row(&row)?;
             header.validate_other_cells(row.record)?;
             titles.validate_row(&row)?;
+            code_columns.add_row(&row);
             visit_row(&row)?;
         }
     }
+    code_columns.validate_file(&header)?;
     shape.validate_file()
 }

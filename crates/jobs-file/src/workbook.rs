@@ -1,13 +1,14 @@
 //! `.xlsx` workbooks. The table is in the one visible sheet that has a header.
 
 use crate::{
-    header::{Schema, names_other_currency},
+    header::Schema,
     record::{
         Cell, CellKind, HEADER_SEARCH_COUNT, MAX_TABLE_BYTES, Record, TableError, round_float,
     },
     values::define_pattern,
 };
 use calamine::{DataRef, Dimensions, Reader, SheetType, SheetVisible, Xlsx};
+use iso_currency::Currency;
 use std::{
     collections::{BTreeMap, HashSet},
     io::{self, Cursor, Read},
@@ -16,6 +17,8 @@ use std::{
 /// The format's own limit.
 const MAX_COLUMN_COUNT: u32 = 16_384;
 const MAX_SHEET_COUNT: usize = 256;
+/// The built-in formats that show the same text in every locale.
+const PERCENT_FORMAT_IDS: [u32; 2] = [9, 10];
 
 const NO_RESULT: CellKind = CellKind::Unusable(
     "the formula has no saved result, or one that may be a placeholder; recalculate the workbook in a spreadsheet, and save it with automatic calculation",
@@ -81,29 +84,30 @@ impl<'a> Workbook<'a> {
         names.pop().ok_or_else(|| schema.create_missing_header_error())
     }
 
-    /// Returns the positions of the cells whose number format shows another currency.
-    pub fn find_foreign_cells(
+    /// Returns the positions of the cells whose number format satisfies `is_match`.
+    pub fn find_formatted_cells(
         &mut self,
         sheet: &str,
         schema: &Schema,
+        is_match: fn(&str, Currency) -> bool,
     ) -> Result<HashSet<(u32, u32)>, TableError> {
         let mut reader = self.file.worksheet_cells_reader(sheet).map_err(convert_error)?;
-        let foreign_flags = Vec::from_iter(reader.styles().iter().map(|style| {
-            let format = style
-                .number_format
-                .as_ref()
-                .filter(|format| format.format_id.is_some_and(|id| self.format_ids.contains(&id)));
-            // `[$€-407]` is the sign `€` in a locale.
-            format.zip(schema.currency).is_some_and(|(format, currency)| {
-                names_other_currency(&format.format_code.replace("[$", "["), currency)
-            })
+        let match_flags = Vec::from_iter(reader.styles().iter().map(|style| {
+            let format = style.number_format.as_ref().filter(|format| {
+                format.format_id.is_some_and(|id| {
+                    PERCENT_FORMAT_IDS.contains(&id) || self.format_ids.contains(&id)
+                })
+            });
+            format
+                .zip(schema.currency)
+                .is_some_and(|(format, currency)| is_match(&format.format_code, currency))
         }));
         let mut positions = HashSet::new();
-        if foreign_flags.contains(&true) {
+        if match_flags.contains(&true) {
             while let Some((row, column, style_id)) =
                 reader.next_style_id().map_err(convert_error)?
             {
-                positions.extend(foreign_flags[style_id].then_some((row, column)));
+                positions.extend(match_flags[style_id].then_some((row, column)));
             }
         }
         Ok(positions)

@@ -100,6 +100,39 @@ fn a_column_that_could_change_an_amount_is_honoured_or_refused() {
 }
 
 #[test]
+fn a_column_of_currency_codes_has_only_that_of_the_chain_under_any_heading() {
+    let read_column = |heading, [first, second]: [&str; 2], ignored: &[&str]| {
+        let text = format!("{HEADER},{heading}\nj,p,9,9,5,{first}\nk,p,9,9,5,{second}");
+        read_file(text, &create_options("EUR", &[], ignored))
+    };
+    let expected = read_rows("j,p,9,9,5\nk,p,9,9,5");
+    for (heading, ignored) in [("iso_code", &[][..]), ("Remarks", &[]), ("para", &["*"])] {
+        for cells in [["EUR", "JPY"], ["", "JPY"]] {
+            let message = format!("line 3, column 6 ({heading})");
+            assert_refused(read_column(heading, cells, ignored), &message);
+            assert_eq!(read_column(heading, cells, &[heading]), expected);
+        }
+        for cells in [["EUR", "EUR"], ["CHE", "CHE"], ["ALL", "ALL"], ["MNT", "WTC"], ["Bob", ""]] {
+            assert_eq!(read_column(heading, cells, ignored), expected, "{cells:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue unit-in-free-text-is-ignored")]
+fn a_scale_or_another_currency_in_free_text_is_refused() {
+    let files = [
+        format!("Amounts in EUR m\n{HEADER}\nj,p,9,9,5"),
+        format!("Limits (EUR '000)\n{HEADER}\nj,p,9,9,5"),
+        format!("Amounts are in US dollars\n{HEADER}\nj,p,9,9,5"),
+        format!("{HEADER},Remarks\nj,p,9,9,5,limit in yen"),
+    ];
+    let options = create_options("EUR", &[], &[]);
+    let is_any_refused = files.iter().any(|file| read_file(file, &options).is_err());
+    assert!(is_any_refused, "known issue unit-in-free-text-is-ignored");
+}
+
+#[test]
 fn a_title_states_no_scale_or_other_currency() {
     let read_titled_file = |title| {
         read_file(format!("{title}\n{HEADER}\nj,p,9,9,5"), &create_options("EUR", &[], &[]))

@@ -13,6 +13,19 @@ use zip::{ZipWriter, write::SimpleFileOptions};
 
 const HEADINGS: [&str; 5] = ["job_id", "beneficiary", "limit", "step_limit", "input"];
 const ROW: [&str; 5] = ["j", "p", "9", "9", "5"];
+/// Number formats, and whether an amount in EUR may have them.
+const TEXT_FORMATS: [(&str, bool); 10] = [
+    (r"#,##0.00\ [$zł-415]", false),
+    (r"0\ \k\r", false),
+    ("#,##0 &quot;TEUR&quot;", false),
+    ("0.0 &quot;m€&quot;", false),
+    ("0.000%", false),
+    (r"#,##0.00\ [$EUR];[Red]\-#,##0.00\ [$EUR]", true),
+    ("[Blue]General &quot;Euro&quot;", true),
+    (r"_-* #,##0.00\ _z_ł_-;\-0;&quot;nil&quot;;@", true),
+    ("[$€-x-euro2]0.00", true),
+    ("[$-en-US]0.000E+00", true),
+];
 
 fn read_bytes(bytes: impl AsRef<[u8]>) -> Result<Vec<JobSpec>, String> {
     read_file(bytes, &create_options("EUR", &[], &[]))
@@ -22,8 +35,8 @@ fn read_csv(rows: &str) -> Result<Vec<JobSpec>, String> {
     Ok(read_bytes(format!("{}\n{rows}", HEADINGS.join(","))).unwrap())
 }
 
-/// A cell is its XML, a number, or else text. The styles 1 to 5 are a date, euros, yen, Excel's
-/// accounting format in dollars, and the reader's local currency.
+/// A cell is its XML, a number, or else text. The styles 1 to 6 are a date, euros, yen, Excel's
+/// accounting format in dollars, the reader's local currency, and percent. Those of `TEXT_FORMATS` follow.
 fn format_sheet(rows: &[[&str; 5]]) -> String {
     let format_cell = |cell: &&str| match cell.parse::<f64>() {
         _ if cell.starts_with("<c") => cell.to_string(),
@@ -64,11 +77,18 @@ fn create_archive(sheets: &[(&str, &[u8])], settings: &str) -> ZipWriter<Cursor<
         format!("<workbook xmlns:r='{SCHEMA}'><sheets>{list}</sheets>{settings}</workbook>")
             .as_bytes(),
     );
-    let styles = "<styleSheet><numFmts><numFmt numFmtId='164' formatCode='0.00 [$€-407]'/>\
+    let (mut formats, mut cell_styles) = (String::new(), String::new());
+    for (id, (code, _)) in (166..).zip(TEXT_FORMATS) {
+        formats += &format!("<numFmt numFmtId='{id}' formatCode='{code}'/>");
+        cell_styles += &format!("<xf numFmtId='{id}'/>");
+    }
+    let styles = format!(
+        "<styleSheet><numFmts><numFmt numFmtId='164' formatCode='0.00 [$€-407]'/>\
         <numFmt numFmtId='165' formatCode='[$¥-411]0'/>\
-        <numFmt numFmtId='44' formatCode='_($* 0.00_)'/></numFmts><cellXfs><xf numFmtId='0'/>\
+        <numFmt numFmtId='44' formatCode='_($* 0.00_)'/>{formats}</numFmts><cellXfs><xf numFmtId='0'/>\
         <xf numFmtId='14'/><xf numFmtId='164'/><xf numFmtId='165'/>\
-        <xf numFmtId='44'/><xf numFmtId='7'/></cellXfs></styleSheet>";
+        <xf numFmtId='44'/><xf numFmtId='7'/><xf numFmtId='9'/>{cell_styles}</cellXfs></styleSheet>"
+    );
     add_member("xl/styles.xml", styles.as_bytes());
     archive
 }
@@ -101,6 +121,7 @@ fn a_cell_of_a_workbook_that_has_lost_its_value_is_refused() {
         (2, "1.234", "at most 2 decimals"),
         (2, "<c s='3'><v>80000</v></c>", "another currency"),
         (2, "<c s='4'><v>80000</v></c>", "another currency"),
+        (2, "<c s='6'><v>0.5</v></c>", "may be a scale"),
         (4, "<c s='1'><v>46571</v></c>", "\"2027-07-03\": the cell is a date"),
         (4, "<c t='e'><v>#DIV/0!</v></c>", "error value"),
         (4, "<c><f>A1</f></c>", "no saved result"),
@@ -112,6 +133,21 @@ fn a_cell_of_a_workbook_that_has_lost_its_value_is_refused() {
         assert_refused(read_sheet(&[HEADINGS, row]), &format!("line 2, column {}", index + 1));
     }
     assert_refused(read_sheet(&[ROW, HEADINGS]), "line 1: the row is above the header");
+}
+
+#[test]
+fn the_format_of_a_limit_shows_no_text_but_the_currency() {
+    for (style, (code, is_accepted)) in (7..).zip(TEXT_FORMATS) {
+        let cell = format!("<c s='{style}'><v>9</v></c>");
+        let expected = read_csv("j,p,9,9,9");
+        let actual = read_sheet(&[HEADINGS, ["j", "p", &cell, "9", "9"]]);
+        match is_accepted {
+            true => assert_eq!(actual, expected, "{code}"),
+            false => assert_refused(actual, "line 2, column 3 (limit): the cell's format shows"),
+        }
+        // An input has its own unit.
+        assert_eq!(read_sheet(&[HEADINGS, ["j", "p", "9", "9", &cell]]), expected, "{code}");
+    }
 }
 
 /// XlsxWriter, and so pandas, saves 0 as the result of every formula.
