@@ -148,7 +148,11 @@ impl Client {
         let permit = self.shared.download_window.acquire_weighted_permit(weight as u32).await;
         let start_time = Instant::now();
         let result = self.create_data_client().download_results(&[row]).await.remove(0);
-        permit.record_loaded_latency(start_time.elapsed());
+        let latency = start_time.elapsed();
+        // A fast failure, as in an outage, does not show that the link can carry more.
+        if result.is_ok() || latency > TARGET_DOWNLOAD_TIME {
+            permit.record_loaded_latency(latency);
+        }
         Ok(result?)
     }
 

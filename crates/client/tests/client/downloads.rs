@@ -92,6 +92,16 @@ async fn a_data_file_is_downloaded_after_every_validator_was_busy() {
 
 #[tokio::test]
 async fn slow_downloads_of_stored_data_do_not_all_run_at_once() {
+    assert_slow_downloads_are_limited(0).await;
+}
+
+#[tokio::test]
+async fn failed_downloads_do_not_open_the_window() {
+    assert_slow_downloads_are_limited(64).await;
+}
+
+/// Runs `failure_count` concurrent downloads that fail at once, and then some that get no reply.
+async fn assert_slow_downloads_are_limited(failure_count: usize) {
     const DOWNLOAD_COUNT: usize = 32;
     let file = SharedData::new(vec![7]).unwrap().get_commitment();
     let (name, shards) =
@@ -107,11 +117,18 @@ async fn slow_downloads_of_stored_data_do_not_all_run_at_once() {
         (Encodings::encode_key(&FIRST_DATA_NUMBER), encode(&index.create_row(RECIPIENT, 0))),
     ];
     let (count_sender, mut request_count) = tokio::sync::watch::channel(0);
+    let (failing_sender, is_failing) = tokio::sync::watch::channel(true);
     let handler = async move || {
+        if *is_failing.borrow() {
+            return axum::http::StatusCode::NOT_FOUND;
+        }
         count_sender.send_modify(|count| *count += 1);
-        std::future::pending::<()>().await
+        std::future::pending().await
     };
     let client = create_client_with_rows(&rows, handler).await;
+    let failures = futures::future::join_all((0..failure_count).map(|_| client.fetch_data(&file)));
+    assert!(run_with_timeout(failures).await.iter().all(Result::is_err));
+    failing_sender.send_replace(false);
     let downloads = (0..DOWNLOAD_COUNT).map(|_| client.fetch_data(&file));
     let wait_for_hedges = async {
         request_count.wait_for(|count| *count >= 2 * VALIDATOR_COUNT).await.unwrap();
