@@ -9,4 +9,8 @@ of the same account sent no claim and no extension, so the lie could settle as u
 
 **Fix.** Only a standing claim protects. After a void claim it claims again (W3), and after an eliminated one it buys the replay.
 
-**Test.** `a_right_claim_of_the_account_that_no_longer_stands_does_not_protect_its_job`.
+**The first fix kept no reserve** for a job on which another key of the account stood, and reported it as covered. On a devnet with just the printed
+`needed funds`, all 24 lies settled as unverified once that key was barred. Now only the watcher's own signature releases a reserve.
+
+**Tests.** `a_right_claim_of_the_account_that_no_longer_stands_does_not_protect_its_job` and
+`a_job_needs_a_reserve_although_another_key_of_the_account_has_challenged_it`.

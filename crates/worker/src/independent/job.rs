@@ -1,7 +1,8 @@
 //! What an independent watcher knows about one unsettled job.
 
+use gerdt_client::Signer;
 use gerdt_types::limits::MAX_EXTENSION_COUNT;
-use gerdt_types::{AccountId, Claim, Evidence, Height, Job, JobId, Trace, get_encoded_length};
+use gerdt_types::{Claim, Evidence, Height, Job, JobId, Trace, get_encoded_length};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -54,8 +55,10 @@ pub(super) struct Comparison {
     pub has_lie: bool,
     /// Whether this watcher's account has claimed the job, which it can do only once (C4). A void claim does not count (W3).
     pub has_account_claimed: bool,
-    /// Whether that claim stands on this watcher's trace, so that the job needs nothing more (P1).
+    /// Whether that claim stands on this watcher's trace, so that the job needs no transaction (P1).
     pub has_own_claim: bool,
+    /// Whether this watcher's key signed that standing claim. Another key can still lose it (D3, W3).
+    pub has_signed_claim: bool,
 }
 
 /// Returns a number that rises whenever the standing claims of a job change.
@@ -90,9 +93,11 @@ impl WatchedJob {
     }
 
     /// A right leading trace is no reason to abstain, because its claimant can lose on purpose (D3).
-    pub fn compare_claims(&mut self, id: JobId, claims: &[Claim], account: AccountId) {
+    pub fn compare_claims(&mut self, id: JobId, claims: &[Claim], signer: &Signer) {
         let digest = self.trace.as_ref().expect("the job is executed").compute_digest();
-        let own_claims = claims.iter().filter(|claim| claim.account == account);
+        let own_claims = claims.iter().filter(|claim| claim.account == signer.get_account());
+        let standing_claim = (own_claims.clone())
+            .find(|claim| claim.eliminated_by.is_none() && claim.trace_digest == digest);
         let had_lie = self.progress.comparison.has_lie;
         self.progress.comparison = Comparison {
             event_count: self.progress.record.as_deref().map_or(0, count_claim_events),
@@ -101,9 +106,9 @@ impl WatchedJob {
             has_account_claimed: own_claims
                 .clone()
                 .any(|claim| claim.eliminated_by != Some(Evidence::KeyBarred)),
-            has_own_claim: own_claims
-                .clone()
-                .any(|claim| claim.eliminated_by.is_none() && claim.trace_digest == digest),
+            has_own_claim: standing_claim.is_some(),
+            has_signed_claim: standing_claim
+                .is_some_and(|claim| claim.worker == signer.get_public_key()),
         };
         if self.progress.comparison.has_lie && !had_lie {
             tracing::warn!(job = %id, name = self.spec.fields.name, "a standing trace differs");
@@ -112,9 +117,9 @@ impl WatchedJob {
 
     /// Returns `None` if the job is unread, or can cost nothing more.
     pub fn create_exposure(&self, id: JobId, has_core: bool, is_late: bool) -> Option<Exposure> {
-        let Comparison { has_lie, has_account_claimed, has_own_claim, .. } =
+        let Comparison { has_lie, has_account_claimed, has_own_claim, has_signed_claim, .. } =
             self.progress.comparison;
-        let record = self.progress.record.as_deref().filter(|_| !has_own_claim)?;
+        let record = self.progress.record.as_deref().filter(|_| !has_signed_claim)?;
         let trace = self.trace.as_ref().filter(|_| !has_account_claimed);
         (!record.has_ended()).then(|| Exposure {
             id,
@@ -122,7 +127,7 @@ impl WatchedJob {
             full_extension_price: record.full_extension_price,
             extension_count: record.extension_count,
             has_core,
-            has_lie,
+            has_lie: has_lie && !has_own_claim,
             is_late,
             trace_bytes: trace.map(|trace| get_encoded_length(trace) as u64),
         })
@@ -139,6 +144,7 @@ impl WatchedJob {
         };
         record.window_deadline_height.filter(|deadline_height| {
             (has_lie || self.has_unchecked_claim())
+                && !self.progress.comparison.has_own_claim
                 && record.defender.is_some()
                 && record.extension_count < MAX_EXTENSION_COUNT
                 && deadline_height + grace_blocks <= height + base_window_blocks

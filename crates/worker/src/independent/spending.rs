@@ -69,7 +69,7 @@ impl Spender {
             self.client.fetch_parameters()
         )?;
         for (id, claims) in ids.into_iter().zip(claim_lists) {
-            jobs.get_mut(&id).expect("it is in `ids`").compare_claims(id, &claims, account_id);
+            jobs.get_mut(&id).expect("it is in `ids`").compare_claims(id, &claims, &self.signer);
         }
         let height = self.client.get_height();
         let earlier_balance = std::mem::replace(&mut self.balance, account.balance);

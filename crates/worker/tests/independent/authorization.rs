@@ -130,3 +130,21 @@ async fn a_right_claim_of_the_account_that_no_longer_stands_does_not_protect_its
     fixture.include_next(|action| matches!(action, Action::Claim { job: JOB, .. })).await;
     assert_eq!(fixture.get_job(JOB).status, JobStatus::Disputed);
 }
+
+#[tokio::test]
+async fn a_job_needs_a_reserve_although_another_key_of_the_account_has_challenged_it() {
+    let fixture = Fixture::start().await;
+    let other_job = claim_with_faulty_key(&fixture, OTHER_KEY);
+    let account = create_signer(PRINCIPAL).get_account();
+    let amount = Amount(fixture.network.get_balance(account).0 - 100);
+    let recipient = create_signer(OWNER).get_account();
+    fixture.apply_actions(
+        PRINCIPAL,
+        [Action::NamedTransfer { name: "all".into(), recipient, amount }],
+    );
+    let config = WorkerConfig { account: Some(account), ..fixture.create_config(1) };
+    let mut watcher = fixture.start_watcher_with_config(&[], config).await;
+    let status = watcher.wait_for_status(|status| status.coverage.challenged_count == 2).await;
+    let expected = [(JOB, Shortage::Funds), (other_job, Shortage::Funds)];
+    assert_eq!(list_uncovered_jobs(&status), expected);
+}
