@@ -15,6 +15,9 @@ In the same experiment there were then 4 to 9 connections, and all 19 payouts we
 and opened the window. There were then 26 or 27 connections, and 3 and 7 lies became final in two runs. Now a failure never grows the window: at most 13
 connections, and all 19 payouts right in two runs.
 
+**Still open.** A window that a fast link has opened shrinks only as slow downloads end. After a batch at full speed the link was throttled, and 64 connections
+shared it for over 45 s. At 600 kB/s all 19 payouts were right, and at 400 kB/s 16 were wrong (one run each).
+
 **Wrong guess.** The first experiment lost a lie with one thread. The validators' replays had used the throttled link too.
 
 **Not measured.** With 100 validators, a pack needs 34 connections instead of 2.

@@ -1,7 +1,7 @@
 //! Downloads from the storage endpoints.
 
 use crate::mock::{Network, RECIPIENT, VALIDATOR_COUNT, create_genesis, run_with_timeout};
-use axum::{body::Bytes, handler::Handler, routing::post};
+use axum::{body::Bytes, handler::Handler, http::StatusCode, routing::post};
 use gerdt_client::{Client, ClientOptions, DownloadError, StorageClient, compute_shard_commitment};
 use gerdt_types::data::{DataEncoding, DataName, FIRST_DATA_NUMBER};
 use gerdt_types::storage::{ChunkId, DATA_CHUNK_BYTES, DataManifest, hash_stored_bytes};
@@ -82,7 +82,7 @@ async fn a_data_file_is_downloaded_after_every_validator_was_busy() {
     let key = DataFiles::encode_key(&DataName::File(data.get_commitment()).compute_key());
     let handler =
         async move || match request_count.fetch_add(1, Ordering::Relaxed) < VALIDATOR_COUNT {
-            true => Err(axum::http::StatusCode::SERVICE_UNAVAILABLE),
+            true => Err(StatusCode::SERVICE_UNAVAILABLE),
             false => Ok(encode(&vec![7u8])),
         };
     let client =
@@ -92,23 +92,33 @@ async fn a_data_file_is_downloaded_after_every_validator_was_busy() {
 
 #[tokio::test]
 async fn slow_downloads_of_stored_data_do_not_all_run_at_once() {
-    assert_slow_downloads_are_limited(0).await;
+    assert!(are_slow_downloads_limited(0, StatusCode::OK).await);
 }
 
 #[tokio::test]
 async fn failed_downloads_do_not_open_the_window() {
-    assert_slow_downloads_are_limited(64).await;
+    assert!(are_slow_downloads_limited(64, StatusCode::NOT_FOUND).await);
 }
 
-/// Runs `failure_count` concurrent downloads that fail at once, and then some that get no reply.
-async fn assert_slow_downloads_are_limited(failure_count: usize) {
+#[tokio::test]
+#[should_panic(expected = "known issue slowed-link-starves-watcher")]
+async fn downloads_are_limited_on_a_link_that_was_fast() {
+    let is_limited = are_slow_downloads_limited(64, StatusCode::OK).await;
+    assert!(is_limited, "known issue slowed-link-starves-watcher");
+}
+
+/// Runs `fast_count` concurrent downloads that get `fast_status` at once, and then some that get no reply.
+async fn are_slow_downloads_limited(fast_count: usize, fast_status: StatusCode) -> bool {
     const DOWNLOAD_COUNT: usize = 32;
     let file = SharedData::new(vec![7]).unwrap().get_commitment();
-    let (name, shards) =
-        (DataName::File(file), compute_shard_commitment(&[7], VALIDATOR_COUNT as u16));
+    let (name, bytes) = (DataName::File(file), vec![7; 1 << 20]);
+    let shards = compute_shard_commitment(&bytes, VALIDATOR_COUNT as u16);
+    let reply = Bytes::from(encode(&vec![
+        gerdt_client::encode_result(&bytes, shards).unwrap()[..2].to_vec(),
+    ]));
     let index = DataEncoding {
         indexed_name: Some(name),
-        content_root: file.root,
+        content_root: gerdt_vm::compute_result_root(&bytes),
         size_bytes: 1 << 20,
         shards,
     };
@@ -117,18 +127,18 @@ async fn assert_slow_downloads_are_limited(failure_count: usize) {
         (Encodings::encode_key(&FIRST_DATA_NUMBER), encode(&index.create_row(RECIPIENT, 0))),
     ];
     let (count_sender, mut request_count) = tokio::sync::watch::channel(0);
-    let (failing_sender, is_failing) = tokio::sync::watch::channel(true);
+    let (fast_sender, is_fast) = tokio::sync::watch::channel(true);
     let handler = async move || {
-        if *is_failing.borrow() {
-            return axum::http::StatusCode::NOT_FOUND;
+        if *is_fast.borrow() {
+            return (fast_status, reply);
         }
         count_sender.send_modify(|count| *count += 1);
         std::future::pending().await
     };
     let client = create_client_with_rows(&rows, handler).await;
-    let failures = futures::future::join_all((0..failure_count).map(|_| client.fetch_data(&file)));
-    assert!(run_with_timeout(failures).await.iter().all(Result::is_err));
-    failing_sender.send_replace(false);
+    run_with_timeout(futures::future::join_all((0..fast_count).map(|_| client.fetch_data(&file))))
+        .await;
+    fast_sender.send_replace(false);
     let downloads = (0..DOWNLOAD_COUNT).map(|_| client.fetch_data(&file));
     let wait_for_hedges = async {
         request_count.wait_for(|count| *count >= 2 * VALIDATOR_COUNT).await.unwrap();
@@ -136,7 +146,7 @@ async fn assert_slow_downloads_are_limited(failure_count: usize) {
     };
     tokio::select! {
         _ = futures::future::join_all(downloads) => panic!("no validator serves a shard"),
-        () = run_with_timeout(wait_for_hedges) => assert!(*request_count.borrow() < DOWNLOAD_COUNT),
+        () = run_with_timeout(wait_for_hedges) => *request_count.borrow() < DOWNLOAD_COUNT,
     }
 }
 
