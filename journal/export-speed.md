@@ -47,7 +47,7 @@ Replies are a set, so the ledger now takes them after any older entry. Releases 
 
 ## Results
 
-The [benchmarks](../docs/reference/benchmarks.md#payments) have each run. On a quiet machine the export fell from 20.1 s to 8.6 s, and to 4.6 s after the last job in `settle`.
+On a quiet machine, alternately with db232e78, the export fell from 20.7, 18.3 and 20.1 s to 9.0, 8.2 and 8.6 s, and to 4.6 s after the last job in `settle`.
 The changes were timed only together. The repeated export, which writes nothing, gained 2.8 s from the client alone. Pipelined replies gave 21 s, with no less CPU time.
 
 - All cores were to bring the reads near 1 s. `policy show`, which does little else, still takes 2.7 to 3.0 s for 2.4 s of CPU time, so they hardly overlap. The cause is not profiled.
