@@ -37,8 +37,11 @@ The rejoining validator had all shards after 29 to 30 s with 0.5.0, and 30 to 31
 | The longest dispute, s | 23, 14, 20 | 27, 25, 25 |
 
 So the work ends earlier, and a few disputes then hold the night. In one more run, 9 of 46 were open when the checks ended, and the last ended 19 s later, 26 s after its challenge.
-That is a game's deadline of 80 blocks and a replay, which 0.5.0's liars did not force. We did not find out why these games stall. The benchmark's liar drains each excluded key and is meant to play on,
-so the rows may compare two different attacks. Any liar can force the same delay by not moving.
+In each of the last three, the liar made no move, and the game was escalated after 82 blocks. Their challenges came 12 to 24 blocks after the claims.
+
+**The two attacks differ.** The benchmark's liar drains an excluded key, and by the code a drain ends as soon as the key has no task, also with claims that nobody has challenged yet. So this liar is silent in those
+games, where 0.5.0's played them all. Any liar could force that delay on either release by not moving. We did not run 0.5.0 against such a liar, nor this release against one that changes keys and plays on.
+Every figure with `--liars-change-keys` includes such disputes.
 
 **Workers keep more memory.**
 
