@@ -56,3 +56,68 @@ The machines were busy, so each must get less to do. Of the 202 s over the limit
 | 12 | The export |
 
 **Wrong guess: uploads and erasure coding.** We had suspected them of the executors' delay. They take about 3%.
+
+## The changes
+
+| Finding | Change | Its own gain |
+|---|---|---|
+| Liars keep their leases | [A convicted key is excluded](convicted-executors.md) | Virtual time: 1.16 to 1.02, but none against a liar that changes keys |
+| Lies are found last | [Untrusted claims are checked first](checking-order.md) | Virtual time, changing accounts: 1.18 to 1.13 |
+| Idle cores behind long jobs | [Prefetching on wide workers](wide-prefetch.md) | Virtual time: 1.18 to 1.03 |
+| Two cores after a restart | [The core queue is deleted](shared-cores.md) | A restart loses 1.3 to 1.8 thread-seconds instead of 2.6 to 12 |
+| Kills lose the longest results | [An overflow releases the held results](worker-roofline.md) | Not timed alone |
+
+## After them, at 458ac0ea
+
+This is another cluster, whose workers are 1.6 times as fast. The liars change their key after each conviction, so they lie throughout.
+A first sample of a tenth of the jobs gave a limit of 282 s, and one of a third 277 s. We use the lower. The executors' own 260 s of computing suggest that it is still a few percent high.
+
+| In the order of the runs | Seconds | Limit | Ratio | Disputes | Last check, game; last stored result |
+|---|--:|--:|--:|--:|---|
+| 458ac0ea, 33 censors | 328 | 277 | **1.18** | 5,640 | 314, 307; 320 |
+| cce9042f, whose liars keep their keys. Stopped before its verdict | 392 | 277 | 1.41 | 9,439 | 342, 375; after 419 |
+| 458ac0ea, 8 censors and a region lost at 140 s | 398 | 318 | 1.25 | 7,822 | 380, 383; 428 |
+| 458ac0ea, 33 censors, a partition and a power loss | 369 | 277 | 1.33 | 5,961 | 338, 348; 382 |
+| 458ac0ea, 33 censors, again | AGAIN |
+
+Every run of 458ac0ea passed the benchmark's whole check. The first in detail:
+
+| Phase | Machines | Half, s | 90%, s | Last, s | Until the 90% | Why the last were last |
+|---|---|--:|--:|--:|---|---|
+| Start | 44 workers | 11 | 11 | 13 | Waiting for the first owner's four transactions in series | Not found |
+| Execution | 22 executors | 297 | 299 | 300 | Computing 86%, the daemon 2%, sending 2%, disk 0%, the host 3%. Waiting: killed 2%, with leases 1%, without 4% | No tail |
+| Storing results | 22 executors | 304 | 311 | 316 | | They execute again what a kill has lost |
+| Games | 22 watchers | 301 | 306 | 307 | | No tail: a watcher has at most nine open on average, instead of 68 |
+| Check | 22 watchers | 311 | 312 | 316 | Computing 88%, the daemon 1%, sending 2%, disk 0%, the host 1%. Waiting: killed 2%, with leases 3%, without 4% | A fault: the last wave of kills came at about 305 s |
+| Replays | 67 validators | 299 | 302 | 317 | Consensus and blocks 19%, replays 3%, the API and shards 5%, sending 21%, disk 1%, the host 7%. Waiting for the next block 43% | No payment waited for them |
+| Export | The largest owner | | | 328 | 14 s. Its machine was over 85% idle, waiting for the ledger | It is last by its size |
+
+| Single requests | Typical, s | Slowest 1%, s | Slowest, s |
+|---|--:|--:|--:|
+| A job, from its owner's arrival until it is final | 215 | 306 | 314 |
+| From its lease to its claim | 4.8 | 11.3 | 24 |
+| From its claim to its check | 9.8 | 19 | 33 |
+| A dispute, of 5,640 | 3.4 | 15 | 28 |
+| A result, from its claim until it is stored | 11 | 84 | 278 |
+| A result's download | 0.5 | 0.7 | 1.0 |
+| An owner's export, of 20 | 6.8 | | 14 |
+
+## What stands in the way
+
+The night is within twice its limit, and we stopped here. Of the 51 s over it:
+
+| Seconds | Obstacle | Measurement |
+|--:|---|---|
+| 25 | **Round trips at both ends.** A transaction takes 1 to 2.5 s beside 33 censors, and the submission and the export each need several in series | Workers start after 11 s, and the export takes 14. Even 895 jobs take 6 s to submit and 7 to export. Neither grows with the jobs' length |
+| 12 | The daemon, the tunnel, the kernel and the host | 3.7% of the watchers' cores |
+| 8 | Probably a killed worker's restart | The watchers' idle time with leases |
+| 6 | Disputes, runs that kills lose, and the last window | Watchers compute for 273 s a core, against 266 to 270 |
+
+Two further limits are close:
+
+- **The ledger.** The last half of the jobs are the shortest, and settle at 2,700 a second. Without compute the same validators reach 4,800, and 4, 16 or 49 of them 4,500 to 5,900. So the limit is each
+  validator's [execution of blocks](catastrophe-at-scale.md#400000-jobs-without-compute), not their number. Workers twice as fast would wait for it. [Rows shared by 16 jobs](tiny-job-cost.md) are the way out, and were not built.
+- **Replays after a lost region.** The typical dispute then took 19.5 s, which is G, instead of 3.4. So most games expired, and the 67 remaining validators were 88 to 97% busy from 240 to 360 s.
+  We did not find out why the games were slow. The smallest owner arrived just before the loss, and waited 86 s.
+
+The partition of 10 s stopped settlement for 18 s, in two gaps of 9 and 8 s. The power loss, at the night's peak, stopped it for 6 s.
