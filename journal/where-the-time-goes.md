@@ -65,11 +65,12 @@ The machines were busy, so each must get less to do. Of the 202 s over the limit
 | Lies are found last | [Untrusted claims are checked first](checking-order.md) | Virtual time, changing accounts: 1.18 to 1.13 |
 | Idle cores behind long jobs | [Prefetching on wide workers](wide-prefetch.md) | Virtual time: 1.18 to 1.03 |
 | Two cores after a restart | [The core queue is deleted](shared-cores.md) | A restart loses 1.3 to 1.8 thread-seconds instead of 2.6 to 12 |
-| Kills lose the longest results | [An overflow releases the held results](worker-roofline.md) | Not timed alone |
+| Kills lose the longest results | [An overflow releases the held results](result-transfer.md) | Not timed alone |
 
 ## After them, at 458ac0ea
 
 This is another cluster, whose workers are 1.6 times as fast. The liars change their key after each conviction, so they lie throughout.
+They make no move in a game that starts after they have left its key. So their attack differs from that on cce9042f, and they caused fewer disputes.
 A first sample of a tenth of the jobs gave a limit of 282 s, and one of a third 277 s. We use the lower. The executors' own 260 s of computing suggest that it is still a few percent high.
 
 | In the order of the runs | Seconds | Limit | Ratio | Disputes | Last check, game; last stored result |
@@ -78,7 +79,7 @@ A first sample of a tenth of the jobs gave a limit of 282 s, and one of a third 
 | cce9042f, whose liars keep their keys. Stopped before its verdict | 392 | 277 | 1.41 | 9,439 | 342, 375; after 419 |
 | 458ac0ea, 8 censors and a region lost at 140 s | 398 | 318 | 1.25 | 7,822 | 380, 383; 428 |
 | 458ac0ea, 33 censors, a partition and a power loss | 369 | 277 | 1.33 | 5,961 | 338, 348; 382 |
-| 458ac0ea, 33 censors, again | AGAIN |
+| 458ac0ea, 33 censors, again | 340 | 277 | **1.22** | 6,448 | 319, 324; 337 |
 
 Every run of 458ac0ea passed the benchmark's whole check. The first in detail:
 
@@ -104,7 +105,7 @@ Every run of 458ac0ea passed the benchmark's whole check. The first in detail:
 
 ## What stands in the way
 
-The night is within twice its limit, and we stopped here. Of the 51 s over it:
+The night is within twice its limit, and we stopped here. Of the first run's 51 s over it:
 
 | Seconds | Obstacle | Measurement |
 |--:|---|---|
@@ -118,6 +119,6 @@ Two further limits are close:
 - **The ledger.** The last half of the jobs are the shortest, and settle at 2,700 a second. Without compute the same validators reach 4,800, and 4, 16 or 49 of them 4,500 to 5,900. So the limit is each
   validator's [execution of blocks](catastrophe-at-scale.md#400000-jobs-without-compute), not their number. Workers twice as fast would wait for it. [Rows shared by 16 jobs](tiny-job-cost.md) are the way out, and were not built.
 - **Replays after a lost region.** The typical dispute then took 19.5 s, which is G, instead of 3.4. So most games expired, and the 67 remaining validators were 88 to 97% busy from 240 to 360 s.
-  We did not find out why the games were slow. The smallest owner arrived just before the loss, and waited 86 s.
+  Those may be the games of keys that the liars had left; we did not check. The smallest owner arrived just before the loss, and waited 86 s.
 
 The partition of 10 s stopped settlement for 18 s, in two gaps of 9 and 8 s. The power loss, at the night's peak, stopped it for 6 s.

@@ -126,6 +126,8 @@ fn a_scale_or_another_currency_in_free_text_is_refused() {
         format!("Limits (EUR '000)\n{HEADER}\nj,p,9,9,5"),
         format!("Amounts are in US dollars\n{HEADER}\nj,p,9,9,5"),
         format!("{HEADER},Remarks\nj,p,9,9,5,limit in yen"),
+        format!("{HEADER},Remarks\nj,p,9,9,5,jpy"),
+        format!("{HEADER},Remarks\nj,p,9,9,5,JPY\nk,p,9,9,5,n/a"),
     ];
     let options = create_options("EUR", &[], &[]);
     let is_any_refused = files.iter().any(|file| read_file(file, &options).is_err());
