@@ -55,10 +55,11 @@ impl TestChain {
         }
     }
 
-    pub fn apply_block(&mut self, block: &Block) {
+    pub fn apply_block(&mut self, block: &Block) -> Changes {
         let changes = gerdt_migration::apply_block(&self.genesis, &self.state, block).unwrap();
         self.commit_changes(&changes);
         self.height = block.header.height;
+        changes
     }
 
     /// Passes `block` through the decoding of consensus.

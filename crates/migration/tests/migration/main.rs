@@ -8,3 +8,4 @@ mod old_chain;
 mod payment_runs;
 mod payments;
 mod recordings;
+mod release_0_6_0;

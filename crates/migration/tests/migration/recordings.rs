@@ -6,7 +6,7 @@ use gerdt_legacy::types::Block as OldBlock;
 use gerdt_types::Hash;
 use std::collections::BTreeSet;
 
-const RECORDINGS: [&[u8]; 3] = [
+pub const RECORDINGS: [&[u8]; 3] = [
     include_bytes!("../../../legacy/tests/recordings/release-0.3.0.zst"),
     include_bytes!("../../../legacy/tests/recordings/release-0.4.0.zst"),
     include_bytes!("../../../legacy/tests/recordings/release-0.5.0.zst"),
@@ -27,10 +27,8 @@ pub fn load_genesis() -> gerdt_types::Genesis {
     serde_json::from_str(&json).unwrap()
 }
 
-/// Passes `cut_count` states of each recording to `visit`. `GERDT_MIGRATION_CUTS` replaces that number.
-fn visit_states(compressed: &[u8], cut_count: usize, mut visit: impl FnMut(TestChain)) {
-    let cut_count =
-        std::env::var("GERDT_MIGRATION_CUTS").map_or(cut_count, |text| text.parse().unwrap());
+/// Passes `cut_count` states of each recording to `visit`.
+pub fn visit_states(compressed: &[u8], cut_count: usize, mut visit: impl FnMut(TestChain)) {
     let bytes = zstd::decode_all(compressed).unwrap();
     let mut input = &bytes[..];
     while !input.is_empty() {
@@ -45,8 +43,11 @@ fn visit_states(compressed: &[u8], cut_count: usize, mut visit: impl FnMut(TestC
     }
 }
 
-/// Returns the tables that had a row after any of the migrations.
+/// Returns the tables that had a row after any of the migrations. `GERDT_MIGRATION_CUTS` replaces
+/// `cut_count`.
 fn assert_migrations(compressed: &[u8], cut_count: usize) -> BTreeSet<&'static str> {
+    let cut_count =
+        std::env::var("GERDT_MIGRATION_CUTS").map_or(cut_count, |text| text.parse().unwrap());
     let mut table_names = BTreeSet::new();
     visit_states(compressed, cut_count, |mut chain| {
         let before = chain.activate_protocol();
