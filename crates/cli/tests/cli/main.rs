@@ -39,6 +39,7 @@ mod own_model;
 mod payments;
 mod preemption;
 mod rejoin;
+mod released_payments;
 mod replays;
 mod result_runs;
 mod results;

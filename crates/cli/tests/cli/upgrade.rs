@@ -1,6 +1,7 @@
 //! This binary on the files that a release wrote. `generate.sh` and `activate.sh` in
 //! `tests/fixtures` describe them.
 
+use crate::released_payments::list_payment_files;
 use crate::support::*;
 use gerdt_client::Client;
 use gerdt_devnet::NodeRole;
@@ -16,18 +17,24 @@ const RELEASE_0_2_0_AFTER_0_3_0: &[u8] = include_bytes!("../fixtures/devnet-0.2.
 const RELEASE_0_3_0: &[u8] = include_bytes!("../fixtures/devnet-0.3.0.tar.zst");
 const RELEASE_0_4_0: &[u8] = include_bytes!("../fixtures/devnet-0.4.0.tar.zst");
 const RELEASE_0_5_0: &[u8] = include_bytes!("../fixtures/devnet-0.5.0.tar.zst");
-const ARCHIVES: [&[u8]; 6] = [
+pub const RELEASE_0_5_0_AFTER_0_6_0: &[u8] =
+    include_bytes!("../fixtures/devnet-0.5.0-0.6.0.tar.zst");
+pub const RELEASE_0_6_0: &[u8] = include_bytes!("../fixtures/devnet-0.6.0.tar.zst");
+const ARCHIVES: [&[u8]; 7] = [
     RELEASE_0_1_0_AFTER_0_3_0,
     RELEASE_0_2_0,
     RELEASE_0_2_0_AFTER_0_3_0,
     RELEASE_0_3_0,
     RELEASE_0_4_0,
     RELEASE_0_5_0,
+    RELEASE_0_6_0,
 ];
 
-/// What `batch run-local pending.csv` of the releases prints. The built-in kernels have changed since.
+/// What `batch run-local pending.csv` of the releases up to 0.5.0 prints.
 const PENDING_PAYOUTS: [Amount; 4] =
     [Amount(0), Amount(834_942), Amount(7_067_561), Amount(1_798_841)];
+const PENDING_PAYOUTS_0_6_0: [Amount; 4] =
+    [Amount(0), Amount(15_826), Amount(1_631_397), Amount(444_322)];
 
 /// A release's devnet. Its genesis fixes the addresses, so concurrent tests use a socket as a lock.
 struct StoredNetwork {
@@ -132,12 +139,12 @@ impl StoredNetwork {
     }
 
     /// The half-done batch and its dispute settle, the old data is whole, and a new batch runs.
-    async fn assert_chain_continues(&mut self) {
+    async fn assert_chain_continues(&mut self, pending_payouts: [Amount; 4]) {
         self.network.devnet.start_network().await.unwrap();
         let network = &self.network;
         network.run_command("batch wait pending").await;
         let rows: Vec<gerdt_client::ReportRow> = network.run_json("batch report pending").await;
-        assert_eq!(Vec::from_iter(rows.iter().map(|row| row.payout)), PENDING_PAYOUTS.map(Some));
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| row.payout)), pending_payouts.map(Some));
         let has_ended_dispute = |row: &gerdt_client::ReportRow| {
             row.eliminated_claims > 0 && row.final_height > Some(self.stored_height)
         };
@@ -180,14 +187,14 @@ async fn a_chain_of_release_0_1_0_continues_with_a_validator_that_has_lost_its_d
     stored.wait_for_step(0).await;
     // This binary cannot execute the chain's first blocks, and must not need to.
     stored.wipe_validator();
-    stored.assert_chain_continues().await;
+    stored.assert_chain_continues(PENDING_PAYOUTS).await;
 }
 
 #[tokio::test]
 async fn a_chain_of_release_0_3_0_continues_and_includes_a_saved_challenge() {
     let mut stored = StoredNetwork::unpack(RELEASE_0_3_0, "127.71.0.3").await;
     let challenge = stored.save_challenge();
-    stored.assert_chain_continues().await;
+    stored.assert_chain_continues(PENDING_PAYOUTS).await;
     stored.assert_has_claimed(challenge).await;
 }
 
@@ -200,14 +207,14 @@ async fn a_chain_of_release_0_4_0_continues_although_its_validators_are_killed_i
         stored.wait_for_step(step_number).await;
         stored.network.devnet.kill_nodes(|_| true).unwrap();
     }
-    stored.assert_chain_continues().await;
+    stored.assert_chain_continues(PENDING_PAYOUTS).await;
     stored.assert_has_claimed(challenge).await;
 }
 
 #[tokio::test]
 async fn a_chain_of_release_0_5_0_continues_and_finishes_its_payment_run() {
     let mut stored = StoredNetwork::unpack(RELEASE_0_5_0, "127.71.0.5").await;
-    stored.assert_chain_continues().await;
+    stored.assert_chain_continues(PENDING_PAYOUTS).await;
     stored.assert_data_file_is_repaired().await;
     let network = &stored.network;
     let read_text = |name: &str| fs::read_to_string(network.get_file_path(name)).unwrap();
@@ -224,6 +231,43 @@ async fn a_chain_of_release_0_5_0_continues_and_finishes_its_payment_run() {
     let rows = Vec::from_iter(text.lines().skip(1));
     let expected = "job-1,policy-1,2904.58,EUR,noon,b3e0b6e98cb283da61b039fe450656fd,";
     assert!(matches!(rows[..], [row] if row.starts_with(expected)), "{text}");
+}
+
+#[tokio::test]
+async fn a_chain_that_release_0_6_0_has_migrated_continues() {
+    let mut stored = StoredNetwork::unpack(RELEASE_0_5_0_AFTER_0_6_0, "127.71.0.5").await;
+    stored.assert_chain_continues(PENDING_PAYOUTS).await;
+}
+
+#[tokio::test]
+async fn a_chain_of_release_0_6_0_continues_and_repeats_its_payment_files() {
+    let mut stored = StoredNetwork::unpack(RELEASE_0_6_0, "127.71.0.6").await;
+    stored.assert_chain_continues(PENDING_PAYOUTS_0_6_0).await;
+    let network = &stored.network;
+    network.run_command("dataset upload tiles").await;
+    fs::create_dir(network.get_file_path("repeated")).unwrap();
+    for (stem, format, extension) in [
+        ("first-noon", "pain001", "xml"),
+        ("retry-morning", "pain001", "xml"),
+        ("correction-morning", "csv", "csv"),
+        ("second-approved", "pain001", "xml"),
+    ] {
+        let (batch_id, run_id) = stem.split_once('-').unwrap();
+        let arguments = format!(
+            "payment export {batch_id} --run-id {run_id} --format {format} --debtor us \
+             --bank-details history/bank.csv --output repeated/{stem}.{extension}"
+        );
+        // Its status also says whether the batch needs another run.
+        let output = network.create_command(&arguments).output().await.unwrap();
+        assert!(matches!(output.status.code(), Some(0 | 3)), "{output:?}");
+        let names = list_payment_files(network, stem);
+        assert!(!names.is_empty());
+        for name in names {
+            let read_file =
+                |directory| fs::read(network.get_file_path(&format!("{directory}/{name}")));
+            assert_eq!(read_file("repeated").unwrap(), read_file("history").unwrap(), "{name}");
+        }
+    }
 }
 
 #[tokio::test]
@@ -274,7 +318,8 @@ async fn assert_settled_batch_is_unchanged(network: &TestNetwork) {
 async fn assert_submissions_repeat(network: &TestNetwork, client: &Client) {
     let spec = client.get_row::<JobSpecs>(&JobId { batch: 0, index: 0 }).await.unwrap().value;
     let program = client.fetch_program(&spec.unwrap().program).await.unwrap();
-    fs::write(network.get_file_path("own.elf"), program).unwrap();
+    let (_, elf) = gerdt_vm::Declarations::decode_model(&program).unwrap();
+    fs::write(network.get_file_path("own.elf"), elf).unwrap();
     let own_arguments = "batch submit own.csv --batch-id own --program own.elf --data own.data";
     for arguments in ["batch submit pending.csv --batch-id pending", own_arguments] {
         let output = network.run_command(arguments).await;

@@ -13,6 +13,7 @@ mod fixtures;
 mod formats;
 mod loader;
 mod opcode_programs;
+mod released_programs;
 mod toolchain;
 mod transfer;
 mod version_2;
