@@ -1,0 +1,279 @@
+//! The facts that the owner knows: its files, its successful commands, and what its bank has done.
+
+use crate::scenario::*;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The position of a command in the history.
+pub type Time = usize;
+
+#[derive(Default)]
+pub struct Books {
+    pub time: Time,
+    pub batches: BTreeMap<BatchLabel, Batch>,
+    /// In order of submission.
+    pub attempts: Vec<Attempt>,
+    pub runs: Vec<Run>,
+    pub transfers: Vec<Transfer>,
+}
+
+pub struct Batch {
+    pub declaration: Declaration,
+    pub distinct_batches: BTreeSet<BatchLabel>,
+    pub abort_time: Option<Time>,
+}
+
+/// One job of one batch.
+pub struct Attempt {
+    /// Its position in [`Books::attempts`].
+    pub index: usize,
+    pub batch: BatchLabel,
+    pub job: Job,
+    pub progress: Progress,
+    /// That of its own hold, until a release ends it.
+    pub hold_time: Option<Time>,
+    /// That of its latest release that ends other batches' holds.
+    pub release_time: Option<Time>,
+    /// That of its latest release by id.
+    pub choice_time: Option<Time>,
+    pub is_accepted_unverified: Truth,
+    pub is_released_after_abort: Truth,
+    pub is_released_as_duplicate: Truth,
+    /// Whether the owner has answered that its changed beneficiary is to be paid.
+    pub has_beneficiary_answer: bool,
+    /// The runs of its batch that have found it settled, and whether it was then a result without a hold.
+    pub observations: Vec<(usize, bool)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Progress {
+    Unsettled,
+    Settled,
+    Aborted,
+}
+
+/// `Maybe` is for the cases that the guides leave open, in which either answer is right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Truth {
+    No,
+    Maybe,
+    Yes,
+}
+
+pub struct Run {
+    pub batch: BatchLabel,
+    pub id: String,
+    pub state: RunState,
+    pub time: Time,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum RunState {
+    Unapproved,
+    Written,
+    Cancelled,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Transfer {
+    pub attempt: usize,
+    pub run: usize,
+    pub payment_id: String,
+    pub message_id: String,
+    pub payer: Option<String>,
+    pub amount: u64,
+    /// The part of `amount` that is not rejected, returned, recovered or cancelled.
+    pub instructed: u64,
+    pub bank_state: BankState,
+    /// The day of March 2026 of its latest booking or declaration.
+    pub last_day: u8,
+    /// The policy whose limit it certainly uses.
+    pub policy: Option<PolicyKey>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum BankState {
+    Unanswered,
+    Paid,
+    Rejected,
+    Returned,
+    /// The owner has declared what the beneficiary has.
+    Declared,
+}
+
+/// The jobs of one event that have the same id.
+pub struct Key<'a> {
+    pub books: &'a Books,
+    pub attempts: Vec<&'a Attempt>,
+}
+
+impl From<bool> for Truth {
+    fn from(value: bool) -> Self {
+        if value { Self::Yes } else { Self::No }
+    }
+}
+
+impl Books {
+    pub fn add_batch(&mut self, batch: BatchLabel, declaration: Declaration, jobs: &[Job]) {
+        let row = Batch { declaration, distinct_batches: BTreeSet::new(), abort_time: None };
+        self.batches.insert(batch, row);
+        for &job in jobs {
+            self.attempts.push(Attempt {
+                index: self.attempts.len(),
+                batch,
+                job,
+                progress: Progress::Unsettled,
+                hold_time: None,
+                release_time: None,
+                choice_time: None,
+                is_accepted_unverified: Truth::No,
+                is_released_after_abort: Truth::No,
+                is_released_as_duplicate: Truth::No,
+                has_beneficiary_answer: false,
+                observations: Vec::new(),
+            });
+        }
+    }
+
+    pub fn list_attempts(&self, batch: BatchLabel) -> impl Iterator<Item = &Attempt> + Clone {
+        self.attempts.iter().filter(move |attempt| attempt.batch == batch)
+    }
+
+    pub fn find_attempt(&self, batch: BatchLabel, id: u8) -> Option<&Attempt> {
+        self.list_attempts(batch).find(|attempt| attempt.job.id == id)
+    }
+
+    /// Returns `batch`, its original, that one's original, and so on.
+    pub fn list_lineage(&self, batch: BatchLabel) -> impl Iterator<Item = BatchLabel> {
+        std::iter::successors(Some(batch), |label| self.batches[label].declaration.get_original())
+    }
+
+    /// Returns the oldest first attempt of the event of `batch`.
+    pub fn get_event(&self, batch: BatchLabel) -> BatchLabel {
+        let root = self.list_lineage(batch).last().unwrap();
+        match self.batches[&root].declaration {
+            Declaration::Unnamed => root,
+            name => *self.batches.iter().find(|row| row.1.declaration == name).unwrap().0,
+        }
+    }
+
+    pub fn get_key(&self, attempt: &Attempt) -> Key<'_> {
+        let event = self.get_event(attempt.batch);
+        let attempts = self.attempts.iter().filter(|other| other.job.id == attempt.job.id);
+        let attempts = attempts.filter(|other| self.get_event(other.batch) == event).collect();
+        Key { books: self, attempts }
+    }
+
+    pub fn list_keys(&self) -> impl Iterator<Item = Key<'_>> {
+        let keys = self.attempts.iter().map(|attempt| (attempt.index, self.get_key(attempt)));
+        keys.filter(|(index, key)| key.attempts[0].index == *index).map(|row| row.1)
+    }
+
+    /// Returns the nearest correction that has the job's id, among its batch and that one's originals.
+    pub fn get_version(&self, attempt: &Attempt) -> Option<BatchLabel> {
+        self.list_lineage(attempt.batch).find(|&label| {
+            matches!(self.batches[&label].declaration, Declaration::Corrects(_))
+                && self.find_attempt(label, attempt.job.id).is_some()
+        })
+    }
+
+    pub fn list_transfers(&self, attempt: &Attempt) -> impl Iterator<Item = &Transfer> {
+        self.transfers.iter().filter(|transfer| transfer.attempt == attempt.index)
+    }
+
+    pub fn sum_instructed(&self, attempt: &Attempt) -> u64 {
+        self.list_transfers(attempt).map(|transfer| transfer.instructed).sum()
+    }
+
+    pub fn is_written(&self, transfer: &Transfer) -> bool {
+        self.runs[transfer.run].state == RunState::Written
+    }
+
+    /// Applies a release that has succeeded for the job at `index`.
+    pub fn record_release(&mut self, index: usize, release: Release) {
+        let attempt = &mut self.attempts[index];
+        let is_aborted = self.batches[&attempt.batch].abort_time.is_some();
+        // A job's latest decision replaces the earlier one. A selection may also keep it.
+        attempt.is_accepted_unverified = attempt.is_accepted_unverified.min(Truth::Maybe);
+        attempt.is_released_as_duplicate = attempt.is_released_as_duplicate.min(Truth::Maybe);
+        let ends_abort = match release {
+            Release::Id { .. } | Release::AllFinished => Truth::Yes,
+            _ => Truth::Maybe,
+        };
+        attempt.is_released_after_abort =
+            attempt.is_released_after_abort.max(ends_abort.min(is_aborted.into()));
+        match release {
+            Release::Id { is_unverified, is_duplicate, .. } => {
+                attempt.hold_time = None;
+                (attempt.release_time, attempt.choice_time) = (Some(self.time), Some(self.time));
+                attempt.is_accepted_unverified = is_unverified.into();
+                if is_duplicate {
+                    attempt.is_released_as_duplicate = Truth::Maybe;
+                }
+            }
+            Release::AllUnverified => attempt.is_accepted_unverified = Truth::Yes,
+            Release::AllDuplicates => attempt.is_released_as_duplicate = Truth::Yes,
+            Release::AllAmbiguous => attempt.has_beneficiary_answer = true,
+            Release::AllInherited => attempt.release_time = Some(self.time),
+            Release::AllFinished => {}
+        }
+    }
+
+    pub fn record_hold(&mut self, index: usize) {
+        let attempt = &mut self.attempts[index];
+        attempt.hold_time = Some(self.time);
+        attempt.is_accepted_unverified = attempt.is_accepted_unverified.min(Truth::Maybe);
+        attempt.is_released_as_duplicate = attempt.is_released_as_duplicate.min(Truth::Maybe);
+        attempt.is_released_after_abort = attempt.is_released_after_abort.min(Truth::Maybe);
+    }
+
+    pub fn record_abort(&mut self, batch: BatchLabel) {
+        self.batches.get_mut(&batch).unwrap().abort_time = Some(self.time);
+        for attempt in self.attempts.iter_mut().filter(|attempt| attempt.batch == batch) {
+            if attempt.progress == Progress::Unsettled {
+                attempt.progress = Progress::Aborted;
+            }
+        }
+    }
+
+    /// Adds a run with `transfers`. It has seen each settled job of its batch.
+    pub fn record_run(&mut self, run: Run, mut transfers: Vec<Transfer>) {
+        for transfer in &mut transfers {
+            let attempt = &self.attempts[transfer.attempt];
+            transfer.policy = self.get_key(attempt).find_policy(attempt).map(|policy| policy.key);
+        }
+        for index in Vec::from_iter(self.list_attempts(run.batch).map(|attempt| attempt.index)) {
+            let attempt = &self.attempts[index];
+            let key = self.get_key(attempt);
+            if attempt.progress != Progress::Settled || key.is_held_by_abort(attempt) == Truth::Yes
+            {
+                continue;
+            }
+            let is_in_force = key.is_in_force(attempt);
+            // A correction that no export has questioned moves its beneficiary's payments to its policy.
+            if let Some(policy) = attempt.job.policy
+                && is_in_force
+                && self.get_version(attempt) == Some(attempt.batch)
+            {
+                let attempts = key
+                    .attempts
+                    .iter()
+                    .filter(|other| other.job.beneficiary == attempt.job.beneficiary);
+                let indexes = Vec::from_iter(attempts.map(|attempt| attempt.index));
+                for transfer in &mut self.transfers {
+                    if indexes.contains(&transfer.attempt) && transfer.policy.is_some() {
+                        transfer.policy = Some(policy.key);
+                    }
+                }
+            }
+            self.attempts[index].observations.push((self.runs.len(), is_in_force));
+        }
+        self.runs.push(run);
+        self.transfers.extend(transfers);
+    }
+
+    pub fn record_cancellation(&mut self, run: usize) {
+        self.runs[run].state = RunState::Cancelled;
+        let transfers = self.transfers.iter_mut().filter(|transfer| transfer.run == run);
+        transfers.for_each(|transfer| transfer.instructed = 0);
+    }
+}

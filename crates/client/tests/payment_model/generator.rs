@@ -1,0 +1,292 @@
+//! Each seed enables a random subset of the features, so that rare combinations of them are frequent.
+
+use crate::scenario::*;
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+const MAX_BATCH_COUNT: usize = 5;
+const READING_COUNT: u8 = 18;
+const LIMITS: [u64; 4] = [10_000, 50_000, 90_000, 200_000];
+
+/// The probability of each irregularity of a job, which is zero if the seed disables it.
+struct Rates {
+    new_beneficiary: f64,
+    respelling: f64,
+    payer: f64,
+    policy: f64,
+    new_terms: f64,
+    failure: f64,
+    unverified: f64,
+    late: f64,
+    other_id: f64,
+}
+
+#[derive(Clone, Copy)]
+enum StepKind {
+    NewEvent,
+    Copy,
+    SameEvent,
+    Retry,
+    Correction,
+    Finish,
+    Abort,
+    Hold,
+    Release,
+    Export,
+    Approve,
+    Cancel,
+    Repeat,
+    Reply,
+    Inspect,
+}
+
+struct Generator {
+    rng: StdRng,
+    rates: Rates,
+    id_count: u8,
+    replies: Vec<Reply>,
+    /// By label, the label of the batch that has named its event, and its jobs.
+    batches: Vec<(BatchLabel, Vec<Job>)>,
+    steps: Vec<Step>,
+}
+
+pub fn generate_scenario(seed: u64) -> Scenario {
+    use StepKind::*;
+    let mut rng = StdRng::seed_from_u64(seed);
+    let mut choose_rate = |share, rate| if rng.random_bool(share) { rate } else { 0.0 };
+    let rates = Rates {
+        new_beneficiary: choose_rate(0.4, 0.4),
+        respelling: choose_rate(0.15, 0.4),
+        payer: choose_rate(0.3, 0.7),
+        policy: choose_rate(0.4, 0.9),
+        new_terms: choose_rate(0.4, 0.4),
+        failure: choose_rate(0.2, 0.25),
+        unverified: choose_rate(0.25, 0.35),
+        late: choose_rate(0.25, 0.35),
+        other_id: choose_rate(0.2, 0.6),
+    };
+    let needs_approval = rng.random_bool(0.25);
+    // The weight of each kind of step, and the share of the seeds that have it.
+    let mut weights = vec![
+        (NewEvent, 2, if rates.policy > 0.0 { 0.8 } else { 0.1 }),
+        (Copy, 3, 0.25),
+        (SameEvent, 2, 0.4),
+        (Retry, 3, 0.6),
+        (Correction, 3, 0.7),
+        (Finish, 1, rates.late.ceil()),
+        (Abort, 3, 0.35),
+        (Hold, 3, 0.45),
+        (Release, 3, 0.55),
+        (Export, 6, 1.0),
+        (Approve, 2, f64::from(needs_approval)),
+        (Cancel, 1, 0.25),
+        (Repeat, 1, 0.25),
+        (Reply, 5, 0.5),
+        (Inspect, 1, 0.3),
+    ];
+    weights.retain(|row| rng.random_bool(row.2));
+    let (id_count, replies) =
+        (*[1, 1, 2, 2, 3].choose(&mut rng).unwrap(), choose_replies(&mut rng));
+    let mut generator =
+        Generator { rng, rates, id_count, replies, batches: Vec::new(), steps: Vec::new() };
+    generator.add_step(NewEvent);
+    for _ in 0..generator.rng.random_range(6..16) {
+        let kind = weights.choose_weighted(&mut generator.rng, |row| row.1).unwrap().0;
+        generator.add_step(kind);
+    }
+    generator.add_last_steps();
+    Scenario { needs_approval, steps: generator.steps }
+}
+
+fn choose_replies(rng: &mut StdRng) -> Vec<Reply> {
+    use Reply::*;
+    match rng.random_range(0..4) {
+        0 => vec![Reject, BookRejected],
+        1 => vec![Return, Reject, Recover],
+        2 => vec![Pay, Reject, RejectFile, Return, BookRejected, Recover],
+        _ => {
+            let copy = RefuseCopy(rng.random());
+            vec![Pay, RejectWithIban, RejectFile, copy, copy, RejectAsDuplicate, DebitOtherAmount]
+        }
+    }
+}
+
+impl Generator {
+    fn add_step(&mut self, kind: StepKind) {
+        let newest = self.batches.len().saturating_sub(1);
+        let batch =
+            if self.rng.random_bool(0.4) { newest } else { self.rng.random_range(0..=newest) };
+        let (id, choice) = (self.rng.random_range(0..self.id_count), self.rng.random_range(0..12));
+        let step = match kind {
+            StepKind::Finish => Step::Finish { batch },
+            StepKind::Abort => Step::Abort { batch },
+            StepKind::Hold => Step::Hold { batch, id },
+            StepKind::Release => Step::Release { batch, release: self.choose_release(id) },
+            StepKind::Export => Step::Export {
+                batch,
+                advice: self.rng.random_bool(0.7).then_some(choice),
+                approves: self.rng.random(),
+            },
+            StepKind::Approve => Step::Approve { choice },
+            StepKind::Cancel => Step::Cancel { choice },
+            StepKind::Repeat => Step::Repeat { choice },
+            StepKind::Reply => {
+                let groupings =
+                    [Grouping::OneImport, Grouping::SeparateImports, Grouping::Envelope];
+                let grouping = *groupings.choose(&mut self.rng).unwrap();
+                let packaging = Packaging { grouping, is_reversed: self.rng.random() };
+                Step::Reply {
+                    choice,
+                    reply: *self.replies.choose(&mut self.rng).unwrap(),
+                    packaging,
+                }
+            }
+            StepKind::Inspect => Step::Inspect,
+            _ if self.batches.len() == MAX_BATCH_COUNT => return,
+            _ => return self.add_batch(kind, batch),
+        };
+        let other = self.rng.random_range(0..=newest);
+        let release = Release::Id { id, is_unverified: false, is_duplicate: false };
+        // What an owner often does next.
+        let next_step = match step {
+            Step::Hold { .. } if other != batch => Some(Step::Release { batch: other, release }),
+            Step::Abort { .. } => {
+                Some(Step::Release { batch: other, release: Release::AllFinished })
+            }
+            Step::Reply { .. } if self.rng.random_bool(0.3) => Some(Step::Repeat { choice }),
+            Step::Reply { .. } => {
+                Some(Step::Export { batch: other, advice: Some(0), approves: false })
+            }
+            _ => None,
+        };
+        self.steps.push(step);
+        self.steps.extend(next_step.filter(|_| self.rng.random_bool(0.4)));
+    }
+
+    fn choose_release(&mut self, id: u8) -> Release {
+        let is_unverified = self.rng.random_bool(self.rates.unverified);
+        match self.rng.random_range(0..10) {
+            0 => Release::AllUnverified,
+            1 => Release::AllDuplicates,
+            2 => Release::AllAmbiguous,
+            3 | 4 => Release::AllFinished,
+            5 => Release::AllInherited,
+            number => Release::Id { id, is_unverified, is_duplicate: number == 6 },
+        }
+    }
+
+    fn add_batch(&mut self, kind: StepKind, original: BatchLabel) {
+        let batch = self.batches.len();
+        let (root, declaration, mut jobs) = match (kind, self.batches.get(original).cloned()) {
+            (StepKind::Copy, Some((_, mut jobs))) => {
+                jobs.iter_mut().for_each(|job| self.respell_job(job));
+                (batch, self.choose_name(batch), jobs)
+            }
+            (StepKind::SameEvent, Some((root, jobs))) => {
+                (root, Declaration::Event(root), self.derive_jobs(root, jobs, 0.6))
+            }
+            (StepKind::Retry, Some((root, jobs))) => {
+                (root, Declaration::RetryOf(original), self.derive_jobs(root, jobs, 0.15))
+            }
+            (StepKind::Correction, Some((root, jobs))) => {
+                (root, Declaration::Corrects(original), self.derive_jobs(root, jobs, 0.85))
+            }
+            _ => {
+                let jobs = Vec::from_iter((0..self.id_count).map(|id| self.create_job(id)));
+                (batch, self.choose_name(batch), jobs)
+            }
+        };
+        for job in &mut jobs {
+            job.has_failed = self.rng.random_bool(self.rates.failure);
+            job.is_verified = !self.rng.random_bool(self.rates.unverified);
+            job.is_late = self.rng.random_bool(self.rates.late);
+        }
+        self.batches.push((root, jobs.clone()));
+        self.steps.push(Step::Submit { batch, declaration, jobs });
+        if self.rng.random_bool(self.rates.unverified) {
+            self.steps.push(Step::Release { batch, release: Release::AllAmbiguous });
+        }
+        if self.rng.random_bool(0.5) {
+            let advice = Some(self.rng.random_range(0..12));
+            self.steps.push(Step::Export { batch, advice, approves: self.rng.random_bool(0.6) });
+        }
+    }
+
+    fn choose_name(&mut self, batch: BatchLabel) -> Declaration {
+        if self.rng.random_bool(0.1) { Declaration::Unnamed } else { Declaration::Event(batch) }
+    }
+
+    fn create_job(&mut self, id: u8) -> Job {
+        Job {
+            id,
+            beneficiary: if self.rng.random_bool(self.rates.new_beneficiary) { 2 } else { id % 2 },
+            is_id_respelled: false,
+            is_beneficiary_respelled: false,
+            reading: self.rng.random_range(0..READING_COUNT),
+            payer: self.choose_payer(),
+            policy: self.choose_policy(),
+            has_failed: false,
+            is_verified: true,
+            is_late: false,
+        }
+    }
+
+    fn choose_payer(&mut self) -> Option<u8> {
+        self.rng.random_bool(self.rates.payer).then(|| self.rng.random_range(0..2))
+    }
+
+    fn choose_policy(&mut self) -> Option<Policy> {
+        let id = u8::from(self.rng.random_bool(0.1));
+        let key = PolicyKey { id, period: 2026 + u16::from(self.rng.random_bool(0.2)) };
+        let limit = *LIMITS.choose(&mut self.rng).unwrap();
+        self.rng.random_bool(self.rates.policy).then_some(Policy { key, limit })
+    }
+
+    fn respell_job(&mut self, job: &mut Job) {
+        job.is_id_respelled ^= self.rng.random_bool(self.rates.respelling / 2.0);
+        job.is_beneficiary_respelled ^= self.rng.random_bool(self.rates.respelling);
+    }
+
+    /// Returns a changed part of `jobs`, perhaps with a job that only the event's first file has, or none.
+    fn derive_jobs(&mut self, root: BatchLabel, mut jobs: Vec<Job>, reading_rate: f64) -> Vec<Job> {
+        if jobs.len() > 1 && self.rng.random_bool(0.4) {
+            jobs.remove(self.rng.random_range(0..jobs.len()));
+        }
+        let id = self.rng.random_range(0..=self.id_count);
+        if self.rng.random_bool(self.rates.other_id) && jobs.iter().all(|job| job.id != id) {
+            let first_job = self.batches[root].1.iter().find(|job| job.id == id).copied();
+            jobs.push(first_job.unwrap_or_else(|| self.create_job(id)));
+        }
+        for job in &mut jobs {
+            self.respell_job(job);
+            if self.rng.random_bool(reading_rate) {
+                job.reading = self.rng.random_range(0..READING_COUNT);
+            }
+            if self.rng.random_bool(self.rates.new_beneficiary) {
+                job.beneficiary = if job.beneficiary == 2 { job.id % 2 } else { 2 };
+            }
+            if self.rng.random_bool(self.rates.new_terms) {
+                job.payer = self.choose_payer();
+            }
+            if self.rng.random_bool(self.rates.new_terms) {
+                job.policy = self.choose_policy().filter(|_| self.rng.random_bool(0.7));
+            }
+        }
+        jobs
+    }
+
+    /// Every job ends, and the owner exports each batch and follows the advice.
+    fn add_last_steps(&mut self) {
+        let mut labels = Vec::from_iter(0..self.batches.len());
+        if self.rng.random() {
+            labels.reverse();
+        }
+        self.steps.extend(labels.iter().map(|&batch| Step::Finish { batch }));
+        for &batch in &labels {
+            let advice = Some(self.rng.random_range(0..12));
+            self.steps.push(Step::Export { batch, advice, approves: true });
+        }
+        let batch = *labels.choose(&mut self.rng).unwrap();
+        self.steps.push(Step::Inspect);
+        self.steps.extend(self.rng.random_bool(0.3).then_some(Step::Audit { batch }));
+    }
+}
