@@ -2,7 +2,7 @@
 
 use crate::files::FileError;
 use gerdt_types::{
-    DecodeError, Height, PROTOCOL_VERSION, certificate::FinalityError, proof::ProofError,
+    DecodeError, Height, LIVE_ROW_VERSION, certificate::FinalityError, proof::ProofError,
 };
 
 /// A read failed. No unverified data is ever returned in its place.
@@ -22,12 +22,12 @@ pub enum ClientError {
     #[error("the certified state is incompatible with this binary: {0}; upgrade gerdt")]
     IncompatibleState(String),
     #[error(
-        "the chain is still at protocol version {0}, and this binary needs version {PROTOCOL_VERSION}; \
+        "the chain is still at protocol version {0}, and this binary needs version {LIVE_ROW_VERSION} or later; \
          keep running the earlier release until a quorum of validators has upgraded"
     )]
     OldProtocol(u32),
     #[error(
-        "the chain is migrating to protocol version {PROTOCOL_VERSION}; `gerdt status` shows when it has finished"
+        "the chain is migrating to a later protocol version; `gerdt status` shows when it has finished"
     )]
     Migrating,
 }

@@ -3,7 +3,7 @@
 use crate::query::WaitCondition;
 use crate::{Client, ClientError, decode_rows};
 use gerdt_types::tables::{ActiveProtocolVersion, LaneHeights, Migrations, Table};
-use gerdt_types::{ChainPhase, KeyRange, PROTOCOL_VERSION};
+use gerdt_types::{ChainPhase, KeyRange, LIVE_ROW_VERSION};
 use std::sync::atomic::Ordering;
 
 /// The tables that every version has in one layout, which suffice for the status.
@@ -18,7 +18,7 @@ impl Client {
         let version = decode_rows::<ActiveProtocolVersion>(&page.ranges[0].rows)?.pop();
         let progress = decode_rows::<Migrations>(&page.ranges[1].rows)?.pop();
         Ok(match version.map_or(self.get_genesis().protocol_version, |row| row.1) {
-            version @ ..PROTOCOL_VERSION => ChainPhase::Frozen(version),
+            version @ ..LIVE_ROW_VERSION => ChainPhase::Frozen(version),
             _ => progress.map_or(ChainPhase::Live, |row| ChainPhase::Migrating(row.1)),
         })
     }

@@ -8,8 +8,7 @@ use gerdt_types::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_LIFETIME_BLOCKS
 use gerdt_types::tables::{Accounts, Receipts};
 use gerdt_types::{
     Action, Amount, Block, Changes, Expiry, Genesis, Hash, Height, Lane, Receipt, Refusal,
-    StateRead, Transaction, TransactionBody, get_encoded_length, validate_protocol_version,
-    validate_range,
+    StateRead, Transaction, TransactionBody, get_encoded_length, validate_range,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -139,7 +138,9 @@ impl<'a> BlockExecutor<'a> {
         ledger.adjust_fees(header, self.applied_bytes);
         let inclusion_heights = ledger.get_inclusion_heights(&ledger.validators)?;
         ledger.visit_barred_keys()?;
-        ledger.fire_timers(inclusion_heights)?;
+        if ledger.postpone_windows()? {
+            ledger.fire_timers(inclusion_heights)?;
+        }
         ledger.fire_exclusion_timers()?;
 
         ledger.grant_leases()?;
@@ -156,8 +157,9 @@ impl<'a> BlockExecutor<'a> {
         ledger.record_night_openings(header)?;
         ledger.seal_rows()?;
 
-        // A validator never commits a block that activates rules which it lacks.
-        block.find_activated_version().map_or(Ok(()), validate_protocol_version)?;
+        if let Some(version) = block.find_activated_version() {
+            ledger.activate_protocol(version)?;
+        }
         Ok(ledger.into_changes())
     }
 }
@@ -284,7 +286,7 @@ impl Ledger<'_> {
             Action::CancelBatch { batch } => self.plan_cancellation(account, batch),
             Action::Attest(ref statement) => self.plan_attestation(body.signer, statement),
             Action::Watermark(watermark) => self.plan_watermark(body.signer, watermark),
-            // The refusal keeps it out of every mempool.
+            // The refusal keeps it out of every mempool. It applies at the end of its block.
             Action::ActivateProtocol { .. } => Err(Refusal::ProposerOnly.into()),
         }
     }

@@ -40,7 +40,7 @@ impl Ledger<'_> {
     /// Returns whether job `id` is of machine version 3, and `trace` of an earlier one.
     pub fn is_outdated_trace(&self, id: JobId, trace: &Trace) -> Result<bool> {
         // No new batch has that version, so a chain that has not been migrated reads no row.
-        if self.genesis.protocol_version == gerdt_types::PROTOCOL_VERSION
+        if self.genesis.protocol_version >= gerdt_types::LIVE_ROW_VERSION
             || trace.terminal_state.has_version_3_tag()
             || self.get_existing_row::<Batches>(&id.batch)?.spec.machine_version != 3
         {

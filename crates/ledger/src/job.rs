@@ -152,7 +152,7 @@ impl Ledger<'_> {
         let outstanding_ms = if is_planted!(WindowIgnoresQueue) { 0 } else { outstanding_ms };
         let close_blocks = self.rules.compute_close_blocks(&state.terms, check_ms, outstanding_ms);
 
-        let window_deadline_height = Some(self.height + close_blocks);
+        let window_deadline_height = Some(self.get_window_start_height() + close_blocks);
         let record = Job {
             status: JobStatus::Queued,
             added_height: self.height,

@@ -3,8 +3,9 @@
 use crate::overlay::Overlay;
 
 use crate::schema::{ChainState, ChainStates};
+use crate::version::ProtocolVersion;
 use borsh::BorshSerialize;
-use gerdt_types::tables::{KeyPart, Table};
+use gerdt_types::tables::{GraceEndHeights, KeyPart, Table};
 use gerdt_types::{
     Amount, ChainId, Changes, Genesis, Hash, Height, KeyRange, Lane, Parameters, Refusal, Row,
     StateRead, StorageError, TableRead, TableRow, ValidatorSet, decode, encode, storage,
@@ -84,6 +85,9 @@ impl<'t> Plan<'t> {
 /// The state while the block at `height` is applied.
 pub struct Ledger<'a> {
     pub genesis: &'a Genesis,
+    pub version: ProtocolVersion,
+    /// The end of the grace period after an upgrade (U6), or 0.
+    pub grace_end_height: Height,
     pub rules: Parameters,
     pub validators: Cow<'a, ValidatorSet>,
     /// The number of validator set changes so far.
@@ -104,6 +108,8 @@ impl<'a> Ledger<'a> {
         let (set_index, validators) = genesis.load_validators(state)?;
         Ok(Self {
             genesis,
+            version: ProtocolVersion(genesis.load_protocol_version(state)?),
+            grace_end_height: state.get_row::<GraceEndHeights>(&())?.unwrap_or(0),
             rules: genesis.load_parameters(state)?.1,
             validators,
             set_index,

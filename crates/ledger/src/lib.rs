@@ -60,7 +60,9 @@ mod supply;
 mod tests;
 mod timers;
 mod traces;
+mod upgrade;
 mod verifier_bonds;
+mod version;
 mod window;
 
 mod validators;

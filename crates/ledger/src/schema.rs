@@ -92,6 +92,8 @@ define_tables! {
 define_tables! {
     /// The key at which the current pass over the archived tables continues (A2).
     SealingCursor = 187: () => Vec<u8>;
+    /// The first job whose deadlines the grace period has not postponed yet (U6).
+    GraceCursor = 238: () => JobId;
 }
 
 define_tables! {

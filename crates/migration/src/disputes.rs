@@ -1,7 +1,7 @@
 //! Claims and challenges. Traces, games, replays and certificates keep their rows.
 
+use crate::Result;
 use crate::steps::{Migrator, decode_rows};
-use crate::{Result, compute_grace_blocks};
 use gerdt_ledger::internals::{Challenge, Challenges, FallenTraces, TraceClaims};
 use gerdt_types::limits::UNINDEXED_CLAIM_COUNT;
 use gerdt_types::tables::{AccountClaims, Claims, Jobs};
@@ -55,7 +55,7 @@ impl Migrator<'_> {
 /// Restarts the time for a game, or for a segment replay, after the grace period.
 pub fn restart_challenges(migrator: &mut Migrator, rows: &[Row]) -> Result<()> {
     let ledger = &mut migrator.ledger;
-    let start_height = ledger.height + compute_grace_blocks(ledger.genesis);
+    let start_height = ledger.height + ledger.genesis.compute_grace_blocks();
     for ((id, index), old) in decode_rows::<Challenges>(rows)? {
         let game_blocks = match old.escalation_height {
             Some(_) => 0,

@@ -4,8 +4,8 @@ use crate::{Result, recode_value};
 use gerdt_legacy::types as old;
 use gerdt_types::tables::{ActiveProtocolVersion, Migrations, Table};
 use gerdt_types::{
-    Action, Block, ChainId, Changes, Genesis, Hash, KeyRange, MigrationProgress, PROTOCOL_VERSION,
-    PublicKey, Row, Signature, StateRead, StorageError, Transaction, encode,
+    Block, ChainId, Changes, Genesis, Hash, KeyRange, LIVE_ROW_VERSION, MigrationProgress,
+    PROTOCOL_VERSION, PublicKey, Row, Signature, StateRead, StorageError, encode,
 };
 
 /// A live state as the frozen rules read it.
@@ -91,12 +91,11 @@ impl FrozenBlock {
     }
 }
 
-/// Returns whether `block` ends the frozen rules. It has no other transaction.
-pub fn is_activation_block(block: &Block) -> bool {
-    let is_activation = |transaction: &Transaction| {
-        transaction.body.action == Action::ActivateProtocol { version: PROTOCOL_VERSION }
-    };
-    matches!(&block.transactions[..], [transaction] if is_activation(transaction))
+/// Returns the version to which `block` ends the frozen rules, if it has no other transaction. A
+/// validator of release 0.6.0 proposes version 6, and its block may win.
+pub fn find_migration_version(block: &Block) -> Option<u32> {
+    let is_live = |version: &u32| (LIVE_ROW_VERSION..=PROTOCOL_VERSION).contains(version);
+    block.find_activated_version().filter(is_live).filter(|_| block.transactions.len() == 1)
 }
 
 /// The activation block first takes the state to version 5, as release 0.5.0 did.
@@ -106,10 +105,10 @@ pub(crate) fn apply_block(
     block: &Block,
 ) -> Result<Changes> {
     let (FrozenBlock(mut old_block), mut rows) = (FrozenBlock::decode(block)?, Vec::new());
-    if is_activation_block(block) {
+    if let Some(version) = find_migration_version(block) {
         old_block.transactions[0].body.action =
             old::Action::ActivateProtocol { version: old::PROTOCOL_VERSION };
-        rows.push((ActiveProtocolVersion::encode_key(&()), encode(&PROTOCOL_VERSION)));
+        rows.push((ActiveProtocolVersion::encode_key(&()), encode(&version)));
         rows.push((Migrations::encode_key(&()), encode(&MigrationProgress::default())));
     } else if let Some(version) = old_block.find_activated_version() {
         gerdt_types::validate_protocol_version(version)?;

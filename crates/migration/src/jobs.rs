@@ -13,19 +13,9 @@ use gerdt_types::tables::{
     Traces,
 };
 use gerdt_types::{
-    Amount, Batch, Claim, Genesis, Hash, Job, JobId, JobSpec, JobStatus, Row, TableRead,
-    Termination, hash_job_name, hash_name,
+    Amount, Batch, Claim, Hash, Job, JobId, JobSpec, JobStatus, Row, TableRead, Termination,
+    hash_job_name, hash_name,
 };
-
-/// The time after the migration in which watchers can be upgraded before any window is running.
-const GRACE_MS: u64 = 3_600_000;
-const TEST_NETWORK_GRACE_MS: u64 = 10_000;
-
-/// Returns the blocks after the migration from which windows and disputes count again.
-pub fn compute_grace_blocks(genesis: &Genesis) -> u64 {
-    let grace_ms = if genesis.is_test_network { TEST_NETWORK_GRACE_MS } else { GRACE_MS };
-    grace_ms.div_ceil(genesis.parameters.block_interval_ms)
-}
 
 pub fn convert_jobs(migrator: &mut Migrator, rows: &[Row]) -> Result<()> {
     let rows = decode_rows::<old::Jobs>(rows)?;
@@ -245,7 +235,7 @@ fn copy_state(
 pub fn restart_windows(migrator: &mut Migrator, rows: &[Row]) -> Result<()> {
     let Migrator { ledger, progress, .. } = migrator;
     let last_height = ledger.height + progress.job_state_count / JOB_BUDGET as u64;
-    let start_height = last_height + compute_grace_blocks(ledger.genesis);
+    let start_height = last_height + ledger.genesis.compute_grace_blocks();
     progress.job_state_count -= rows.len() as u64;
     for (id, Packed(state)) in decode_rows::<JobStates>(rows)? {
         if state.stage == Stage::Settled {

@@ -16,13 +16,12 @@ mod results;
 mod steps;
 mod workers;
 
-pub use frozen::{FrozenBlock, is_activation_block, validate_executable_state};
+pub use frozen::{FrozenBlock, find_migration_version, validate_executable_state};
 pub use gerdt_legacy::types::MIN_EXECUTABLE_PROTOCOL_VERSION;
-pub use jobs::compute_grace_blocks;
 pub use steps::describe_progress;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_types::{Block, ChainPhase, Changes, Genesis, PROTOCOL_VERSION, StateRead, StorageError};
+use gerdt_types::{Block, ChainPhase, Changes, Genesis, LIVE_ROW_VERSION, StateRead, StorageError};
 
 type Result<T, E = StorageError> = std::result::Result<T, E>;
 
@@ -37,7 +36,7 @@ pub fn apply_block(genesis: &Genesis, state: &dyn StateRead, block: &Block) -> R
 
 /// Returns the writes that turn an empty state into the state at height 0.
 pub fn create_genesis_changes(genesis: &Genesis) -> Result<Changes> {
-    if genesis.protocol_version == PROTOCOL_VERSION {
+    if genesis.protocol_version >= LIVE_ROW_VERSION {
         return Ok(gerdt_ledger::create_genesis_changes(genesis));
     }
     Ok(gerdt_legacy::create_genesis_changes(&recode_value(genesis)?).iter().collect())

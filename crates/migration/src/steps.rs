@@ -140,6 +140,9 @@ pub(crate) fn apply_block(
         ledger.adopt_validators(validators)?;
         ledger.update_shard_holders()?;
     }
+    if is_complete {
+        ledger.start_grace_period();
+    }
     ledger.set_row::<Migrations>(&(), (!is_complete).then_some(&progress));
     Ok(ledger.into_changes())
 }

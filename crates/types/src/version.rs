@@ -1,10 +1,17 @@
-//! The protocol version. The live rules have one; `gerdt-legacy` has those of earlier releases.
+//! Protocol versions. The live rules are those from [`LIVE_ROW_VERSION`] on, and `gerdt-legacy` has
+//! the earlier ones.
 
 use crate::tables::{ActiveProtocolVersion, Migrations};
 use crate::{Action, Block, Genesis, StateRead, StorageError, TableRead};
 
-/// The version of the live rules. New chains start with it.
-pub const PROTOCOL_VERSION: u32 = 6;
+/// The latest version. New chains start with it, and validators propose it.
+pub const PROTOCOL_VERSION: u32 = 7;
+/// The first version whose rows have the layout of [`crate::tables`]. Earlier states are migrated.
+pub const LIVE_ROW_VERSION: u32 = 6;
+
+/// The time after an upgrade in which watchers can be upgraded before any window is running.
+const GRACE_MS: u64 = 3_600_000;
+const TEST_NETWORK_GRACE_MS: u64 = 10_000;
 
 /// A genesis, block or state has a protocol version that this binary does not implement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -52,10 +59,16 @@ pub enum ChainPhase {
 }
 
 impl Genesis {
+    /// Returns the length of the grace period that follows an upgrade (U6).
+    pub fn compute_grace_blocks(&self) -> u64 {
+        let grace_ms = if self.is_test_network { TEST_NETWORK_GRACE_MS } else { GRACE_MS };
+        grace_ms.div_ceil(self.parameters.block_interval_ms)
+    }
+
     /// Returns the phase of the block after `state`.
     pub fn load_phase(&self, state: &dyn StateRead) -> Result<ChainPhase, StorageError> {
         Ok(match self.load_protocol_version(state)? {
-            PROTOCOL_VERSION => {
+            LIVE_ROW_VERSION.. => {
                 state.get_row::<Migrations>(&())?.map_or(ChainPhase::Live, ChainPhase::Migrating)
             }
             version => ChainPhase::Frozen(version),

@@ -180,9 +180,9 @@ impl<E: Runtime> LedgerApplication<E> {
         mut ancestors: Vec<Arc<Block>>,
         applied_height: Option<Height>,
     ) -> Result<Selection, StorageError> {
-        if !self.node.is_live() {
-            let transactions = self.activation.select_transactions(&self.node, &ancestors)?;
-            return Ok(Selection { transactions, drained: [false; 4] });
+        let activation = self.activation.create_due_activation(&self.node, &ancestors)?;
+        if activation.is_some() || !self.node.is_live() {
+            return Ok(Selection { transactions: Vec::from_iter(activation), drained: [false; 4] });
         }
         let node = self.node.clone();
         run_blocking(&self.context, move || {

@@ -16,10 +16,10 @@ use anyhow::{Context, ensure};
 use gerdt_consensus::{Runtime, runtime::run_blocking};
 use gerdt_migration::{create_genesis_changes, validate_executable_state};
 use gerdt_store::{Disk, Snapshot, Store};
+use gerdt_types::ChainPhase;
 use gerdt_types::archive::list_new_pages;
 use gerdt_types::certificate::FinalityProof;
 use gerdt_types::{Block, Changes, Genesis, Hash, Height, StateCommitment};
-use gerdt_types::{ChainPhase, PROTOCOL_VERSION};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
@@ -222,9 +222,7 @@ impl StateWriter {
                 return Ok(());
             }
         }
-        tracing::info!(
-            "the chain has finished its migration to protocol version {PROTOCOL_VERSION}"
-        );
+        tracing::info!("the chain has finished its migration");
         self.is_live.store(true, Ordering::Release);
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! The probes of process managers and load balancers.
 
-use crate::{Node, rpc::ApiError};
+use crate::{Node, Unavailable, rpc::ApiError};
 use axum::{Router, routing::get};
 use gerdt_consensus::VotingState;
 
@@ -18,12 +18,14 @@ pub fn create_health_routes(
     Router::new().route(HEALTH_PATH, get("ok\n")).route(READINESS_PATH, get(handle_readiness))
 }
 
-/// A validator is ready only once it votes, so that a rolling restart never stops two at once.
+/// A validator is ready only once it votes, so that a rolling restart never stops two at once. It need
+/// not wait for a migration, which starts only after further validators have restarted.
 pub(crate) fn validate_readiness(node: &Node) -> Result<(), String> {
     match node.get_consensus().get_status().voting {
-        VotingState::Voting | VotingState::Following => {
-            node.validate_admission().map_err(|error| error.to_string())
-        }
+        VotingState::Voting | VotingState::Following => match node.validate_admission() {
+            Ok(()) | Err(Unavailable::Upgrading) => Ok(()),
+            Err(error) => Err(error.to_string()),
+        },
         state => Err(state.to_string()),
     }
 }

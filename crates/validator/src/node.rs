@@ -29,9 +29,7 @@ pub enum Unavailable {
     CatchingUp { executed_height: Height },
     #[error("the validator is stopping after a storage fault")]
     Stopping,
-    #[error(
-        "the validator only proves rows until the chain has migrated to protocol version {PROTOCOL_VERSION}"
-    )]
+    #[error("the validator only proves rows until the chain has migrated")]
     Upgrading,
 }
 

@@ -4,6 +4,8 @@
 //! transaction, signs no watermark and sets no `drained` bit, so it lets no deadline expire. Its saved
 //! challenges stay on disk, and return to the mempool afterwards.
 //!
+//! On a chain that has the live rows and an earlier version, it works like that version's release.
+//!
 //! The votes for the activation block are the only tally. A validator with an earlier binary refuses
 //! that block, so the view times out until a quorum has upgraded.
 
@@ -12,12 +14,12 @@ use crate::signatures::SignedDigest;
 use crate::{METRICS_PATH, Node, Unavailable};
 use axum::extract::{Request, State};
 use axum::{middleware::Next, response::Response};
-use gerdt_migration::{FrozenBlock, describe_progress, is_activation_block};
+use gerdt_migration::{FrozenBlock, describe_progress, find_migration_version};
 use gerdt_types::api::{
     CONNECTION_PATH, QUERY_PATH, STATUS_PATH, VALIDATOR_CHANGES_PATH, VALIDATOR_CHANGES_UPLOAD_PATH,
 };
 use gerdt_types::{
-    Action, Block, ChainPhase, PROTOCOL_VERSION, StorageError, Transaction,
+    Action, Block, ChainPhase, LIVE_ROW_VERSION, PROTOCOL_VERSION, StorageError, Transaction,
     validate_protocol_version,
 };
 use std::sync::Arc;
@@ -48,34 +50,44 @@ pub(crate) struct ActivationSchedule {
 }
 
 impl ActivationSchedule {
-    /// Returns the transactions of the block after `ancestors`, on a chain that is not live yet.
-    pub fn select_transactions(
+    /// Returns the only transaction of the block after `ancestors`, if that is an activation block.
+    pub fn create_due_activation(
         &self,
         node: &Node,
         ancestors: &[Arc<Block>],
-    ) -> Result<Vec<Transaction>, StorageError> {
-        let index = self.proposal_count.fetch_add(1, Ordering::Relaxed);
-        let is_due =
-            index.is_multiple_of(RETRY_INTERVAL_PROPOSALS) || EARLY_RETRY_INDEXES.contains(&index);
-        let Some(active_version) = find_frozen_version(node, ancestors)?.filter(|_| is_due) else {
-            return Ok(Vec::new());
+    ) -> Result<Option<Transaction>, StorageError> {
+        let active_version = match node.is_live() {
+            true => {
+                let executed =
+                    node.get_genesis().load_protocol_version(&node.get_executed_state())?;
+                let versions = ancestors.iter().filter_map(|block| block.find_activated_version());
+                Some(versions.fold(executed, u32::max))
+                    .filter(|&version| version < PROTOCOL_VERSION)
+            }
+            false => find_frozen_version(node, ancestors)?,
         };
+        let Some(active_version) = active_version else { return Ok(None) };
+        let index = self.proposal_count.fetch_add(1, Ordering::Relaxed);
+        if !index.is_multiple_of(RETRY_INTERVAL_PROPOSALS) && !EARLY_RETRY_INDEXES.contains(&index)
+        {
+            return Ok(None);
+        }
         tracing::info!(
             active_version,
             "proposing protocol version {PROTOCOL_VERSION}; it activates if a quorum supports it"
         );
         let action = Action::ActivateProtocol { version: PROTOCOL_VERSION };
-        Ok(vec![Transaction::sign(
+        Ok(Some(Transaction::sign(
             node.get_chain_id(),
             node.get_operator_key(),
             None,
             None,
             action,
-        )])
+        )))
     }
 }
 
-/// Returns the version of the block after `ancestors`, unless they follow the activation.
+/// Returns the version of the block after `ancestors`, if that block follows the frozen rules.
 pub(crate) fn find_frozen_version(
     node: &Node,
     ancestors: &[Arc<Block>],
@@ -86,7 +98,7 @@ pub(crate) fn find_frozen_version(
     let version = node.get_genesis().load_protocol_version(&node.get_executed_state())?;
     let blocks = ancestors.iter().filter_map(|block| FrozenBlock::decode(block).ok());
     let version = blocks.filter_map(|block| block.find_activated_version()).fold(version, u32::max);
-    Ok((version < PROTOCOL_VERSION).then_some(version))
+    Ok((version < LIVE_ROW_VERSION).then_some(version))
 }
 
 /// Checks a `block` under the live rules, or of the migration, apart from its cost and signatures.
@@ -112,7 +124,7 @@ pub(crate) fn validate_frozen_block(
         .map_err(|_| "refusing a block whose transactions are malformed")?;
     let activated_version = frozen.find_activated_version();
     validate_activation(activated_version)?;
-    if activated_version == Some(PROTOCOL_VERSION) && !is_activation_block(block) {
+    if activated_version >= Some(LIVE_ROW_VERSION) && find_migration_version(block).is_none() {
         return Err("refusing an activation block that has other transactions".into());
     }
     // The release of `active_version` could not decode such a block.

@@ -208,7 +208,7 @@ fn print_summary(context: &Context, genesis: &Genesis) -> Result<()> {
     }
     // These are no errors, because a party that joins a running chain verifies its old genesis.
     let version = genesis.protocol_version;
-    if version < PROTOCOL_VERSION {
+    if version < gerdt_types::LIVE_ROW_VERSION {
         print_message(format_args!(
             "warning: this release cannot start a new chain from protocol version {version}"
         ));

@@ -167,7 +167,7 @@ impl Client {
         owner: AccountId,
         name: &str,
     ) -> Result<bool, BatchError> {
-        if self.get_genesis().protocol_version == gerdt_types::PROTOCOL_VERSION {
+        if self.get_genesis().protocol_version >= gerdt_types::LIVE_ROW_VERSION {
             return Ok(false);
         }
         match self.find_batch(owner, name).await {

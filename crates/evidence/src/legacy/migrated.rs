@@ -4,7 +4,7 @@ use crate::{EvidenceError, records::Source};
 use gerdt_legacy::types as old;
 use gerdt_payments::RunOrigin;
 use gerdt_types::{
-    Amount, BatchNumber, Genesis, JobStatus, PROTOCOL_VERSION, PaymentSequence, Settlement, decode,
+    Amount, BatchNumber, Genesis, JobStatus, LIVE_ROW_VERSION, PaymentSequence, Settlement, decode,
     encode, tables::MigratedRuns,
 };
 use std::collections::BTreeMap;
@@ -17,7 +17,7 @@ pub(crate) fn is_old_settlement(
     settlement: &Settlement,
 ) -> bool {
     let Ok(outcome) = decode(&encode(&settlement.outcome)) else { return false };
-    (genesis.protocol_version..PROTOCOL_VERSION).any(|version| {
+    (genesis.protocol_version..LIVE_ROW_VERSION).any(|version| {
         encode(&old::settle_outcome(&outcome, old::Amount(limit.0), version))
             == encode(&(status, settlement.payout))
     })
@@ -29,7 +29,7 @@ pub(crate) async fn read_migrated_runs(
     genesis: &Genesis,
     number: BatchNumber,
 ) -> Result<BTreeMap<PaymentSequence, RunOrigin>, EvidenceError> {
-    if genesis.protocol_version >= PROTOCOL_VERSION {
+    if genesis.protocol_version >= LIVE_ROW_VERSION {
         return Ok(BTreeMap::new());
     }
     let rows = source.scan_rows::<MigratedRuns>(&number).await?.value.into_iter();

@@ -50,6 +50,7 @@ mod supply;
 mod support;
 mod throughput;
 
+mod upgrade;
 mod validators;
 mod verifier_bonds;
 mod virtual_night;

@@ -78,6 +78,9 @@ fn run_history(seed: u64, is_extended: bool) {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let mut genesis = create_genesis(0);
     genesis.parameters.result_retention_blocks = random.random_range(60..300);
+    // Every third history starts under version 6.
+    let activation_height = seed.is_multiple_of(3).then_some(1 + seed * 7 % 200);
+    genesis.protocol_version = activation_height.map_or(PROTOCOL_VERSION, |_| 6);
     let mut random_chain = RandomChain::from_genesis(genesis, seed);
     random_chain.has_false_attestations = false;
     for _ in 0..random.random_range(2..350) {
@@ -85,6 +88,9 @@ fn run_history(seed: u64, is_extended: bool) {
             is_extended.then(|| random_chain.create_additional_transactions());
         let (mut block, chain) = (random_chain.create_block(), &mut random_chain.chain);
         block.transactions.splice(0..0, additional_transactions.unwrap_or_default());
+        if Some(chain.height) == activation_height {
+            block.transactions.push(chain.create_activation(PROTOCOL_VERSION));
+        }
         chain.commit_block(crate::apply_block(&chain.genesis, &chain.state, &block).unwrap());
         chain.assert_derived_rows();
         chain.assert_worker_ranks();

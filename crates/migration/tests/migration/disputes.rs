@@ -207,10 +207,11 @@ fn a_claim_of_machine_2_that_agrees_with_the_outcome_of_machine_3_is_refused() {
 }
 
 #[test]
-fn a_partial_batch_takes_its_missing_job_after_the_migration() {
+fn a_partial_batch_takes_its_missing_job_after_the_migration_with_the_grace_period() {
     let mut chain = TestChain::start_old_chain(5);
     chain.create_batch(&[create_spec("first", 10)], 1);
     chain.migrate_chain();
+    let grace_end_height = chain.height + chain.genesis.compute_grace_blocks();
     let first = chain.find_row::<JobSpecs>(&recode_value(&JOB)).unwrap();
     let jobs = vec![gerdt_types::JobSpec { name: "second".into(), ..first }];
     let action = gerdt_types::Action::AddJobs { batch: 0, first_index: 1, jobs };
@@ -218,6 +219,9 @@ fn a_partial_batch_takes_its_missing_job_after_the_migration() {
     transaction.body.expiry = Some(gerdt_types::Expiry { height: chain.height + 1, salt: 0 });
     chain.apply_transactions(vec![transaction]);
     assert_eq!(chain.find_row::<Batches>(&0).unwrap().added_count, 2);
+    let second = chain.find_row::<Jobs>(&JobId { batch: 0, index: 1 }).unwrap();
+    let min_height = grace_end_height + chain.genesis.parameters.base_window_blocks;
+    assert!(second.window_deadline_height >= Some(min_height), "{second:?}");
     chain.assert_funds();
 }
 
@@ -234,4 +238,19 @@ fn a_transfer_that_an_old_block_has_applied_is_not_applied_again() {
         chain.find_row::<Accounts>(&gerdt_types::PublicKey([0x55; 32])).unwrap().balance,
         Amount(7)
     );
+}
+
+/// Validators of release 0.6.0 may win the first activation.
+#[test]
+fn a_migration_to_version_6_ignores_the_next_activation_until_it_has_ended() {
+    let mut chain = start_claimed_jobs(5);
+    let activate = |chain: &mut TestChain, version| {
+        let action = gerdt_types::Action::ActivateProtocol { version };
+        chain.apply_transactions(vec![create_transaction(chain.list_operator_keys()[0], action)]);
+        chain.genesis.load_protocol_version(&chain.state).unwrap()
+    };
+    assert_eq!([6, 7].map(|version| activate(&mut chain, version)), [6, 6]);
+    chain.finish_migration();
+    assert_eq!(activate(&mut chain, 7), 7);
+    chain.assert_claimed_jobs_settle();
 }

@@ -37,6 +37,7 @@ impl TestChain {
             UnpaidFees ResultDeadlines RetentionCursor RetentionTimers
             DeferredTallies RivalExecutions PaymentLogs PaymentEntries RunPayments DeclaredBatches
             PaidKeys MigratedRuns IssuanceProposals NightOpenings Exclusions ExclusionTimers
+            GraceEndHeights
         )
     }
 
@@ -117,7 +118,7 @@ impl TestChain {
             chain.list_rows::<Jobs>(&()).iter().filter(|(_, job)| !job.has_ended()).count()
         };
         let (parameters, unsettled_count) = (self.genesis.parameters, get_unsettled_count(self));
-        let grace_blocks = gerdt_migration::compute_grace_blocks(&self.genesis);
+        let grace_blocks = self.genesis.compute_grace_blocks();
         self.expire_deadlines(self.height + grace_blocks + parameters.base_window_blocks);
         assert_eq!(
             get_unsettled_count(self),

@@ -24,7 +24,7 @@ pub(super) async fn disturb_migration(
     scenario: &Scenario,
 ) -> Vec<(Duration, Fault)> {
     let (mut injected_faults, machine_count) = (Vec::new(), cluster.machines.len());
-    if scenario.genesis_version == gerdt_types::PROTOCOL_VERSION {
+    if scenario.genesis_version >= gerdt_types::LIVE_ROW_VERSION {
         return injected_faults;
     }
     let is_ready = |cluster: &Cluster| cluster.machines[machine_count - 1].get_node().is_some();

@@ -168,6 +168,8 @@ define_tables! {
     ActiveProtocolVersion = 75: () => u32;
     /// Present from the activation of the live rules until every row has their layout.
     Migrations = 233: () => crate::MigrationProgress;
+    /// The height at which the grace period after the activation of version 7 ends (U6).
+    GraceEndHeights = 237: () => Height;
     /// The execution fees of each batch owner's final jobs, less refunds (B4).
     ExecutionFeeTotals = 76: AccountId => Amount;
     /// Applied issuances with their heights, by recipient and [`hash_name`] (B6).

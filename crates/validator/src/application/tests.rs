@@ -130,6 +130,9 @@ fn an_old_block_gets_a_vote_only_if_its_release_would_vote_and_only_before_the_a
             (vec![], vec![retired.clone()], true),
             (vec![], vec![abort.clone()], false),
             (vec![activate(4), retired.clone()], vec![abort.clone()], true),
+            (vec![], vec![activate(LIVE_ROW_VERSION)], true),
+            (vec![], vec![activate(LIVE_ROW_VERSION), retired.clone()], false),
+            (vec![activate(LIVE_ROW_VERSION)], vec![retired.clone()], false),
             (vec![], vec![activate(PROTOCOL_VERSION)], true),
             (vec![], vec![activate(PROTOCOL_VERSION), retired.clone()], false),
             (vec![], vec![activate(PROTOCOL_VERSION + 1), retired.clone()], false),
@@ -157,7 +160,8 @@ fn before_the_migration_has_ended_a_proposal_has_no_drained_bit_and_at_most_the_
         for _ in 0..64 {
             let payload = application.propose(vec![parent.clone()]).await.unwrap();
             let block = create_child(&parent, payload.state, payload.transactions);
-            let is_activation = gerdt_migration::is_activation_block(&block);
+            let is_activation =
+                gerdt_migration::find_migration_version(&block) == Some(PROTOCOL_VERSION);
             assert!(
                 payload.drained == [false; 4] && (is_activation || block.transactions.is_empty())
             );

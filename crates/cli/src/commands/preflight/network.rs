@@ -5,7 +5,7 @@ use super::Report;
 use anyhow::{Result, anyhow, ensure};
 use futures::future::join_all;
 use gerdt_client::{Client, ClientOptions, Signer, parse_rpc_url};
-use gerdt_types::{Genesis, PROTOCOL_VERSION, PublicKey, ValidatorInfo};
+use gerdt_types::{Genesis, LIVE_ROW_VERSION, PROTOCOL_VERSION, PublicKey, ValidatorInfo};
 use gerdt_validator::MAX_CLOCK_OFFSET_MS;
 use std::time::{Duration, SystemTime};
 use tokio::{net::TcpStream, time::timeout};
@@ -79,7 +79,7 @@ async fn probe_validator(client: &Client, entry: &ValidatorInfo) -> Result<(), (
         format!("{name} is on chain {}", status.chain_id)
     } else if status.operator_key != entry.operator_key {
         format!("{name} has operator key {}", status.operator_key)
-    } else if status.protocol_version != PROTOCOL_VERSION {
+    } else if !(LIVE_ROW_VERSION..=PROTOCOL_VERSION).contains(&status.protocol_version) {
         return Err((false, format!("{name} runs protocol version {}", status.protocol_version)));
     } else {
         return Ok(());

@@ -284,6 +284,17 @@ impl TestChain {
         self.commit_block(apply_block(&self.genesis, &self.state, &block).unwrap());
     }
 
+    pub fn create_activation(&mut self, version: u32) -> Transaction {
+        let key = get_validator(0);
+        self.create_transaction(key, key, Action::ActivateProtocol { version })
+    }
+
+    /// Ends the open block with the activation of `version`.
+    pub fn activate_protocol(&mut self, version: u32) {
+        let transactions = vec![self.create_activation(version)];
+        self.end_block(0, [false; 4], transactions);
+    }
+
     /// Validators propose in turn.
     pub fn get_proposer(&self) -> ValidatorIndex {
         (self.height % self.genesis.validators.0.len() as u64) as ValidatorIndex
