@@ -34,6 +34,9 @@ pub const VALIDATOR_CHANGES_PATH: &str = "/v1/validator-changes";
 pub const VALIDATOR_CHANGES_UPLOAD_PATH: &str = "/v1/validator-changes/upload";
 /// The size limit of the body of a [`Query`] or [`Submission`].
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
+/// The largest body of any endpoint, which a proxy must allow: a result or shard after an almost full batch.
+pub const MAX_BODY_BYTES: usize =
+    crate::limits::MAX_RESULT_BYTES as usize + 2 * crate::storage::SHARD_BATCH_BYTES;
 /// The part of each body that needs none of a validator's shared memory. It covers a claim with the
 /// longest trace, so bulk traffic cannot exclude a claim or a move. The connection limit bounds the sum.
 pub const UNMETERED_BYTES: usize = 40 << 10;

@@ -2,11 +2,13 @@
 
 use crate::results::create_options;
 use crate::support::{TestNetwork, wait_until};
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use axum::{Router, body::Bytes, extract::DefaultBodyLimit};
 use gerdt_client::{Client, ReplyError, encode_result, files};
 use gerdt_devnet::DevnetOptions;
 use gerdt_types::tables::Encodings;
 use gerdt_types::{Action, Amount, BatchSpec, Height, JobSpec, Parameters};
-use gerdt_types::{decode, encode, storage::*};
+use gerdt_types::{decode, encode, limits::MAX_RESULT_BYTES, storage::*};
 use gerdt_validator::ValidatorConfig;
 use gerdt_worker::WorkerConfig;
 use serde_json::json;
@@ -298,15 +300,21 @@ async fn relay_bytes(
     writer.shutdown().await
 }
 
-/// Moves the HTTP port of the stopped validator `name` behind `link`, until the test ends.
-/// With `drops_offers`, an offer closes its connection.
-async fn start_proxy(network: &TestNetwork, name: &str, link: CappedLink, drops_offers: bool) {
+/// Returns a listener on the HTTP port of the stopped validator `name`, and that validator's new address.
+async fn bind_proxy(network: &TestNetwork, name: &str) -> (TcpListener, SocketAddr) {
     let config_path = network.devnet.get_node(name).unwrap().get_config_path();
     let mut config: ValidatorConfig = files::load_config(&config_path).unwrap();
     let listener = TcpListener::bind(config.rpc_address).await.unwrap();
     let backend = SocketAddr::from((Ipv4Addr::new(127, 0, 0, 2), config.rpc_address.port()));
     config.rpc_address = backend;
     files::write_config(&config_path, &config).unwrap();
+    (listener, backend)
+}
+
+/// Moves the HTTP port of the stopped validator `name` behind `link`, until the test ends.
+/// With `drops_offers`, an offer closes its connection.
+async fn start_proxy(network: &TestNetwork, name: &str, link: CappedLink, drops_offers: bool) {
+    let (listener, backend) = bind_proxy(network, name).await;
     let relay_connection = async move |link: CappedLink, mut inbound: TcpStream| {
         let mut outbound = TcpStream::connect(backend).await?;
         let (source, target) = (inbound.split(), outbound.split());
@@ -321,6 +329,40 @@ async fn start_proxy(network: &TestNetwork, name: &str, link: CappedLink, drops_
             tokio::spawn(async move { relay_connection(link, inbound).await });
         }
     });
+}
+
+#[tokio::test]
+async fn the_largest_result_is_stored_behind_a_proxy_with_the_documented_body_limit() {
+    let guide = include_str!("../../../../docs/guides/deployment.md");
+    let (_, text) = guide.split_once("proxy must allow request bodies of ").unwrap();
+    let max_body_bytes = text.split_once(" MiB").unwrap().0.parse::<usize>().unwrap() << 20;
+    let mut network = TestNetwork::create(create_options()).await;
+    for index in 0..4 {
+        let (listener, backend) = bind_proxy(&network, &format!("validator-{index}")).await;
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let forward_request =
+            async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
+                let url = format!("http://{backend}{}", uri.path_and_query().unwrap());
+                let reply = client.request(method, url).headers(headers).body(body).send().await;
+                let reply = reply.map_err(|_| StatusCode::BAD_GATEWAY)?;
+                let (status, headers) = (reply.status(), reply.headers().clone());
+                let body = reply.bytes().await.map_err(|_| StatusCode::BAD_GATEWAY)?;
+                Ok::<_, StatusCode>((status, headers, body))
+            };
+        let router =
+            Router::new().fallback(forward_request).layer(DefaultBodyLimit::max(max_body_bytes));
+        tokio::spawn(axum::serve(listener, router).into_future());
+    }
+    network.devnet.start_network().await.unwrap();
+    let text = format!(
+        "job_id,beneficiary,limit,steps,result_bytes\nj,p,10.00,200000000,{MAX_RESULT_BYTES}\n"
+    );
+    std::fs::write(network.get_file_path("night.csv"), text).unwrap();
+    network.run_command("batch submit night.csv --batch-id night").await;
+    network.wait_until_stored().await;
+    network.assert_results("shards").await;
+    // A disperser gets the whole result.
+    assert!(max_body_bytes >= gerdt_types::api::MAX_BODY_BYTES);
 }
 
 #[tokio::test]

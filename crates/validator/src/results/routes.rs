@@ -16,24 +16,21 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::storage::{
     CHUNK_DOWNLOAD_PATH, ChunkId, EncodingNumber, MAX_DOWNLOAD_BYTES, MAX_DOWNLOAD_COUNT,
     RESULT_OFFER_PATH, RESULT_UPLOAD_PATH, ResultEncoding, ResultOffer, ResultUpload,
-    SHARD_BATCH_BYTES, SHARD_DOWNLOAD_PATH, SHARD_OFFER_PATH, SHARD_UPLOAD_PATH, Shard,
-    ShardCommitment, ShardOffer, ShardUpload, load_number_ranges,
+    SHARD_DOWNLOAD_PATH, SHARD_OFFER_PATH, SHARD_UPLOAD_PATH, Shard, ShardCommitment, ShardOffer,
+    ShardUpload, load_number_ranges,
 };
 use gerdt_types::tables::Encodings;
 use gerdt_types::{
     Hash, Height, TableRead,
-    api::UNMETERED_BYTES,
+    api::{MAX_BODY_BYTES, UNMETERED_BYTES},
     archive::{MAX_DOWNLOAD_PAGE_BYTES, MAX_DOWNLOAD_PAGE_COUNT, PAGE_DOWNLOAD_PATH},
     get_encoded_length,
-    limits::MAX_RESULT_BYTES,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
-/// The largest result or shard, after an almost full batch.
-const MAX_BODY_BYTES: usize = MAX_RESULT_BYTES as usize + 2 * SHARD_BATCH_BYTES;
 /// The memory for the request and reply bodies of each endpoint.
 const ENDPOINT_BUDGET_BYTES: usize = 64 << 20;
 
