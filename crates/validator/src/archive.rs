@@ -5,7 +5,7 @@
 #[cfg(test)]
 mod tests;
 
-use gerdt_store::{Disk, is_resource_shortage};
+use gerdt_store::{Disk, FileVersion, is_resource_shortage};
 use gerdt_types::archive::{PageReference, hash_page};
 use gerdt_types::{Hash, StateRead, StorageError, TableRead, tables::ArchiveRoots};
 use parking_lot::Mutex;
@@ -25,8 +25,8 @@ pub(crate) struct PageStore {
 #[derive(Clone, Copy, PartialEq)]
 enum PageState {
     Unread,
-    /// This process has written the file, or its latest read was intact.
-    Verified,
+    /// This process has written this version of the file, or read it intact.
+    Verified(FileVersion),
     Unusable,
 }
 
@@ -36,6 +36,13 @@ struct PageIndex {
     /// The pages that are verified, together with everything that they reference.
     complete_hashes: BTreeSet<Hash>,
     damage_count: u64,
+}
+
+impl PageIndex {
+    fn clear_completeness(&mut self) {
+        self.complete_hashes.clear();
+        self.damage_count += 1;
+    }
 }
 
 impl PageStore {
@@ -62,9 +69,10 @@ impl PageStore {
             file.truncate(0)?;
             file.append(bytes)?;
             file.sync_and_evict()?;
+            let version = file.get_version()?;
             self.disk.rename_file(&temporary_name, &hash.to_string())?;
             self.disk.sync()?;
-            self.index.lock().pages.insert(hash, PageState::Verified);
+            self.index.lock().pages.insert(hash, PageState::Verified(version));
         }
         Ok(())
     }
@@ -75,9 +83,9 @@ impl PageStore {
         if !self.index.lock().pages.contains_key(&hash) {
             return Ok(None);
         }
-        let error = match self.disk.read_file(&hash.to_string()) {
-            Ok(bytes) if hash_page(&bytes) == hash => {
-                self.index.lock().pages.insert(hash, PageState::Verified);
+        let error = match self.disk.read_versioned_file(&hash.to_string()) {
+            Ok((version, bytes)) if hash_page(&bytes) == hash => {
+                self.index.lock().pages.insert(hash, PageState::Verified(version));
                 return Ok(Some(bytes));
             }
             Err(error) if is_resource_shortage(&error) => return Err(error),
@@ -86,10 +94,26 @@ impl PageStore {
         let mut index = self.index.lock();
         if index.pages.insert(hash, PageState::Unusable) != Some(PageState::Unusable) {
             tracing::warn!(%hash, ?error, "a page of the archive is unusable and will be repaired");
-            index.complete_hashes.clear();
-            index.damage_count += 1;
+            index.clear_completeness();
         }
         Ok(None)
+    }
+
+    /// Marks as unread each verified page whose file another process has changed or deleted.
+    fn check_files(&self) {
+        let pages = self.index.lock().pages.clone();
+        for (hash, state) in pages {
+            if let PageState::Verified(version) = state
+                && self.disk.get_file_version(&hash.to_string()).ok() != Some(version)
+            {
+                let mut index = self.index.lock();
+                // A repair may have replaced the file meanwhile.
+                if index.pages.get(&hash) == Some(&state) {
+                    index.pages.insert(hash, PageState::Unread);
+                    index.clear_completeness();
+                }
+            }
+        }
     }
 
     pub fn list_hashes(&self) -> Vec<Hash> {
@@ -97,7 +121,7 @@ impl PageStore {
     }
 
     pub fn is_verified(&self, hash: Hash) -> bool {
-        self.index.lock().pages.get(&hash) == Some(&PageState::Verified)
+        matches!(self.index.lock().pages.get(&hash), Some(PageState::Verified(_)))
     }
 
     /// Returns those of `references` below which a page may be missing.
@@ -107,14 +131,15 @@ impl PageStore {
         references
     }
 
-    /// Returns the number of pages that have been found unusable.
+    /// Returns the number of pages that have been found unusable or changed.
     pub fn get_damage_count(&self) -> u64 {
         self.index.lock().damage_count
     }
 
     /// Records that every page below `roots` was verified after [`Self::get_damage_count`] had returned
-    /// `damage_count`. Returns false if one has become unusable since.
+    /// `damage_count`. Returns false if one has become unusable or has changed since. Blocking.
     pub fn mark_complete(&self, roots: &[PageReference], damage_count: u64) -> bool {
+        self.check_files();
         let mut index = self.index.lock();
         let is_undamaged = index.damage_count == damage_count;
         if is_undamaged {
@@ -123,8 +148,9 @@ impl PageStore {
         is_undamaged
     }
 
-    /// Returns whether every page of the archive of `state` is known to be on disk.
+    /// Returns whether every page of the archive of `state` is known to be on disk. Blocking.
     pub fn is_complete(&self, state: &dyn StateRead) -> Result<bool, StorageError> {
+        self.check_files();
         Ok(self.select_incomplete(list_roots(state)?).is_empty())
     }
 }

@@ -7,7 +7,7 @@ use gerdt_types::tables::{Claims, DisputeEvents, Handovers, JobNames, JobSpecs, 
 use gerdt_types::{Height, KeyRange, Parameters};
 use gerdt_validator::MIN_RETAINED_BLOCK_COUNT;
 use serde_json::{Value, json};
-use std::{collections::BTreeMap, ffi::OsString, fs};
+use std::{collections::BTreeMap, ffi::OsString, fs, io::Write, path::Path};
 
 const RETENTION_BLOCKS: u64 = 2 * MIN_RETAINED_BLOCK_COUNT;
 
@@ -49,6 +49,58 @@ async fn start_and_repair(network: &mut TestNetwork, name: &str, min_height: Hei
         status.is_ok_and(|status| status.is_voting && status.is_repair_complete(min_height))
     })
     .await;
+}
+
+/// Each way in which another process can damage a file.
+pub const FILE_DAMAGES: [fn(&Path); 3] = [
+    |path| fs::remove_file(path).unwrap(),
+    |path| fs::write(path, "").unwrap(),
+    |path| {
+        let inverted = Vec::from_iter(fs::read(path).unwrap().iter().map(|byte| !byte));
+        fs::OpenOptions::new().write(true).open(path).unwrap().write_all(&inverted).unwrap();
+    },
+];
+
+#[tokio::test]
+async fn pages_that_are_damaged_under_running_validators_are_repaired_without_a_read() {
+    let parameters = Parameters {
+        block_interval_ms: 25,
+        base_lease_blocks: 4000,
+        retention_blocks: RETENTION_BLOCKS,
+        result_retention_blocks: RETENTION_BLOCKS,
+        ..Parameters::for_devnet()
+    };
+    let network =
+        TestNetwork::start(DevnetOptions { parameters, ..crate::results::create_options() }).await;
+    network.submit_jobs("night", 1, 2_000_000).await;
+    let expected_rows = network.assert_settles_correctly("night").await;
+    let client = network.devnet.create_client().unwrap();
+    wait_until("the job is archived", async || {
+        let ranges = [Jobs::ID, JobSpecs::ID].map(|id| KeyRange::from_prefix(vec![id]));
+        client.read_live_ranges(ranges.into()).await.unwrap().value.concat().is_empty()
+    })
+    .await;
+    let height = client.get_height();
+    for (node, damage_file) in
+        network.devnet.list_nodes(NodeRole::Validator).into_iter().zip(FILE_DAMAGES.iter().cycle())
+    {
+        let client = network.devnet.create_validator_client(&node.name).unwrap();
+        wait_until("the validator has the pages", async || {
+            client.fetch_node_status().await.is_ok_and(|status| status.is_repair_complete(height))
+        })
+        .await;
+        let paths = fs::read_dir(node.data_dir.join("archive")).unwrap();
+        let paths =
+            paths.map(|entry| entry.unwrap().path()).filter(|path| path.extension().is_none());
+        let pages = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+        assert!(pages.len() >= 2);
+        pages.iter().for_each(|(_, path)| damage_file(path));
+        wait_until(&format!("{} has restored its pages", node.name), async || {
+            pages.iter().all(|(bytes, path)| fs::read(path).is_ok_and(|read| read == *bytes))
+        })
+        .await;
+    }
+    assert_eq!(network.assert_settles_correctly("night").await, expected_rows);
 }
 
 #[tokio::test]

@@ -134,8 +134,13 @@ impl StoredNetwork {
         self.start_validators();
         let is_intact =
             |(path, bytes): (&PathBuf, &Vec<u8>)| fs::read(path).is_ok_and(|read| read == *bytes);
-        wait_until("the chunks are restored", async || expected.iter().flatten().all(is_intact))
-            .await;
+        let are_restored = async || expected.iter().flatten().all(is_intact);
+        wait_until("the chunks are restored", &are_restored).await;
+        for damage_file in crate::archive::FILE_DAMAGES {
+            self.network.wait_for_component(names[0], "scrub", "complete").await;
+            expected[0].keys().for_each(|path| damage_file(path));
+            wait_until("a running validator has restored its chunks", &are_restored).await;
+        }
     }
 
     /// The half-done batch and its dispute settle, the old data is whole, and a new batch runs.

@@ -27,11 +27,24 @@ pub trait Disk: Send + Sync {
     /// Makes the directory's entries durable.
     fn sync(&self) -> io::Result<()>;
 
+    /// Returns the version of the existing file `name`, without creating it.
+    fn get_file_version(&self, name: &str) -> io::Result<FileVersion> {
+        match self.list_files()?.iter().any(|listed| listed == name) {
+            true => self.open_file(name)?.get_version(),
+            false => Err(io::ErrorKind::NotFound.into()),
+        }
+    }
+
     /// Returns the contents of the existing file `name`, which need not be writable.
     fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
         let file = self.open_file(name)?;
         let mut bytes = vec![0; file.get_length()? as usize];
         file.read_exact_at(&mut bytes, 0).map(|()| bytes)
+    }
+
+    /// Like [`Self::read_file`], with a version that is no newer than the contents.
+    fn read_versioned_file(&self, name: &str) -> io::Result<(FileVersion, Vec<u8>)> {
+        Ok((self.get_file_version(name)?, self.read_file(name)?))
     }
 }
 

@@ -51,6 +51,10 @@ fn lock_directory(path: &Path) -> io::Result<File> {
     }
 }
 
+fn get_version(metadata: &fs::Metadata) -> io::Result<FileVersion> {
+    Ok(FileVersion { length_bytes: metadata.len(), modification_time: metadata.modified()? })
+}
+
 impl Disk for SystemDisk {
     fn list_files(&self) -> io::Result<Vec<String>> {
         fs::read_dir(&self.path)?
@@ -66,6 +70,10 @@ impl Disk for SystemDisk {
             Err(error) if is_resource_shortage(&error) => Err(error),
             Err(error) => Err(add_path(&path, error)),
         }
+    }
+
+    fn get_file_version(&self, name: &str) -> io::Result<FileVersion> {
+        get_version(&fs::metadata(self.path.join(name))?)
     }
 
     fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
@@ -91,8 +99,7 @@ impl DiskFile for File {
     }
 
     fn get_version(&self) -> io::Result<FileVersion> {
-        let metadata = self.metadata()?;
-        Ok(FileVersion { length_bytes: metadata.len(), modification_time: metadata.modified()? })
+        get_version(&self.metadata()?)
     }
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {

@@ -89,4 +89,9 @@ fn an_unusable_page_voids_completeness_and_keeps_its_file() {
     disk.open_file(&hash.to_string()).unwrap().append(&[7]).unwrap();
     assert_eq!(pages.read_page(hash).unwrap(), Some(vec![7; 100]));
     assert!(pages.is_verified(hash));
+
+    assert!(pages.mark_complete(&roots, 1));
+    disk.remove_file(&hash.to_string()).unwrap();
+    assert!(!pages.mark_complete(&roots, 1) && !pages.is_verified(hash));
+    assert_eq!(pages.select_incomplete(roots.clone()), roots);
 }

@@ -3,7 +3,7 @@
 //! A validator lacks the pages of the blocks that a state sync has skipped, and those that its disk
 //! has lost. It votes meanwhile, because no rule reads a page.
 
-use super::Service;
+use super::{CHECK_IDLE_FACTOR, Service};
 use crate::archive::list_roots;
 use gerdt_client::StorageClient;
 use gerdt_store::Snapshot;
@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 const STATUS_COMPONENT: &str = "archive";
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_IDLE_TIME: Duration = Duration::from_secs(5);
 /// The delay after a search that has not found some page.
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
@@ -28,10 +29,17 @@ pub(super) async fn run_archive_repair(service: &Arc<Service>) -> anyhow::Result
         let (state, pages) = (service.node.get_executed_state(), service.node.get_archive());
         let (damage_count, roots) = (pages.get_damage_count(), list_roots(&state)?);
         let missing_count = repair_pages(service, &state, roots.clone()).await?;
-        if missing_count == 0 && pages.mark_complete(&roots, damage_count) {
+        let check_start = Instant::now();
+        let mark_complete = move |service: &Service| {
+            missing_count == 0 && service.node.get_archive().mark_complete(&roots, damage_count)
+        };
+        if service.run_blocking(mark_complete).await {
             let height = state.get_height();
             service
                 .publish_archive_status(Some(height), format!("complete; up to height {height}"));
+            sleep(MAX_IDLE_TIME.min(check_start.elapsed() * CHECK_IDLE_FACTOR)).await;
+        } else if missing_count == 0 {
+            service.publish_archive_status(None, "repairing; a page has changed on disk".into());
         } else {
             let description = (service.find_disk_shortage()?)
                 .unwrap_or(format!("repairing; no validator has served {missing_count} pages"));

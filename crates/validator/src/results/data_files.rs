@@ -1,7 +1,6 @@
 //! The chunks of the data files that validators hold whole, one file each (R7). A chunk gets its name after its sync.
 
-use super::shard_log::read_file;
-use gerdt_store::{Disk, is_resource_shortage};
+use gerdt_store::{Disk, FileVersion, is_resource_shortage};
 use gerdt_types::Hash;
 use gerdt_types::storage::{ChunkId, DataManifest, hash_stored_bytes};
 use parking_lot::Mutex;
@@ -13,8 +12,8 @@ const TEMPORARY_NAME: &str = "incomplete";
 /// The data files of one validator.
 pub(super) struct DataFileStore {
     disk: Arc<dyn Disk>,
-    /// The hash of each chunk on disk.
-    chunks: Mutex<BTreeMap<ChunkId, Hash>>,
+    /// The hash of each chunk on disk, and the version of its file.
+    chunks: Mutex<BTreeMap<ChunkId, (Hash, FileVersion)>>,
     /// Held while a file is written.
     write_lock: Mutex<()>,
 }
@@ -33,19 +32,31 @@ fn parse_file_name(name: &str) -> Option<(ChunkId, Hash)> {
 
 impl DataFileStore {
     pub(super) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let chunks = Mutex::new(
-            disk.list_files()?.iter().filter_map(|name| parse_file_name(name)).collect(),
-        );
-        Ok(Self { disk, chunks, write_lock: Mutex::default() })
+        let mut chunks = BTreeMap::new();
+        for name in disk.list_files()? {
+            if let Some((id, hash)) = parse_file_name(&name)
+                && let Ok(version) = disk.get_file_version(&name)
+            {
+                chunks.insert(id, (hash, version));
+            }
+        }
+        Ok(Self { disk, chunks: chunks.into(), write_lock: Mutex::default() })
     }
 
     fn has_chunk(&self, id: ChunkId) -> bool {
         self.chunks.lock().contains_key(&id)
     }
 
-    /// Returns the identifier and hash of each chunk of `manifest` that is not on disk.
+    /// Like [`Self::has_chunk`], but reads the file if another process has changed or deleted it.
+    fn check_chunk(&self, id: ChunkId) -> bool {
+        let Some((hash, version)) = self.chunks.lock().get(&id).copied() else { return false };
+        self.disk.get_file_version(&get_file_name(id, hash)).ok() == Some(version)
+            || matches!(self.read_chunk(id), Ok(Some(_)))
+    }
+
+    /// Returns the identifier and hash of each chunk of `manifest` that is not on disk. Blocking.
     pub(super) fn list_missing_chunks(&self, manifest: &DataManifest) -> Vec<(ChunkId, Hash)> {
-        manifest.list_chunks().into_iter().filter(|(id, _)| !self.has_chunk(*id)).collect()
+        manifest.list_chunks().into_iter().filter(|(id, _)| !self.check_chunk(*id)).collect()
     }
 
     /// Stores `bytes`, whose hash is `hash`. [`Self::sync_chunks`] makes that durable.
@@ -56,8 +67,9 @@ impl DataFileStore {
             file.truncate(0)?;
             file.append(bytes)?;
             file.sync()?;
+            let version = file.get_version()?;
             self.disk.rename_file(TEMPORARY_NAME, &get_file_name(id, hash))?;
-            self.chunks.lock().insert(id, hash);
+            self.chunks.lock().insert(id, (hash, version));
         }
         Ok(())
     }
@@ -70,9 +82,12 @@ impl DataFileStore {
     /// Returns the chunk, unless it is absent. A damaged one counts as absent until its repair replaces it.
     /// Its file stays, because the error may pass and nobody can recompute the chunk.
     pub(super) fn read_chunk(&self, id: ChunkId) -> io::Result<Option<Vec<u8>>> {
-        let Some(hash) = self.chunks.lock().get(&id).copied() else { return Ok(None) };
-        let error = match read_file(&*self.disk, &get_file_name(id, hash)) {
-            Ok(bytes) if hash_stored_bytes(&bytes) == hash => return Ok(Some(bytes)),
+        let Some((hash, _)) = self.chunks.lock().get(&id).copied() else { return Ok(None) };
+        let error = match self.disk.read_versioned_file(&get_file_name(id, hash)) {
+            Ok((version, bytes)) if hash_stored_bytes(&bytes) == hash => {
+                self.chunks.lock().insert(id, (hash, version));
+                return Ok(Some(bytes));
+            }
             Err(error) if is_resource_shortage(&error) => return Err(error),
             outcome => outcome.err(),
         };

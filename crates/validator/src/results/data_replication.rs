@@ -1,6 +1,6 @@
 //! Copies the missing chunks of the data files that validators hold whole (R7).
 
-use super::{Holders, Service};
+use super::{CHECK_IDLE_FACTOR, Holders, Service};
 use futures::{StreamExt, stream};
 use gerdt_types::storage::{ChunkId, DATA_CHUNK_BYTES};
 use gerdt_types::{Hash, TableRead, tables::DataFiles};
@@ -29,7 +29,9 @@ pub(super) async fn run_replication(service: &Arc<Service>) -> anyhow::Result<In
             let lists = files.iter().map(|row| service.data_files.list_missing_chunks(&row.1));
             anyhow::Ok((files.len(), Vec::from_iter(lists.flatten())))
         };
+        let check_start = Instant::now();
         let (file_count, chunks) = service.run_blocking(list_chunks).await?;
+        let idle_time = check_start.elapsed() * CHECK_IDLE_FACTOR;
         node.update_component_states(|states| {
             (states.has_all_data_files, states.data_files_height) =
                 (chunks.is_empty(), Some(height));
@@ -41,7 +43,11 @@ pub(super) async fn run_replication(service: &Arc<Service>) -> anyhow::Result<In
             Some(holders) => !copy_chunks(service, &holders, chunks).await?,
             None => false,
         };
-        interval = if is_stalled { MAX_PASS_INTERVAL.min(2 * interval) } else { PASS_INTERVAL };
+        interval = MAX_PASS_INTERVAL.min(if is_stalled {
+            2 * interval
+        } else {
+            PASS_INTERVAL + idle_time
+        });
     }
 }
 

@@ -58,6 +58,9 @@ const STORAGE_NICENESS: i32 = 10;
 /// The final blocks that may await execution when an upload or a repair starts.
 const MAX_EXECUTION_LAG_BLOCKS: u64 = 1;
 
+/// After reading the metadata of all its files, a repair waits up to this many times as long.
+const CHECK_IDLE_FACTOR: u32 = 20;
+
 /// The `[storage]` table of a validator's configuration file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

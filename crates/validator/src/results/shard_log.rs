@@ -163,7 +163,7 @@ fn append_to_version(
 }
 
 /// Returns the content of the file `name`.
-pub fn read_file(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
+fn read_file(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
     let file = disk.open_file(name)?;
     let mut bytes = vec![0; file.get_length()? as usize];
     file.read_exact_at(&mut bytes, 0)?;
