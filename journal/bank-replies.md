@@ -146,9 +146,30 @@ One thing does: a bank that refuses a copy takes none of it. So a rejection coun
 the owner declares the rest. That deleted the answer `FileRejected`, and the rule by which an acceptance disputed it, which had held only if the acceptance was imported first.
 A confirmation of every rejection was rejected: a nightly script would always pass it, also for a second copy.
 
+## Judging each message alone
+
+Two more checks found 16 faults in the import, and none in the two patterns. The import lost context: it flattened the messages of a file, read a reason from one
+field, ignored a table's other columns, and listed a total only while a payment awaited its answer.
+
+Now a file is a list of messages, and one function judges a message. The model bank's messages give the same states singly, twice and in envelopes of four.
+That test also found that two equal totals of one file were merged into one reply.
+
+No new kind of answer was possible, because clients of 0.6.0 could not decode it. So the import maps each new doubt to an existing answer, and stored replies keep their meaning:
+
+| Doubt | Answer |
+|---|---|
+| A single rejection that is in doubt, in a report that does not refuse the whole file | `UnclearRejection` |
+| What a report accepts while it calls another payment a duplicate | `UnclearDebit`, so that no rejection or return releases it by itself |
+| A debit that reverses a credit; a credit that names only its file | `UnclearCredit` |
+
+Rejections and a payment's own acceptances now have their report's date. Earlier releases stored neither with one, so the rule that compares them changes no stored status.
+
+The word "already" was first taken for a duplicate. "Account already closed" is an ordinary reason, so only phrases such as "already paid" count.
+
 ## Limits
 
 - A debit whose file is never imported is not counted.
 - A declaration covers every booking without a date.
-- Status reports have no order, so an acceptance after a rejection does not end it. The debit then does.
+- The reports of one day have no order, so an acceptance on the day of a rejection does not end it. The debit then does.
+- A bank that gives all entries one reference, which is no known placeholder, hides a second debit of the same day in another message.
 - A payment that the bank has executed twice and not returned is listed only if one file has both debits. Two references may also be one debit.

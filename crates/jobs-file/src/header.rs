@@ -54,6 +54,8 @@ pub struct Schema {
     pub optional: &'static [&'static str],
     /// Optional columns without a default. Their absence does not make an unknown column an error.
     pub supplementary: &'static [&'static str],
+    /// Whether a column that is none of these is always an error.
+    pub refuses_other_columns: bool,
     /// Further headings, each after the column that it names.
     pub aliases: &'static [(&'static str, &'static str)],
     /// The currency of `limit`. If it is unknown, headings may name any, and cells only EUR.
@@ -311,6 +313,12 @@ impl<'a> Header<'a> {
             "" if index == 0 => Role::Ignored,
             "" => Role::Unnamed,
             _ if schema.is_declared_ignored(heading) => Role::Ignored,
+            _ if schema.refuses_other_columns => {
+                let names = Vec::from_iter(schema.list_names()).join(", ");
+                return Err(format!(
+                    "unknown column {heading:?}; rename it to one of {names}, or delete it if it means none of them"
+                ));
+            }
             _ if has_limit && CURRENCY_HEADING.is_match(heading) => Role::Currency,
             _ if schema.is_declared_ignored("*") => Role::Ignored,
             _ if DESCRIPTIVE_HEADING.is_match(heading) && !RATE_HEADING.is_match(heading) => {

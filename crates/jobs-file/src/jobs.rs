@@ -116,6 +116,7 @@ impl JobsFileOptions {
                 (true, None) => &SUPPLEMENTARY[1..],
                 (false, _) => &SUPPLEMENTARY[2..],
             },
+            refuses_other_columns: false,
             aliases: &[("period", "policy_period"), ("period", "policy_year")],
             currency: self.currency.as_deref().and_then(iso_currency::Currency::from_code),
             declarations: self.declarations.clone(),

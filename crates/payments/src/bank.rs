@@ -14,6 +14,7 @@ const SCHEMA: Schema = Schema {
     required: &["beneficiary", "name", "iban"],
     optional: &["bic"],
     supplementary: &["address_street", "address_postcode", "address_town", "address_country"],
+    refuses_other_columns: false,
     aliases: &[
         ("address_street", "street"),
         ("address_postcode", "postcode"),

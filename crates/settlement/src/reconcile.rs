@@ -39,7 +39,7 @@ pub struct ReconcileSummary {
     pub accepted_count: usize,
     pub rejected_count: usize,
     pub returned_count: usize,
-    /// The rejected and returned payments. A new run pays their keys again.
+    /// The rejected and returned payments. A new run pays what their keys are still owed.
     pub released: Vec<InstructedPayment>,
     /// The payments of any run that await a declaration, and the answered ones of a cancelled run.
     pub conflicts: Vec<InstructedPayment>,
@@ -119,6 +119,7 @@ pub async fn reconcile_payments(
             client.submit_replies(signer, reader.sequence, entries).await?;
         }
     }
+    let is_saved = has_new_answers && signer.is_some();
     let mut summary = ReconcileSummary {
         height: client.get_height(),
         entry_count: files.iter().map(BankFile::count_entries).sum(),
@@ -128,8 +129,11 @@ pub async fn reconcile_payments(
         ..ReconcileSummary::default()
     };
     batches.retain(|number, _| !matcher.batches.contains_key(number));
-    summary.add_payments(client, &mut reader, matcher, batches).await?;
-    Ok(summary)
+    match summary.add_payments(client, &mut reader, matcher, batches).await {
+        Ok(()) => Ok(summary),
+        Err(error) if is_saved => Err(BatchError::from(error).with_saved_write("the import"))?,
+        Err(error) => Err(error)?,
+    }
 }
 
 async fn read_payments(

@@ -82,7 +82,7 @@ async fn pages_that_are_damaged_under_running_validators_are_repaired_without_a_
     .await;
     let height = client.get_height();
     for (node, damage_file) in
-        network.devnet.list_nodes(NodeRole::Validator).into_iter().zip(FILE_DAMAGES.iter().cycle())
+        network.devnet.list_nodes(NodeRole::Validator).zip(FILE_DAMAGES.iter().cycle())
     {
         let client = network.devnet.create_validator_client(&node.name).unwrap();
         wait_until("the validator has the pages", async || {

@@ -27,7 +27,8 @@ async fn a_returned_payment_is_repaid_within_its_limit_and_the_statement_verifie
     write_file("statement.xml", &create_statement(false, &bookings));
     let text = network.run_command("payment reconcile statement.xml").await;
     assert!(
-        text.contains("to pay in a new run: 0.05 to acme") && text.contains("1 paid"),
+        text.contains("released, for a new run if still owed: 0.05 to acme")
+            && text.contains("1 paid"),
         "{text}"
     );
     write_file("other.xml", &create_statement(true, &[Booking::Debit("rent&#27;[2J", 9)]));

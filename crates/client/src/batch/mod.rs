@@ -142,7 +142,7 @@ pub enum BatchError {
 
 impl BatchError {
     /// Makes the error of a read state that `saved_write` has preceded it. Other errors are unchanged.
-    pub(crate) fn with_saved_write(self, saved_write: &'static str) -> Self {
+    pub fn with_saved_write(self, saved_write: &'static str) -> Self {
         match self {
             Self::Read(cause) => Self::ReadAfterWrite { saved_write, cause },
             error => error,

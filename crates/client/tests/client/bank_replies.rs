@@ -7,8 +7,10 @@ use crate::{
 };
 use gerdt_client::{ClientConfig, JobSelection, PaymentState::*};
 use gerdt_payments::{BankStatus, InstructedPayment, derive_message_id};
-use gerdt_settlement::{ExportError, ExportRequest, ReconcileRequest, reconcile_payments};
-use gerdt_types::PaymentDecision::*;
+use gerdt_settlement::{
+    ErrorKind, ExportError, ExportRequest, HasErrorKind, ReconcileRequest, reconcile_payments,
+};
+use gerdt_types::{PaymentDecision::*, TableRead, tables::PaymentEntries};
 use std::fs;
 
 /// Returns an exchange whose batch `night` has paid 10, 20 and 30, the run's message id and its payment ids.
@@ -214,4 +216,21 @@ async fn a_dry_run_needs_no_key_and_a_bad_file_stops_the_whole_import() {
         .unwrap_err();
     assert!(error.to_string().contains("cut.xml"), "{error}");
     assert_eq!(exchange.fetch_states(0).await, [Exported; 3]);
+}
+
+#[tokio::test]
+async fn an_error_after_an_import_says_that_it_is_saved() {
+    let (exchange, _, ids) = start_paid_night().await;
+    let path = exchange.get_path("replies.csv");
+    fs::write(&path, format!("payment_id,status\n{},rejected\n", ids[0])).unwrap();
+    crate::saved_writes::fail_reads_after(&exchange.network, |state| {
+        let entries = state.scan_rows::<PaymentEntries>(&(), usize::MAX).unwrap();
+        format!("{entries:?}").contains("BankReplies")
+    });
+    let request = ReconcileRequest { paths: vec![path], ..Default::default() };
+    let error = reconcile_payments(&exchange.client, &exchange.create_config(), &request)
+        .await
+        .unwrap_err();
+    assert!(error.to_string().starts_with("the import is saved, but"), "{error}");
+    assert_eq!(error.get_kind(), ErrorKind::UnknownOutcome);
 }

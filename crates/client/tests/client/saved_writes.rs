@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 /// Makes queries of any table other than `Receipts` fail once the state `is_written`.
-fn fail_reads_after(network: &Network, is_written: fn(&Snapshot) -> bool) {
+pub fn fail_reads_after(network: &Network, is_written: fn(&Snapshot) -> bool) {
     network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
         let prefix = Receipts::get_prefix_range(&()).start;
         let reads_table = query.ranges.iter().any(|range| !range.start.starts_with(&prefix));

@@ -1,9 +1,8 @@
 //! The entries of ISO 20022 account reports, statements and notifications (camt.052, 053 and 054),
 //! from version 2 on.
 
-use super::entry::{
-    BankEntry, Code, Money, ReasonInformation, normalize_reference, parse_booking_date,
-};
+use super::entry::{BankEntry, Money, normalize_reference, parse_booking_date};
+use super::reason::{Code, ReasonInformation};
 use gerdt_types::BankAnswer;
 use serde::Deserialize;
 
@@ -121,6 +120,13 @@ pub(super) fn list_entries(text: &str) -> Result<Vec<BankEntry>, quick_xml::DeEr
             entries.push(row);
         }
     }
+    // The amount of a booking that nets debits and credits is no total of either.
+    if let [first, others @ ..] = &mut entries[..]
+        && !others.is_empty()
+        && others.iter().all(|row| row.is_debit == first.is_debit)
+    {
+        first.collective_booking = entry.amount.map(|amount| (others.len() + 1, amount));
+    }
     Ok(entries)
 }
 
@@ -158,12 +164,11 @@ fn create_entry(entry: &Booking, batch: &References, transaction: &Booking) -> B
             .into_iter()
             .find_map(|text| normalize_reference(text.clone())),
         is_debit: direction == Some("DBIT"),
-        text: levels.iter().find_map(|level| level.text.clone()).unwrap_or_default(),
+        reverses_credit: answer == Some(BankAnswer::UnclearDebit),
         ..BankEntry::default()
     };
-    if let Some(reason) = &transaction.return_information {
-        row.add_reasons(&[reason]);
-    }
+    let remarks = Vec::from_iter(levels.iter().filter_map(|level| level.text.as_deref()));
+    row.add_reasons(transaction.return_information.as_ref().as_slice(), &remarks);
     row
 }
 

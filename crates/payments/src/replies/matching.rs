@@ -1,5 +1,7 @@
 //! Matches the entries of a bank's files with recorded payments, and plans the log's new entries.
 
+mod message;
+
 use super::{
     entry::{BankEntry, BankFile, UnmatchedEntry},
     status::{is_release, list_positions},
@@ -14,8 +16,6 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
 };
-
-const COPY_DOUBT: &str = "the report does not show that the bank has taken this copy of the file, so it may reject a second one";
 
 /// A batch, the index of one of its runs, and a position in that run.
 pub type PaymentLocation = (BatchNumber, usize, usize);
@@ -41,7 +41,7 @@ struct ReplyKey {
     reason: Option<String>,
     booking_date: Option<u32>,
     /// That of a booked total, whose positions stay apart from any others.
-    total_target: Option<Target>,
+    total_target: Option<(Target, Option<BookingId>)>,
 }
 
 /// Collects the runs that some files name, and derives the answers about them.
@@ -67,7 +67,7 @@ impl<'a> Matcher<'a> {
         files: &'a [BankFile],
         is_confirmed: bool,
     ) -> Self {
-        let entries = files.iter().flat_map(|file| &file.entries);
+        let entries = files.iter().flat_map(|file| file.messages.iter().flatten());
         let ids = entries.flat_map(BankEntry::list_ids).filter(|id| crate::run::is_identifier(id));
         let (targets, batches, answers, unmatched) = Default::default();
         let missing_ids = ids.collect();
@@ -126,11 +126,11 @@ impl<'a> Matcher<'a> {
             }
         }
         // Only now are all rejections known that can explain a total.
-        let mut states = HashMap::new();
-        for (Target { batch, run_index, start, end, .. }, problem) in totals {
-            let list_states = || self.batches[&batch].runs[run_index].list_bank_states();
-            let states = states.entry((batch, run_index)).or_insert_with(list_states);
-            if states[start..end].iter().any(|state| state.status.awaits_answer()) {
+        let mut booked_amounts = HashMap::new();
+        for (Target { batch, run_index, start, end, .. }, total, problem) in totals {
+            let list_amounts = || self.batches[&batch].runs[run_index].list_booked_amounts();
+            let amounts = booked_amounts.entry((batch, run_index)).or_insert_with(list_amounts);
+            if amounts[start..end].iter().sum::<u128>() != total.0.into() {
                 self.unmatched.push(problem);
             }
         }
@@ -149,135 +149,6 @@ impl<'a> Matcher<'a> {
             .collect()
     }
 
-    /// Returns each booked total, with its problem in case that it explains nothing.
-    fn match_file(&mut self, file_index: usize) -> Vec<(Target, UnmatchedEntry)> {
-        let (file, currency) = (&self.files[file_index], self.currency);
-        let (payment_entries, file_entries): (Vec<_>, Vec<_>) =
-            file.entries.iter().partition(|entry| entry.payment_id.is_some());
-        let (mut listed, mut counts, mut totals) =
-            (HashSet::new(), HashMap::new(), BTreeMap::new());
-        let mut debited = HashSet::new();
-        let has_rejection = file.entries.iter().any(|entry| entry.may_reject_copy);
-        let first_copies =
-            if has_rejection { self.list_first_copies(file) } else { HashSet::new() };
-        for entry in payment_entries.into_iter().chain(file_entries) {
-            let Some(&target) = entry.list_ids().find_map(|id| self.targets.get(id)) else {
-                self.unmatched
-                    .push(entry.describe_problem(file, "it names no known payment".into()));
-                continue;
-            };
-            let is_payment = entry.payment_id.is_some();
-            if is_payment {
-                listed.insert(target.locate_payment(target.start));
-            }
-            let is_booked_debit = entry.is_debit && entry.answer == Some(BankAnswer::Paid);
-            if is_booked_debit
-                && let Some(amount) = entry.find_amount(currency)
-                && amount != target.amount
-            {
-                // A bank may book one file in several parts.
-                let (total, last_entry) = totals.entry(target).or_insert((Amount::ZERO, entry));
-                total.0 = total.0.saturating_add(amount.0);
-                *last_entry = std::cmp::max_by_key(entry, last_entry, |row| row.booking_date);
-                continue;
-            }
-            let (answer, mut problem) = self.judge_entry(entry, target, &first_copies);
-            if is_booked_debit && problem.is_none() && !debited.insert(target) {
-                problem = Some("the file books it twice".into());
-            }
-            // A status of a single payment is an exception to that of its file.
-            let has_exceptions = !is_payment && !entry.is_debit && entry.amounts.is_empty();
-            let mut positions = (target.start..target.end).filter(|&position| {
-                !(has_exceptions && listed.contains(&target.locate_payment(position)))
-            });
-            let count: &mut u32 = counts.entry((target, answer, entry.booking_date)).or_default();
-            *count += 1;
-            // A third equal entry changes no status, and would cost the number of its payments again.
-            if let Some(answer) = answer.filter(|_| *count <= 2) {
-                self.add_answer(file_index, target, answer, (entry, *count), positions.clone());
-            }
-            if let Some(problem) = problem.filter(|_| positions.next().is_some()) {
-                self.unmatched.push(entry.describe_problem(file, problem));
-            }
-        }
-        let totals = totals.into_iter().map(|(target, (total, entry))| {
-            let answer = BankAnswer::BookedTotal(total);
-            self.add_answer(file_index, target, answer, (entry, 1), target.start..target.end);
-            let problem = format!(
-                "it books {total} of {} {currency}, and no rejections explain the difference",
-                target.amount
-            );
-            (target, entry.describe_problem(file, problem))
-        });
-        totals.collect()
-    }
-
-    /// Returns what can be recorded of `entry`, and why that is less than the entry seems to say.
-    fn judge_entry(
-        &self,
-        entry: &BankEntry,
-        target: Target,
-        first_copies: &HashSet<PaymentLocation>,
-    ) -> (Option<BankAnswer>, Option<String>) {
-        use BankAnswer::{Accepted, Paid, Rejected, Returned, UnclearCredit, UnclearDebit};
-        let is_payment = entry.payment_id.is_some();
-        let is_credit = matches!(entry.answer, Some(Returned | UnclearCredit));
-        let has_amount = match entry.amounts.is_empty() {
-            true => is_payment || !(entry.is_debit || is_credit),
-            false => entry.find_amount(self.currency) == Some(target.amount),
-        };
-        let describe_amount = || Some(format!("expected {} {}", target.amount, self.currency));
-        match entry.answer {
-            None | Some(Accepted | UnclearDebit) => (entry.answer, entry.doubt.map(Into::into)),
-            Some(Paid) if !has_amount && entry.is_debit => (Some(UnclearDebit), describe_amount()),
-            _ if !has_amount => {
-                ((is_credit && is_payment).then_some(UnclearCredit), describe_amount())
-            }
-            Some(BankAnswer::PartlyPaid(kept_amount)) if kept_amount > target.amount => {
-                (None, Some(format!("kept_amount exceeds the payment's {}", target.amount)))
-            }
-            Some(Rejected) if self.is_confirmed => (Some(Rejected), None),
-            Some(Rejected) => {
-                let may_reject_copy =
-                    entry.may_reject_copy && !first_copies.contains(&self.locate_file(target));
-                let Some(doubt) = entry.doubt.or(may_reject_copy.then_some(COPY_DOUBT)) else {
-                    return (Some(Rejected), None);
-                };
-                let problem =
-                    format!("{doubt}; if nothing of it is paid, pass --confirm-rejections");
-                ((!may_reject_copy).then_some(BankAnswer::UnclearRejection), Some(problem))
-            }
-            answer => (answer, entry.doubt.map(Into::into)),
-        }
-    }
-
-    /// Returns the payment files of which `file` accepts a part, without calling any part a duplicate.
-    /// A bank that has executed one copy of a file takes nothing of another.
-    fn list_first_copies(&self, file: &BankFile) -> HashSet<PaymentLocation> {
-        let (mut accepted, mut refused) = (HashMap::new(), HashSet::new());
-        let mut rejections = HashMap::<_, HashSet<_>>::new();
-        for entry in &file.entries {
-            let Some(&target) = entry.list_ids().find_map(|id| self.targets.get(id)) else {
-                continue;
-            };
-            if entry.accepts_file {
-                accepted.insert(self.locate_file(target), self.find_file(target).len());
-            } else if entry.may_reject_copy {
-                match (&entry.payment_id, entry.answer) {
-                    (Some(_), Some(BankAnswer::Rejected)) if !entry.mentions_duplicate => {
-                        rejections.entry(self.locate_file(target)).or_default().insert(target.start)
-                    }
-                    _ => refused.insert(self.locate_file(target)),
-                };
-            }
-        }
-        accepted.retain(|location, payment_count| {
-            !refused.contains(location)
-                && rejections.get(location).is_none_or(|rows| rows.len() < *payment_count)
-        });
-        accepted.into_keys().collect()
-    }
-
     /// Returns the positions of the payment file that contains `target`.
     fn find_file(&self, target: Target) -> Range<usize> {
         let mut end = 0;
@@ -293,7 +164,7 @@ impl<'a> Matcher<'a> {
         target.locate_payment(self.find_file(target).start)
     }
 
-    /// `occurrence` counts the file's equal entries about `target`, from 1.
+    /// `occurrence` counts the equal entries about `target`, from 1.
     fn add_answer(
         &mut self,
         file_index: usize,
@@ -302,6 +173,15 @@ impl<'a> Matcher<'a> {
         (entry, occurrence): (&BankEntry, u32),
         positions: impl IntoIterator<Item = usize>,
     ) {
+        let is_debit = answer == BankAnswer::UnclearDebit
+            || (entry.is_debit && answer != BankAnswer::UnclearCredit);
+        let hash = is_debit.then(|| {
+            // Without a reference, a debit may differ from that of any other entry.
+            let location = (self.files[file_index].digest, answer, entry.payment_id.is_some());
+            let source = entry.booking_reference.as_ref().ok_or(location);
+            hash_value("bank debit", &(source, entry.booking_date, occurrence))
+        });
+        let booking_id = hash.map(|hash| std::array::from_fn(|index| hash.0[index]));
         let key = ReplyKey {
             is_release: is_release(answer),
             file_index,
@@ -310,15 +190,9 @@ impl<'a> Matcher<'a> {
             answer,
             reason: entry.reason.clone(),
             booking_date: entry.booking_date,
-            total_target: matches!(answer, BankAnswer::BookedTotal(_)).then_some(target),
+            total_target: matches!(answer, BankAnswer::BookedTotal(_))
+                .then_some((target, booking_id)),
         };
-        let hash = entry.is_debit.then(|| {
-            // Without a reference, a debit may differ from that of any other entry.
-            let location = (self.files[file_index].digest, answer, entry.payment_id.is_some());
-            let source = entry.booking_reference.as_ref().ok_or(location);
-            hash_value("bank debit", &(source, entry.booking_date, occurrence))
-        });
-        let booking_id = hash.map(|hash| std::array::from_fn(|index| hash.0[index]));
         let rows = positions.into_iter().map(|position| (position, booking_id));
         self.answers.entry(key).or_default().extend(rows);
     }

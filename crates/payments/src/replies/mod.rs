@@ -7,7 +7,9 @@ mod camt;
 mod entry;
 mod matching;
 mod pain002;
+mod reason;
 mod status;
+mod table;
 
 pub use entry::{BankFile, BankFileError, UnmatchedEntry};
 pub use matching::{Matcher, PaymentLocation};

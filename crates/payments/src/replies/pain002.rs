@@ -1,6 +1,7 @@
 //! ISO 20022 customer payment status reports (pain.002), from version 3 on.
 
-use super::entry::{BankEntry, Money, ReasonInformation, normalize_reference, parse_booking_date};
+use super::entry::{BankEntry, Money, normalize_reference, parse_booking_date};
+use super::reason::ReasonInformation;
 use gerdt_types::BankAnswer;
 use serde::Deserialize;
 
@@ -26,6 +27,10 @@ struct Header {
 struct Status {
     #[serde(rename = "OrgnlMsgId", alias = "OrgnlPmtInfId", alias = "OrgnlEndToEndId")]
     reference: Option<String>,
+    #[serde(rename = "OrgnlMsgNmId")]
+    message_name: String,
+    #[serde(rename = "OrgnlNbOfTxs")]
+    payment_count: String,
     #[serde(rename = "GrpSts", alias = "PmtInfSts", alias = "TxSts")]
     code: Option<String>,
     #[serde(rename = "StsRsnInf")]
@@ -56,30 +61,68 @@ pub(super) fn list_entries(text: &str) -> Result<Vec<BankEntry>, quick_xml::DeEr
         entries.push(create_file_entry(&[&group]));
     }
     for instruction in &instructions {
-        for transaction in &instruction.transactions {
-            let payment_id = normalize_reference(transaction.reference.clone());
-            let entry = create_entry(&[transaction, instruction, &group]);
-            entries.push(BankEntry { payment_id, message_ids: Vec::new(), ..entry });
-        }
-        let mut entry = create_file_entry(&[instruction, &group]);
-        if entry.answer == Some(BankAnswer::FilePaid)
-            && instruction
-                .transactions
-                .iter()
-                .any(|row| normalize_reference(row.reference.clone()).is_none())
-        {
-            // An exception without an id may be any of the payments.
-            entry.answer = Some(BankAnswer::Accepted);
-        }
-        entries.push(entry);
+        let transactions = instruction.transactions.iter();
+        entries.extend(transactions.map(|row| create_payment_entry([row, instruction, &group])));
+        entries.push(create_instruction_entry(instruction, &group));
     }
-    // An earlier declaration must not override a status that says paid.
     let date = parse_booking_date(&header.creation_time);
+    let name = group.message_name.trim().to_ascii_lowercase();
+    let is_about_request = ["camt.", "pain.007"].iter().any(|prefix| name.starts_with(prefix));
     for entry in &mut entries {
-        let is_paid = matches!(entry.answer, Some(BankAnswer::Paid | BankAnswer::FilePaid));
-        entry.booking_date = date.filter(|_| is_paid);
+        // A file's acceptance omits its rejected payments, and a duplicate's says nothing new.
+        let is_own_acceptance = entry.payment_id.is_some() && entry.accepts_file;
+        entry.booking_date =
+            date.filter(|_| entry.answer != Some(BankAnswer::Accepted) || is_own_acceptance);
+        if is_about_request {
+            entry.answer = None;
+            entry.doubt = Some("it answers a request for a cancellation, not a payment file");
+        }
     }
     Ok(entries)
+}
+
+impl Status {
+    fn get_code(&self) -> Option<&str> {
+        self.code.as_deref().map(str::trim)
+    }
+}
+
+fn create_payment_entry(levels: [&Status; 3]) -> BankEntry {
+    let ([transaction, ..], mut entry) = (levels, create_entry(&levels));
+    entry.payment_id = normalize_reference(transaction.reference.clone());
+    entry.message_ids.clear();
+    let is_partial = levels.iter().find_map(|level| level.get_code()) == Some("PART");
+    let has_only_reason = transaction.code.is_none() && !transaction.reasons.is_empty();
+    if !entry.may_reject_copy && (is_partial || has_only_reason) {
+        entry.answer = Some(BankAnswer::UnclearRejection);
+        entry.doubt = Some("the report lists it without a status");
+        entry.add_reasons(&Vec::from_iter(&transaction.reasons), &[]);
+    }
+    entry
+}
+
+/// Returns the status of the payments that `instruction` does not list.
+fn create_instruction_entry(instruction: &Status, group: &Status) -> BankEntry {
+    let mut entry = create_file_entry(&[instruction, group]);
+    let instruction_id = normalize_reference(instruction.reference.clone());
+    if group.get_code() == Some("PART") && !instruction.transactions.is_empty() {
+        // A file has one instruction, so any other status of that is only about the listed payments.
+        return BankEntry { message_ids: entry.message_ids, ..create_file_entry(&[group]) };
+    }
+    // A bank that splits a file gives each part an id and a status of its own.
+    if entry.answer != Some(BankAnswer::Accepted)
+        && instruction.get_code().is_some_and(|code| Some(code) != group.get_code())
+        && entry.payment_count.is_none()
+        && let Some(id) = instruction_id
+    {
+        entry.message_ids = vec![id];
+    }
+    let lacks_id = |row: &Status| normalize_reference(row.reference.clone()).is_none();
+    if entry.answer == Some(BankAnswer::FilePaid) && instruction.transactions.iter().any(lacks_id) {
+        // An exception without an id may be any of the payments.
+        entry.answer = Some(BankAnswer::Accepted);
+    }
+    entry
 }
 
 fn create_file_entry(levels: &[&Status]) -> BankEntry {
@@ -88,12 +131,14 @@ fn create_file_entry(levels: &[&Status]) -> BankEntry {
         BankAnswer::Paid => BankAnswer::FilePaid,
         answer => answer,
     });
-    BankEntry { answer, ..entry }
+    let source = levels.iter().find(|level| level.code.is_some());
+    let payment_count = source.and_then(|level| level.payment_count.trim().parse().ok());
+    BankEntry { answer, payment_count, ..entry }
 }
 
 /// Each of `levels` contains the previous one, which inherits a status that it lacks.
 fn create_entry(levels: &[&Status]) -> BankEntry {
-    let code = levels.iter().find_map(|level| level.code.as_deref()).map(str::trim);
+    let code = levels.iter().find_map(|level| level.get_code());
     let answer = match code {
         Some("ACSC" | "ACCC") => BankAnswer::Paid,
         Some("RJCT" | "CANC") => BankAnswer::Rejected,
@@ -109,7 +154,7 @@ fn create_entry(levels: &[&Status]) -> BankEntry {
         ..BankEntry::default()
     };
     if answer == BankAnswer::Rejected {
-        entry.add_reasons(&Vec::from_iter(levels.iter().flat_map(|level| &level.reasons)));
+        entry.add_reasons(&Vec::from_iter(levels.iter().flat_map(|level| &level.reasons)), &[]);
     }
     entry
 }

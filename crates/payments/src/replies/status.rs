@@ -95,6 +95,8 @@ struct Answers<'a> {
     /// Present if it has a return. An absent date is the earliest.
     first_return_date: Option<Option<u32>>,
     last_booking_date: Option<u32>,
+    last_rejection_date: Option<u32>,
+    last_acceptance_date: Option<u32>,
     /// The date of the owner's latest declaration, and the most that the beneficiary has by that.
     declaration: Option<(u32, Amount)>,
 }
@@ -114,8 +116,14 @@ impl<'a> Answers<'a> {
     fn add_reply(&mut self, reply: &'a BankReply) {
         let (reason, date) = (reply.reason.as_deref(), reply.booking_date);
         match reply.answer {
-            BankAnswer::Accepted => self.duplicate_reason = self.duplicate_reason.max(reason),
-            BankAnswer::Rejected => self.is_rejected = true,
+            BankAnswer::Accepted => {
+                self.duplicate_reason = self.duplicate_reason.max(reason);
+                self.last_acceptance_date = self.last_acceptance_date.max(date);
+            }
+            BankAnswer::Rejected => {
+                self.is_rejected = true;
+                self.last_rejection_date = self.last_rejection_date.max(date);
+            }
             BankAnswer::UnclearRejection => self.has_unclear_rejection = true,
             BankAnswer::UnclearCredit => self.has_unclear_credit = true,
             BankAnswer::FilePaid => self.is_file_paid = true,
@@ -152,6 +160,10 @@ impl<'a> Answers<'a> {
         self.has_rejection() && !self.has_credit()
     }
 
+    fn get_booked_amount(&self, amount: Amount) -> u128 {
+        if self.is_rejected_before_debit() { 0 } else { amount.0.into() }
+    }
+
     /// `debit` is the id and the date of one that has the payment's amount.
     fn add_debit(&mut self, debit: Option<(BookingId, u32)>) {
         let debit = debit.map_or(Debits::Ambiguous, |(id, date)| Debits::Single(id, date));
@@ -162,6 +174,8 @@ impl<'a> Answers<'a> {
     /// Returns what became of a payment that has a rejection, a credit or a declaration.
     /// Banks do not order the bookings of one day, so a debit on the day of a return may follow it.
     fn judge_release(&self, is_paid: bool) -> BankStatus {
+        let is_paid = is_paid
+            || self.last_rejection_date.is_some_and(|date| Some(date) < self.last_acceptance_date);
         match (self.declaration, self.first_return_date, self.debits) {
             (Some((date, _)), ..) if Some(date) < self.last_booking_date => BankStatus::Conflict,
             (Some((_, Amount::ZERO)), ..) => BankStatus::Returned,
@@ -222,20 +236,31 @@ impl RecordedRun {
         self.derive_states(self.payments.len())
     }
 
-    /// Only a booked total needs `payments`.
-    fn derive_states(&self, count: usize) -> Vec<BankState<'_>> {
+    /// Returns what a booked total includes of each of `payments`.
+    pub(super) fn list_booked_amounts(&self) -> Vec<u128> {
+        let rows = self.collect_answers(self.payments.len()).into_iter().zip(&self.payments);
+        rows.map(|(answers, payment)| answers.get_booked_amount(payment.amount)).collect()
+    }
+
+    fn collect_answers(&self, count: usize) -> Vec<Answers<'_>> {
         let mut answers = vec![Answers::default(); count];
         for reply in &self.replies {
             list_positions(reply, count).for_each(|row| answers[row].add_reply(reply));
         }
+        answers
+    }
+
+    /// Only a booked total needs `payments`.
+    fn derive_states(&self, count: usize) -> Vec<BankState<'_>> {
+        let mut answers = self.collect_answers(count);
         for reply in &self.replies {
             let positions = list_positions(reply, count);
             let mut is_exact = reply.answer != BankAnswer::UnclearDebit;
             let is_total = matches!(reply.answer, BankAnswer::BookedTotal(_));
             if let BankAnswer::BookedTotal(total) = reply.answer {
-                let booked =
-                    positions.clone().filter(|&row| !answers[row].is_rejected_before_debit());
-                let amounts = booked.map(|row| u128::from(self.payments[row].amount.0));
+                let amounts = positions
+                    .clone()
+                    .map(|row| answers[row].get_booked_amount(self.payments[row].amount));
                 is_exact = amounts.sum::<u128>() == total.0.into();
             }
             for (position, &id) in positions.zip(reply.booking_ids.iter().cycle()) {

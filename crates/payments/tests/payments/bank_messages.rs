@@ -45,6 +45,12 @@ pub fn create_status_report(
     )
 }
 
+/// Returns one file with all of `messages`.
+pub fn create_envelope(messages: &[&str]) -> String {
+    let documents = messages.iter().map(|text| text.split_once("?>").unwrap().1);
+    format!("<Envelope>{}</Envelope>", String::from_iter(documents))
+}
+
 /// A booking, with a payment id or a message id and an amount in minor units.
 #[derive(Clone, Copy, Debug)]
 pub enum Booking<'a> {
@@ -68,7 +74,7 @@ pub fn create_dated_statement(
 ) -> String {
     let text = create_statement(is_notification, &Vec::from_iter(bookings.iter().map(|row| row.0)));
     let fields = bookings.iter().map(|(_, reference)| {
-        let reference = reference.map(|number| format!("<AcctSvcrRef>{number}</AcctSvcrRef>"));
+        let reference = reference.map(|number| format!("<AcctSvcrRef>R{number}</AcctSvcrRef>"));
         format!("<BookgDt><Dt>2026-03-{day:02}</Dt></BookgDt>{}", reference.unwrap_or_default())
     });
     let parts = text.split_inclusive("</Sts>").zip(fields.chain([String::new()]));

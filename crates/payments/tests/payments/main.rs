@@ -4,3 +4,4 @@ mod bank_messages;
 mod files;
 mod model_bank;
 mod replies;
+mod unclear_replies;

@@ -10,18 +10,18 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 const CHAIN_ID: ChainId = Hash([1; 32]);
 
-struct TestRun {
-    batch: BatchHistory,
-    message_id: String,
-    ids: Vec<String>,
+pub struct TestRun {
+    pub batch: BatchHistory,
+    pub message_id: String,
+    pub ids: Vec<String>,
 }
 
-fn parse_file(text: &str) -> Result<BankFile, BankFileError> {
+pub fn parse_file(text: &str) -> Result<BankFile, BankFileError> {
     BankFile::parse("reply".into(), text.as_bytes())
 }
 
 impl TestRun {
-    fn new(amounts: &[u64]) -> Self {
+    pub fn new(amounts: &[u64]) -> Self {
         let payments = Vec::from_iter((0..).zip(amounts).map(|(job_index, &amount)| RunPayment {
             job_index,
             amount: Amount(amount),
@@ -49,7 +49,7 @@ impl TestRun {
     }
 
     /// Returns the number of new entries of the log, and the problems.
-    fn import_file(&mut self, text: &str, is_confirmed: bool) -> (usize, Vec<String>) {
+    pub fn import_file(&mut self, text: &str, is_confirmed: bool) -> (usize, Vec<String>) {
         let files = [parse_file(text).unwrap()];
         let mut matcher = Matcher::new(CHAIN_ID, "EUR", &files, is_confirmed);
         matcher.add_batch(0, self.batch.clone());
@@ -64,7 +64,7 @@ impl TestRun {
         (entries.len(), matcher.unmatched.into_iter().map(|row| row.problem).collect())
     }
 
-    fn list_statuses(&self) -> Vec<BankStatus> {
+    pub fn list_statuses(&self) -> Vec<BankStatus> {
         self.batch.runs[0].list_bank_states().iter().map(|state| state.status).collect()
     }
 }
@@ -73,13 +73,13 @@ fn create_declaration(payment_id: &str, status: &str, date: &str) -> String {
     format!("payment_id,status,booking_date\n{payment_id},{status},{date}\n")
 }
 
-fn create_run() -> TestRun {
+pub fn create_run() -> TestRun {
     TestRun::new(&[10, 20, 30])
 }
 
 /// Checks the statuses after `texts` in each rotation and its reverse, and that a second import adds nothing.
 #[track_caller]
-fn assert_statuses(texts: &[String], expected: [BankStatus; 3]) {
+pub fn assert_statuses(texts: &[String], expected: [BankStatus; 3]) {
     let mut outcomes = Vec::new();
     for order in 0..2 * texts.len() {
         let (mut run, mut texts) = (create_run(), texts.to_vec());
@@ -96,7 +96,7 @@ fn assert_statuses(texts: &[String], expected: [BankStatus; 3]) {
 }
 
 #[track_caller]
-fn assert_unmatched(text: &str, problem: &str, expected: [BankStatus; 3]) {
+pub fn assert_unmatched(text: &str, problem: &str, expected: [BankStatus; 3]) {
     let mut run = create_run();
     let problems = run.import_file(text, false).1;
     assert!(problems.len() == 1 && problems[0].contains(problem), "{problems:?}");
@@ -121,10 +121,11 @@ fn a_status_report_answers_its_payments_and_the_rest_of_their_file() {
 #[test]
 fn a_rejection_of_a_second_copy_releases_nothing() {
     let TestRun { message_id, ids, .. } = &create_run();
+    let duplicates = Vec::from_iter(ids.iter().map(|id| (&**id, "RJCT AM05")));
     for text in [
         create_status_report(message_id, "RJCT DU01", &[]),
         create_status_report(message_id, "RJCT DUPL", &[(&ids[0], "RJCT FF01")]),
-        create_status_report(message_id, "PART", &[(&ids[0], "RJCT AM05")]),
+        create_status_report(message_id, "PART", &duplicates),
     ] {
         let mut run = create_run();
         run.import_file(&text, true);
@@ -276,7 +277,7 @@ fn an_entry_that_differs_from_its_payment_is_listed_and_releases_nothing() {
         (debit.replace("EUR", "CHF"), "expected 0.10 EUR", Accepted),
         (create_statement(true, &[Debit(&ids[0], 10); 2]), "twice", Paid),
         (credit.replace("BOOK", "PDNG"), "not booked yet", Unanswered),
-        (whole_return, "expected 0.60 EUR", Unanswered),
+        (whole_return, "expected 0.60 EUR", Conflict),
     ] {
         assert_unmatched(&text, problem, [first_status, Unanswered, Unanswered]);
     }
@@ -523,7 +524,7 @@ fn a_partly_paid_declaration_counts_its_kept_amount_until_a_later_booking() {
         (declare("partly_paid,2026-03-01,0.07"), 0, 7),
         (declare("partly_paid,2026-03-01,0.06"), 0, 7),
         (declare("partly_paid,2026-03-02,0.06"), 0, 6),
-        (create_dated_statement(false, 3, &[(Debit(id, 4), None)]), 0, 10),
+        (create_dated_statement(false, 3, &[(Debit(id, 4), None)]), 1, 10),
         (declare("partly_paid,2026-03-03,0"), 0, 0),
     ] {
         assert_eq!(run.import_file(&text, false).1.len(), problem_count, "{text}");
@@ -588,17 +589,24 @@ fn each_status_is_what_the_model_bank_has_done_or_a_conflict_that_a_declaration_
             payment_id: id.clone(),
         }));
         bank.execute_file(rng, message_id, &transfers, 0);
-        let [mut run, other_run] = [1, 2].map(|copy_count| {
-            let mut run = TestRun::new(&amounts);
-            let mut texts = Vec::from_iter(&bank.messages).repeat(copy_count);
-            texts.shuffle(rng);
-            for text in texts {
-                run.import_file(text, bank.confirmed_messages.contains(text));
-            }
-            run
-        });
+        let [mut run, repeated_run, packaged_run] =
+            [(1, 1), (2, 1), (1, 4)].map(|(copy_count, envelope_size)| {
+                let mut run = TestRun::new(&amounts);
+                let mut texts =
+                    Vec::from_iter(bank.messages.iter().map(String::as_str)).repeat(copy_count);
+                texts.shuffle(rng);
+                let is_confirmed = |text: &str| bank.confirmed_messages.contains(text);
+                let groups =
+                    texts.chunk_by(|left, right| is_confirmed(left) == is_confirmed(right));
+                for texts in groups.flat_map(|group| group.chunks(envelope_size)) {
+                    run.import_file(&create_envelope(texts), is_confirmed(texts[0]));
+                }
+                run
+            });
         let states = run.batch.runs[0].list_bank_states();
-        assert_eq!(states, other_run.batch.runs[0].list_bank_states(), "seed {seed}");
+        for other_run in [repeated_run, packaged_run] {
+            assert_eq!(states, other_run.batch.runs[0].list_bank_states(), "seed {seed}");
+        }
         let rows = ids.iter().zip(run.list_statuses()).filter(|row| row.1 == Conflict);
         let conflicts = Vec::from_iter(rows.map(|row| row.0));
         if !conflicts.is_empty() {

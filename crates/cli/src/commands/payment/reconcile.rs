@@ -65,7 +65,7 @@ fn write_summary(output: &mut dyn Write, summary: &ReconcileSummary) -> io::Resu
     for (label, payments) in [
         ("no answer", &summary.unanswered),
         ("conflict, not paid again", &summary.conflicts),
-        ("to pay in a new run", &summary.released),
+        ("released, for a new run if still owed", &summary.released),
     ] {
         payments.iter().try_for_each(|row| writeln!(output, "{label}: {}", format_payment(row)))?;
     }
