@@ -21,6 +21,7 @@ const MAX_DAY: u8 = 28;
 #[derive(Default)]
 struct Findings {
     has_unmatched: bool,
+    /// Whether it has a conflict that the owner does not know yet.
     has_conflict: bool,
 }
 
@@ -59,7 +60,11 @@ impl Owner<'_> {
         let summary = reconcile_payments(self.client, &self.config, &request).await.unwrap();
         Findings {
             has_unmatched: !summary.unmatched.is_empty(),
-            has_conflict: !summary.conflicts.is_empty(),
+            has_conflict: summary.conflicts.iter().any(|row| {
+                let mut earlier =
+                    self.books.transfers.iter().filter(|transfer| transfer.bank_state == Conflict);
+                earlier.all(|transfer| transfer.payment_id != row.payment_id)
+            }),
         }
     }
 
@@ -122,7 +127,7 @@ impl Owner<'_> {
             }
             Reply::Pay | Reply::Reject | Reply::RejectWithIban => transfer.bank_state == Unanswered,
             Reply::Return => [Unanswered, Paid].contains(&transfer.bank_state),
-            Reply::BookRejected => transfer.bank_state == Rejected,
+            Reply::BookRejected | Reply::LeaveConflict => transfer.bank_state == Rejected,
             Reply::Recover => transfer.instructed > 1,
         };
         is_eligible && self.books.is_written(transfer) && transfer.last_day < MAX_DAY
@@ -202,7 +207,7 @@ impl Owner<'_> {
                 Declared,
                 true,
             ),
-            Reply::BookRejected => (vec![debit], Declared, false),
+            Reply::BookRejected | Reply::LeaveConflict => (vec![debit], Conflict, false),
             Reply::Recover => (Vec::new(), Declared, false),
         };
         let mut findings = Findings::default();
@@ -238,6 +243,15 @@ impl Owner<'_> {
             Reply::DebitOtherAmount | Reply::BookRejected => {
                 require!(is_listed, Replies, "a contradicting debit is listed", "{subject}");
                 self.declare_payment(index, amount).await;
+            }
+            Reply::LeaveConflict => {
+                require!(
+                    findings.has_conflict,
+                    Replies,
+                    "a rejection with a debit is a conflict",
+                    "{subject}"
+                );
+                self.books.transfers[index].instructed = amount;
             }
             Reply::RefuseCopy(_) if findings.has_conflict => {
                 self.declare_payment(index, amount).await

@@ -20,6 +20,8 @@ pub struct Batch {
     pub declaration: Declaration,
     pub distinct_batches: BTreeSet<BatchLabel>,
     pub abort_time: Option<Time>,
+    /// Whether the owner has replaced its declaration without advice.
+    pub is_redeclared: bool,
 }
 
 /// One job of one batch.
@@ -96,6 +98,7 @@ pub enum BankState {
     Paid,
     Rejected,
     Returned,
+    Conflict,
     /// The owner has declared what the beneficiary has.
     Declared,
 }
@@ -114,7 +117,12 @@ impl From<bool> for Truth {
 
 impl Books {
     pub fn add_batch(&mut self, batch: BatchLabel, declaration: Declaration, jobs: &[Job]) {
-        let row = Batch { declaration, distinct_batches: BTreeSet::new(), abort_time: None };
+        let row = Batch {
+            declaration,
+            distinct_batches: BTreeSet::new(),
+            abort_time: None,
+            is_redeclared: false,
+        };
         self.batches.insert(batch, row);
         for &job in jobs {
             self.attempts.push(Attempt {

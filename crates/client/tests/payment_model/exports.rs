@@ -1,4 +1,4 @@
-//! The owner's exports and votes, and how it follows their messages.
+//! The owner's exports and votes.
 
 use crate::{
     books::*,
@@ -8,43 +8,11 @@ use crate::{
     scenario::*,
 };
 use gerdt_settlement::{
-    ExportError, ExportRequest, ExportSummary, VoteRequest, export_payments, vote_on_run,
+    ExportError, ExportRequest, ExportSummary, SettleError, SettleRequest, Submission, VoteRequest,
+    export_payments, settle_batch, vote_on_run,
 };
 use gerdt_types::{Amount, RunVerdict};
-use std::{collections::BTreeSet, fs, path::Path};
-
-/// More than the questions that the batches of a scenario can raise.
-const MAX_ANSWER_COUNT: usize = 10;
-
-/// What a message can advise. The owner knows it only from the message's text.
-#[derive(Clone, Copy, PartialEq)]
-enum Answer {
-    Release(Release),
-    HoldAmbiguous,
-    Corrects,
-    DistinctFrom,
-    RetryOf,
-    NameEvent,
-    NameOtherEvent,
-}
-
-const ANSWER_PHRASES: [(&str, Answer); 9] = [
-    ("release --all-ambiguous", Answer::Release(Release::AllAmbiguous)),
-    ("--all-finished", Answer::Release(Release::AllFinished)),
-    ("--all-unverified", Answer::Release(Release::AllUnverified)),
-    ("with --corrects", Answer::Corrects),
-    ("--distinct-from", Answer::DistinctFrom),
-    ("--event NAME", Answer::NameEvent),
-    ("its own --event", Answer::NameOtherEvent),
-    ("declare it --retry-of", Answer::RetryOf),
-    ("hold --all-ambiguous", Answer::HoldAmbiguous),
-];
-
-/// Returns the batches that `message` names, in order.
-fn list_named_batches(message: &str) -> Vec<BatchLabel> {
-    let labels = message.split("\"batch-").skip(1);
-    labels.filter_map(|text| text.split('"').next()?.parse().ok()).collect()
-}
+use std::{fs, path::Path};
 
 /// Returns the job id, beneficiary, amount and payment id of each row.
 fn read_rows(path: &Path) -> Vec<(String, String, u64, String)> {
@@ -103,119 +71,76 @@ impl Owner<'_> {
             .extend(files.map(|file| (file.totals.message_id.clone(), file.path.clone())));
     }
 
-    pub async fn export_batch(
-        &mut self,
+    /// Returns no summary if the command has found nothing payable, and a reason why something may be owed.
+    async fn settle_batch(
+        &self,
         batch: BatchLabel,
-        advice: Option<u8>,
-        approves: bool,
-    ) -> Verdict {
-        let mut used_answers = Vec::new();
-        for _ in 0..MAX_ANSWER_COUNT {
-            let (message, is_refusal) = match self.record_run(batch, approves).await? {
-                Ok(None) => return Ok(()),
-                Ok(Some(omissions)) => (omissions, false),
-                Err(message) => (message, true),
-            };
-            let Some(choice) = advice else { return Ok(()) };
-            let answers = ANSWER_PHRASES.iter().filter(|row| message.contains(row.0));
-            let answers = Vec::from_iter(answers.map(|row| row.1));
-            require!(
-                !is_refusal || !answers.is_empty(),
-                Advice,
-                "a refusal has advice",
-                "{message}"
-            );
-            // Two thirds of the choices take the first answer, which pays.
-            let index = usize::from(choice).saturating_sub(7).min(answers.len().saturating_sub(1));
-            let Some(&answer) = answers.get(index) else { return Ok(()) };
-            if used_answers.contains(&(answer, message.clone())) {
-                // The jobs of an abort can be held for another cause too, or have no outcome.
-                let is_abort = answer == Answer::Release(Release::AllFinished);
-                require!(is_abort, Advice, "an advised answer settles its question", "{message}");
-                return Ok(());
-            }
-            used_answers.push((answer, message.clone()));
-            self.give_answer(batch, answer, &message).await?;
-        }
-        require!(false, Advice, "the questions end", "{}", format_batch(batch));
-        Ok(())
-    }
-
-    async fn give_answer(&mut self, batch: BatchLabel, answer: Answer, message: &str) -> Verdict {
-        let others = list_named_batches(message);
-        let other = others.first().copied().unwrap_or(batch);
-        let get_root = |label| self.books.list_lineage(label).last().unwrap();
-        let ids = |label| {
-            BTreeSet::from_iter(self.books.list_attempts(label).map(|row| row.job.format_id()))
+        export: ExportRequest,
+    ) -> Result<Result<ExportSummary, String>, SettleError> {
+        let submission = Submission {
+            signer: self.signer.clone(),
+            request: self.requests[&batch].clone(),
+            data: None,
+            dataset: None,
+            has_stated_rate: false,
+            allows_late_close: true,
         };
-        let (label, declaration, distinct_batches) = match answer {
-            Answer::Release(release) => {
-                let has_succeeded = self.release_jobs(batch, release).await?;
-                require!(has_succeeded, Advice, "an advised release succeeds", "{message}");
-                return Ok(());
-            }
-            Answer::HoldAmbiguous => {
-                let has_succeeded = self.hold_ambiguous_jobs(batch).await?;
-                require!(has_succeeded, Advice, "an advised hold succeeds", "{message}");
-                return Ok(());
-            }
-            Answer::Corrects => {
-                (batch.max(other), Declaration::Corrects(batch.min(other)), Vec::new())
-            }
-            // It is true only of a batch that has no other jobs and no original.
-            Answer::RetryOf if ids(batch).is_subset(&ids(other)) && get_root(batch) == batch => {
-                (batch, Declaration::RetryOf(other), Vec::new())
-            }
-            Answer::RetryOf | Answer::DistinctFrom => {
-                match self.books.batches[&batch].declaration {
-                    Declaration::Unnamed => (batch, Declaration::Event(batch), others),
-                    declaration => (batch, declaration, others),
-                }
-            }
-            Answer::NameEvent => (get_root(batch), Declaration::Event(get_root(batch)), Vec::new()),
-            Answer::NameOtherEvent => {
-                (get_root(other), Declaration::Event(get_root(other)), Vec::new())
-            }
-        };
-        let mut result =
-            self.declare_event(label, declaration, distinct_batches.into_iter().collect()).await;
-        if let Err(refusal) = &result
-            && refusal.contains("--distinct-from")
+        let request =
+            SettleRequest { export, cutoff: "2020-01-01T00:00Z".parse().ok(), evidence_path: None };
+        match settle_batch(self.client, &submission, &request, |_| {})
+            .await
+            .inspect_err(assert_refusal)
         {
-            result = self
-                .declare_event(
-                    label,
-                    declaration,
-                    list_named_batches(refusal).into_iter().collect(),
-                )
-                .await;
+            Ok(summary) => Ok(Ok(summary.export)),
+            Err(
+                error @ (SettleError::NotReady(_)
+                | SettleError::NeedsDecision(_)
+                | SettleError::NeedsApproval(_)),
+            ) => Ok(Err(error.to_string())),
+            Err(error) => Err(error),
         }
-        require!(
-            result.is_ok(),
-            Advice,
-            "an advised declaration succeeds",
-            "{}",
-            result.unwrap_err()
-        );
-        Ok(())
     }
 
     /// Exports a new run. Returns what the message of status 3 says, or that of a refusal.
-    async fn record_run(
+    pub async fn record_run(
         &mut self,
         batch: BatchLabel,
-        approves: bool,
+        options: ExportOptions,
     ) -> Result<Result<Option<String>, String>, Violation> {
         let (run, id) = (self.books.runs.len(), format!("run-{}", self.books.runs.len()));
-        let command = format!("payment export {} --run-id {id}", format_batch(batch));
-        let (summary, state) = match self.export_run(&self.create_export(batch, &id)).await {
-            Ok(summary) => (summary, RunState::Written),
-            Err(ExportError::NeedsApproval { .. }) => {
+        let name = if options.is_settle { "settle" } else { "payment export" };
+        let command = format!("{name} {} --run-id {id}", format_batch(batch));
+        let (listed, request) = (self.fetch_payments(batch).await?, self.create_export(batch, &id));
+        let result = match options.is_settle {
+            true => self.settle_batch(batch, request).await,
+            false => self.export_run(&request).await.map(Ok).map_err(SettleError::Export),
+        };
+        let (summary, state) = match result {
+            Ok(Ok(summary)) => (summary, RunState::Written),
+            Ok(Err(omissions)) => {
+                self.log_command(command, &omissions);
+                // It may have recorded a run without payments.
+                let run = Run { batch, id, state: RunState::Cancelled, time: self.books.time };
+                self.books.record_run(run, Vec::new());
+                self.record_verdict(self.books.check_remainder(batch, false));
+                return Ok(Ok(Some(omissions)));
+            }
+            Err(SettleError::Export(ExportError::NeedsApproval { .. })) => {
                 let preview = ExportRequest { is_dry_run: true, ..self.create_export(batch, &id) };
                 (self.export_run(&preview).await.unwrap(), RunState::Unapproved)
             }
             Err(error) => {
                 self.log_command(command, &error);
+                if let SettleError::Submission(_) = error {
+                    let is_redeclared = self.books.batches[&batch].is_redeclared;
+                    require!(
+                        is_redeclared,
+                        Advice,
+                        "the same settle can be repeated after an answer",
+                        "{error}"
+                    );
+                    return Ok(Ok(None));
+                }
                 return self.books.check_refused_export(batch).map(|()| Err(error.to_string()));
             }
         };
@@ -238,13 +163,14 @@ impl Owner<'_> {
             "{id}"
         );
         self.books.check_new_run(&transfers)?;
+        self.record_verdict(self.books.check_listed_due(batch, &listed, &transfers));
         self.books.record_run(Run { batch, id, state, time: self.books.time }, transfers);
         self.books.check_limits(run, |_| true)?;
         let is_complete = state == RunState::Written && summary.is_complete;
         self.record_verdict(self.books.check_remainder(batch, is_complete));
         match state {
             RunState::Written => self.save_file_paths(&summary),
-            _ if approves => self.approve_run(run).await?,
+            _ if options.approves => self.approve_run(run).await?,
             _ => {}
         }
         Ok(Ok(omissions))

@@ -2,12 +2,13 @@
 
 use crate::scenario::*;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use std::collections::BTreeMap;
 
 const MAX_BATCH_COUNT: usize = 5;
 const READING_COUNT: u8 = 18;
 const LIMITS: [u64; 4] = [10_000, 50_000, 90_000, 200_000];
 
-/// The probability of each irregularity of a job, which is zero if the seed disables it.
+/// The probability of each irregularity, which is zero if the seed disables it.
 struct Rates {
     new_beneficiary: f64,
     respelling: f64,
@@ -18,6 +19,7 @@ struct Rates {
     unverified: f64,
     late: f64,
     other_id: f64,
+    settle: f64,
 }
 
 #[derive(Clone, Copy)]
@@ -32,6 +34,7 @@ enum StepKind {
     Hold,
     Release,
     Export,
+    Declare,
     Approve,
     Cancel,
     Repeat,
@@ -45,7 +48,7 @@ struct Generator {
     id_count: u8,
     replies: Vec<Reply>,
     /// By label, the label of the batch that has named its event, and its jobs.
-    batches: Vec<(BatchLabel, Vec<Job>)>,
+    batches: BTreeMap<BatchLabel, (BatchLabel, Vec<Job>)>,
     steps: Vec<Step>,
 }
 
@@ -63,6 +66,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         unverified: choose_rate(0.25, 0.35),
         late: choose_rate(0.25, 0.35),
         other_id: choose_rate(0.2, 0.6),
+        settle: choose_rate(0.2, 0.7),
     };
     let needs_approval = rng.random_bool(0.25);
     // The weight of each kind of step, and the share of the seeds that have it.
@@ -77,6 +81,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         (Hold, 3, 0.45),
         (Release, 3, 0.55),
         (Export, 6, 1.0),
+        (Declare, 2, 0.15),
         (Approve, 2, f64::from(needs_approval)),
         (Cancel, 1, 0.25),
         (Repeat, 1, 0.25),
@@ -87,7 +92,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     let (id_count, replies) =
         (*[1, 1, 2, 2, 3].choose(&mut rng).unwrap(), choose_replies(&mut rng));
     let mut generator =
-        Generator { rng, rates, id_count, replies, batches: Vec::new(), steps: Vec::new() };
+        Generator { rng, rates, id_count, replies, batches: BTreeMap::new(), steps: Vec::new() };
     generator.add_step(NewEvent);
     for _ in 0..generator.rng.random_range(6..16) {
         let kind = weights.choose_weighted(&mut generator.rng, |row| row.1).unwrap().0;
@@ -102,7 +107,7 @@ fn choose_replies(rng: &mut StdRng) -> Vec<Reply> {
     match rng.random_range(0..4) {
         0 => vec![Reject, BookRejected],
         1 => vec![Return, Reject, Recover],
-        2 => vec![Pay, Reject, RejectFile, Return, BookRejected, Recover],
+        2 => vec![Pay, Reject, Reject, RejectFile, Return, BookRejected, LeaveConflict, Recover],
         _ => {
             let copy = RefuseCopy(rng.random());
             vec![Pay, RejectWithIban, RejectFile, copy, copy, RejectAsDuplicate, DebitOtherAmount]
@@ -114,18 +119,24 @@ impl Generator {
     fn add_step(&mut self, kind: StepKind) {
         let newest = self.batches.len().saturating_sub(1);
         let batch =
-            if self.rng.random_bool(0.4) { newest } else { self.rng.random_range(0..=newest) };
+            if self.rng.random_bool(0.4) { newest } else { self.rng.random_range(0..=newest) }
+                * LABEL_STEP;
         let (id, choice) = (self.rng.random_range(0..self.id_count), self.rng.random_range(0..12));
+        let other = self.rng.random_range(0..=newest) * LABEL_STEP;
         let step = match kind {
             StepKind::Finish => Step::Finish { batch },
             StepKind::Abort => Step::Abort { batch },
             StepKind::Hold => Step::Hold { batch, id },
             StepKind::Release => Step::Release { batch, release: self.choose_release(id) },
-            StepKind::Export => Step::Export {
-                batch,
-                advice: self.rng.random_bool(0.7).then_some(choice),
-                approves: self.rng.random(),
-            },
+            StepKind::Export => self.choose_export(batch, 0.7, 0.5),
+            StepKind::Declare => {
+                let declarations = [
+                    Declaration::RetryOf(other),
+                    Declaration::Corrects(other),
+                    Declaration::Event(other),
+                ];
+                Step::Declare { batch, declaration: *declarations.choose(&mut self.rng).unwrap() }
+            }
             StepKind::Approve => Step::Approve { choice },
             StepKind::Cancel => Step::Cancel { choice },
             StepKind::Repeat => Step::Repeat { choice },
@@ -144,7 +155,7 @@ impl Generator {
             _ if self.batches.len() == MAX_BATCH_COUNT => return,
             _ => return self.add_batch(kind, batch),
         };
-        let other = self.rng.random_range(0..=newest);
+
         let release = Release::Id { id, is_unverified: false, is_duplicate: false };
         // What an owner often does next.
         let next_step = match step {
@@ -153,13 +164,20 @@ impl Generator {
                 Some(Step::Release { batch: other, release: Release::AllFinished })
             }
             Step::Reply { .. } if self.rng.random_bool(0.3) => Some(Step::Repeat { choice }),
-            Step::Reply { .. } => {
-                Some(Step::Export { batch: other, advice: Some(0), approves: false })
-            }
+            Step::Reply { .. } => Some(self.choose_export(other, 1.0, 0.0)),
             _ => None,
         };
         self.steps.push(step);
         self.steps.extend(next_step.filter(|_| self.rng.random_bool(0.4)));
+    }
+
+    fn choose_export(&mut self, batch: BatchLabel, advice_rate: f64, approval_rate: f64) -> Step {
+        let options = ExportOptions {
+            advice: self.rng.random_bool(advice_rate).then(|| self.rng.random_range(0..12)),
+            approves: self.rng.random_bool(approval_rate),
+            is_settle: self.rng.random_bool(self.rates.settle),
+        };
+        Step::Export { batch, options }
     }
 
     fn choose_release(&mut self, id: u8) -> Release {
@@ -175,8 +193,8 @@ impl Generator {
     }
 
     fn add_batch(&mut self, kind: StepKind, original: BatchLabel) {
-        let batch = self.batches.len();
-        let (root, declaration, mut jobs) = match (kind, self.batches.get(original).cloned()) {
+        let batch = self.batches.len() * LABEL_STEP;
+        let (root, declaration, mut jobs) = match (kind, self.batches.get(&original).cloned()) {
             (StepKind::Copy, Some((_, mut jobs))) => {
                 jobs.iter_mut().for_each(|job| self.respell_job(job));
                 (batch, self.choose_name(batch), jobs)
@@ -200,14 +218,14 @@ impl Generator {
             job.is_verified = !self.rng.random_bool(self.rates.unverified);
             job.is_late = self.rng.random_bool(self.rates.late);
         }
-        self.batches.push((root, jobs.clone()));
+        self.batches.insert(batch, (root, jobs.clone()));
         self.steps.push(Step::Submit { batch, declaration, jobs });
         if self.rng.random_bool(self.rates.unverified) {
             self.steps.push(Step::Release { batch, release: Release::AllAmbiguous });
         }
         if self.rng.random_bool(0.5) {
-            let advice = Some(self.rng.random_range(0..12));
-            self.steps.push(Step::Export { batch, advice, approves: self.rng.random_bool(0.6) });
+            let step = self.choose_export(batch, 1.0, 0.6);
+            self.steps.push(step);
         }
     }
 
@@ -253,7 +271,7 @@ impl Generator {
         }
         let id = self.rng.random_range(0..=self.id_count);
         if self.rng.random_bool(self.rates.other_id) && jobs.iter().all(|job| job.id != id) {
-            let first_job = self.batches[root].1.iter().find(|job| job.id == id).copied();
+            let first_job = self.batches[&root].1.iter().find(|job| job.id == id).copied();
             jobs.push(first_job.unwrap_or_else(|| self.create_job(id)));
         }
         for job in &mut jobs {
@@ -276,14 +294,14 @@ impl Generator {
 
     /// Every job ends, and the owner exports each batch and follows the advice.
     fn add_last_steps(&mut self) {
-        let mut labels = Vec::from_iter(0..self.batches.len());
+        let mut labels = Vec::from_iter(self.batches.keys().copied());
         if self.rng.random() {
             labels.reverse();
         }
         self.steps.extend(labels.iter().map(|&batch| Step::Finish { batch }));
         for &batch in &labels {
-            let advice = Some(self.rng.random_range(0..12));
-            self.steps.push(Step::Export { batch, advice, approves: true });
+            let step = self.choose_export(batch, 1.0, 1.0);
+            self.steps.push(step);
         }
         let batch = *labels.choose(&mut self.rng).unwrap();
         self.steps.push(Step::Inspect);

@@ -2,6 +2,7 @@
 //!
 //! Each test has its own seeds, and checks on them every property that is not a known issue.
 
+mod advice;
 mod bank;
 #[path = "../../../payments/tests/payments/bank_messages.rs"]
 mod bank_messages;

@@ -281,6 +281,12 @@ impl<'a> Key<'a> {
         }
     }
 
+    /// Returns the policy of its own row, or else that of the newest earlier row.
+    pub fn find_inherited_policy(&self, attempt: &Attempt) -> Option<Policy> {
+        let earlier = self.attempts.iter().rev().filter(|other| other.batch <= attempt.batch);
+        earlier.filter_map(|other| other.job.policy).next()
+    }
+
     /// Returns the policy that certainly applies to `attempt`, with the highest limit that it may inherit.
     pub fn find_policy(&self, attempt: &Attempt) -> Option<Policy> {
         let policies = self.list_policies(attempt);

@@ -29,12 +29,13 @@ use std::{
 pub struct Owner<'a> {
     ledger: &'a Ledger,
     pub client: &'a Client,
-    signer: Signer,
+    pub signer: Signer,
     pub config: ClientConfig,
     directory: tempfile::TempDir,
     pub needs_approval: bool,
     pub books: Books,
     pub batch_numbers: BTreeMap<BatchLabel, BatchNumber>,
+    pub requests: BTreeMap<BatchLabel, BatchRequest>,
     /// By message id, the file as it was first written.
     pub file_paths: BTreeMap<String, PathBuf>,
     /// That of the latest command that can change what is owed.
@@ -125,6 +126,7 @@ pub async fn run_scenario(ledger: &Ledger, scenario: &Scenario) -> ScenarioRepor
         needs_approval: scenario.needs_approval,
         books: Books::default(),
         batch_numbers: BTreeMap::new(),
+        requests: BTreeMap::new(),
         file_paths: BTreeMap::new(),
         change_time: 0,
         report: ScenarioReport::default(),
@@ -194,6 +196,7 @@ impl Owner<'_> {
             | Step::Hold { batch, .. }
             | Step::Release { batch, .. }
             | Step::Export { batch, .. }
+            | Step::Declare { batch, .. }
             | Step::Audit { batch }
                 if !self.batch_numbers.contains_key(&batch) => {}
             Step::Submit { batch, declaration, ref jobs } => {
@@ -203,8 +206,15 @@ impl Owner<'_> {
             Step::Abort { batch } => self.abort_batch(batch).await?,
             Step::Hold { batch, id } => self.hold_job(batch, id).await?,
             Step::Release { batch, release } => drop(self.release_jobs(batch, release).await?),
-            Step::Export { batch, advice, approves } => {
-                self.export_batch(batch, advice, approves).await?
+            Step::Export { batch, options } => self.export_batch(batch, options).await?,
+            Step::Declare { batch, declaration } => {
+                if declaration
+                    .get_original()
+                    .is_none_or(|label| self.batch_numbers.contains_key(&label))
+                    && self.declare_separation(batch, declaration, Vec::new()).await.is_ok()
+                {
+                    self.books.batches.get_mut(&batch).unwrap().is_redeclared = true;
+                }
             }
             Step::Approve { choice } => {
                 if let Some(run) = self.choose_run(choice, |run| run.state == RunState::Unapproved)
@@ -240,7 +250,7 @@ impl Owner<'_> {
         runs.get(usize::from(choice) % runs.len().max(1)).copied()
     }
 
-    async fn submit_batch(
+    pub async fn submit_batch(
         &mut self,
         batch: BatchLabel,
         mut declaration: Declaration,
@@ -280,6 +290,7 @@ impl Owner<'_> {
             };
         };
         self.batch_numbers.insert(batch, number);
+        self.requests.insert(batch, create_request(batch, declaration, &jobs));
         self.books.add_batch(batch, declaration, &jobs);
         self.settle_jobs(batch, false).await;
         Ok(())
@@ -445,8 +456,9 @@ impl Owner<'_> {
         &mut self,
         batch: BatchLabel,
         declaration: Declaration,
-        mut distinct_batches: BTreeSet<BatchLabel>,
+        new_distinct_batches: Vec<BatchLabel>,
     ) -> Result<(), String> {
+        let mut distinct_batches = BTreeSet::from_iter(new_distinct_batches);
         distinct_batches.extend(&self.books.batches[&batch].distinct_batches);
         distinct_batches.retain(|&label| Some(label) != declaration.get_original());
         let ids = Vec::from_iter(distinct_batches.iter().copied().map(format_batch));

@@ -344,6 +344,29 @@ impl Books {
                 Amount(due)
             );
         }
+        let has_conflict =
+            self.list_transfers(attempt).any(|row| row.bank_state == BankState::Conflict);
+        require!(
+            !has_conflict || !key.is_in_force(attempt),
+            Liveness,
+            "status 0 hides no conflict",
+            "{attempt}"
+        );
+        let (version, job) = (key.get_version(attempt), &attempt.job);
+        let mut earlier = key.attempts.iter().filter(|other| other.batch < attempt.batch);
+        let follows_correction =
+            earlier.clone().any(|other| key.get_version(other) > version && key.is_in_force(other));
+        require!(
+            !follows_correction
+                || key.is_result(attempt) != Truth::Yes
+                || key.has_transfer(attempt)
+                || key.attempts.iter().any(|other| key.get_version(other) > Some(attempt.batch))
+                || earlier.any(|other| (other.job.beneficiary, other.job.reading)
+                    == (job.beneficiary, job.reading)),
+            Liveness,
+            "status 0 ignores no reading that is newer than the correction",
+            "{attempt}"
+        );
         let is_unpaid = key.list_transfers().all(|transfer| transfer.instructed == 0);
         let has_hold = key.attempts.iter().any(|other| other.hold_time.is_some());
         let has_policy = key.attempts.iter().any(|other| other.job.policy.is_some());

@@ -47,6 +47,27 @@ impl Books {
         Ok(())
     }
 
+    /// `payments` is the list from before the run with `transfers`.
+    pub fn check_listed_due(
+        &self,
+        batch: BatchLabel,
+        payments: &[Payment],
+        transfers: &[Transfer],
+    ) -> Verdict {
+        for (attempt, row) in self.list_attempts(batch).zip(payments) {
+            let transfer = transfers.iter().find(|transfer| transfer.attempt == attempt.index);
+            let amount = Amount(transfer.map_or(0, |transfer| transfer.amount));
+            require!(
+                row.due == amount,
+                Statements,
+                "a run pays what the list has as due",
+                "{attempt} lists {}",
+                row.due
+            );
+        }
+        Ok(())
+    }
+
     pub fn check_recoverable(&self, batch: BatchLabel, report: &BatchReport) -> Verdict {
         for attempt in self.list_attempts(batch) {
             let key = self.get_key(attempt);

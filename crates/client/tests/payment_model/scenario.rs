@@ -9,6 +9,9 @@ const PAYOUTS: [u64; 6] = [10_000, 90_000, 0, 15_000, 10_000, 40_000];
 /// It stays the same when other batches are removed.
 pub type BatchLabel = usize;
 
+/// The labels between those of two generated batches are for the batches that messages advise.
+pub const LABEL_STEP: usize = 10;
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Scenario {
     pub needs_approval: bool,
@@ -37,11 +40,14 @@ pub enum Step {
         batch: BatchLabel,
         release: Release,
     },
-    /// With `advice`, the owner follows each message and exports again. The number selects among the answers.
     Export {
         batch: BatchLabel,
-        advice: Option<u8>,
-        approves: bool,
+        options: ExportOptions,
+    },
+    /// Replaces the batch's declaration, although no message has advised that.
+    Declare {
+        batch: BatchLabel,
+        declaration: Declaration,
     },
     /// Each `choice` selects among the runs or payments to which the step can apply.
     Approve {
@@ -64,6 +70,15 @@ pub enum Step {
     Audit {
         batch: BatchLabel,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ExportOptions {
+    /// If present, the owner follows each message and exports again. It selects among the answers.
+    pub advice: Option<u8>,
+    pub approves: bool,
+    /// Whether the command is `gerdt settle`, with the options of the batch's submission.
+    pub is_settle: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,6 +116,8 @@ pub enum Reply {
     DebitOtherAmount,
     /// The bank books a payment that it has rejected.
     BookRejected,
+    /// The same, but the owner leaves the conflict open.
+    LeaveConflict,
     /// The beneficiary pays back half.
     Recover,
 }

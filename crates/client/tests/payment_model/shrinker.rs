@@ -50,7 +50,8 @@ pub fn list_simplifications(scenario: &Scenario) -> Vec<Scenario> {
     }
     for index in 0..scenario.steps.len() {
         add_candidate(&|candidate| match &mut candidate.steps[index] {
-            Step::Export { advice, .. } => *advice = None,
+            Step::Export { options, .. } if options.is_settle => options.is_settle = false,
+            Step::Export { options, .. } => options.advice = None,
             Step::Submit { batch, declaration: declaration @ Declaration::Unnamed, .. } => {
                 *declaration = Declaration::Event(*batch)
             }
