@@ -42,8 +42,15 @@ pub struct Attempt {
     pub is_released_as_duplicate: Truth,
     /// Whether the owner has answered that its changed beneficiary is to be paid.
     pub has_beneficiary_answer: bool,
-    /// The runs of its batch that have found it settled, and whether it was then a result without a hold.
-    pub observations: Vec<(usize, bool)>,
+    pub observations: Vec<Observation>,
+}
+
+/// A run of a job's batch has found the job settled.
+pub struct Observation {
+    pub run: usize,
+    /// Whether the job may then have been verified or released.
+    pub is_accepted: bool,
+    pub is_in_force: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -256,10 +263,12 @@ impl Books {
             {
                 continue;
             }
-            let is_in_force = key.is_in_force(attempt);
+            let (is_in_force, is_accepted) =
+                (key.is_in_force(attempt), key.is_accepted(attempt) != Truth::No);
             // A correction that no export has questioned moves its beneficiary's payments to its policy.
             if let Some(policy) = attempt.job.policy
                 && is_in_force
+                && attempt.job.get_payout() > 0
                 && self.get_version(attempt) == Some(attempt.batch)
             {
                 let attempts = key
@@ -273,7 +282,8 @@ impl Books {
                     }
                 }
             }
-            self.attempts[index].observations.push((self.runs.len(), is_in_force));
+            let run = self.runs.len();
+            self.attempts[index].observations.push(Observation { run, is_accepted, is_in_force });
         }
         self.runs.push(run);
         self.transfers.extend(transfers);

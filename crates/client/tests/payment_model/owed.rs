@@ -78,7 +78,9 @@ impl<'a> Key<'a> {
     pub fn is_accepted(&self, attempt: &Attempt) -> Truth {
         match attempt.progress {
             Progress::Settled if attempt.job.is_verified => Truth::Yes,
-            Progress::Settled if self.has_transfer(attempt) => {
+            Progress::Settled
+                if self.has_transfer(attempt) || self.was_accepted_in_run(attempt) =>
+            {
                 attempt.is_accepted_unverified.max(Truth::Maybe)
             }
             Progress::Settled => attempt.is_accepted_unverified,
@@ -86,12 +88,17 @@ impl<'a> Key<'a> {
         }
     }
 
+    fn was_accepted_in_run(&self, attempt: &Attempt) -> bool {
+        attempt.observations.iter().any(|row| row.is_accepted)
+    }
+
     /// Returns whether an export has applied it, with a payment or without.
     pub fn is_exported(&self, attempt: &Attempt) -> Truth {
-        let truths = attempt.observations.iter().map(|&(run, was_in_force)| {
-            let is_written = self.books.runs[run].state == RunState::Written;
-            if was_in_force && is_written { Truth::Yes } else { Truth::Maybe }
-        });
+        let truths =
+            attempt.observations.iter().map(|&Observation { run, is_in_force, .. }| {
+                let is_written = self.books.runs[run].state == RunState::Written;
+                if is_in_force && is_written { Truth::Yes } else { Truth::Maybe }
+            });
         truths.max().unwrap_or(Truth::No)
     }
 
