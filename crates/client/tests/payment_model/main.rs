@@ -31,20 +31,19 @@ const SEEDS_PER_PROPERTY: u64 = 150;
 
 /// The properties that the product violates, each with a seed that shows it.
 const KNOWN_ISSUES: &[(Property, u64)] = &[
-    (Overpayment, 11),
-    (Acceptance, 293),
-    (Holds, 40),
-    (Questions, 27),
-    (Copies, 1),
-    (Limits, 154),
-    (Payers, 530),
-    (Liveness, 70),
-    (Advice, 12),
-    (Replies, 3),
-    (Files, 2061),
-    (Recoverable, 49),
-    (Statements, 29),
-    (Evidence, 5),
+    (Overpayment, 62),
+    (Acceptance, 1010),
+    (Holds, 67),
+    (Questions, 154),
+    (Copies, 0),
+    (Limits, 45),
+    (Payers, 1241),
+    (Liveness, 18),
+    (Advice, 10),
+    (Files, 329),
+    (Recoverable, 21),
+    (Statements, 8),
+    (Evidence, 29),
 ];
 
 /// By violated rule, its seeds.
@@ -163,7 +162,6 @@ fn the_advice_of_each_refusal_works() {
 }
 
 #[test]
-#[should_panic(expected = "known issue Replies")]
 fn replies_count_in_any_order_and_packaging() {
     check_property(Replies);
 }
