@@ -27,6 +27,8 @@ tests:
       - {series: gerdt_batch_missing_results, values: 1x120}
       - {series: gerdt_validator_voting, values: 0x120}
       - {series: gerdt_validator_archive_complete, values: 0x120}
+      - {series: 'gerdt_validator_voting{instance="wiped"}', values: 1x120}
+      - {series: 'gerdt_validator_storage_complete{instance="wiped"}', values: 0x120}
       - {series: gerdt_validator_clock_error_seconds, values: 120x120}
       - {series: gerdt_validator_equivocators, values: 1x120}
       - {series: gerdt_worker_active, values: 0x120}
@@ -39,7 +41,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 2h
-        exp_samples: [{value: 19}]
+        exp_samples: [{value: 20}]
   - name: a loss during a long outage raises its alert for an hour
     interval: 1m
     input_series:

@@ -70,6 +70,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: The validator lacks pages of the archive}
 
+      - alert: GerdtStorageIncomplete
+        expr: gerdt_validator_storage_complete == 0 and gerdt_validator_voting == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: The validator lacks a part of the datasets, results or archive}
+
       - alert: GerdtClockWrong
         expr: gerdt_validator_clock_error_seconds > 10
         for: 5m

@@ -73,6 +73,11 @@ fn convert_status(status: NodeStatus) -> Metrics {
         ("voting", "1 while the validator votes", status.is_voting.into()),
         ("serving", "1 while it answers queries", status.certified_height.is_some().into()),
         ("archive_complete", "1 while it holds the whole archive", has_whole_archive.into()),
+        (
+            "storage_complete",
+            "1 while it also holds its shards and data files",
+            status.is_repair_complete(0).into(),
+        ),
         ("timeout_doublings", "Above 0 on a slow network", status.timeout_doubling_count.into()),
         ("equivocators", "Signers of conflicting votes", status.equivocators.len() as u64),
         ("subscribers", "Queries that wait for a change", status.subscriber_count),

@@ -83,6 +83,12 @@ fn write_node(output: &mut dyn Write, node: &NodeStatus) -> io::Result<()> {
         node.executed_height, node.finalized_height
     )?;
     writeln!(output, "voting      {} (epoch {}, view {})", node.is_voting, node.epoch, node.view)?;
+    // A follower holds no shards.
+    if node.is_voting {
+        let is_complete = node.is_repair_complete(0);
+        let storage = if is_complete { "complete" } else { "incomplete; wipe no other validator" };
+        writeln!(output, "storage     {storage}")?;
+    }
     for lane in &node.lanes {
         let state = if lane.is_synced { "" } else { ", resyncing after a loss" };
         writeln!(

@@ -255,9 +255,21 @@ async fn an_encoding_that_no_validators_can_rebuild_is_reported_as_lost() {
     network
         .wait_for_component("validator-0", "results", "repairing; 0 shards held, 1 missing")
         .await;
+    network.wait_for_component("validator-0", "archive", "complete").await;
+    let url = network.devnet.get_node("validator-0").unwrap().rpc_url.clone().unwrap();
+    let wait_for_storage = async |network: &TestNetwork, expected: &str| {
+        let arguments = format!("status --validator {url}");
+        wait_until(expected, async || {
+            let output = network.create_command(&arguments).output().await.unwrap();
+            String::from_utf8(output.stdout).unwrap().contains(expected)
+        })
+        .await
+    };
+    wait_for_storage(&network, "storage     incomplete").await;
     network.devnet.start_nodes(|node| node.name == "validator-3").unwrap();
     let expected = "complete; 0 shards held, 0 missing, 0 repaired, 0 badly encoded, 1 lost";
     network.wait_for_component("validator-0", "results", expected).await;
+    wait_for_storage(&network, "storage     complete").await;
 }
 
 #[tokio::test]

@@ -52,6 +52,8 @@ struct Segment {
     /// The versions of its files, or `None` if they may hold a write by another process.
     payload_version: Option<FileVersion>,
     index_version: Option<FileVersion>,
+    /// Present until its index has been read: the checks since the start. It may hold any shard.
+    unread_check_count: Option<u64>,
 }
 
 impl Segment {
@@ -104,6 +106,21 @@ impl LogState {
             self.open_segments.retain(|_, segment| segment.number != number);
         }
         Ok(file)
+    }
+
+    /// Adds the entries of a segment's index. A later copy of a shard replaces an earlier one.
+    fn add_index_entries(&mut self, segment_number: u32, entries: Vec<Entry>) {
+        let segment = self.segments.entry(segment_number).or_default();
+        segment.unread_check_count = None;
+        for (key, location) in entries {
+            if location.get_end_offset() <= segment.length_bytes {
+                segment.include_number(key.0);
+                let known = self.durable.entry(key).or_insert(location);
+                if known.segment_number <= segment_number {
+                    *known = location;
+                }
+            }
+        }
     }
 
     /// Returns those of `shards` that are in the existing segment `segment_number`.
@@ -200,7 +217,7 @@ impl ShardLog {
         for segment_number in BTreeSet::from_iter(names.iter().filter_map(parse_name)) {
             let payload_file = disk.open_file(&get_payload_name(segment_number))?;
             let length_bytes = payload_file.get_length()?;
-            let mut segment = Segment {
+            let segment = Segment {
                 numbers: 0..0,
                 length_bytes,
                 checked_bytes: length_bytes,
@@ -208,14 +225,12 @@ impl ShardLog {
                 index_version: Some(
                     disk.open_file(&get_index_name(segment_number))?.get_version()?,
                 ),
+                unread_check_count: Some(0),
             };
-            for (key, location) in read_index(&*disk, segment_number)?.unwrap_or_default() {
-                if location.get_end_offset() <= length_bytes {
-                    segment.include_number(key.0);
-                    state.durable.insert(key, location);
-                }
-            }
             state.segments.insert(segment_number, segment);
+            if let Some(entries) = read_index(&*disk, segment_number)? {
+                state.add_index_entries(segment_number, entries);
+            }
             state.next_segment_number = segment_number + 1;
         }
         Ok(Self { disk, state: state.into(), maintenance_lock: Mutex::default() })
@@ -420,7 +435,8 @@ impl ShardLog {
                 &mut *self.state.lock();
             durable.extract_if((start, 0)..(end, 0), |_, _| true).for_each(drop);
             let is_expired = |number: &u32, segment: &mut Segment| {
-                start <= segment.numbers.start
+                segment.unread_check_count.is_none()
+                    && start <= segment.numbers.start
                     && segment.numbers.end <= end
                     && !unsynced_files.contains_key(number)
             };

@@ -222,6 +222,29 @@ fn the_log_continues_after_a_shortage_of_file_descriptors() {
 }
 
 #[test]
+fn an_index_that_is_unreadable_at_a_start_keeps_its_files_and_is_read_again() {
+    let (inner, _) = create_log();
+    let disk = Arc::new(LimitedDisk {
+        inner,
+        has_unreadable_index: true.into(),
+        ..LimitedDisk::default()
+    });
+    let log = ShardLog::open(disk.clone()).unwrap();
+    store_shard(&log, 1).unwrap();
+    log.check_indexes().unwrap();
+    log.scrub_indexes().unwrap();
+    log.prune_shards(0).unwrap();
+    assert_eq!(ShardLog::open(Arc::new(disk.inner.clone())).unwrap().list_numbers(), [0, 1]);
+
+    disk.has_unreadable_index.store(false, Ordering::Relaxed);
+    (0..2).for_each(|_| log.check_indexes().unwrap());
+    assert_eq!(log.list_numbers(), [0, 1]);
+    assert_readable(&log);
+    log.prune_shards(2).unwrap();
+    assert_eq!(disk.list_files().unwrap(), [""; 0]);
+}
+
+#[test]
 fn an_unreadable_index_costs_only_its_own_shards_at_a_start() {
     let (inner, _) = create_log();
     store_shard(&ShardLog::open(Arc::new(inner.clone())).unwrap(), 2).unwrap();

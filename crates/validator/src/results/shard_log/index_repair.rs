@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 impl ShardLog {
-    /// Restores the indexes that another process has modified.
+    /// Restores the indexes that another process has modified, and reads those that a start could not.
     pub fn check_indexes(&self) -> io::Result<()> {
         self.restore_indexes(|is_modified| is_modified)
     }
@@ -20,8 +20,23 @@ impl ShardLog {
     fn restore_indexes(&self, is_selected: fn(bool) -> bool) -> io::Result<()> {
         for number in self.list_segment_numbers() {
             let _guard = self.maintenance_lock.lock();
-            let version = self.state.lock().segments.get(&number).map(|row| row.index_version);
-            let Some(expected_version) = version else { continue };
+            let (expected_version, check_count) = match self.state.lock().segments.get_mut(&number)
+            {
+                Some(segment) => {
+                    segment.unread_check_count = segment.unread_check_count.map(|count| count + 1);
+                    (segment.index_version, segment.unread_check_count)
+                }
+                None => continue,
+            };
+            if let Some(check_count) = check_count {
+                // Each read of a bad sector can take seconds, so the attempts get rarer.
+                if is_selected(check_count.is_power_of_two())
+                    && let Some(entries) = read_index(&*self.disk, number)?
+                {
+                    self.state.lock().add_index_entries(number, entries);
+                }
+                continue;
+            }
             let actual_version = Some(self.disk.open_file(&get_index_name(number))?.get_version()?);
             if is_selected(actual_version != expected_version) {
                 self.append_missing_entries(number)?;
