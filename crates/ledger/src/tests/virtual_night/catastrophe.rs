@@ -1,5 +1,5 @@
 //! 400,000 jobs of 20 minutes from 20 owners, on 1,000 machines of 40 cores. A fifth of the
-//! executors lie, hoard or are slow, and a tenth of the honest workers is preempted every half hour.
+//! executors lie with new accounts, hoard or are slow, and a tenth of the honest workers is preempted every half hour.
 
 use super::workers::Behavior;
 use super::{Night, Simulation, create_real_length_night};
@@ -198,11 +198,17 @@ fn assert_targets_are_met(region_loss_ms: Option<u64>) {
         machine_core_count: 40,
         worker_thread_count: 40,
         watch_core_count: Some(600),
-        adversaries: &[(Behavior::Lie, 2), (Behavior::Hoard, 2), (Behavior::Delay, 2)],
+        adversaries: &[
+            (Behavior::LieWithNewAccounts, 2),
+            (Behavior::Hoard, 2),
+            (Behavior::Delay, 2),
+        ],
         ..create_real_length_night(3_000_000_000)
     };
     let figures = Catastrophe::new(night, Times { region_loss_ms, ..LONG_JOB_TIMES }).run_night();
     assert!(figures.floor_ratio <= 1.05, "{figures:?}");
+    // Liars that keep their keys are excluded after 80 lies, and would not load the night.
+    assert!(figures.dispute_count > 1000, "{figures:?}");
     assert!(figures.small_owner_wait_minutes <= 120, "{figures:?}");
 }
 
