@@ -68,7 +68,7 @@ pub enum Command {
     /// Submit, follow and report batches of jobs
     #[command(subcommand)]
     Batch(batch::Command),
-    /// Inspect one job
+    /// Inspect one job, or pay for its replay
     #[command(subcommand)]
     Job(job::Command),
     /// Download the bytes of a job's result

@@ -217,3 +217,27 @@ async fn silent_flood_of_64_sybils_is_replayed_without_waiting_for_g() {
     );
     assert_eq!(run_attack(&arguments, 64).await, 0);
 }
+
+#[tokio::test]
+async fn an_owner_buys_the_replay_of_a_lie_whose_verifier_is_absent() {
+    let liar = WorkerBehavior::create_liar(1);
+    let mut network = create_network(Parameters::for_devnet(), &[liar]).await;
+    network.devnet.start_network().await.unwrap();
+    network.devnet.kill_nodes(|node| node.role == NodeRole::Watcher).unwrap();
+    network.submit_jobs("batch", 1, 100_000).await;
+    wait_until("the liar has claimed", async || !scan_table::<Claims>(&network).await.is_empty())
+        .await;
+
+    let quote: Value = network.run_json("job replay batch job-0").await;
+    assert_eq!(quote["is_requested"], false);
+    let message = network.run_failing_command("job replay batch job-0 --max-price 1").await;
+    assert!(message.contains("exceeds --max-price 1.00"), "{message}");
+    let command =
+        format!("job replay batch job-0 --max-price {}", quote["price"].as_str().unwrap());
+    for expected_price in [quote["price"].clone(), "0.00".into()] {
+        let reply: Value = network.run_json(&command).await;
+        assert_eq!((&reply["price"], &reply["is_requested"]), (&expected_price, &true.into()));
+    }
+    assert!(network.assert_settles_correctly("batch").await[0].verified);
+    assert_eq!(list_eliminations(&network).await, [Evidence::JobReplay]);
+}
