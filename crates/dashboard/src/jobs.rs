@@ -215,6 +215,9 @@ fn describe_job(job: &Job, snapshot: &BatchSnapshot) -> String {
         };
     }
     match (job.status, job.lease, job.window_deadline_height) {
+        (JobStatus::Aborted, ..) if job.claim_count > 0 => {
+            "aborted, because nobody decided the void challenge of a barred key".to_owned()
+        }
         (JobStatus::Aborted, ..) => "aborted by its owner".to_owned(),
         (JobStatus::Queued, ..) => "awaits an executor".to_owned(),
         (JobStatus::Leased, Some(lease), _) => {

@@ -1,9 +1,11 @@
-//! An owner's abort of jobs that have no claim (S7).
+//! The end of a job without an outcome: by its owner before any claim (S7), or by a void challenge (W5).
 
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Plan, PlanResult, Result};
+use crate::review::Review;
 use crate::scheduler::EXECUTOR_RUN;
 use crate::schema::JobStates;
+use crate::settlement::IMMEDIATE_CLAIM_COUNT;
 use crate::stage::StageEvent;
 use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_BATCH_JOB_COUNT};
 use gerdt_types::tables::{Batches, Jobs};
@@ -40,13 +42,44 @@ impl Ledger<'_> {
         Ok(Plan { work_bytes: JOB_WORK_BYTES * u64::from(job_count), ..plan })
     }
 
-    /// Pays the executor whose lease is on time, and returns the rest of the escrow.
+    /// Pays the executor whose lease is on time.
     fn abort_job(&mut self, mut job: Box<JobEntry>) -> Result<()> {
+        let lease = job.state.schedule.runs[EXECUTOR_RUN].list_active_leases().next();
+        let (id, executor) = (job.id, lease.map(|held| held.lease.account));
+        self.end_without_outcome(&mut job, executor, StageEvent::AbortedByOwner)?;
+        self.save_job(job)?;
+        self.delete_row::<JobStates>(&id);
+        Ok(())
+    }
+
+    /// Aborts `job`, on which one trace stands, and returns its bonds (W5). The executor on that trace is
+    /// paid, so that an owner's own verifier cannot get executions for free. The batch's other jobs
+    /// stay payable. The caller saves `job`.
+    pub fn abort_claimed_job(&mut self, job: &mut JobEntry) -> Result<()> {
+        let digest = job.state.get_leading_digest().expect("a trace stands");
+        let executor = self.find_run_claims(job, digest)?[EXECUTOR_RUN].map(|(_, account)| account);
+        self.end_without_outcome(job, executor, StageEvent::ReplayUnfunded)?;
+        job.record.verification_deadline_height = Some(self.height);
+        self.delete_rival_executions(job.id)?;
+        for (number, encoding) in self.list_encodings(job.id)? {
+            self.delete_encoding(number, &encoding)?;
+        }
+        job.state.review = Some(Review::new(self.height));
+        self.continue_review(job, IMMEDIATE_CLAIM_COUNT).map(drop)
+    }
+
+    /// Pays the execution fee to `executor`, and returns the rest of the escrow.
+    fn end_without_outcome(
+        &mut self,
+        job: &mut JobEntry,
+        executor: Option<AccountId>,
+        cause: StageEvent,
+    ) -> Result<()> {
         let (id, fee) = (job.id, job.state.terms.execution_fee);
         let escrow = self.load_job_header(id)?.limit + fee;
         let mut refund = escrow;
-        if let Some(held) = job.state.schedule.runs[EXECUTOR_RUN].list_active_leases().next() {
-            self.pay_earnings(&held.lease.account, fee)?;
+        if let Some(account) = executor {
+            self.pay_earnings(&account, fee)?;
             refund -= fee;
         }
         let mut batch = self.get_existing_row::<Batches>(&id.batch)?;
@@ -55,11 +88,9 @@ impl Ledger<'_> {
         self.record_execution_fee(batch.owner, escrow - refund)?;
         self.update_account(&batch.owner, |account| account.balance += refund)?;
 
-        job.state.apply_event(StageEvent::AbortedByOwner);
+        job.state.apply_event(cause);
         job.record.status = JobStatus::Aborted;
         job.state.schedule.end_runs(&[]);
-        self.save_job(job)?;
-        self.delete_row::<JobStates>(&id);
         Ok(())
     }
 }

@@ -55,6 +55,7 @@ impl Ledger<'_> {
         let (claim, _) = self.end_claim(job, index, Evidence::KeyBarred)?;
         self.close_backed_claim(job.id, &claim)?;
         job.record.void_claim_count += 1;
+        self.index_void_claim(job, index);
         self.withdraw_standing_claim(job, index, &claim)?;
         self.cancel_needless_job_replay(job);
         Ok(())

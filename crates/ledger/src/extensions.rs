@@ -37,6 +37,14 @@ impl Ledger<'_> {
         Ok(plan_extensions_up_to(account, job, extension_count))
     }
 
+    /// Lets only a whole replay settle `job`, whose window is open, and requests that.
+    pub fn exhaust_extensions(&mut self, job: &mut JobEntry) {
+        job.record.extension_count = MAX_EXTENSION_COUNT;
+        job.state.apply_event(StageEvent::ExtensionsExhausted);
+        job.record.first_challenge_height.get_or_insert(self.height);
+        self.request_job_replay(job);
+    }
+
     /// Returns whether job `id` is of machine version 3, and `trace` of an earlier one.
     pub fn is_outdated_trace(&self, id: JobId, trace: &Trace) -> Result<bool> {
         // No new batch has that version, so a chain that has not been migrated reads no row.
@@ -91,9 +99,7 @@ fn plan_extensions_up_to(
         if job.record.extension_count < MAX_EXTENSION_COUNT || is_planted!(LastExtensionCloses) {
             job.state.apply_event(StageEvent::WindowExtended);
         } else {
-            job.state.apply_event(StageEvent::ExtensionsExhausted);
-            job.record.first_challenge_height.get_or_insert(ledger.height);
-            ledger.request_job_replay(&mut job);
+            ledger.exhaust_extensions(&mut job);
         }
         ledger.save_job(job)
     });

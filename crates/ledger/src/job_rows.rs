@@ -5,6 +5,7 @@ use crate::ledger::{Ledger, Result};
 use crate::scheduler::queues::QueueId;
 use crate::scheduler::{EXECUTOR_RUN, LeaseStage};
 use crate::schema::JobQueues;
+use crate::stage::Stage;
 use crate::timers::{Timer, TimerEvent, TimerQueue};
 use crate::window::list_window_timers;
 
@@ -72,9 +73,8 @@ impl Ledger<'_> {
 
     fn derive_job_rows(&self, id: JobId, record: &Job, state: &JobState) -> Vec<DerivedRow> {
         let final_digest = record.settlement.as_ref().map(|settlement| settlement.trace_digest);
-        let (job, schedule) = ((id, record, &state.terms), &state.schedule);
-        let queues =
-            (0..schedule.runs.len()).filter_map(|index| self.find_queue(job, schedule, index));
+        let (job, schedule) = ((id, record, state), &state.schedule);
+        let queues = (0..schedule.runs.len()).filter_map(|index| self.find_queue(job, index));
         let mut rows = Vec::with_capacity(2 * schedule.runs.len());
         rows.extend(queues.map(DerivedRow::Queued));
         for (run_index, held) in schedule.list_leases() {
@@ -118,6 +118,12 @@ impl Ledger<'_> {
                 visit(TimerQueue::Pruning, height, TimerEvent::Pruning);
             }
             return;
+        }
+        if let (Stage::Aborted, None, Some(height)) =
+            (state.stage, state.review, record.verification_deadline_height)
+        {
+            // The deadline has aborted it (W5). An owner's abort leaves no rows to prune.
+            visit(TimerQueue::Pruning, height + self.rules.retention_blocks, TimerEvent::Pruning);
         }
         list_window_timers(record, state)
             .for_each(|(queue, height, event)| visit(queue, height, event));

@@ -61,8 +61,10 @@ mod tests;
 mod timers;
 mod traces;
 mod upgrade;
+mod verification;
 mod verifier_bonds;
 mod version;
+mod void_challenges;
 mod window;
 
 mod validators;

@@ -2,7 +2,7 @@
 
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result, get_key_range};
-use crate::schema::{FallenTraces, JobStates, RivalOrder, RivalTraces, TraceClaims};
+use crate::schema::{FallenTraces, JobStates, RivalOrder, RivalTraces, TraceClaims, VoidClaims};
 use crate::timers::Timer;
 use gerdt_types::StateRead;
 use gerdt_types::limits::{MAX_BLOCK_BYTES, RECEIPT_RETENTION_BLOCKS, UNINDEXED_CLAIM_COUNT};
@@ -52,6 +52,7 @@ impl Ledger<'_> {
             RivalTraces::get_prefix_range(id),
             RivalOrder::get_prefix_range(id),
             FallenTraces::get_prefix_range(id),
+            VoidClaims::get_prefix_range(id),
         ]) {
             let rows = self.state.scan_bytes(&range, max_rows - row_count)?;
             row_count += rows.len();

@@ -65,12 +65,12 @@ impl Ledger<'_> {
         Ok(reviewed_count)
     }
 
-    /// Handles a challenge's deadline. The claims of a settled job are closed by its review alone,
+    /// Handles a challenge's deadline. The claims of an ended job are closed by its review alone,
     /// which must visit each exactly once.
     pub fn fire_challenge_timer(&mut self, job: &mut JobEntry, index: ClaimIndex) -> Result<()> {
-        match job.record.settlement {
-            Some(_) => self.end_challenge(job.id, index).map(drop),
-            None => self.review_claim(job, index),
+        match job.record.has_ended() {
+            true => self.end_challenge(job.id, index).map(drop),
+            false => self.review_claim(job, index),
         }
     }
 
@@ -84,6 +84,8 @@ impl Ledger<'_> {
                 true => self.refund_claim(job, index, claim),
                 false => self.eliminate_claim(job, index, Evidence::JobReplay),
             };
+        } else if job.record.has_ended() {
+            return self.refund_claim(job, index, claim);
         }
         if !job.state.certificates.is_empty() {
             let hashes = TraceHashes::new(&self.get_trace(job.id, claim.trace_digest)?);
@@ -98,7 +100,7 @@ impl Ledger<'_> {
         self.review_challenge(job, index, &claim)
     }
 
-    /// Returns the bond of a claim on the final trace (B1).
+    /// Returns the bond of a claim on the final trace, or on an aborted job (B1).
     fn refund_claim(&mut self, job: &JobEntry, index: ClaimIndex, mut claim: Claim) -> Result<()> {
         if job.record.first_challenge_height.is_some() {
             self.end_challenge(job.id, index)?;

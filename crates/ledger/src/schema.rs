@@ -75,6 +75,20 @@ define_tables! {
 }
 
 define_tables! {
+    /// The removed void claims of each job (W5). It omits the first few claims of a job.
+    VoidClaims = 100: (JobId, ClaimIndex) => ();
+    /// The void claim whose key's bond pays for the running replay of each job.
+    FundedReplays = 101: JobId => ClaimIndex;
+    ReplayCharges = 102: VerifierKey => crate::void_challenges::ReplayCharge;
+    /// By share of the executors, and by the rank of a class and priority (S5).
+    RankWaits = 103: (ShareId, u8) => crate::scheduler::unserved::RankWait;
+    /// By worker and owner, the newest leases that lend their cores (L6).
+    LendingLeases = 104: (WorkerId, AccountId) => crate::scheduler::loans::LendingHeights;
+    /// The excluded executors that are not suspended or draining (L5).
+    ExcludedWorkers = 99: (WorkerGroup, WorkerId) => ();
+}
+
+define_tables! {
     /// The execution fees that wait for a result to be stored (B4).
     UnpaidFees = 171: JobId => crate::results::UnpaidFee;
     /// The next deadline of each final job whose result may not be stored yet (R8).

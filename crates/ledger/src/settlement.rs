@@ -8,7 +8,7 @@ use crate::schema::RivalExecutions;
 use crate::stage::StageEvent;
 use gerdt_types::tables::{Batches, ExecutionCounts, Replays, Table, Traces};
 use gerdt_types::{
-    AccountId, Amount, ClaimIndex, Hash, ReplayTarget, Settlement, StateRead, settle_outcome,
+    AccountId, Amount, ClaimIndex, Hash, JobId, ReplayTarget, Settlement, StateRead, settle_outcome,
 };
 use gerdt_vm::TerminalState;
 use std::collections::BTreeMap;
@@ -43,6 +43,7 @@ impl Ledger<'_> {
     ) -> Result<()> {
         let outcome = terminal_state.get_outcome().expect("admission validated the terminal state");
         job.state.apply_event(cause);
+        self.settle_replay_charge(job, trace_digest)?;
         let wrong_count =
             job.count_standing_claims() - self.count_standing_claims(job, trace_digest)?;
         if wrong_count > 0 {
@@ -59,8 +60,7 @@ impl Ledger<'_> {
         if job.record.first_challenge_height.is_some() {
             // Its claim precedes every one of `run_claims`.
             candidates.splice(..0, self.find_rival_executor(job.id, trace_digest)?);
-            let range = RivalExecutions::get_prefix_range(&job.id);
-            self.delete_rows(self.state.scan_bytes(&range, usize::MAX)?);
+            self.delete_rival_executions(job.id)?;
         }
         let have_verifiers_agreed = run_claims.len() > 1 && !run_claims[1..].contains(&None);
         let is_verified =
@@ -88,6 +88,12 @@ impl Ledger<'_> {
         }
         job.state.review = Some(Review::new(height));
         self.continue_review(job, IMMEDIATE_CLAIM_COUNT).map(drop)
+    }
+
+    pub fn delete_rival_executions(&mut self, id: JobId) -> Result<()> {
+        let range = RivalExecutions::get_prefix_range(&id);
+        self.delete_rows(self.state.scan_bytes(&range, usize::MAX)?);
+        Ok(())
     }
 
     /// Returns, for each run of `job`, its claim and account if that claim stands on `digest`.
@@ -125,17 +131,21 @@ impl Ledger<'_> {
         Ok(batch.owner)
     }
 
-    /// Shares out the slashed bonds of a settled job whose claims are all closed (B2).
+    /// Shares out the slashed bonds of an ended job whose claims are all closed (B2). An aborted job has
+    /// no final trace, so the claimants' part is burned.
     pub fn pay_rewards(&mut self, job: &mut JobEntry) -> Result<()> {
-        let Some(settlement) = &job.record.settlement else { return Ok(()) };
-        if job.record.eliminated_claim_count == 0 {
+        if !job.record.has_ended()
+            || (job.record.eliminated_claim_count == 0 && job.state.signer_reward == Amount::ZERO)
+        {
             return Ok(());
         }
-        let run_claims = self.find_run_claims(job, settlement.trace_digest)?;
-        let mut claimants: BTreeMap<_, _> =
-            run_claims.into_iter().flatten().map(|(_, account)| (account, 1)).collect();
-        if let Some(index) = job.record.defender {
-            claimants.insert(self.get_claim(job.id, index)?.account, 1);
+        let mut claimants = BTreeMap::new();
+        if let Some(settlement) = &job.record.settlement {
+            let run_claims = self.find_run_claims(job, settlement.trace_digest)?;
+            claimants.extend(run_claims.into_iter().flatten().map(|(_, account)| (account, 1)));
+            if let Some(index) = job.record.defender {
+                claimants.insert(self.get_claim(job.id, index)?.account, 1);
+            }
         }
         self.share_reward(std::mem::take(&mut job.state.claimant_reward), claimants)?;
         let signers = std::mem::take(&mut job.state.signer_steps);

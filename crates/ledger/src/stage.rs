@@ -18,6 +18,9 @@ pub enum Stage {
     Replaying,
     Settled,
     Aborted,
+    /// Like [`Self::Verifying`], after a postponement for a running watcher. The job then precedes all
+    /// others in its verifiers' queues (C12).
+    Overdue,
 }
 
 /// What can change a job's [`Stage`].
@@ -32,6 +35,8 @@ pub enum StageEvent {
     ExtensionsExhausted,
     /// Every verifier has a standing claim, or the verification deadline has expired.
     VerificationEnded,
+    /// The verification deadline has expired beside a running watcher.
+    VerificationPostponed,
     /// A verifier's claim was eliminated or removed.
     VerifierLost,
     /// One trace stands, and no review or removal of its claims is pending.
@@ -39,6 +44,8 @@ pub enum StageEvent {
     /// f+1 validators have replayed the whole job.
     Replayed,
     AbortedByOwner,
+    /// The verification deadline has expired beside a void challenge whose key's bond is spent.
+    ReplayUnfunded,
 }
 
 impl Stage {
@@ -46,18 +53,19 @@ impl Stage {
     pub fn find_successor(self, event: StageEvent) -> Option<Self> {
         use {Stage::*, StageEvent::*};
         Some(match (self, event) {
-            (Unclaimed | Open | Verifying | Closed, LeaderChanged) => Open,
-            (Open | Verifying | Closed, LeaderLost) => Unclaimed,
+            (Unclaimed | Open | Verifying | Overdue | Closed, LeaderChanged) => Open,
+            (Open | Verifying | Overdue | Closed, LeaderLost) => Unclaimed,
             (Open, WindowExpired) => Verifying,
-            (Open | Verifying, WindowExtended) => Open,
-            (Open | Verifying, ExtensionsExhausted) => Replaying,
-            (Verifying, VerificationEnded) => Closed,
+            (Open | Verifying | Overdue, WindowExtended) => Open,
+            (Open | Verifying | Overdue, ExtensionsExhausted) => Replaying,
+            (Verifying | Overdue, VerificationEnded) => Closed,
+            (Verifying | Overdue, VerificationPostponed) => Overdue,
             (Closed, VerifierLost) => Verifying,
-            (Open | Verifying, VerifierLost) => self,
+            (Open | Verifying | Overdue, VerifierLost) => self,
             (Replaying, LeaderChanged | LeaderLost | VerifierLost) => Replaying,
             (Closed, Undisputed) => Settled,
-            (Unclaimed | Open | Verifying | Closed | Replaying, Replayed) => Settled,
-            (Unclaimed, AbortedByOwner) => Aborted,
+            (Unclaimed | Open | Verifying | Overdue | Closed | Replaying, Replayed) => Settled,
+            (Unclaimed, AbortedByOwner) | (Verifying | Overdue, ReplayUnfunded) => Aborted,
             _ => return None,
         })
     }

@@ -182,7 +182,7 @@ impl Ledger<'_> {
         let mut work_count = 1;
         match timer.event {
             TimerEvent::Window => job.state.apply_event(StageEvent::WindowExpired),
-            TimerEvent::Verification => job.state.apply_event(StageEvent::VerificationEnded),
+            TimerEvent::Verification => self.apply_verification_deadline(&mut job)?,
             TimerEvent::Lease => work_count = self.apply_lease_deadlines(&mut job, timer.height)?,
             TimerEvent::Challenge(index) => self.fire_challenge_timer(&mut job, index)?,
             TimerEvent::JobReplay => self.request_job_replay(&mut job),

@@ -5,11 +5,38 @@
 //! version 7 must hold for rows that version 6 has written, and must not change which rows
 //! `job_rows.rs` derives from a stored job.
 
+use crate::ledger::is_planted;
+
 /// The protocol version that a block follows (U1).
 #[derive(Clone, Copy)]
 pub struct ProtocolVersion(pub(crate) u32);
 
 impl ProtocolVersion {
+    /// W5: a trace that a void claim contradicts does not settle at the verification deadline.
+    pub fn upholds_void_challenges(self) -> bool {
+        self.0 >= 7 && !is_planted!(VoidChallengesAreIgnored)
+    }
+
+    /// C12: that deadline is postponed while the verifier runs a watcher.
+    pub fn awaits_busy_verifiers(self) -> bool {
+        self.0 >= 7 && !is_planted!(DeadlineIgnoresWatchers)
+    }
+
+    /// L4, L6: a long lease lends its core like a late one, and either may lend it to its own owner's jobs.
+    pub fn lends_long_leases(self) -> bool {
+        self.0 >= 7 && !is_planted!(OnlyLateLeasesLend)
+    }
+
+    /// S5: each class and priority has its own wait, which is long only beside a funded executor.
+    pub fn times_waits_by_rank(self) -> bool {
+        self.0 >= 7 && !is_planted!(QueueHasOneWait)
+    }
+
+    /// L5: an excluded key takes the unserved jobs that have no verifier.
+    pub fn leases_to_excluded_keys(self) -> bool {
+        self.0 >= 7 && !is_planted!(ExclusionStallsJobs)
+    }
+
     /// U6: the grace period after an upgrade also delays the windows of jobs that are admitted in it.
     pub fn records_grace_period(self) -> bool {
         self.0 >= 7

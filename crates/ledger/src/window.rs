@@ -13,7 +13,9 @@ impl JobEntry {
 
     /// Closes a window whose deadline has expired, if no verifier's claim is missing.
     pub fn close_verified_window(&mut self) {
-        if self.state.stage == Stage::Verifying && self.state.have_verifiers_claimed() {
+        if matches!(self.state.stage, Stage::Verifying | Stage::Overdue)
+            && self.state.have_verifiers_claimed()
+        {
             self.state.apply_event(StageEvent::VerificationEnded);
         }
     }
@@ -39,16 +41,17 @@ pub fn list_window_timers(
         Stage::Open => Some((window_queue, min_height, TimerEvent::Window)),
         // It is never before the window's deadline and waits for the claim lane, so a verifier can
         // use that lane for as long as the window is open.
-        Stage::Verifying => Some((
+        Stage::Verifying | Stage::Overdue => Some((
             verification_queue,
             verification_height.max(min_height),
             TimerEvent::Verification,
         )),
         _ => None,
     };
-    let needs_replay_timer = matches!(state.stage, Stage::Open | Stage::Verifying | Stage::Closed)
-        && record.first_challenge_height.is_some()
-        && !state.is_job_replay_requested;
+    let needs_replay_timer =
+        matches!(state.stage, Stage::Open | Stage::Verifying | Stage::Overdue | Stage::Closed)
+            && record.first_challenge_height.is_some()
+            && !state.is_job_replay_requested;
     let replay_timer = needs_replay_timer.then(|| {
         let checked_height = match state.have_verifiers_claimed() {
             true => record.checked_height.unwrap_or(0).min(verification_height),

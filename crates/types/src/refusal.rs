@@ -92,7 +92,7 @@ wire_types! {
         SmallOrderKey(PublicKey),
         #[error("{0:?} has one of = + - @ after a semicolon, where a spreadsheet may start a formula")]
         EmbeddedFormula(String),
-        #[error("job {0} was aborted by its owner")]
+        #[error("job {0} was aborted")]
         JobAborted(JobId),
         #[error("an executor cannot claim for an account that verifies the job (S1)")]
         VerifierExecutor,

@@ -16,6 +16,8 @@ const CLAIM_BASE_BYTES: u64 = 512;
 const PREFETCH_SPEED_FACTOR: u64 = 4;
 /// Urgent jobs overtake windows that are already fixed, so theirs assume only this part of `watch_cores`.
 const URGENT_CORE_DIVISOR: u64 = 8;
+/// A lease keeps its core for `verification_blocks` over this, which is an hour by default.
+const LENDING_DIVISOR: u64 = 24;
 /// What loading one page of a program counts as (B3).
 const PROGRAM_PAGE_WORK_BYTES: u64 = 64;
 
@@ -162,6 +164,11 @@ impl Parameters {
     /// Returns the interval at which a watcher, or an executor with leases, registers for free.
     pub fn compute_renewal_blocks(&self) -> u64 {
         self.base_lease_blocks.div_ceil(4)
+    }
+
+    /// Returns the age from which a lease lends its core although it is on time (L4).
+    pub fn compute_lending_blocks(&self) -> u64 {
+        (self.verification_blocks / LENDING_DIVISOR).max(self.base_lease_blocks)
     }
 
     /// Returns the blocks from a job's admission to the earliest close of its window (C6).

@@ -80,6 +80,7 @@ impl Ledger<'_> {
     fn release_slot(&mut self, job: &mut JobEntry, run_index: usize, held: RunLease) -> Result<()> {
         let height = self.height;
         self.update_worker(held.lease.worker, |worker| worker.record_answer(held, height))?;
+        self.record_finished_lease(job.state.schedule.owner, held)?;
         for other in job.state.schedule.runs[run_index].leases.clone() {
             self.end_lease(job, run_index, other)?;
         }

@@ -4,14 +4,21 @@
 //! key, because an account's other machines may be sound (journal/convicted-executors.md).
 
 use super::actions::LeaseUpdate;
+use super::matching::{JOB_BUDGET, create_offer, list_groups};
+use super::queues::{QueueClass, ShareQueue};
+use super::search::SearchResult;
 use crate::ledger::{Ledger, Result, get_key_range, is_planted};
-use crate::schema::{ExclusionTimers, Exclusions};
+use crate::schema::{ExcludedWorkers, ExclusionTimers, Exclusions};
+use crate::workers::WorkerEntry;
 use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::limits::MAX_PRIORITY;
 use gerdt_types::tables::{Table, Tasks};
-use gerdt_types::{Height, JobId, StateRead, TaskKey, WorkerId};
+use gerdt_types::{Height, JobId, StateRead, TableRead, TaskKey, WorkerId};
 
 /// The timers and tasks of excluded keys that one block visits.
 pub const EXCLUSION_BUDGET: usize = 1024;
+/// The excluded keys of each group to which one block offers a share's unserved jobs.
+const MAX_OFFERED_KEY_COUNT: usize = 16;
 const FIRST_JOB: JobId = JobId { batch: 0, index: 0 };
 
 /// The recent convictions of one key. The row outlives the key's registration.
@@ -45,6 +52,55 @@ impl Ledger<'_> {
             self.put_row::<ExclusionTimers>(&(height, id), &FIRST_JOB);
         }
         self.update_worker(id, |worker| worker.state.is_excluded = true)
+    }
+
+    /// Moves the worker `id` from the rows of [`ExcludedWorkers`] for its old entry to those for its new one.
+    pub fn index_excluded_worker(&mut self, id: WorkerId, entries: [Option<&WorkerEntry>; 2]) {
+        for (entry, exists) in entries.into_iter().zip([false, true]) {
+            if let Some(entry @ WorkerEntry { record, state }) = entry
+                && state.is_excluded
+                && !record.is_suspended
+                && record.slot_count > 0
+                && self.version.leases_to_excluded_keys()
+            {
+                for group in entry.list_groups() {
+                    self.set_row::<ExcludedWorkers>(&(group, id), exists.then_some(&()));
+                }
+            }
+        }
+    }
+
+    /// Leases the unserved jobs of `queue` that have no verifier to excluded keys. No other executor
+    /// has taken them, and nobody else would claim them.
+    pub(super) fn lease_to_excluded_keys(
+        &mut self,
+        queue: &mut ShareQueue,
+        job_count: &mut usize,
+    ) -> Result<()> {
+        let mut search = queue.create_search(QueueClass::Unserved.get_rank(MAX_PRIORITY));
+        for group in list_groups(queue) {
+            for ((_, id), ()) in
+                self.state.scan_rows::<ExcludedWorkers>(&group, MAX_OFFERED_KEY_COUNT)?
+            {
+                while *job_count < JOB_BUDGET
+                    && search.find_first_position(self)?.is_some()
+                    && let Some(old) = self.load_worker(id)?
+                    && old.record.used_slot_count < old.record.slot_count
+                    && let Some(wait) = old.find_own_wait()
+                    && let Some(offer) = create_offer(self, queue.id, (id, &old))?
+                    && let SearchResult::Found(position, mut job) =
+                        search.take_job(self, &offer, &mut queue.limits)?
+                {
+                    search.forget_job(position);
+                    let mut worker = old.clone();
+                    self.start_lease(&mut job, queue.id.0, &offer, &mut worker, wait.max_ms)?;
+                    self.save_worker(id, Some(old), worker)?;
+                    self.save_job(job)?;
+                    *job_count += 1;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns the leases of the keys whose exclusion has started, and ranks those whose exclusion has ended.

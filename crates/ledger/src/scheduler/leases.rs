@@ -11,7 +11,7 @@ use gerdt_types::{AccountId, Amount, Height, Lease, StateRead, WorkerId};
 
 /// A lease expires after this multiple of the time after which it is late. That covers a job that
 /// runs to its step limit at its declared rate.
-const EXPIRY_FACTOR: u64 = 4;
+pub(super) const EXPIRY_FACTOR: u64 = 4;
 /// That time doubles with each expiry, so that slow workers still finish the job.
 const MAX_DOUBLING_COUNT: u8 = 6;
 /// A further lease replaces the newest late one, so that no late lease ever blocks a job.
@@ -29,6 +29,12 @@ impl Ledger<'_> {
         self.rules.base_lease_blocks.div_ceil(2)
     }
 
+    /// Returns the blocks after which a lease is late, if its job and its backlog declare `total_ms`.
+    pub(super) fn compute_late_blocks(&self, total_ms: u64) -> u64 {
+        self.get_base_late_blocks()
+            + (total_ms + total_ms / 4).div_ceil(self.rules.block_interval_ms)
+    }
+
     /// Leases a run to `worker`, which has `wait_ms` of work ahead of it. The caller saves both.
     pub(super) fn start_lease(
         &mut self,
@@ -39,9 +45,7 @@ impl Ledger<'_> {
         wait_ms: u64,
     ) -> Result<()> {
         let (height, terms, schedule) = (self.height, job.state.terms, &mut job.state.schedule);
-        let total_ms = wait_ms + schedule.declared_ms;
-        let late_blocks = self.get_base_late_blocks()
-            + (total_ms + total_ms / 4).div_ceil(self.rules.block_interval_ms);
+        let late_blocks = self.compute_late_blocks(wait_ms + schedule.declared_ms);
         let expiry_factor = if is_planted!(LateLeaseExpires) { 1 } else { EXPIRY_FACTOR };
         let run_index = schedule.find_run_index(pool).expect("a queue entry is derived from a run");
         let run = &mut schedule.runs[run_index];
@@ -55,7 +59,11 @@ impl Ledger<'_> {
             0 => schedule.declared_ms,
             _ => (deadline_height - height) * self.rules.block_interval_ms,
         };
-        let stage = LeaseStage::OnTime;
+        let lending_height = height + self.rules.compute_lending_blocks();
+        let stage = match lending_height < late_height && self.version.lends_long_leases() {
+            true => LeaseStage::Long { lending_height },
+            false => LeaseStage::OnTime,
+        };
         run.leases.push(RunLease { lease, late_height, load_ms, stage, is_trusted });
         self.change_share_load((run.pool, schedule.owner), load_ms, 1)?;
 
@@ -100,7 +108,7 @@ impl Ledger<'_> {
         let held_ms = (self.height - held.lease.start_height) * self.rules.block_interval_ms;
         self.update_worker(held.lease.worker, |worker| {
             worker.update_load(owner, |load| load.lease_count = load.lease_count.saturating_sub(1));
-            if held.stage == LeaseStage::Late {
+            if held.stage.lends_core() {
                 worker.count_late_lease(owner, declared_ms, -1);
             }
             let WorkerEntry { record, state } = worker;
@@ -109,7 +117,11 @@ impl Ledger<'_> {
             state.backlog_ms -= declared_ms;
             state.has_ended_lease = true;
             worker.adapt_prefetch(declared_ms, held_ms, max_ms);
-        })
+        })?;
+        if held.stage.lends_core() {
+            self.forget_lending_leases(held.lease.worker, owner)?;
+        }
+        Ok(())
     }
 
     /// Ends the leases of the runs that are no longer needed.
@@ -141,6 +153,7 @@ impl Ledger<'_> {
             if state.is_some_and(|state| state.answer_height != height || state.has_failed) {
                 self.update_worker(worker, |worker| worker.record_answer(held, height))?;
             }
+            self.record_finished_lease(schedule.owner, held)?;
             if run_index == EXECUTOR_RUN {
                 job.record.lease = Some(held.lease);
                 let reputation = self.get_reputation((schedule.owner, account))?;
@@ -194,22 +207,23 @@ impl Ledger<'_> {
             }
             let run = &mut job.state.schedule.runs[run_index];
             row_count += 1;
-            if held.stage == LeaseStage::Late {
+            if matches!(held.stage, LeaseStage::OnTime | LeaseStage::Long { .. }) {
+                self.start_lending(&schedule, run, held)?;
+            }
+            if let LeaseStage::Long { .. } = held.stage {
+                let leases = run.leases.iter_mut().filter(|other| **other == held);
+                leases.for_each(|held| held.stage = LeaseStage::Lending);
+            } else if held.stage == LeaseStage::Late {
                 // Its worker continues the execution if this block leases it the job again.
                 run.expiry_count = (run.expiry_count + 1).min(MAX_DOUBLING_COUNT);
             } else {
                 let leases = run.leases.iter_mut().filter(|other| **other == held);
                 leases.for_each(|held| held.stage = LeaseStage::Late);
                 self.count_failure(job, run_index, held, true)?;
-                if held.stage == LeaseStage::OnTime {
-                    self.update_worker(held.lease.worker, |worker| {
-                        worker.count_late_lease(schedule.owner, schedule.declared_ms, 1)
-                    })?;
-                }
                 row_count +=
                     self.suspend_silent_workers(held.lease.worker, &schedule.runs[run_index].pool)?;
             }
-            if held.stage != LeaseStage::OnTime {
+            if matches!(held.stage, LeaseStage::Late | LeaseStage::Executed) {
                 self.end_lease(job, run_index, held)?;
             }
         }

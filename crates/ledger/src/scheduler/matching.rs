@@ -3,12 +3,13 @@
 //! The ready worker with the best rank takes a job of the owner that has had the least of its time.
 //! That time is counted per worker, so what one worker reports affects no other.
 
-use super::loans::get_loan_rank;
+use super::loans::{Loan, get_loan_rank};
 use super::queues::{Offer, QueueClass, Share, ShareQueue};
 use super::ranks::{BUSY_RANK, WorkerGroup, WorkerRank};
+use super::unserved::BUSY_WAIT_FACTOR;
 use super::{Pool, ShareId};
 use crate::ledger::{Ledger, Result, get_key_range, is_planted};
-use crate::schema::{JobQueues, RankedWorkers, ShareCursors, ShareLoads, Shares};
+use crate::schema::{JobQueues, RankWaits, RankedWorkers, ShareCursors, ShareLoads, Shares};
 use crate::workers::WorkerEntry;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::MAX_PRIORITY;
@@ -34,8 +35,6 @@ pub const SUSPENSION_DIVISOR: usize = 64;
 pub const SEARCH_PERIOD_BLOCKS: u64 = 4;
 /// The workers that each group passes over in the other blocks.
 const SHORT_SKIP_COUNT: usize = 64;
-/// A queue's first job waits for busy executors for this multiple of `base_lease_blocks` + W.
-const BUSY_WAIT_FACTOR: u64 = 4;
 
 /// Each tier has its own budgets, so that no outsider can use up those of the default owners.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -100,11 +99,15 @@ impl Ledger<'_> {
         }
         matching.visit_workers(self)?;
         for (mut queue, (old_tier, old_share)) in matching.queues.into_iter().zip(old_rows) {
-            if queue.id.0 == Pool::Executors && self.is_long_search() {
-                self.mark_unserved_jobs(&mut queue, &mut matching.job_count)?;
+            if queue.id.0 == Pool::Executors {
+                self.serve_remaining_jobs(&mut queue, &mut matching.job_count)?;
             }
             queue.record_search_position();
             let is_empty = self.get_first_row::<JobQueues>(&queue.id)?.is_none();
+            if is_empty && queue.id.0 == Pool::Executors {
+                let range = RankWaits::get_prefix_range(&queue.id);
+                self.delete_rows(self.state.scan_bytes(&range, usize::MAX)?);
+            }
             if is_empty || queue.tier != old_tier {
                 self.delete_row::<Shares>(&(old_tier, queue.id));
             }
@@ -113,6 +116,23 @@ impl Ledger<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Handles the jobs that the executors' `queue` still has after the matching.
+    fn serve_remaining_jobs(
+        &mut self,
+        queue: &mut ShareQueue,
+        job_count: &mut usize,
+    ) -> Result<()> {
+        self.restart_rank_waits(queue);
+        if !self.is_long_search() {
+            return Ok(());
+        }
+        match self.version.times_waits_by_rank() {
+            true => self.open_unserved_jobs(queue, job_count)?,
+            false => self.mark_unserved_jobs(queue, job_count)?,
+        }
+        self.lease_to_excluded_keys(queue, job_count)
     }
 
     fn take_next_shares(&mut self, tier: Tier) -> Result<Vec<(ShareId, Share)>> {
@@ -163,8 +183,7 @@ impl Ledger<'_> {
         self.save_worker(id, Some(old), worker).map(|()| lease_count)
     }
 
-    /// Lets any account claim the first jobs of `queue` that have waited too long for an executor, and
-    /// moves them behind the others.
+    /// [`Self::open_unserved_jobs`] under protocol version 6, in which a queue has only one wait.
     fn mark_unserved_jobs(&mut self, queue: &mut ShareQueue, job_count: &mut usize) -> Result<()> {
         let mut has_busy_executor = false;
         for group in list_groups(queue) {
@@ -201,7 +220,7 @@ impl Ledger<'_> {
 }
 
 /// Returns the groups that serve `queue`.
-fn list_groups(queue: &ShareQueue) -> Vec<WorkerGroup> {
+pub(super) fn list_groups(queue: &ShareQueue) -> Vec<WorkerGroup> {
     match (queue.id, queue.tier) {
         ((Pool::Watchers(verifier), _), _) => vec![WorkerGroup::Watchers(verifier)],
         ((_, owner), Tier::Other) => vec![WorkerGroup::ListingExecutors(owner)],
@@ -286,13 +305,17 @@ impl Matching {
         let mut skip_count = 0;
         for (position, &index) in indexes.iter().enumerate() {
             let queue = &mut self.queues[index];
-            if (loan_wait_ms.is_some() && !old.may_borrow_core(queue.id.1))
-                || queue.find_first_job(ledger)?.is_none()
+            let loan = match loan_wait_ms {
+                Some(_) => ledger.find_loan((id, &old), queue.id.1, indexes.len() > 1)?,
+                None => None,
+            };
+            if (loan_wait_ms.is_some() && loan.is_none()) || queue.find_first_job(ledger)?.is_none()
             {
                 continue;
             }
             skip_count += 1;
             let Some(offer) = create_offer(ledger, queue.id, (id, &old))? else { continue };
+            let offer = Offer { loan, ..offer };
             let Some(mut job) = queue.take_job(ledger, &offer)? else { continue };
             // Leads are relative to the waiting owner that has had the least time.
             let get_lead_ms = |&index: &usize| old.get_load(self.queues[index].id.1).lead_ms;
@@ -307,7 +330,10 @@ impl Matching {
             let own_wait_ms = old.find_own_wait().map(|wait| wait.max_ms);
             let wait_ms = loan_wait_ms.or(own_wait_ms).expect("a ready worker has a wait");
             ledger.start_lease(&mut job, queue.id.0, &offer, &mut worker, wait_ms)?;
-            worker.record.is_shared = indexes.len() > 1 || worker.state.owner_loads.len() > 1;
+            // The worker pauses a lease for a borrower only while it is shared.
+            worker.record.is_shared = indexes.len() > 1
+                || worker.state.owner_loads.len() > 1
+                || matches!(loan, Some(Loan::Own { .. }));
             let declared_ms = job.state.schedule.declared_ms;
             ledger.save_worker(id, Some(old), worker)?;
             ledger.save_job(job)?;
@@ -335,7 +361,7 @@ impl GroupCursor {
 }
 
 /// Returns `None` if the worker has used its allowance of the owner's jobs.
-fn create_offer(
+pub(super) fn create_offer(
     ledger: &Ledger,
     (pool, owner): ShareId,
     (worker, entry): (WorkerId, &WorkerEntry),
@@ -343,7 +369,9 @@ fn create_offer(
     let (account, machine_version) = (entry.record.account, entry.state.machine_version);
     // A watcher's lease locks nothing, and delays only the batches of its own account.
     let (balance, funds) = (Amount(u64::MAX), Amount::ZERO);
-    let offer = Offer { worker, account, machine_version, balance, funds, is_trusted: true };
+    let (is_trusted, loan, is_excluded) = (true, None, entry.state.is_excluded);
+    let offer =
+        Offer { worker, account, machine_version, balance, funds, is_trusted, loan, is_excluded };
     if pool != Pool::Executors {
         return Ok(Some(offer));
     }

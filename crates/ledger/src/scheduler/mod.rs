@@ -7,12 +7,13 @@
 pub mod actions;
 pub mod exclusions;
 mod leases;
-mod loans;
+pub mod loans;
 pub mod matching;
 pub mod queues;
 pub mod ranks;
 pub mod reputation;
 mod search;
+pub mod unserved;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::KeyPart;
@@ -83,6 +84,19 @@ pub enum LeaseStage {
     Late,
     /// A watcher has finished and freed its slot. It has no deadline until it may claim.
     Executed,
+    /// It is on time, and will be [`Self::Lending`] from this height on.
+    Long {
+        lending_height: Height,
+    },
+    /// It is on time, but has had its core for so long that it lends it like a late lease (L4).
+    Lending,
+}
+
+impl LeaseStage {
+    /// Returns whether the lease is among the `late_count` of its worker.
+    pub fn lends_core(self) -> bool {
+        matches!(self, Self::Late | Self::Lending)
+    }
 }
 
 macro_rules! borsh_key_parts {
@@ -147,14 +161,15 @@ impl Schedule {
         self.runs[EXECUTOR_RUN].leases.iter().any(|held| held.lease.account == account)
     }
 
-    /// Returns the first height at which a lease becomes late or expires.
+    /// Returns the first height at which a lease changes its stage or expires.
     pub fn find_next_deadline(&self) -> Option<Height> {
         self.list_leases().filter_map(|(_, held)| self.find_deadline(held)).min()
     }
 
     fn find_deadline(&self, held: &RunLease) -> Option<Height> {
         match held.stage {
-            LeaseStage::OnTime => Some(held.late_height),
+            LeaseStage::OnTime | LeaseStage::Lending => Some(held.late_height),
+            LeaseStage::Long { lending_height } => Some(lending_height),
             LeaseStage::Late => Some(held.lease.deadline_height),
             LeaseStage::Executed => self.is_claimable.then_some(held.late_height),
         }

@@ -1,18 +1,20 @@
 //! The queue of a share.
 
+use super::loans::Loan;
 use super::search::{QueuePosition, Search, SearchLimits, SearchResult, get_job_id};
-use super::{EXECUTOR_RUN, Schedule, ShareId};
+use super::{EXECUTOR_RUN, Pool, ShareId};
 use super::{matching::Tier, ranks::ShareLoad};
-use crate::job::JobEntry;
+use crate::job::{JobEntry, JobState};
 use crate::ledger::{Ledger, Result, is_planted};
 use crate::schema::ShareLoads;
+use crate::stage::Stage;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::MAX_PRIORITY;
 use gerdt_types::tables::Table;
 use gerdt_types::{
-    AccountId, Amount, BatchNumber, Height, Job, JobId, JobTerms, KeyRange, StateRead, TableRow,
-    WorkerId,
+    AccountId, Amount, BatchNumber, Height, Job, JobId, KeyRange, StateRead, TableRow, WorkerId,
 };
+use std::collections::BTreeSet;
 
 /// The jobs or batches that a worker passes over at the front of a queue.
 const FRONT_SEARCH_LENGTH: usize = 16;
@@ -58,7 +60,8 @@ impl QueueClass {
 pub struct Share {
     /// The height of its latest lease or else its first job, and that lease's order in its block.
     pub lease_order: (Height, u32),
-    /// The same height, but only for a lease of the queue's first job.
+    /// The same height, but only for a lease of the queue's first job. From protocol version 7 on no
+    /// lease changes it, and [`super::unserved::RankWait`] replaces this field and the next.
     pub front_height: Height,
     /// The height since which no executor can take that job, even once it is free.
     pub absent_height: Option<Height>,
@@ -75,6 +78,10 @@ pub(super) struct Offer {
     pub balance: Amount,
     pub funds: Amount,
     pub is_trusted: bool,
+    /// Present if it has no free core, and would pause a lease.
+    pub loan: Option<Loan>,
+    /// Whether its key is excluded, so that it takes only jobs that nobody else would claim (L5).
+    pub is_excluded: bool,
 }
 
 /// A share during one block.
@@ -84,6 +91,10 @@ pub(super) struct ShareQueue {
     pub share: Share,
     pub load: ShareLoad,
     pub limits: SearchLimits,
+    /// The rows that one search for this share reads.
+    pub search_length: usize,
+    /// The ranks of the classes and priorities whose first job this block has leased.
+    pub advanced_ranks: BTreeSet<u8>,
     front: Search,
     /// Continues where the previous block's has stopped, so that no number of jobs hides a later one.
     deep: Search,
@@ -93,10 +104,10 @@ impl Ledger<'_> {
     /// Returns the queue in which the run at `run_index` awaits a worker.
     pub fn find_queue(
         &self,
-        (id, record, terms): (JobId, &Job, &JobTerms),
-        schedule: &Schedule,
+        (id, record, state): (JobId, &Job, &JobState),
         run_index: usize,
     ) -> Option<QueueId> {
+        let JobState { stage, terms, schedule, .. } = state;
         let run = schedule.runs.get(run_index).filter(|run| run.is_needed)?;
         let is_retry = run.failure_count > 0;
         let mut leases = run.list_active_leases();
@@ -122,7 +133,8 @@ impl Ledger<'_> {
         // A lie that is found last adds its game and its replay to the batch's time.
         let is_checked_first = class == QueueClass::Ordinary && schedule.has_untrusted_claim;
         let order = if is_checked_first { order & (u32::MAX >> 1) } else { order };
-        Some(((run.pool, schedule.owner), (class.get_rank(schedule.priority), id.batch, order)))
+        let rank = if *stage == Stage::Overdue { 0 } else { class.get_rank(schedule.priority) };
+        Some(((run.pool, schedule.owner), (rank, id.batch, order)))
     }
 
     /// Returns the first row of `range`, and starts `range` after it.
@@ -146,6 +158,8 @@ impl ShareQueue {
             share,
             load: ledger.get_row::<ShareLoads>(&id)?.unwrap_or_default(),
             limits: SearchLimits { retry_quotas, max_funds: Amount::ZERO },
+            search_length: deep_length,
+            advanced_ranks: BTreeSet::new(),
             front: Search::new(id, QueuePosition::default(), FRONT_SEARCH_LENGTH),
             deep: Search::new(id, share.search_position, deep_length),
         })
@@ -157,6 +171,16 @@ impl ShareQueue {
             .front
             .find_first_position(ledger)?
             .map(|position| (get_job_id(position), position.0.0)))
+    }
+
+    /// Returns a search that starts at the class and priority of `rank`.
+    pub fn create_search(&self, rank: u8) -> Search {
+        Search::new(self.id, ((rank, 0, 0), 0), self.search_length)
+    }
+
+    /// Returns the first job from the class and priority of `rank` on.
+    pub fn find_first_position(&self, ledger: &Ledger, rank: u8) -> Result<Option<QueuePosition>> {
+        self.create_search(rank).find_first_position(ledger)
     }
 
     /// Returns whether the queue's first class and batch have `count` jobs.
@@ -178,8 +202,16 @@ impl ShareQueue {
         let SearchResult::Found(position, job) = found else { return Ok(None) };
         self.front.forget_job(position);
         self.deep.forget_job(position);
-        if Some(position) == first_position {
-            self.share.front_height = ledger.height;
+        let (((rank, ..), _), is_first) = (position, Some(position) == first_position);
+        if !ledger.version.times_waits_by_rank() {
+            if is_first {
+                self.share.front_height = ledger.height;
+            }
+        } else if self.id.0 == Pool::Executors
+            && !self.advanced_ranks.contains(&rank)
+            && (is_first || Some(position) == self.find_first_position(ledger, rank)?)
+        {
+            self.advanced_ranks.insert(rank);
         }
         Ok(Some(job))
     }

@@ -177,6 +177,7 @@ impl Ledger<'_> {
 
     /// Moves the worker `id` from the rows of its old entry to those of its new one.
     pub fn index_worker(&mut self, id: WorkerId, entries: [Option<&WorkerEntry>; 2]) {
+        self.index_excluded_worker(id, entries);
         let rows = entries.map(|entry| Some((self.compute_worker_rank(entry?)?, entry?)));
         // A worker's role and account never change.
         let [old, new] = rows.map(|row| row.map(|(rank, entry)| (rank, &entry.state.owners)));

@@ -83,6 +83,8 @@ impl Section {
         offer.machine_version >= self.batch.machine_version
             && (!is_verifier || is_planted!(VerifierExecutes))
             && (offer.is_trusted || !QueueClass::Backup.has_rank(class))
+            && (!offer.is_excluded
+                || (QueueClass::Unserved.has_rank(class) && self.batch.verifiers.is_empty()))
             && (retry_quota > 0 || !QueueClass::Retry.has_rank(class))
     }
 }
@@ -182,6 +184,7 @@ impl Search {
                 section.jobs[index].1 = bond;
                 if bond <= offer.balance
                     && quota_count <= *quota
+                    && offer.loan.is_none_or(|loan| ledger.may_take_loan(loan, &job, run))
                     && schedule.find_worker_lease(offer.worker).is_none()
                     && run.list_active_leases().all(|held| held.lease.account != offer.account)
                     && (pool != Pool::Executors || !ledger.has_claimed(&job, offer.account)?)

@@ -2,6 +2,7 @@
 
 use super::scheduler::{list_job_ids, register_executor};
 use super::support::*;
+use super::{Fault, PLANTED_FAULT};
 use crate::scheduler::exclusions::EXCLUSION_BUDGET;
 
 fn create_chain(job_count: usize) -> (TestChain, History) {
@@ -98,4 +99,35 @@ fn a_block_returns_a_bounded_number_of_leases() {
     assert_eq!(lease_counts, [EXCLUSION_BUDGET + 10, 10, 0]);
     assert_eq!(chain.get_account(EXECUTOR).bonded, Amount::ZERO);
     chain.assert_invariants();
+}
+
+#[test]
+fn an_excluded_key_gets_the_jobs_without_a_verifier_that_no_other_executor_takes() {
+    for (fault, verifiers, has_other_executor, expected) in [
+        (None, &[][..], false, 4),
+        (None, &[], true, 0),
+        (None, &[WATCHER], false, 0),
+        (Some(Fault::ExclusionStallsJobs), &[], false, 0),
+    ] {
+        PLANTED_FAULT.set(fault);
+        let (mut chain, truth) = create_chain(4);
+        register_executor(&mut chain, EXECUTOR, 4, 4);
+        chain.advance_blocks(1);
+        (0..4).for_each(|index| convict_executor(&mut chain, &truth, get_job_id(index)));
+        register_executor(&mut chain, EXECUTOR, 4, 4);
+        if has_other_executor {
+            register_executor(&mut chain, get_sybil(0), 1, 1);
+        }
+        let program = chain.get_row::<JobSpecs>(&JOB).program;
+        let jobs = Vec::from_iter((0..10).map(|index| create_job_spec(index, program, 1000)));
+        chain.submit_batch(&jobs, verifiers);
+        for _ in 0..18 {
+            chain.advance_blocks(1);
+            if has_other_executor {
+                register_executor(&mut chain, get_sybil(0), 1, 1);
+            }
+        }
+        assert!(chain.get_row::<WorkerStates>(&EXECUTOR).is_excluded);
+        assert_eq!(list_job_ids(&chain, EXECUTOR).len(), expected, "{fault:?}, {verifiers:?}");
+    }
 }

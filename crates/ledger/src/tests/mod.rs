@@ -131,8 +131,24 @@ pub enum Fault {
     BarredClaimsStand,
     /// W3 lets a job settle before its void claims are removed.
     FinalityIgnoresVoidClaims,
-    /// W3 does not restart the verification deadline.
+    /// W3 does not restart the verification deadline. C12 and W5 would hide that, so both are off too.
     VerificationDeadlineStays,
+    /// A job with a void challenge settles at its verification deadline, as under protocol version 6.
+    VoidChallengesAreIgnored,
+    /// That deadline expires beside a running watcher, likewise.
+    DeadlineIgnoresWatchers,
+    /// Only a late lease lends its core, and only to other owners, likewise.
+    OnlyLateLeasesLend,
+    /// A lease of any first job restarts the wait of a whole queue, likewise.
+    QueueHasOneWait,
+    /// An excluded key gets no job at all, likewise.
+    ExclusionStallsJobs,
+    /// W5 replays every job with a void challenge, whatever its key's bond.
+    VoidChallengesReplayForFree,
+    /// W5 aborts no job.
+    VoidChallengesNeverEnd,
+    /// C12 postpones a deadline for as long as a watcher runs.
+    PostponementNeverEnds,
     /// W4 returns the bond of a key that has open claims.
     BondReturnsEarly,
     /// A1 seals a job whose result still has an encoding.
@@ -156,7 +172,10 @@ impl Fault {
                 | Self::LatenessKeepsAllowance
                 | Self::LateLeasesKeepCores
         );
+        let is_deadline_fault =
+            matches!(self, Self::VoidChallengesAreIgnored | Self::DeadlineIgnoresWatchers);
         PLANTED_FAULT.get() == Some(self)
+            || (is_deadline_fault && Self::VerificationDeadlineStays.is_planted())
             || (is_share_fault && Self::SharesIgnoreLoadAndWaitTime.is_planted())
     }
 }

@@ -232,7 +232,11 @@ impl Simulation {
             }
         }
         let is_excluded = |id| self.exclusions.get(&id).is_some_and(|row| height < row.1);
-        if self.leases.keys().any(|&(_, worker)| is_excluded(worker)) {
+        // A hostile job has no verifier, so an excluded key may take it once it is open to any claim.
+        let is_unserved = |id: JobId| {
+            id.batch != HONEST_BATCH && self.chain.get_job_state(id).schedule.is_claimable
+        };
+        if self.leases.keys().any(|&(id, worker)| is_excluded(worker) && !is_unserved(id)) {
             return Some("L5: lease");
         }
         let states = self.chain.list_rows::<WorkerStates>(&());

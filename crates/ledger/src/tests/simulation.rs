@@ -9,7 +9,7 @@ use super::{Fault, PLANTED_FAULT};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const JOB_COUNT: usize = 8;
 const SYBIL_COUNT: usize = 24;
@@ -33,6 +33,8 @@ struct Simulation {
     is_verifier: bool,
     /// If present, the verifier has no balance and two keys, of which one miscomputes this job.
     faulty_job: Option<JobId>,
+    /// Without the other key, the jobs that the faulty one has claimed rightly. No other job is protected.
+    only_key_jobs: Option<BTreeSet<JobId>>,
     /// By job, the height at which a slow independent watcher has executed it. It extends the
     /// window until then, and sybils extend windows too (C10).
     execution_heights: Option<Vec<Height>>,
@@ -99,6 +101,7 @@ impl Simulation {
             watermarks: Vec::new(),
             is_verifier,
             faulty_job: None,
+            only_key_jobs: None,
             execution_heights: None,
             has_wrong_group: false,
             sybil_move_percent,
@@ -130,10 +133,28 @@ impl Simulation {
         simulation
     }
 
+    /// The honest key stops before its first claim.
+    fn with_only_faulty_key(seed: u64) -> Self {
+        let mut simulation = Self::with_faulty_key(seed);
+        let drain = create_registration(Role::Watcher, 0, 0);
+        simulation.chain.submit_worker_action(WATCHER, HONEST_KEY, drain).unwrap();
+        Self { only_key_jobs: Some(BTreeSet::new()), ..simulation }
+    }
+
+    fn record_only_key_jobs(&mut self) {
+        let claims = self.chain.list_rows::<Claims>(&()).into_iter();
+        let claims = claims.filter(|((id, _), claim)| {
+            claim.worker == FAULTY_KEY && claim.trace_digest == self.get_true_digest(*id)
+        });
+        let ids = Vec::from_iter(claims.map(|((id, _), _)| id));
+        self.only_key_jobs.iter_mut().for_each(|jobs| jobs.extend(&ids));
+    }
+
     /// Returns the key with which the watcher claims the job `id`, and the history that it computes.
     fn get_watcher_run(&self, id: JobId) -> (WorkerId, &History) {
         let key = match self.faulty_job {
             None => WATCHER,
+            Some(_) if self.only_key_jobs.is_some() => FAULTY_KEY,
             Some(_) if self.chain.is_barred(WATCHER, FAULTY_KEY) => HONEST_KEY,
             // The result of a settled job is leased again (R8).
             Some(_) if self.chain.get_row::<Jobs>(&id).has_ended() => HONEST_KEY,
@@ -385,16 +406,24 @@ impl Simulation {
             {
                 return Some("P3");
             }
+            if self.only_key_jobs.is_some() {
+                self.record_only_key_jobs();
+            }
             for (id, job) in self.chain.list_rows::<Jobs>(&()) {
                 match job.settlement {
+                    // A key that is faulty once never spends its bond (W5).
+                    None if job.has_ended() => return Some("W5"),
+                    _ if self.only_key_jobs.as_ref().is_some_and(|ids| !ids.contains(&id)) => {}
                     Some(settlement) if settlement.trace_digest != self.get_true_digest(id) => {
                         return Some("P5");
                     }
                     // The ledger refuses the faulty key's lie if a certificate already refutes it.
                     Some(settlement)
-                        if self.faulty_job.is_some_and(|faulty_id| {
-                            id != faulty_id || self.chain.is_barred(WATCHER, FAULTY_KEY)
-                        }) && !settlement.is_verified =>
+                        if self.only_key_jobs.is_none()
+                            && self.faulty_job.is_some_and(|faulty_id| {
+                                id != faulty_id || self.chain.is_barred(WATCHER, FAULTY_KEY)
+                            })
+                            && !settlement.is_verified =>
                     {
                         return Some("P10");
                     }
@@ -402,7 +431,10 @@ impl Simulation {
                     _ => {}
                 }
             }
-            if self.chain.list_rows::<crate::schema::JobStates>(&()).is_empty() {
+            // Without a watcher, the run for a missing result keeps its job's state (R8).
+            let has_ended = self.only_key_jobs.is_some()
+                && self.chain.get_row::<Batches>(&0).settled_count as usize == JOB_COUNT;
+            if has_ended || self.chain.list_rows::<crate::schema::JobStates>(&()).is_empty() {
                 return None;
             }
         }
@@ -499,4 +531,21 @@ fn random_adversary_finds_each_planted_fault_of_the_verifier_bond() {
         };
         assert!((0..1000).any(|seed| find_violation(seed) == Some(expected)), "{fault:?}");
     }
+}
+
+#[test]
+fn random_adversary_finalizes_no_lie_that_a_verifiers_only_key_has_challenged() {
+    let first_seed = read_setting("GERDT_SEED", 0);
+    for seed in first_seed..first_seed + read_setting("GERDT_SEED_COUNT", 100) {
+        let violation = Simulation::with_only_faulty_key(seed).find_violation();
+        assert_eq!(violation, None, "GERDT_SEED={seed}");
+    }
+}
+
+#[test]
+fn random_adversary_finds_a_lie_that_outlasts_its_void_challenge() {
+    PLANTED_FAULT.set(Some(Fault::VoidChallengesAreIgnored));
+    assert!(
+        (0..1000).any(|seed| Simulation::with_only_faulty_key(seed).find_violation() == Some("P5"))
+    );
 }

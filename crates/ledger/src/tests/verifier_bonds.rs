@@ -1,5 +1,7 @@
 //! A verifier's bond (W1-W4), and that no lack of funds keeps its watcher from disagreeing (P10).
 
+mod void_challenges;
+
 use super::support::*;
 use crate::schema::BarredKeys;
 
@@ -217,7 +219,7 @@ fn a_barred_key_neither_registers_nor_claims_whatever_its_account_has() {
 }
 
 #[test]
-fn a_lie_whose_only_challenge_is_void_waits_a_whole_deadline_and_settles_unverified() {
+fn a_lie_whose_only_challenge_is_void_waits_a_whole_deadline_and_is_replayed() {
     let mut scenario = Scenario::new();
     let id = scenario.submit_jobs(SUBMITTER, 1, &[WATCHER], None)[0];
     scenario.claim_as(EXECUTOR, id, false);
@@ -228,8 +230,14 @@ fn a_lie_whose_only_challenge_is_void_waits_a_whole_deadline_and_settles_unverif
     let removal_height = scenario.chain.height;
     scenario.chain.advance_blocks(1);
     assert_eq!(scenario.chain.list_replay_targets(), []);
-    assert_eq!(scenario.wait_for_outcome(id), (false, false));
+    while scenario.chain.list_replay_targets().is_empty() {
+        assert_eq!(scenario.chain.get_job().settlement, None);
+        scenario.chain.advance_blocks(1);
+    }
     assert!(scenario.chain.height > removal_height + 200);
+    scenario.chain.serve_replays(&scenario.truth);
+    assert_eq!(scenario.wait_for_outcome(id), (true, true));
+    assert_eq!(scenario.chain.get_account(EXECUTOR).slashed, scenario.chain.get_terms().bond);
 }
 
 #[test]

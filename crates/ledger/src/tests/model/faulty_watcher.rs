@@ -1,10 +1,12 @@
-//! A verifier without a balance, one of whose keys is faulty once (W1-W4, P10).
+//! A verifier without a balance, one of whose keys is faulty once (W1-W5, P10).
 //!
 //! The faulty key may claim any trace of the job, and may be convicted on another job at any time.
 
 use super::{LedgerModel, ModelState, find_key_claim, has_evidence};
 
+use crate::schema::{FundedReplays, ReplayCharges};
 use crate::tests::support::*;
+use crate::void_challenges::ReplayCharge;
 use stateright::Property;
 
 pub const FAULTY_KEY: WorkerId = get_worker(0);
@@ -89,6 +91,52 @@ pub fn list_properties() -> Vec<Property<LedgerModel>> {
         Property::<LedgerModel>::sometimes("verified after a removal", |_, state| {
             has_evidence(state, |evidence| *evidence == Evidence::KeyBarred)
                 && state.chain.get_job().settlement.is_some_and(|settlement| settlement.is_verified)
+        }),
+    ]
+}
+
+/// Returns `chain` as if replays of other jobs had contradicted the faulty key as often as its bond covers.
+pub fn spend_bond(mut chain: TestChain) -> TestChain {
+    let spent = chain.genesis.compute_protocol_parameters().verifier_bond;
+    let charge = ReplayCharge { spent, ..Default::default() };
+    chain.state.insert(ReplayCharges::encode_key(&(WATCHER, FAULTY_KEY)), encode(&charge));
+    chain
+}
+
+pub fn is_bond_spent(chain: &TestChain) -> bool {
+    let verifier_bond = chain.genesis.compute_protocol_parameters().verifier_bond;
+    let charge = chain.find_row::<ReplayCharges>(&(WATCHER, FAULTY_KEY));
+    charge.is_some_and(|charge| charge.spent >= verifier_bond)
+}
+
+/// The properties that hold although no other key ever claims.
+pub fn list_void_challenge_properties() -> Vec<Property<LedgerModel>> {
+    vec![
+        Property::<LedgerModel>::always("W5: finality", |model, state| {
+            !model.is_wrong_trace_final(state)
+                || find_key_claim(&state.chain, FAULTY_KEY).is_none_or(|claim| {
+                    claim.trace_digest != model.true_digest
+                        // A key that signs a false assertion gives up its claim.
+                        || matches!(claim.eliminated_by, Some(Evidence::Step { .. }))
+                })
+        }),
+        Property::<LedgerModel>::always("W5: termination", |model, state| {
+            let job = state.chain.get_job();
+            job.void_claim_count == 0
+                || job.defender.is_none()
+                || model.settles_without_workers(state)
+        }),
+        Property::<LedgerModel>::always("W5: replays", |_, ModelState { chain, .. }| {
+            !is_bond_spent(chain) || chain.find_row::<FundedReplays>(&JOB).is_none()
+        }),
+        Property::<LedgerModel>::always("W5: aborts", |_, ModelState { chain, .. }| {
+            is_bond_spent(chain) || chain.get_job().status != JobStatus::Aborted
+        }),
+        Property::<LedgerModel>::sometimes("a funded replay", |_, state| {
+            state.chain.find_row::<FundedReplays>(&JOB).is_some()
+        }),
+        Property::<LedgerModel>::sometimes("an abort", |_, state| {
+            state.chain.get_job().status == JobStatus::Aborted
         }),
     ]
 }

@@ -1,4 +1,4 @@
-//! Exhaustive search of the real ledger on one tiny job, for P1-P3, P5, P10, C11, W1-W4 and the money supply.
+//! Exhaustive search of the real ledger on one tiny job, for P1-P3, P5, P10, C11, W1-W5 and the money supply.
 //!
 //! The job runs 5 steps in 3 segments, with k = 2. One account is honest, but the adversary decides
 //! whether and when each of its transactions lands, which covers crashes, eviction and held moves.
@@ -7,6 +7,7 @@
 //!
 //! `GERDT_MODEL_SYBIL_COUNT` and `GERDT_MODEL_LIE_COUNT` (up to 5) enlarge the search.
 
+mod exclusions;
 mod faulty_watcher;
 mod state;
 mod transitions;
@@ -30,6 +31,8 @@ enum HonestRole {
     SlowWatcher,
     /// A verifier without a balance. One of its two keys is honest, and the other is faulty once.
     VerifierWithFaultyKey,
+    /// The same, but it has only the faulty key, and may have had false claims on other jobs.
+    VerifierWithOnlyFaultyKey,
     /// A verifier whose enrolment key the adversary has stolen.
     VerifierWithEnrolledKey,
 }
@@ -72,7 +75,10 @@ impl LedgerModel {
         let elf = create_program(5);
         let spec = JobSpec { expected_steps: 5, ..create_job_spec(0, hash_program(&elf), 8) };
         let fabricated = History::execute_job(&create_program(6), &spec);
-        let has_faulty_key = role == HonestRole::VerifierWithFaultyKey;
+        let has_faulty_key = matches!(
+            role,
+            HonestRole::VerifierWithFaultyKey | HonestRole::VerifierWithOnlyFaultyKey
+        );
         let has_enrolled_key = role == HonestRole::VerifierWithEnrolledKey;
         let verifiers = if role == HonestRole::Verifier || has_faulty_key || has_enrolled_key {
             &[WATCHER][..]
@@ -143,7 +149,7 @@ impl LedgerModel {
             .is_some_and(|settlement| settlement.trace_digest != self.true_digest)
     }
 
-    /// Returns whether the job becomes final when every worker dies and one validator censors.
+    /// Returns whether the job ends when every worker dies and one validator censors.
     /// Nobody supplies a start state, so validators can replay only the whole job.
     fn settles_without_workers(&self, state: &ModelState) -> bool {
         let mut chain = state.chain.clone();
@@ -158,10 +164,12 @@ impl LedgerModel {
                 chain.certify_statement(
                     &chain.create_statement(&self.histories[0], ReplayTarget::Job).unwrap(),
                 );
-            } else if chain.get_job().settlement.is_none() {
+            } else if !chain.get_job().has_ended() {
                 chain.end_block(chain.get_proposer(), [chain.get_proposer() != 0; 4], Vec::new());
             }
-            chain.get_job().settlement.is_some()
+            let job = chain.get_job();
+            job.settlement.is_some()
+                || (job.has_ended() && self.role == HonestRole::VerifierWithOnlyFaultyKey)
         })
     }
 }
@@ -183,7 +191,11 @@ impl Model for LedgerModel {
     type Action = ModelAction;
 
     fn init_states(&self) -> Vec<ModelState> {
-        vec![ModelState::new(self.initial_chain.clone())]
+        let mut chains = vec![self.initial_chain.clone()];
+        if self.role == HonestRole::VerifierWithOnlyFaultyKey {
+            chains.push(faulty_watcher::spend_bond(self.initial_chain.clone()));
+        }
+        chains.into_iter().map(ModelState::new).collect()
     }
 
     fn actions(&self, state: &ModelState, actions: &mut Vec<ModelAction>) {
@@ -219,8 +231,10 @@ impl Model for LedgerModel {
                     && !chain.is_barred(model.honest_account, model.honest_key)
             }),
             Property::<Self>::always("P5", |model, state| {
-                model.role == HonestRole::LeaseHolder
-                    || !model.is_wrong_trace_final(state)
+                matches!(
+                    model.role,
+                    HonestRole::LeaseHolder | HonestRole::VerifierWithOnlyFaultyKey
+                ) || !model.is_wrong_trace_final(state)
                     || faulty_watcher::has_undetected_lie(model, &state.chain)
             }),
             Property::<Self>::always("money and indexes", |_, state| {
@@ -247,6 +261,8 @@ impl Model for LedgerModel {
         ];
         if self.role == HonestRole::VerifierWithFaultyKey {
             properties.extend(faulty_watcher::list_properties());
+        } else if self.role == HonestRole::VerifierWithOnlyFaultyKey {
+            properties.extend(faulty_watcher::list_void_challenge_properties());
         }
         properties
     }
@@ -306,6 +322,11 @@ fn assert_fault_violates(fault: Fault, property: &'static str) {
         | Fault::FinalityIgnoresVoidClaims
         | Fault::VerificationDeadlineStays => {
             LedgerModel::new(HonestRole::VerifierWithFaultyKey, Some(fault), 1, 1)
+        }
+        Fault::VoidChallengesAreIgnored
+        | Fault::VoidChallengesReplayForFree
+        | Fault::VoidChallengesNeverEnd => {
+            LedgerModel::new(HonestRole::VerifierWithOnlyFaultyKey, Some(fault), 1, 1)
         }
         _ => LedgerModel::new(HonestRole::Watcher, Some(fault), 2, 1),
     };
@@ -368,6 +389,21 @@ fn properties_hold_for_a_verifier_without_a_balance_whose_key_is_faulty_once() {
     let lie_count = read_setting("GERDT_MODEL_LIE_COUNT", 1) as usize;
     let model = LedgerModel::new(HonestRole::VerifierWithFaultyKey, None, sybil_count, lie_count);
     assert_model_holds(model);
+}
+
+#[test]
+fn properties_hold_for_a_verifier_whose_only_key_is_convicted() {
+    let sybil_count = read_setting("GERDT_MODEL_SYBIL_COUNT", 2) as usize;
+    let lie_count = read_setting("GERDT_MODEL_LIE_COUNT", 1) as usize;
+    let role = HonestRole::VerifierWithOnlyFaultyKey;
+    assert_model_holds(LedgerModel::new(role, None, sybil_count, lie_count));
+}
+
+#[test]
+fn each_planted_fault_of_a_void_challenge_violates_w5() {
+    assert_fault_violates(Fault::VoidChallengesAreIgnored, "W5: finality");
+    assert_fault_violates(Fault::VoidChallengesReplayForFree, "W5: replays");
+    assert_fault_violates(Fault::VoidChallengesNeverEnd, "W5: termination");
 }
 
 #[test]

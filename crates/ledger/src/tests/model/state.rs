@@ -1,6 +1,6 @@
 //! A state of the model, and which states count as equal.
 
-use super::faulty_watcher::FAULTY_KEY;
+use super::faulty_watcher::{FAULTY_KEY, is_bond_spent};
 use crate::schema::*;
 use crate::tests::support::*;
 
@@ -39,9 +39,13 @@ impl ModelState {
             .list_rows::<Claims>(&JOB)
             .into_iter()
             .map(|(_, claim)| (claim.worker, claim.trace_digest, claim.game, claim.eliminated_by));
-        let mut bytes = encode(&(Vec::from_iter(claims), chain.is_barred(WATCHER, FAULTY_KEY)));
-        if let Some(settlement) = job.settlement {
-            return encode(&(bytes, settlement.trace_digest));
+        let mut bytes = encode(&(
+            Vec::from_iter(claims),
+            chain.is_barred(WATCHER, FAULTY_KEY),
+            is_bond_spent(chain),
+        ));
+        if job.has_ended() {
+            return encode(&(bytes, job.settlement.map(|settlement| settlement.trace_digest)));
         }
         let is_challenged = job.first_challenge_height.is_some();
         bytes.extend(encode(&(

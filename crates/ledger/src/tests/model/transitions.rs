@@ -42,7 +42,10 @@ impl LedgerModel {
         use ModelAction::Submit;
         let may_send = self.role != HonestRole::SlowWatcher
             || self.find_extensible_deadline(chain).is_some_and(|height| height <= chain.height);
-        if self.find_honest_claim(chain).is_none() && may_send {
+        if self.find_honest_claim(chain).is_none()
+            && may_send
+            && self.role != HonestRole::VerifierWithOnlyFaultyKey
+        {
             actions.push(Submit(self.honest_key, self.create_honest_claim(chain)));
         }
         let traces = || self.histories.iter().map(|history| chain.create_trace(history));
@@ -60,7 +63,7 @@ impl LedgerModel {
 
     pub fn list_actions(&self, chain: &TestChain, actions: &mut Vec<ModelAction>) {
         use ModelAction::*;
-        if chain.get_job().settlement.is_some() {
+        if chain.get_job().has_ended() {
             return;
         }
         actions.extend([EndByzantineBlock, EndHonestBlock, EndCongestedBlock]);
@@ -178,7 +181,7 @@ impl LedgerModel {
         }
         state.is_claim_sent = state.is_claim_due;
         state.is_claim_due |= match self.role {
-            HonestRole::LeaseHolder => false,
+            HonestRole::LeaseHolder | HonestRole::VerifierWithOnlyFaultyKey => false,
             HonestRole::Verifier
             | HonestRole::VerifierWithFaultyKey
             | HonestRole::VerifierWithEnrolledKey => true,

@@ -3,7 +3,9 @@
 use super::*;
 use crate::ledger::Ledger;
 use crate::scheduler::{EXECUTOR_RUN, LeaseStage};
-use crate::schema::{JobQueues, RankedWorkers, ShareLoads, Shares};
+use crate::schema::{
+    ExcludedWorkers, JobQueues, LendingLeases, RankWaits, RankedWorkers, ShareLoads, Shares,
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 impl TestChain {
@@ -43,7 +45,7 @@ impl TestChain {
                     assert!(state.leader.is_none() && held.stage != LeaseStage::Executed);
                 }
                 if held.stage != LeaseStage::Executed {
-                    let is_late = held.stage == LeaseStage::Late;
+                    let is_late = held.stage.lends_core();
                     let slot =
                         (schedule.owner, schedule.declared_ms, state.terms.run_steps, is_late);
                     let load =
@@ -85,6 +87,17 @@ impl TestChain {
         assert!(
             self.list_rows::<JobQueues>(&()).iter().all(|(((id, _), _), _)| share_ids.contains(id))
         );
+        for ((worker, owner), _) in self.list_rows::<LendingLeases>(&()) {
+            let states =
+                self.list_job_states().into_iter().filter(|row| row.1.schedule.owner == owner);
+            let mut leases =
+                states.filter_map(|(_, state)| state.schedule.find_worker_lease(worker));
+            assert!(leases.any(|(_, held)| held.stage.lends_core()), "no lease lends a core");
+        }
+        assert!(self.list_rows::<RankWaits>(&()).iter().all(|((id, _), _)| share_ids.contains(id)));
+        for ((_, id), ()) in self.list_rows::<ExcludedWorkers>(&()) {
+            assert!(self.get_row::<WorkerStates>(&id).is_excluded);
+        }
         self.assert_worker_ranks();
     }
 

@@ -3,8 +3,10 @@
 mod endless_jobs;
 mod equal_loads;
 mod fleet;
+mod interference;
 mod simulation;
 mod understated_times;
+mod unserved;
 mod verifiers;
 
 use super::support::*;

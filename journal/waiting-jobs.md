@@ -1,0 +1,59 @@
+# What a job may wait for
+
+## Problem
+
+Five bugs had one cause: a timer measured something other than its own job's wait. The verification deadline ran while the verifier worked on other jobs,
+so a lie became final beside it. A queue had one timer, which every urgent job restarted. Only late leases lent their cores, and never to their own owner.
+
+## Method
+
+`waiting_jobs/interference.rs` runs a night twice: alone, and with up to three of endless jobs, jobs that declare eight days, a stream of urgent jobs and a conviction.
+The jobs are the night's owner's or another's, and the workers schedule as the daemon does. The payouts must be equal, and the delay within the documented bound.
+It found four faults in the first versions of the rules.
+
+## The verification deadline
+
+| Option | Outcome |
+|---|---|
+| Refuse jobs that declare more than `verification_blocks` | Not built. Two jobs of half that time do the same |
+| Wait for as long as a watcher runs | An owner's own idle verifier would lock executors' bonds for ever. The planted fault `PostponementNeverEnds` |
+| Wait only for a watcher that is not suspended | Not built. A live watcher is suspended for a block whenever it returns a lease, and another owner can cause that |
+| Postpone up to 4 days, and count that as a failed lease, which goes first | **Wrong guess.** Urgent jobs that overrun are failed jobs too, and have a higher priority. The lie was final after the 4 days |
+| **Postpone up to 4 days, in a stage of its own that precedes all others (chosen)** | The job is checked within the verifier's current leases |
+
+## Loans
+
+Waiting makes no lie final, but the night still misses its cutoff. So a lease that is on time lends its core after an hour, like a [late one](late-leases.md).
+Making it late instead would lease an honest job of 8 hours to four workers.
+
+An owner's jobs must also pass its own endless one, without a batch that overruns as a whole pausing itself. The first rule was that a job may borrow once the lease is as
+old as its own would be at its expiry. Each row adds to the one before.
+
+| Rule | What the tests showed |
+|---|---|
+| Only that, with an exception for jobs whose deadline was postponed | A job without a claim has no deadline, and waited for ever. The exception now counts from the admission |
+| Jobs with three failures get no loan from their own owner | 16 of 150 seeds exceeded the bound, 7 of them with a final lie. The worker returns its second late lease, that job is first in the queue again, and takes the next loan as a stranger |
+| Each failure from the third halves the blocks in which a job may borrow | All seeds pass. But a backlog of jobs that took 8 times their declared time borrowed from itself, and was returned up to 21 times |
+| A late lease that finishes restarts the age | That backlog never borrows. Another owner's share beside endless jobs fell to 41 to 44%, below the test's 45% |
+| **Beside another owner: four times the age, one core, and no job with three failures (chosen)** | 45 to 98%, and 300 seeds pass |
+
+A lower class for jobs that keep failing would be simpler than the halving. But queue entries are derived from a job's row, and version 7 must derive the same ones from the rows of version 6.
+
+## Jobs that no executor takes
+
+| Option | Outcome |
+|---|---|
+| Count from the job's earliest close alone | Not built. A night whose executors are 88 minutes behind `watch_cores` would be opened as a whole, and executed once |
+| **One wait for each class and priority (chosen)** | A lease restarts only the wait of jobs that it was ahead of anyway |
+
+The long wait now needs a busy executor with the funds. A search reads at most 256 executors that hold leases, and assumes that a further one has them.
+A sybil with the funds still gets the 88 minutes.
+
+An excluded key gets the jobs that have opened this way and have no verifier. Ending its exclusion instead would let any owner pardon a liar for all others.
+
+## Remaining costs
+
+- A long job that is paused for another owner can become late, and is then also leased to a second worker.
+- A verifier that is over four days behind still lets a job settle as unverified.
+- A job without a claim waits for as long as its own owner's urgent jobs fill both pools.
+- An excluded key's claim on a job without a verifier is unchecked, like any other on such a job.
