@@ -1,4 +1,4 @@
-/* An ecall of the program continues at the second instruction, and the machine starts at the fourth,
+/* An ecall of the program continues at the second instruction, and the machine starts at the third,
  * by which a commitment shows its version. */
     .section .text.entry, "ax"
     .globl _start
@@ -7,8 +7,8 @@ _start:
     .option norvc
     ebreak
     j system_call
-    ebreak
     j start_process
+    ebreak
     .option pop
 
 /* void read_dataset_leaves(void *leaves, uint64_t offset, size_t leaf_count); see crates/vm/src/dataset_read.rs.

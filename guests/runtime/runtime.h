@@ -1,4 +1,4 @@
-/* The runtime of machine version 4: it starts a static Linux program and handles its system calls.
+/* The runtime of machine version 5: it starts a static Linux program and handles its system calls.
  *
  * It runs inside the guest, so one system call is many ordinary steps, each with a small witness. The loader copies it
  * into every program image, so any change to the compiled bytes is a new machine version. */

@@ -178,12 +178,18 @@ impl InitialState {
         match program.get_machine_version() {
             MachineVersion::V1 => cpu.registers[SP as usize] = ram_end,
             MachineVersion::V2 => cpu.extension = Some(Extension::default()),
-            version @ (MachineVersion::V3 | MachineVersion::V4) => {
+            version @ (MachineVersion::V3 | MachineVersion::V4 | MachineVersion::V5) => {
                 let file_ends = Some(config.compute_file_ends(version));
-                let is_version_4 = version == MachineVersion::V4;
+                let is_version_4 = version >= MachineVersion::V4;
+                let is_version_5 = version == MachineVersion::V5;
                 let dataset = config.dataset.map(|root| DatasetState::new(root).into());
-                cpu.extension =
-                    Some(Extension { file_ends, is_version_4, dataset, ..Extension::default() });
+                cpu.extension = Some(Extension {
+                    file_ends,
+                    is_version_4,
+                    is_version_5,
+                    dataset,
+                    ..Extension::default()
+                });
             }
         }
 

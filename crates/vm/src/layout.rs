@@ -110,5 +110,11 @@ pub mod v4 {
     pub const READS_DATA_TO_END_ADDRESS: u64 = HANDLES_NANS_ADDRESS + 1;
 }
 
+/// The addresses in which machine version 5 differs from version 4.
+pub mod v5 {
+    /// The initial pc.
+    pub const ENTRY: u64 = super::v4::RUNTIME_BASE + 8;
+}
+
 const _: () = assert!(PROGRAM_BASE + MAX_ELF_BYTES + MAX_MEMORY_BYTES < v1::RESULT_BASE);
 const _: () = assert!(DATA_BASE + MAX_DATA_BYTES < v2::STACK_BASE);

@@ -6,7 +6,7 @@ use crate::merkle::{
     LeafTree, MemoryTree, NodeCache, ROOT_LEVEL, get_level, get_zero_hash, pad_to_pages,
 };
 use crate::proof::{LeafProof, PartialMemory};
-use crate::state::VERSION_3_HASH_TAG;
+use crate::state::{VERSION_3_HASH_TAG, VERSION_5_HASH_TAG};
 use crate::{Cpu, Hash, MachineVersion, Memory, Status, TerminalState};
 
 const RESULT_KEY: DomainKey = create_domain_key("gerdt machine 1 result");
@@ -83,8 +83,10 @@ impl<F: FnMut(u64) -> LeafProof> PartialMemory<F> {
             }
         };
         let mut machine_hash = cpu.compute_hash(&self.root);
-        if version == MachineVersion::V3 {
-            machine_hash.0[28..].copy_from_slice(&VERSION_3_HASH_TAG);
+        match version {
+            MachineVersion::V3 => machine_hash.0[28..].copy_from_slice(&VERSION_3_HASH_TAG),
+            MachineVersion::V5 => machine_hash.0[28..].copy_from_slice(&VERSION_5_HASH_TAG),
+            _ => {}
         }
         Some(TerminalState {
             status: cpu.status,

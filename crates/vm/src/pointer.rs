@@ -15,7 +15,7 @@ pub const fn create_bounded_pointer(address: u64, end: u64) -> u64 {
 
 impl MachineVersion {
     pub const fn has_bounded_pointers(self) -> bool {
-        matches!(self, Self::V4)
+        matches!(self, Self::V4 | Self::V5)
     }
 
     /// Returns the address at which `pointer` accesses `byte_count` bytes. Beyond a bound it keeps [`BOUNDED_FLAG`].

@@ -10,18 +10,19 @@ use crate::elf::{
     validate_size,
 };
 use crate::layout::{
-    MAX_ELF_BYTES, MAX_IMAGE_END, MAX_MEMORY_BYTES, PAGE_BYTES, PROGRAM_BASE, v2, v3, v4,
+    MAX_ELF_BYTES, MAX_IMAGE_END, MAX_MEMORY_BYTES, PAGE_BYTES, PROGRAM_BASE, v2, v3, v4, v5,
 };
 use crate::merkle::{MemoryTree, NodeCache, Page, ZERO_PAGE, ZeroMemory};
 use crate::step::split_access;
 use crate::{Declarations, Hash, MachineVersion, RoutineImage};
 
-/// The code that starts a program and handles its system calls. Releases 0.4.0 and 0.5.0 have the
-/// sources of those of versions 2 and 3.
+/// The code that starts a program and handles its system calls. Releases 0.4.0 to 0.6.0 have the
+/// sources of those of versions 2 to 4.
 const VERSION_2_RUNTIME: &[u8] = include_bytes!("runtime_v2.bin");
 const VERSION_3_RUNTIME: &[u8] = include_bytes!("runtime_v3.bin");
-const VERSION_4_RUNTIME: &[u8] = include_bytes!("runtime.bin");
-const _: () = assert!(v4::RUNTIME_BASE + VERSION_4_RUNTIME.len() as u64 <= v4::ROUTINE_ADDRESS);
+const VERSION_4_RUNTIME: &[u8] = include_bytes!("runtime_v4.bin");
+const VERSION_5_RUNTIME: &[u8] = include_bytes!("runtime.bin");
+const _: () = assert!(v4::RUNTIME_BASE + VERSION_5_RUNTIME.len() as u64 <= v4::ROUTINE_ADDRESS);
 
 /// What the ledger needs of a program to derive c_0 (C3).
 #[derive(
@@ -54,6 +55,7 @@ impl ProgramCommitment {
         match self.entry {
             v3::ENTRY => MachineVersion::V3,
             v4::ENTRY => MachineVersion::V4,
+            v5::ENTRY => MachineVersion::V5,
             PROGRAM_BASE.. => MachineVersion::V1,
             _ => MachineVersion::V2,
         }
@@ -172,14 +174,15 @@ impl Program {
         executable.segments.iter().for_each(|segment| write_bytes(segment.address, segment.bytes));
         let (mut entry, code_start) = (executable.entry, executable.version.get_code_start());
         if executable.version > MachineVersion::V1 {
+            if executable.version >= MachineVersion::V4 {
+                write_bytes(v4::DECLARATIONS_ADDRESS, declarations);
+                routine
+                    .iter()
+                    .for_each(|(_, image)| write_bytes(v4::ROUTINE_ADDRESS, &image.encode()));
+            }
             let (runtime, runtime_entry) = match executable.version {
-                MachineVersion::V4 => {
-                    write_bytes(v4::DECLARATIONS_ADDRESS, declarations);
-                    routine
-                        .iter()
-                        .for_each(|(_, image)| write_bytes(v4::ROUTINE_ADDRESS, &image.encode()));
-                    (VERSION_4_RUNTIME, v4::ENTRY)
-                }
+                MachineVersion::V5 => (VERSION_5_RUNTIME, v5::ENTRY),
+                MachineVersion::V4 => (VERSION_4_RUNTIME, v4::ENTRY),
                 MachineVersion::V3 => (VERSION_3_RUNTIME, v3::ENTRY),
                 _ => (VERSION_2_RUNTIME, v2::RUNTIME_BASE),
             };

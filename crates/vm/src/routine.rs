@@ -4,7 +4,7 @@
 //! address 0 that holds either program's image by the routine's. The memory above it stays, with the job's files.
 
 use crate::instruction::register::A7;
-use crate::layout::{MAX_IMAGE_END, PROGRAM_BASE, v4};
+use crate::layout::{MAX_IMAGE_END, PROGRAM_BASE, v4, v5};
 use crate::merkle::get_level;
 use crate::step::Stop;
 use crate::{Cpu, Hash, MachineVersion, Memory, Status, Trap};
@@ -44,14 +44,14 @@ impl RoutineImage {
 impl Cpu {
     /// Whether the payout routine has replaced the model.
     pub fn runs_routine(&self) -> bool {
-        self.get_version() == MachineVersion::V4
+        self.get_version() >= MachineVersion::V4
             && self.extension.as_ref().is_some_and(|extension| extension.runs_routine)
     }
 
     /// Whether an `ecall` of the runtime would start the routine.
     pub(crate) fn has_routine_call(&self) -> bool {
         self.registers[A7 as usize] == START_ROUTINE_CALL
-            && self.get_version() == MachineVersion::V4
+            && self.get_version() >= MachineVersion::V4
     }
 
     pub(crate) fn enter_routine(&mut self, image: &RoutineImage) {
@@ -64,5 +64,5 @@ pub(crate) fn start_routine(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u
     let image = RoutineImage::load(memory).ok_or(Status::Trapped(Trap::UnsupportedSyscall))?;
     memory.replace_image(&image)?;
     cpu.enter_routine(&image);
-    Ok(v4::ENTRY)
+    Ok(if cpu.get_version() == MachineVersion::V4 { v4::ENTRY } else { v5::ENTRY })
 }

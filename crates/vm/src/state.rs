@@ -22,8 +22,11 @@ const TERMINAL_KEY: DomainKey = create_domain_key("gerdt machine 1 terminal");
 const VERSION_2_MARKER: u8 = 0x82;
 const VERSION_3_MARKER: u8 = 0x83;
 const VERSION_4_MARKER: u8 = 0x84;
+const VERSION_5_MARKER: u8 = 0x85;
 /// Ends the `machine_hash` of a terminal state of version 3.
 pub(crate) const VERSION_3_HASH_TAG: [u8; 4] = *b"GDT3";
+/// Ends the `machine_hash` of a terminal state of version 5.
+pub(crate) const VERSION_5_HASH_TAG: [u8; 4] = *b"GDT5";
 
 /// Why a guest failed. The pc stays at the instruction that trapped.
 #[derive(
@@ -131,10 +134,14 @@ pub struct Extension {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file_ends: Option<FileEnds>,
-    /// Ignored without `file_ends`. [`Cpu`] encodes it in its marker.
+    /// Set from version 4 on, and ignored without `file_ends`. [`Cpu`] encodes it in its marker.
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_version_4: bool,
+    /// Ignored without `is_version_4`. [`Cpu`] encodes it in its marker.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_version_5: bool,
     /// Ignored before version 4. [`Cpu`] encodes it.
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -201,7 +208,9 @@ impl BorshSerialize for Cpu {
                 extension @ Extension { file_ends: Some(file_ends), runs_routine, dataset, .. },
             ) => {
                 let additions = (file_ends, runs_routine, dataset);
-                borsh::to_writer(writer, &(VERSION_4_MARKER, fields, extension, additions))
+                let marker =
+                    if extension.is_version_5 { VERSION_5_MARKER } else { VERSION_4_MARKER };
+                borsh::to_writer(writer, &(marker, fields, extension, additions))
             }
         }
     }
@@ -210,17 +219,18 @@ impl BorshSerialize for Cpu {
 impl BorshDeserialize for Cpu {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let first_byte = [u8::deserialize_reader(reader)?];
-        let has_extension = matches!(first_byte, [VERSION_2_MARKER..=VERSION_4_MARKER]);
+        let has_extension = matches!(first_byte, [VERSION_2_MARKER..=VERSION_5_MARKER]);
         let reader = &mut first_byte[usize::from(has_extension)..].chain(reader);
         let (status, step_count, pc, registers, step_limit, code_end, ram_end) =
             BorshDeserialize::deserialize_reader(reader)?;
         let mut extension =
             has_extension.then(|| Extension::deserialize_reader(reader)).transpose()?;
-        if let (Some(extension), [marker @ VERSION_3_MARKER..=VERSION_4_MARKER]) =
+        if let (Some(extension), [marker @ VERSION_3_MARKER..=VERSION_5_MARKER]) =
             (&mut extension, first_byte)
         {
             extension.file_ends = Some(FileEnds::deserialize_reader(reader)?);
-            extension.is_version_4 = marker == VERSION_4_MARKER;
+            extension.is_version_4 = marker >= VERSION_4_MARKER;
+            extension.is_version_5 = marker == VERSION_5_MARKER;
             if extension.is_version_4 {
                 (extension.runs_routine, extension.dataset) =
                     BorshDeserialize::deserialize_reader(reader)?;
@@ -237,7 +247,8 @@ impl Cpu {
             None => MachineVersion::V1,
             Some(Extension { file_ends: None, .. }) => MachineVersion::V2,
             Some(Extension { is_version_4: false, .. }) => MachineVersion::V3,
-            Some(_) => MachineVersion::V4,
+            Some(Extension { is_version_5: false, .. }) => MachineVersion::V4,
+            Some(_) => MachineVersion::V5,
         }
     }
 
@@ -341,7 +352,7 @@ pub struct TerminalState {
     /// Root of the result, which is empty unless halted.
     pub result_root: Hash,
     pub result_bytes: u64,
-    /// [`Cpu::compute_hash`] of the final registers and memory. Version 3 replaces its last 4 bytes.
+    /// [`Cpu::compute_hash`] of the final registers and memory. Versions 3 and 5 replace its last 4 bytes.
     pub machine_hash: Hash,
 }
 
@@ -389,6 +400,11 @@ impl TerminalState {
     /// Returns whether this can be the terminal state of a job of machine version 3.
     pub fn has_version_3_tag(&self) -> bool {
         self.machine_hash.0.ends_with(&VERSION_3_HASH_TAG)
+    }
+
+    /// Returns whether this can be the terminal state of a job of machine version 5.
+    pub fn has_version_5_tag(&self) -> bool {
+        self.machine_hash.0.ends_with(&VERSION_5_HASH_TAG)
     }
 
     /// Validates the fields and returns those that the ledger settles.

@@ -49,11 +49,12 @@ pub const fn compute_max_state_bytes(version: MachineVersion, memory_bytes: u64)
         MachineVersion::V1 => 306,
         MachineVersion::V2 => 580,
         MachineVersion::V3 => 596,
-        MachineVersion::V4 => 774,
+        MachineVersion::V4 | MachineVersion::V5 => 774,
     };
     let fixed_range = version.get_fixed_writable_range();
     // A payout routine's RAM starts where its own code ends, which can be below the model's.
-    let code_bytes = if matches!(version, MachineVersion::V4) { MAX_ELF_BYTES } else { 0 };
+    let code_bytes =
+        if matches!(version, MachineVersion::V4 | MachineVersion::V5) { MAX_ELF_BYTES } else { 0 };
     let leaf_count =
         memory_bytes / LEAF_BYTES + (code_bytes + fixed_range.end - fixed_range.start) / LEAF_BYTES;
     leaf_count.saturating_mul(4 + LEAF_BYTES).saturating_add(4 + max_cpu_bytes + 4)

@@ -18,6 +18,8 @@ pub enum MachineVersion {
     V3 = 3,
     /// Fails a job on an invalid division, and on whatever its [`crate::Declarations`] do not allow.
     V4 = 4,
+    /// The programs and the layout of version 4, with a runtime closer to Linux.
+    V5 = 5,
 }
 
 impl MachineVersion {
@@ -29,13 +31,14 @@ impl MachineVersion {
         match machine_version {
             ..3 => Self::V2,
             3 => Self::V3,
-            4.. => Self::V4,
+            4 => Self::V4,
+            5.. => Self::V5,
         }
     }
 
     /// Whether a job may have a dataset and arguments.
     pub const fn has_datasets(self) -> bool {
-        matches!(self, Self::V4)
+        matches!(self, Self::V4 | Self::V5)
     }
 
     /// Returns the lowest readable and executable address.
@@ -43,7 +46,7 @@ impl MachineVersion {
         match self {
             Self::V1 => PROGRAM_BASE,
             Self::V2 | Self::V3 => v2::RUNTIME_BASE,
-            Self::V4 => v4::RUNTIME_BASE,
+            Self::V4 | Self::V5 => v4::RUNTIME_BASE,
         }
     }
 

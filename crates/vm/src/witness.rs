@@ -22,7 +22,7 @@ const fn get_max_proof_count(version: MachineVersion) -> usize {
     match version {
         MachineVersion::V1 => 3,
         MachineVersion::V2 | MachineVersion::V3 => 4,
-        MachineVersion::V4 => 5,
+        MachineVersion::V4 | MachineVersion::V5 => 5,
     }
 }
 

@@ -56,6 +56,7 @@ fn generate_cpu(rng: &mut ChaCha8Rng) -> Cpu {
         return_pc,
         file_ends,
         is_version_4,
+        is_version_5: is_version_4 && rng.random(),
         dataset: None,
     };
     let extension = rng.random_bool(0.5).then_some(extension);

@@ -19,4 +19,5 @@ mod transfer;
 mod version_2;
 mod version_3;
 mod version_4;
+mod version_5;
 mod witness;
