@@ -145,10 +145,24 @@ impl Owner<'_> {
             Answer::NameEvent => name_event(batch),
             Answer::NameOtherEvent => name_event(other),
         };
-        let Err(refusal) = self.declare_separation(label, declaration, distinct_batches).await
-        else {
-            return Ok(());
-        };
+        let mut result = self.declare_separation(label, declaration, distinct_batches).await;
+        if let Some(original) = declaration.get_original()
+            && result.as_ref().is_err_and(|refusal| refusal.contains("first declare"))
+        {
+            let event = self.books.get_event(label);
+            if self.books.batches[&event].declaration == Declaration::Unnamed {
+                result =
+                    self.declare_separation(event, Declaration::Event(event), Vec::new()).await;
+                require!(result.is_ok(), Advice, "an advised declaration succeeds", "{result:?}");
+            }
+            result = self
+                .declare_separation(original, self.books.batches[&event].declaration, Vec::new())
+                .await;
+            if result.is_ok() {
+                result = self.declare_separation(label, declaration, Vec::new()).await;
+            }
+        }
+        let Err(refusal) = result else { return Ok(()) };
         let original =
             declaration.get_original().filter(|_| refusal.contains("a batch of their own"));
         require!(original.is_some(), Advice, "an advised declaration succeeds", "{refusal}");

@@ -268,7 +268,10 @@ impl Books {
             // A correction that no export has questioned moves its beneficiary's payments to its policy.
             if let Some(policy) = attempt.job.policy
                 && is_in_force
-                && attempt.job.get_payout() > 0
+                && attempt.job.get_payout()
+                    > key.sum_transfers(attempt.job.beneficiary, |row| {
+                        row.policy == Some(policy.key)
+                    })
                 && self.get_version(attempt) == Some(attempt.batch)
             {
                 let attempts = key

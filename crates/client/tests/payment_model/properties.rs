@@ -218,9 +218,9 @@ impl Key<'_> {
             let is_correction = self.get_version(other) < self.get_version(attempt)
                 || (self.get_version(other) > self.get_version(attempt)
                     && other.batch > attempt.batch);
-            let get_policy_key = |job: &Job| job.policy.map(|policy| policy.key);
+            let other_key = other.job.policy.map(|policy| policy.key);
             other.job.beneficiary != job.beneficiary
-                || (job.policy.is_some() && get_policy_key(&other.job) != get_policy_key(job))
+                || self.list_policies(attempt).iter().any(|policy| Some(policy.key) != other_key)
                 || (!is_correction
                     && (other.job.reading, other.job.payer, other.job.policy)
                         != (job.reading, job.payer, job.policy))
@@ -317,7 +317,11 @@ impl Books {
     pub fn check_remainder(&self, batch: BatchLabel, is_complete: bool) -> Verdict {
         for attempt in self.list_attempts(batch) {
             let key = self.get_key(attempt);
-            if key.is_in_force(attempt) {
+            // A held correction may keep a released original unpaid, but not with status 0.
+            let has_held_correction = key.attempts.iter().any(|other| {
+                other.hold_time.is_some() && key.get_version(other) > key.get_version(attempt)
+            });
+            if key.is_in_force(attempt) && (is_complete || !has_held_correction) {
                 let due = Amount(key.compute_certain_due(attempt));
                 require!(due.0 == 0, Liveness, "a run pays what is due", "{attempt} lacks {due}");
             }
