@@ -205,6 +205,10 @@ impl Books {
 
     /// Applies a release that has succeeded for the job at `index`.
     pub fn record_release(&mut self, index: usize, release: Release) {
+        // It counts against the earlier holds of an event that the batch joins later.
+        if !self.get_key(&self.attempts[index]).is_held(&self.attempts[index]) {
+            self.attempts[index].release_time = Some(self.time);
+        }
         let attempt = &mut self.attempts[index];
         let is_aborted = self.batches[&attempt.batch].abort_time.is_some();
         // A job's latest decision replaces the earlier one. A selection may also keep it.
@@ -280,7 +284,10 @@ impl Books {
                     .filter(|other| other.job.beneficiary == attempt.job.beneficiary);
                 let indexes = Vec::from_iter(attempts.map(|attempt| attempt.index));
                 for transfer in &mut self.transfers {
-                    if indexes.contains(&transfer.attempt) && transfer.policy.is_some() {
+                    if indexes.contains(&transfer.attempt)
+                        && transfer.policy.is_some()
+                        && transfer.instructed > 0
+                    {
                         transfer.policy = Some(policy.key);
                     }
                 }
