@@ -1,10 +1,82 @@
 # An independent model of what is owed
 
-Two rounds of single patches left 47 rows of payment bugs, because no test knew what is owed. The random nights had 4 seeds, one beneficiary, one limit,
+Two rounds of single patches left 47 known payment bugs in 87fbdf02, because no test knew what is owed. The random nights had 4 seeds, one beneficiary and one limit,
 and panicked on any question. `crates/client/tests/payment_model` generates an owner's commands and its bank's replies, runs them through the real client,
-exporter, approver and ledger, and judges each answer from books of its own.
+exporter, approver and ledger, and judges each answer from books of its own. Its author wrote none of the fixes.
 
 ```sh
-.ci/test --test payment_model
+.ci/test --test payment_model    # 14 properties, 150 seeds each
 GERDT_SEEDS=5000..9000 GERDT_EXAMPLES=3 cargo test -p gerdt-client --test payment_model -- --ignored
 ```
+
+## The oracle
+
+A second implementation that predicts each payment would need a rule for every combination, and the guides have none for many. It would copy the product's guesses.
+So the books hold only facts: the files, the commands that succeeded, and what the bank did. Whether a job counts is yes, no or maybe, and each choice
+among the maybes is an interpretation.
+
+- A payment needs one interpretation that owes it, and an answer to each question that it raises.
+- A debt that all interpretations have must be paid by the next run, unless a hold or a limit withholds it.
+- A refusal needs a cause in the rows, and its advice must work. The owner knows only the message's text. So refusing everything fails.
+- Each amount of a report must be that of some interpretation.
+
+Each seed enables a random subset of the features, with one to four job ids and at most five batches, beside those that messages advise.
+A failing seed is shrunk while it violates the same rule, and printed as commands.
+
+## The driver
+
+Calling `gerdt-payments` directly would have been fastest, but the driver would have had to repeat the exporter, the selections and the index lookups, which had many of the bugs.
+It uses the client over loopback instead. The times are CPU seconds for one seed, measured once each on a busy machine.
+
+| Driver | Seconds |
+|---|--:|
+| One validator, which produces a block on demand for 16 concurrent seeds | 0.60 |
+| A block only when every seed awaits one, 32 seeds, and jemalloc | 0.46 |
+| Lists and statements read without proofs, cached replies, and evidence in 30% of the seeds | 0.31 |
+| 48 seeds at a time, without a pause between groups | 0.26 |
+
+The first guess was that certificates dominate. They took 30%; the rest is about 2,000 queries for each seed, because a read of a history takes dozens.
+CI's 2,100 seeds take about 9 CPU minutes. That misses the aim of one minute on a few cores: it needs nine.
+
+## What it finds in 87fbdf02
+
+Seeds 0 to 1,299 of commit 50abaee4 gave 567 violations of 29 rules on the payment code of 87fbdf02. Of those, 118 were shrunk, and model-labelled by reading them.
+They show **26 of the known bugs**:
+
+| Bug | Seed | Bug | Seed |
+|---|--:|---|--:|
+| beneficiary-advice-pays-changed-readings-twice | 283 | statement-shows-outdated-limit | 10 |
+| all-ambiguous-releases-unverified | 1010 | policy-statement-omits-pending-correction | 44 |
+| hold-misses-unapproved-retry | 67 | evidence-misstates-unpaid-total | 40 |
+| abort-revives-corrected-payout | 198 | evidence-accepts-rejected-file | 29 |
+| correction-reverts-sale-without-question | 263 | over-limit-rest-cannot-be-held | 18 |
+| distinct-from-first-payer-hides-later-payer | 4 | rejected-file-blocks-other-files | 329 |
+| reformatted-beneficiary-pays-copy | 54 | correction-with-added-job-loops-advice | 16 |
+| retry-debits-other-payer | 1241 | settle-fails-after-advised-declaration | 10 |
+| held-retry-lifts-aggregate-limit | 692 | table-duplicate-rejection-pays-twice | 23 |
+| corrected-period-escapes-aggregate-limit | 229 | duplicate-rejection-shown-as-paid | 16 |
+| recoverable-credited-to-wrong-payer | 204 | envelope-drops-file-rejection | 7 |
+| recoverable-repeats-in-statements | 8 | paid-status-hides-wrong-debit | 161 |
+| unapproved-run-listed-as-debt | 21 | reply-reason-publishes-iban | 368 |
+
+- **It was not a blind test.** Its author had read the bugs' write-ups, and the old arithmetic while learning the interfaces. The last five bugs of the right column
+  come from reply templates that were written with them in mind. The other 21 come from combinations of general steps.
+- Three more show their cause with another symptom, and are not counted: raised-limit-cuts-repayment (40, without a return), retry-of-correction-admits-other-jobs
+  (277, a false debt) and correction-after-changed-beneficiary-pays-in-full (492, a missing debt). An earlier generator also showed return-withdraws-paid-correction.
+- It has the steps for these, but no shrunk history showed them: released-correction-and-retry-pay-twice, all-finished-ends-inherited-hold, held-correction-blocks-released-original,
+  lower-correction-is-not-indexed, approval-ignores-aggregate-limit and repaid-additional-payment-is-not-recoverable.
+- It has no steps for stolen keys, migrated chains, bank details, second opinions, split files, concurrency or crashes. It does not check what a release prints.
+  The random nights keep their crashes, large runs and richer bank, and the random declarations their unnamed events, so neither was deleted.
+
+## What it found in drafts of the fixes
+
+| Find | Seeds |
+|---|---|
+| A new batch of machine version 1 was taken for a migrated one, so a respelled id was paid twice | 3 of 900 |
+| A beneficiary whom the owner had chosen by a hold stayed owed beside a later correction's | 1 of 900 |
+| `settle` recorded no run for a correction to 0.00, so an abort revived the original | 1 of 3,600 |
+| A newer batch's higher limit was missed if another of its jobs inherited the policy | 1 of 3,600 |
+| The advice `--corrects` was refused as circular, after an older batch was declared a retry of a newer one | 2 of 3,600 |
+
+The oracle was wrong nine times, and was relaxed to what the guides say. Four of those concerned payments that it moved to a correction's policy
+although they were recoverable, returned or another beneficiary's.
