@@ -421,15 +421,14 @@ class Client:
 
     def release_all_duplicates(self, batch_id: str) -> DecisionSummary:
         """Let the next run pay again every job in the state `duplicate`."""
-        return self._decide_payments(
-            batch_id, {"state": "duplicate"}, "release_unverified_duplicate"
-        )
+        return self._decide_payments(batch_id, {"state": "duplicate"}, "release_duplicate")
 
     def release_all_ambiguous(self, batch_id: str) -> DecisionSummary:
-        """Let the next run pay in full every job in the state `ambiguous`."""
-        return self._decide_payments(
-            batch_id, {"state": "ambiguous"}, "release_unverified_duplicate"
-        )
+        """Let the next run pay every `ambiguous` job whose beneficiary has changed.
+
+        Unless the batch is a correction, the former beneficiary keeps its payment too.
+        """
+        return self._decide_payments(batch_id, {"state": "ambiguous"}, "release_duplicate")
 
     def hold_all_ambiguous(self, batch_id: str) -> DecisionSummary:
         """Keep every job in the state `ambiguous` out of future runs."""

@@ -231,14 +231,27 @@ class Overpayment:
     beneficiary: str
     paid_in_batch: str
     recoverable: Decimal
+    payer: str | None
+
+
+@dataclass(frozen=True, slots=True)
+class DuePayment:
+    """What the next run pays for a released job, on top of a payment to `in_addition_to`."""
+
+    job_id: str
+    beneficiary: str
+    due: Decimal
+    in_addition_to: str | None
 
 
 @dataclass(frozen=True, slots=True)
 class DecisionSummary:
     """A hold or release.
 
-    Of the released jobs, `unverified_count` stay unpaid because they are unverified, and
-    `duplicate_count` because another batch has paid them.
+    Of the released jobs, `unverified_count` stay unpaid because they are unverified,
+    `duplicate_count` because another batch has paid them, and `superseded_count` because of a
+    correction. `ambiguous_count` jobs of the batch still have a question. Of the held jobs,
+    `instructed_count` have a payment in a recorded run.
     """
 
     decision: Literal[
@@ -248,6 +261,11 @@ class DecisionSummary:
     unverified_count: int
     height: int
     duplicate_count: int
+    superseded_count: int
+    ambiguous_count: int
+    instructed_count: int
+    due_payments: list[DuePayment]
+    due_total: Decimal
 
 
 @dataclass(frozen=True, slots=True)
@@ -309,6 +327,7 @@ class ExportSummary:
     unresolved_count: int
     over_limit_count: int
     over_limit_total: Decimal
+    raised_limit_count: int
     files: list[PaymentFile]
     executed_count: int
     differing_job_ids: list[str]
@@ -419,6 +438,7 @@ class Evidence:
 
     `fraud_count` counts jobs with an eliminated claim. `runs` is complete up to `height`, and
     `unexported_payout` is the part of `total_payout` that none of them covers.
+    `has_unproven_holds` is true for a bundle that release 0.6.0 wrote about a migrated batch.
     `unchecked_account_run_ids` is always empty, because unchecked accounts are an error.
     """
 
@@ -444,3 +464,4 @@ class Evidence:
     aborted_count: int
     reconciled_message_ids: list[str]
     statements: list[PayerStatement]
+    has_unproven_holds: bool

@@ -101,3 +101,4 @@ class PolicyStatement:
     limits: list[LimitUsage]
     jobs: list[PolicyJob]
     transfers: list[InstructedPayment]
+    has_unproven_holds: bool

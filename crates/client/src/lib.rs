@@ -43,7 +43,7 @@ pub use batch::*;
 pub use config::ClientConfig;
 pub use error::{ClientError, ReplyError};
 pub use external_signer::ExternalSigner;
-pub use gerdt_payments::{Payment, PaymentError, PaymentState};
+pub use gerdt_payments::{JobSelection, Payment, PaymentError, PaymentState};
 pub use nights::{DatedEntry, NightRow, format_night, format_time};
 pub use payment::*;
 pub use progress::run_with_idle_timeout;

@@ -42,10 +42,14 @@ use std::{
 use transcript::{Recorder, Replayer};
 
 const MAGIC: &[u8; 15] = b"gerdt evidence\n";
-/// The module `legacy` reads the earlier versions, which hold the tables of protocol versions up to 5.
-const FORMAT_VERSION: u32 = 4;
+/// The module `legacy` has the reads of the earlier versions. Up to 3 they hold the tables of protocol versions up to 5.
+const FORMAT_VERSION: u32 = 5;
+/// That of release 0.6.0, the first with the payment log and the archive.
+const LOG_FORMAT_VERSION: u32 = 4;
 /// That of the bundles of [`export_policy_evidence`].
-const POLICY_FORMAT_VERSION: u32 = 1001;
+const POLICY_FORMAT_VERSION: u32 = 1002;
+/// That of release 0.6.0.
+const FIRST_POLICY_FORMAT_VERSION: u32 = 1001;
 /// That of the files of [`export_receipt`].
 const RECEIPT_FORMAT_VERSION: u32 = 2001;
 
@@ -103,7 +107,8 @@ pub async fn export_evidence(
     batch_id: &str,
 ) -> Result<Vec<u8>, EvidenceError> {
     let mut recorder = Recorder::new(client);
-    let evidence = read_records(&mut recorder, client.get_genesis(), owner, batch_id).await?;
+    let evidence =
+        read_records(&mut recorder, client.get_genesis(), owner, batch_id, FORMAT_VERSION).await?;
     let mut data_files = Vec::new();
     for commitment in evidence.list_data_commitments() {
         data_files.push(client.fetch_data(&commitment).await?);
@@ -133,10 +138,12 @@ pub fn read_bundle(path: &Path) -> io::Result<Vec<u8>> {
 pub fn verify_evidence(bytes: &[u8], genesis: &Genesis) -> Result<BatchEvidence, EvidenceError> {
     let (version, mut bundle, pages) = decode_bundle(bytes)?;
     let mut replayer =
-        Replayer::new(genesis, &mut bundle, (version == FORMAT_VERSION).then_some(pages))?;
+        Replayer::new(genesis, &mut bundle, (version >= LOG_FORMAT_VERSION).then_some(pages))?;
     let (source, owner, batch_id) = (&mut replayer, bundle.owner, &bundle.subject);
     let evidence = match version {
-        FORMAT_VERSION => read_records(source, genesis, owner, batch_id).now_or_never(),
+        LOG_FORMAT_VERSION.. => {
+            read_records(source, genesis, owner, batch_id, version).now_or_never()
+        }
         _ => legacy::read_records(source, genesis, owner, batch_id, version).now_or_never(),
     };
     let mut evidence = evidence.expect("a Replayer performs no I/O")?;
@@ -171,7 +178,7 @@ fn split_version(bytes: &[u8]) -> Result<(u32, &[u8]), EvidenceError> {
 /// Returns the error for a file of format `version`, where one of another kind is expected.
 fn create_subject_error(version: u32) -> EvidenceError {
     EvidenceError::OtherSubject(match version {
-        POLICY_FORMAT_VERSION => "a policy; use `policy verify`",
+        FIRST_POLICY_FORMAT_VERSION..=POLICY_FORMAT_VERSION => "a policy; use `policy verify`",
         RECEIPT_FORMAT_VERSION => {
             "one payout, and proves no batch or payment; use `evidence verify` or `verify_receipt`"
         }
@@ -188,9 +195,11 @@ fn get_body(bytes: &[u8], expected_version: u32) -> Result<&[u8], EvidenceError>
 fn decode_bundle(bytes: &[u8]) -> Result<(u32, Bundle, Vec<Vec<u8>>), EvidenceError> {
     let (version, body) = split_version(bytes)?;
     match version {
-        POLICY_FORMAT_VERSION | RECEIPT_FORMAT_VERSION => Err(create_subject_error(version)),
-        version @ 1..FORMAT_VERSION => Ok((version, decode(body)?, Vec::new())),
-        FORMAT_VERSION => Ok(decode(&bytes[MAGIC.len()..])?),
+        FIRST_POLICY_FORMAT_VERSION..=POLICY_FORMAT_VERSION | RECEIPT_FORMAT_VERSION => {
+            Err(create_subject_error(version))
+        }
+        version @ 1..LOG_FORMAT_VERSION => Ok((version, decode(body)?, Vec::new())),
+        LOG_FORMAT_VERSION..=FORMAT_VERSION => Ok(decode(&bytes[MAGIC.len()..])?),
         version => Err(EvidenceError::UnsupportedVersion(version)),
     }
 }

@@ -1,7 +1,10 @@
 //! Bundles that prove the statement of one beneficiary or policy.
 
 use crate::{
-    Bundle, EvidenceError, MAGIC, POLICY_FORMAT_VERSION, get_body,
+    Bundle, EvidenceError, FIRST_POLICY_FORMAT_VERSION, MAGIC, POLICY_FORMAT_VERSION,
+    create_subject_error, legacy,
+    records::validate_live_phase,
+    split_version,
     transcript::{Recorder, Replayer},
 };
 use futures::FutureExt;
@@ -17,6 +20,7 @@ pub async fn export_policy_evidence(
     first_batch_id: Option<&str>,
 ) -> Result<Vec<u8>, EvidenceError> {
     let (mut recorder, chain_id) = (Recorder::new(client), client.get_chain_id());
+    validate_live_phase(&mut recorder, client.get_genesis()).await?;
     read_policy_statement::<_, EvidenceError>(
         &mut recorder,
         chain_id,
@@ -34,20 +38,31 @@ pub fn verify_policy_evidence(
     bytes: &[u8],
     genesis: &Genesis,
 ) -> Result<PolicyStatement, EvidenceError> {
-    let body = get_body(bytes, POLICY_FORMAT_VERSION)?;
+    let (version, body) = split_version(bytes)?;
+    if !(FIRST_POLICY_FORMAT_VERSION..=POLICY_FORMAT_VERSION).contains(&version) {
+        return Err(create_subject_error(version));
+    }
     let (mut bundle, pages, first_batch_id): (Bundle, _, Option<String>) = decode(body)?;
     let mut replayer = Replayer::new(genesis, &mut bundle, Some(pages))?;
     let Bundle { chain_id, owner, subject, data_files, .. } = bundle;
     validate_name("the reference", &subject)
         .map_err(|error| EvidenceError::Inconsistent(error.to_string()))?;
     crate::validate_equal("the number of data files", data_files.len(), 0)?;
-    let statement = read_policy_statement::<_, EvidenceError>(
-        &mut replayer,
-        chain_id,
-        owner,
-        &subject,
-        first_batch_id.as_deref(),
-    );
+    let (source, first_batch_id) = (&mut replayer, first_batch_id.as_deref());
+    let statement = async {
+        if version == FIRST_POLICY_FORMAT_VERSION {
+            return legacy::lookups::read_policy_statement(
+                source,
+                genesis,
+                owner,
+                &subject,
+                first_batch_id,
+            )
+            .await;
+        }
+        validate_live_phase(source, genesis).await?;
+        read_policy_statement(source, chain_id, owner, &subject, first_batch_id).await
+    };
     let statement = statement.now_or_never().expect("a Replayer performs no I/O")?;
     replayer.validate_exhausted().map(|()| statement)
 }

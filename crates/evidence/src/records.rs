@@ -1,18 +1,19 @@
 //! The records in a bundle, the order in which they are read, and the checks between them.
 
-use crate::{EvidenceError, ModelSummary, validate_equal};
+use crate::{EvidenceError, LOG_FORMAT_VERSION, ModelSummary, legacy, validate_equal};
 use gerdt_client::{
     BatchError, LogReader, ReportRow, RowSource, SavedJob, SubmissionState, create_job_facts,
 };
 use gerdt_payments::{
-    FileTotals, Payment, PaymentExport, PaymentState, ProvenRun, RunOrigin, RunState,
-    UnitConversion,
+    FileTotals, Payment, PaymentExport, ProvenRun, RunOrigin, RunState, UnitConversion,
 };
 use gerdt_types::{
     AccountId, Amount, AmountFormat, Batch, BatchNumber, ChainId, Genesis, Hash, Height, Job,
-    JobId, JobSpec, JobStatus, PayoutUnit, PublicKey, Settlement, hash_name, hash_program,
+    JobId, JobSpec, JobStatus, LIVE_ROW_VERSION, PayoutUnit, PublicKey, Settlement, hash_name,
+    hash_program,
     tables::{
-        BatchNames, Batches, Claims, DisputeEvents, ExecutionCounts, ProgramChunks, Programs,
+        ActiveProtocolVersion, BatchNames, Batches, Claims, DisputeEvents, ExecutionCounts,
+        Migrations, ProgramChunks, Programs,
     },
 };
 use gerdt_vm::{DataCommitment, SharedData};
@@ -85,7 +86,7 @@ pub struct EvidenceSummary {
     /// Claims that the ledger had pruned, with their dispute events, when they were read.
     pub pruned_claim_count: usize,
     pub total_payout: Amount,
-    /// The part of `total_payout` that no run covers.
+    /// The part of `total_payout` that the batch's runs have not instructed, or that has come back.
     pub unexported_payout: Amount,
     pub currency: String,
     /// Oldest first.
@@ -93,6 +94,8 @@ pub struct EvidenceSummary {
     pub models: Vec<ModelSummary>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub datasets: Vec<crate::DatasetSummary>,
+    /// The bundle's format cannot prove that the migration had converted the batch's holds and releases.
+    pub has_unproven_holds: bool,
 }
 
 /// The control totals of one payment run.
@@ -155,7 +158,11 @@ pub(crate) async fn read_records(
     genesis: &Genesis,
     owner: AccountId,
     batch_id: &str,
+    format_version: u32,
 ) -> Result<BatchEvidence, EvidenceError> {
+    if format_version > LOG_FORMAT_VERSION {
+        validate_live_phase(source, genesis).await?;
+    }
     let (number, batch) = read_settled_batch(source, owner, batch_id).await?;
     let rows = source.read_jobs(number, &batch).await?;
     validate_jobs(genesis, &batch, &rows)?;
@@ -170,11 +177,16 @@ pub(crate) async fn read_records(
     // The log is read from this height on, so it has every earlier run.
     let (height, claims, chain_id) = (claims.height, claims.value, genesis.compute_chain_id());
     let mut reader = LogReader::open(source, chain_id, owner).await?;
-    let history = reader.read_history(number, create_job_facts(&rows)).await?;
+    let history = match (format_version, create_job_facts(&rows)) {
+        (LOG_FORMAT_VERSION, jobs) => {
+            legacy::lookups::read_history(&mut reader, genesis, number, jobs).await?
+        }
+        (_, jobs) => reader.read_history(number, jobs).await?,
+    };
     for batch in history.batches.values() {
         batch.validate_runs().map_err(|error| EvidenceError::Inconsistent(error.to_string()))?;
     }
-    let migrated_runs = crate::legacy::read_migrated_runs(source, genesis, number).await?;
+    let migrated_runs = legacy::read_migrated_runs(source, genesis, number).await?;
     let (currency, format) = (genesis.currency.clone(), AmountFormat::get_current());
     let conversion = UnitConversion { unit: None, currency, format };
     let (mut runs, mut run_summaries) = (Vec::new(), Vec::new());
@@ -203,7 +215,8 @@ pub(crate) async fn read_records(
     let count_jobs =
         |predicate: fn(&Job) -> bool| rows.iter().filter(|(_, (_, job))| predicate(job)).count();
     let claim_count: usize = rows.iter().map(|(_, (_, job))| job.claim_count as usize).sum();
-    let unexported = payments.iter().filter(|payment| payment.state != PaymentState::Exported);
+    let unexported =
+        payments.iter().map(|row| Amount(row.payout.0.saturating_sub(row.instructed.0)));
     let summary = EvidenceSummary {
         chain_id,
         owner,
@@ -217,10 +230,12 @@ pub(crate) async fn read_records(
         fraud_count: count_jobs(|job| job.eliminated_claim_count > 0),
         pruned_claim_count: claim_count.saturating_sub(claims.len()),
         total_payout: batch.total_payout,
-        unexported_payout: unexported.map(|payment| payment.payout).sum(),
+        unexported_payout: unexported.sum(),
         currency: conversion.currency,
         runs: run_summaries,
         datasets: Vec::new(),
+        has_unproven_holds: format_version == LOG_FORMAT_VERSION
+            && legacy::lookups::may_be_migrated(genesis, &history),
         models: ModelSummary::list_models(rows.iter().map(|(_, (spec, _))| spec)),
     };
     let jobs = Vec::from_iter(rows.into_iter().map(|(id, (spec, job))| JobEvidence {
@@ -242,6 +257,21 @@ pub(crate) async fn read_records(
         data_files: HashMap::new(),
         datasets: Default::default(),
     })
+}
+
+/// Proves that no later reply is from a state that lacks rows, because its migration had not ended.
+pub(crate) async fn validate_live_phase(
+    source: &mut impl Source,
+    genesis: &Genesis,
+) -> Result<(), EvidenceError> {
+    // The version comes first: a state from before the activation has no migration either.
+    let version = source.get_rows::<ActiveProtocolVersion>(&[()]).await?.remove(0);
+    let migration = source.get_rows::<Migrations>(&[()]).await?.remove(0);
+    if version.unwrap_or(genesis.protocol_version) < LIVE_ROW_VERSION || migration.is_some() {
+        let reason = "its first replies are from before the end of the chain's upgrade";
+        return Err(EvidenceError::Inconsistent(reason.into()));
+    }
+    Ok(())
 }
 
 async fn read_settled_batch(
@@ -284,7 +314,7 @@ pub(crate) fn validate_settlement(
         None => (job.status == JobStatus::Aborted).then_some(Amount::ZERO),
         Some(settlement @ Settlement { outcome, payout, .. }) => {
             (gerdt_types::settle_outcome(outcome, spec.limit) == (job.status, *payout)
-                || crate::legacy::is_old_settlement(genesis, spec.limit, job.status, settlement))
+                || legacy::is_old_settlement(genesis, spec.limit, job.status, settlement))
             .then_some(*payout)
         }
     };

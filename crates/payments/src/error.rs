@@ -22,38 +22,64 @@ pub enum Question {
     )]
     RepeatedReading,
     #[error(
-        "has another beneficiary there, for the same event. To pay this batch's in full, run `payment release \
-         --all-ambiguous`. To leave them unpaid, run `payment hold --all-ambiguous`"
-    )]
-    ChangedBeneficiary,
-    #[error(
         "has another input, data file or payout there, for the same event. To let the newer batch decide, run \
          `payment declare` on it with --corrects and the older one. For a new event, declare another --event. \
          To leave this batch's unpaid, run `payment hold --all-ambiguous`"
     )]
     ChangedReading,
     #[error(
+        "has another payer, policy, period or aggregate limit there, and only a correction changes those. To \
+         pay on this batch's terms, run `payment declare` on it with --corrects and that batch. To leave this \
+         batch's unpaid, run `payment hold --all-ambiguous`"
+    )]
+    ChangedTerms,
+    #[error(
+        "was paid there under another policy or period, and a payment cannot move to another aggregate limit. \
+         Submit it again with --corrects and the policy_id and period of that payment, or run `payment hold \
+         --all-ambiguous`"
+    )]
+    ChangedPolicy,
+    #[error(
         "is newer than that correction, and equals no earlier version. To let it replace the correction, run \
          `payment declare` with --corrects and that batch. To leave it unpaid, run `payment hold --all-ambiguous`"
     )]
     UnknownVersion,
+    // It comes last, because a declaration changes what its answer means.
+    #[error(
+        "has another beneficiary there, for the same event. `payment release --all-ambiguous` pays this \
+         batch's beneficiary. If this batch corrects that one, what the former beneficiary has got is then \
+         recoverable. Otherwise both parties are paid; to replace the former one, first run `payment declare` \
+         on the newer batch with --corrects. To leave them unpaid, run `payment hold --all-ambiguous`"
+    )]
+    ChangedBeneficiary,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PaymentError {
     #[error(
-        "{job_count} job(s) are ambiguous; batch {paid_in_batch:?} has {} {job_id:?}. That job {question}",
+        "{job_count} job(s) are ambiguous; batch {paid_in_batch:?} has {} {job_id:?}. That job {question}{}",
         match question {
             Question::UnknownVersion => "corrected",
             Question::ChangedBeneficiary | Question::ChangedReading => "a result for",
+            Question::ChangedTerms => "a row for",
             _ => "paid",
-        }
+        },
+        next.as_ref().map(|error| format!(". A further {error}")).unwrap_or_default()
     )]
-    AmbiguousJobs { job_count: usize, job_id: String, paid_in_batch: String, question: Question },
+    AmbiguousJobs {
+        /// The jobs that have `question`.
+        job_count: usize,
+        job_id: String,
+        paid_in_batch: String,
+        question: Question,
+        /// The same error for the jobs with another question.
+        next: Option<Box<Self>>,
+    },
     #[error(
         "{job_count} job id(s), such as {job_id:?}, are not in batch {original_id:?}, but a retry or \
          correction has only jobs of its original. Check whether a spreadsheet has changed the ids. If \
-         these are further jobs of that event, give both batches the same --event"
+         these are further jobs of that event, give both batches the same --event. If the file also has new \
+         readings, `payment declare` then accepts --corrects for it"
     )]
     ForeignJobs { job_count: usize, job_id: String, original_id: String },
     #[error(
@@ -62,7 +88,10 @@ pub enum PaymentError {
          another event. Declare the others --retry-of the batch that is to take them along"
     )]
     UnconfirmedSeparation { other_ids: Vec<String> },
-    #[error("a batch cannot repeat or correct itself, or one of its own retries or corrections")]
+    #[error(
+        "a batch cannot repeat or correct itself, or one of its own retries or corrections. If the other batch \
+         is to be the original, first declare that one with this batch's --event"
+    )]
     CircularDeclaration,
     #[error("a batch can correct only a batch that was submitted before it")]
     CorrectionOfNewerBatch,
@@ -84,6 +113,11 @@ pub enum PaymentError {
     #[error("a payment run already covers job {0:?}, so it cannot be held or released")]
     Exported(String),
     #[error(
+        "batch {correction_id:?} has corrected job {job_id:?}, so no release pays it here. To restore this \
+         result, submit the job again with --corrects"
+    )]
+    Superseded { job_id: String, correction_id: String },
+    #[error(
         "batch {0:?} was aborted, so its finished jobs are held. To pay them, run `payment release` with \
          their ids or with --all-finished"
     )]
@@ -100,7 +134,8 @@ pub enum PaymentError {
     InvalidRun { batch_id: String, run_id: String },
     #[error(
         "the ledger's rows do not give the payments of run {0:?}, so cancel it and export a new run. Unless \
-         a retry or correction of its batch has changed since, another program has recorded it: revoke that key"
+         another release of gerdt has recorded it, or a retry or correction of its batch has changed since, \
+         another program has: revoke that key"
     )]
     UnplannedRun(String),
     #[error(
@@ -108,6 +143,16 @@ pub enum PaymentError {
          cancel it, and export a new run"
     )]
     OutdatedRun { run_id: String, job_id: String },
+    #[error(
+        "run {run_id:?} would pay job {job_id:?} beyond its policy's aggregate limit, because of a later reply \
+         of the bank; cancel it, and export a new run"
+    )]
+    ExceededLimit { run_id: String, job_id: String },
+    #[error(
+        "run {run_id:?} would pay job {job_id:?}, which has since been held in batch {batch_id:?}; release it \
+         there, or cancel the run and export a new one"
+    )]
+    HeldRun { run_id: String, job_id: String, batch_id: String },
     #[error(
         "other commands have changed the account's payments during each of {0} attempts; repeat this one"
     )]

@@ -17,15 +17,15 @@ pub fn list_lineage(
     std::iter::successors(Some(number), get_original).take(batches.len())
 }
 
-/// Returns the correction that batch `number` is, or repeats. The greatest decides what is owed.
-pub(crate) fn find_correction(batches: &EventBatches, number: BatchNumber) -> Option<BatchNumber> {
+/// Returns the corrections that batch `number` is or repeats, the nearest first.
+pub(crate) fn list_corrections(batches: &EventBatches, number: BatchNumber) -> Vec<BatchNumber> {
     let is_correction = |number: &BatchNumber| {
         matches!(
             batches.get(number).and_then(|row| row.declaration.as_ref()),
             Some(BatchEvent::Corrects(_))
         )
     };
-    list_lineage(batches, number).find(is_correction)
+    list_lineage(batches, number).filter(is_correction).collect()
 }
 
 /// Checks that batch `number` of `batches` can take `event`. The batches that declare it as their

@@ -6,13 +6,18 @@ use gerdt_types::{
     PaymentDecision, PaymentEntry, PaymentRun, PaymentSequence, PublicKey, RunPayment,
     hash_run_payments,
 };
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    ops::Range,
+};
 
 /// One batch's part of its owner's log.
 #[derive(Clone, Debug, Default)]
 pub struct BatchHistory {
     pub name: String,
     pub is_aborted: bool,
+    /// A release up to 0.5.0 could have submitted it.
+    pub has_old_machine: bool,
     pub declaration: Option<BatchEvent>,
     /// The batches that the owner has stated to be other events than this one.
     pub distinct_batches: BTreeSet<BatchNumber>,
@@ -24,7 +29,10 @@ pub struct BatchHistory {
     pub execution_counts: HashMap<u32, u8>,
     /// An executor and each verifier.
     pub usual_execution_count: u8,
+    /// By index, the latest of `decision_log`.
     decisions: HashMap<u32, JobDecision>,
+    /// Oldest first, each with its ascending, disjoint ranges of indexes.
+    decision_log: Vec<(JobDecision, Vec<Range<u32>>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,18 +40,23 @@ pub struct RecordedRun {
     pub sequence: PaymentSequence,
     pub height: Height,
     pub header: PaymentRun,
+    /// A release up to 0.5.0 has recorded it. Those paid each pair of id and beneficiary once.
+    pub is_migrated: bool,
     /// By file, those of `header` and those that later entries have added.
     pub accounts: Vec<AccountDigests>,
     /// The keys whose votes have approved the run.
     pub approvers: Option<Vec<PublicKey>>,
     pub cancellers: Option<Vec<PublicKey>>,
+    pub cancellation_sequence: Option<PaymentSequence>,
     pub replies: Vec<BankReply>,
+    /// The sequence number of each of `replies` that the log has.
+    pub reply_sequences: Vec<PaymentSequence>,
     pub payments: Vec<RunPayment>,
 }
 
-/// The latest hold or release of a job.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct JobDecision {
+/// A hold or release of a job.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct JobDecision {
     /// 0 if the job has none.
     pub sequence: PaymentSequence,
     pub is_held: bool,
@@ -68,6 +81,8 @@ pub struct EventHistory {
     pub unnamed_payers: BTreeSet<BatchNumber>,
     /// By [`Self::list_policy_keys`], what the owner's runs of any event have instructed.
     pub policy_totals: HashMap<PaidKey, Amount>,
+    /// By [`Self::list_exhausted_policies`], the limit in the newest later batch that has paid one.
+    pub newer_limits: HashMap<PaidKey, Amount>,
 }
 
 impl BatchHistory {
@@ -90,7 +105,7 @@ impl BatchHistory {
                     let decision = JobDecision::new(sequence, decision, is_batch_aborted);
                     let ranges =
                         index_ranges.into_iter().map(|(start, end)| start..end.min(end_index));
-                    history.decisions.extend(ranges.flatten().map(|index| (index, decision)));
+                    history.add_decision(decision, ranges.collect());
                 }
                 PaymentEntry::Run(header) => {
                     history.runs.push(RecordedRun::new(sequence, height, header));
@@ -105,12 +120,13 @@ impl BatchHistory {
                         let mut runs = history.runs.iter_mut();
                         if let Some(run) = runs.find(|run| run.sequence == reply.run_sequence) {
                             run.replies.push(reply);
+                            run.reply_sequences.push(sequence);
                         }
                     }
                 }
                 PaymentEntry::RunVerdict { run_sequence, verdict, keys } => {
                     for run in history.runs.iter_mut().filter(|run| run.sequence == run_sequence) {
-                        run.add_verdict(verdict, keys.clone());
+                        run.add_verdict(sequence, verdict, keys.clone());
                     }
                 }
             }
@@ -125,7 +141,19 @@ impl BatchHistory {
         decision: PaymentDecision,
     ) {
         let decision = JobDecision::new(PaymentSequence::MAX, decision, self.is_aborted);
-        self.decisions.extend(indexes.map(|index| (index, decision)));
+        self.add_decision(decision, indexes.map(|index| index..index + 1).collect());
+    }
+
+    fn add_decision(&mut self, decision: JobDecision, mut ranges: Vec<Range<u32>>) {
+        ranges.retain(|range| !range.is_empty());
+        ranges.sort_by_key(|range| range.start);
+        ranges.dedup_by(|next, merged| {
+            let is_joined = next.start <= merged.end;
+            merged.end = if is_joined { merged.end.max(next.end) } else { merged.end };
+            is_joined
+        });
+        self.decisions.extend(ranges.iter().cloned().flatten().map(|index| (index, decision)));
+        self.decision_log.push((decision, ranges));
     }
 
     pub fn find_run(&self, run_id: &str) -> Option<&RecordedRun> {
@@ -144,9 +172,40 @@ impl BatchHistory {
         }
     }
 
-    pub(crate) fn get_decision(&self, job: &JobFacts) -> JobDecision {
-        let default = JobDecision::new(0, PaymentDecision::Release, false);
-        self.decisions.get(&job.index).copied().unwrap_or(default)
+    pub fn get_decision(&self, job: &JobFacts) -> JobDecision {
+        self.decisions.get(&job.index).copied().unwrap_or_default()
+    }
+
+    /// Returns the decision about `job` that was the latest before the entry `sequence`.
+    pub(crate) fn get_decision_before(
+        &self,
+        job: &JobFacts,
+        sequence: PaymentSequence,
+    ) -> JobDecision {
+        let latest = self.get_decision(job);
+        if latest.sequence < sequence {
+            return latest;
+        }
+        let count = self.decision_log.partition_point(|row| row.0.sequence < sequence);
+        let entry = self.decision_log[..count].iter().rfind(|(_, ranges)| {
+            let position = ranges.partition_point(|range| range.end <= job.index);
+            ranges.get(position).is_some_and(|range| range.contains(&job.index))
+        });
+        entry.map(|row| row.0).unwrap_or_default()
+    }
+
+    /// Returns whether a run that is not cancelled was planned with the payout of `job` as a result.
+    pub(crate) fn has_observed(&self, job: &JobFacts) -> bool {
+        let JobOutcome::Settled { payout: Some(_), is_verified, .. } = job.outcome else {
+            return false;
+        };
+        self.runs.iter().filter(|run| !run.is_cancelled()).any(|run| {
+            let decision = self.get_decision_before(job, run.sequence);
+            job.settled_height <= run.header.observed_height
+                && !decision.is_held
+                && (is_verified || decision.allows_unverified)
+                && (!run.header.is_batch_aborted || decision.allows_abort)
+        })
     }
 
     /// Returns whether the batch's abort, and not the job's own, keeps `job` from being paid.
@@ -208,6 +267,14 @@ impl JobDecision {
 impl EventHistory {
     pub fn get_batch(&self) -> &BatchHistory {
         &self.batches[&self.number]
+    }
+
+    /// Returns the runs, each with its batch, whose rows the migration could have written.
+    pub fn list_old_runs(&mut self) -> impl Iterator<Item = (BatchNumber, &mut RecordedRun)> {
+        let batches = self.batches.iter_mut().filter(|(_, batch)| batch.has_old_machine);
+        let runs = batches
+            .flat_map(|(&number, batch)| batch.runs.iter_mut().map(move |run| (number, run)));
+        runs.filter(|(_, run)| run.header.observed_height == run.height.saturating_sub(1))
     }
 
     pub fn get_batch_mut(&mut self) -> &mut BatchHistory {

@@ -1,7 +1,8 @@
 //! What payments need to know about a job.
 
 use gerdt_types::{
-    Amount, Hash, Job, JobSpec, JobStatus, PaidKey, Settlement, hash_value, normalize_id,
+    Amount, Hash, Height, Job, JobSpec, JobStatus, PaidKey, PolicyLimit, Settlement, hash_value,
+    normalize_id,
 };
 
 /// Ids that differ only in this many last characters are in one group.
@@ -32,6 +33,8 @@ pub struct JobFacts {
     pub outcome: JobOutcome,
     /// The most that runs can have paid. Protocol version 3 settled a negative payout at the limit.
     pub settled_payout: Amount,
+    /// 0 unless the job has settled.
+    pub settled_height: Height,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,23 +94,17 @@ impl JobFacts {
                 hash_value("paid data", &(data, dataset)),
                 hash_value("paid content", &(&normalized_id, beneficiary, reading)),
             ),
-            policy: policy.as_ref().map(|policy| {
-                let (id, period) = (normalize_id(&policy.policy_id), normalize_id(&policy.period));
-                let kind = hash_value("policy period", &period).0[0] % (KIND_COUNT - 2) + 2;
-                let group = hash_value("policy group", &id);
-                (
-                    create_key(kind, group, hash_value("policy", &(id, period))),
-                    policy.aggregate_limit,
-                )
-            }),
+            policy: policy.as_deref().map(|row| (derive_policy_key(row), row.aggregate_limit)),
             normalized_id,
             outcome: job.map_or(JobOutcome::Unsettled, JobOutcome::new),
             settled_payout: job.map_or(Amount::ZERO, Job::get_payout),
+            settled_height: job.map_or(0, get_settled_height),
         }
     }
 
     pub fn set_progress(&mut self, job: &Job) {
         (self.outcome, self.settled_payout) = (JobOutcome::new(job), job.get_payout());
+        self.settled_height = get_settled_height(job);
     }
 
     /// Returns whether the job has settled with a payout, which may be zero.
@@ -141,6 +138,17 @@ impl JobOutcome {
 /// Returns what the program has set. A run of protocol version 3 may have paid an invalid value.
 pub fn get_uncapped_payout(Settlement { outcome, .. }: &Settlement) -> u64 {
     outcome.get_payout().ok().filter(|&payout| payout > 0).unwrap_or(outcome.payout)
+}
+
+/// The ledger stores it, so it must never change.
+pub fn derive_policy_key(policy: &PolicyLimit) -> PaidKey {
+    let (id, period) = (normalize_id(&policy.policy_id), normalize_id(&policy.period));
+    let kind = hash_value("policy period", &period).0[0] % (KIND_COUNT - 2) + 2;
+    create_key(kind, hash_value("policy group", &id), hash_value("policy", &(id, period)))
+}
+
+fn get_settled_height(job: &Job) -> Height {
+    job.settlement.as_ref().map_or(0, |settlement| settlement.height)
 }
 
 fn create_key(kind: u8, group: Hash, member: Hash) -> PaidKey {

@@ -1,39 +1,57 @@
-//! The attempts at one key: what the key is owed, and what runs have instructed.
+//! The attempts at one key, and the facts that the log gives each. `balance` and `questions` judge them.
 
 use crate::{
-    BankState, BankStatus, BatchHistory, EventHistory, JobFacts, JobOutcome, Question, RecordedRun,
-    event::find_correction, history::JobDecision,
+    BankState, BankStatus, BatchHistory, EventHistory, JobFacts, JobOutcome, RecordedRun, RunState,
+    event::list_corrections, history::JobDecision, list_lineage,
 };
-use gerdt_types::{Amount, BatchNumber, Hash, PaidKey, RunPayment};
+use gerdt_types::{Amount, BatchNumber, PaidKey, PaymentSequence, RunPayment, normalize_id};
 use hashbrown::HashMap;
 use rayon::prelude::*;
-use std::ops::Index;
+use std::{cmp::Reverse, ops::Index};
 
 /// The jobs of one event that have the same normalized id, in order of batch.
 pub(crate) struct Key<'a> {
     pub attempts: Vec<Attempt<'a>>,
-    /// What is left of its policy's aggregate limit, while a run is planned.
-    pub remaining_limit: Option<Amount>,
 }
 
 /// One job of a key.
 pub(crate) struct Attempt<'a> {
     pub batch: BatchNumber,
     pub job: &'a JobFacts,
-    /// The correction that its batch is, or repeats.
+    /// The position of the key's first attempt with the same normalized beneficiary.
+    pub payee: usize,
+    /// The nearest correction that has the key, and that its batch is or repeats.
     pub version: Option<BatchNumber>,
+    pub role: Role,
     pub decision: JobDecision,
     /// Its batch is aborted, and no later release covers it.
     pub lacks_release: bool,
+    /// A run has paid or observed its result, which no hold, abort or return then withdraws.
+    pub is_applied: bool,
+    /// The key and the aggregate limit of its own row, or else those that it inherits.
+    pub policy: Option<(PaidKey, Amount)>,
+    /// What is left of that limit, while a run is planned.
+    pub remaining_limit: Option<Amount>,
     /// Oldest first.
     pub instructions: Vec<Instruction<'a>>,
+}
+
+/// How an attempt's payout enters what its key is owed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// A newer result replaces it.
+    Ordinary,
+    /// It was paid beside another beneficiary, so only a newer result of its own beneficiary replaces it.
+    FurtherPayee,
+    /// It is released on top of a payment to the same beneficiary.
+    Extra,
 }
 
 /// A payment of a run.
 #[derive(Clone, Copy)]
 pub(crate) struct Instruction<'a> {
-    /// Absent in the run that is being planned.
-    pub run: Option<&'a RecordedRun>,
+    /// With the position in it. Absent in the run that is being planned.
+    pub run: Option<(&'a RecordedRun, usize)>,
     pub payment: RunPayment,
     pub state: BankState<'a>,
 }
@@ -46,6 +64,9 @@ pub(crate) struct Keys<'a> {
     /// By position among the batch's jobs, that in `rows`.
     pub row_indexes: Vec<usize>,
 }
+
+/// By a run and its last change at some time, which of its payments were instructed then.
+type PastStates = HashMap<(PaymentSequence, PaymentSequence), Vec<bool>>;
 
 impl<'a> Index<&JobFacts> for Keys<'a> {
     type Output = Key<'a>;
@@ -63,63 +84,105 @@ pub(crate) fn collect_keys(history: &EventHistory) -> Keys<'_> {
         let row_count = ids.len();
         *ids.entry(&*job.normalized_id).or_insert(row_count)
     }));
-    let create_key = |_| Key { attempts: Vec::with_capacity(1), remaining_limit: None };
+    let create_key = |_| Key { attempts: Vec::with_capacity(1) };
     let mut rows: Vec<_> = (0..ids.len()).into_par_iter().map(create_key).collect();
     let find_row = |number, position: usize, job: &JobFacts| match number == history.number {
         true => Some(row_indexes[position]),
         false => ids.get(&*job.normalized_id).copied(),
     };
-    let mut runs = Vec::new();
+    let (mut runs, mut lineages) = (Vec::new(), HashMap::new());
     for (&number, batch) in &history.batches {
-        let version = find_correction(&history.batches, number);
         for (position, job) in batch.jobs.iter().enumerate() {
-            let Some(row) = find_row(number, position, job) else { continue };
-            let decision = batch.get_decision(job);
-            rows[row].attempts.reserve_exact(1);
-            rows[row].attempts.push(Attempt {
-                batch: number,
-                job,
-                version,
-                decision,
-                lacks_release: batch.is_aborted && !decision.allows_abort,
-                instructions: Vec::new(),
-            });
+            if let Some(row) = find_row(number, position, job) {
+                rows[row].add_attempt(number, batch, job);
+            }
         }
         runs.extend(batch.runs.iter().map(|run| (number, batch, run)));
+        let last_batch = list_lineage(&history.batches, number).max().unwrap_or(number);
+        lineages.insert(number, (list_corrections(&history.batches, number), last_batch));
     }
     runs.sort_by_key(|(_, _, run)| run.sequence);
     for (number, batch, run) in runs {
-        for (&payment, state) in run.payments.iter().zip(run.list_bank_states()) {
+        let payments = run.payments.iter().zip(run.list_bank_states()).enumerate();
+        for (run_position, (&payment, state)) in payments {
             if let Some(position) = batch.find_position(payment.job_index)
                 && let Some(row) = find_row(number, position, &batch.jobs[position])
             {
-                rows[row].add_instruction(number, Instruction { run: Some(run), payment, state });
+                let run = Some((run, run_position));
+                rows[row].add_instruction(number, Instruction { run, payment, state });
             }
         }
+    }
+    let mut past_states = PastStates::new();
+    for key in &mut rows {
+        key.assign_versions(&lineages);
+        key.assign_roles(history, &mut past_states);
     }
     Keys { batch: own_batch, rows, row_indexes }
 }
 
-impl Attempt<'_> {
+impl Instruction<'_> {
     /// Omits what is rejected, returned, recovered or cancelled.
+    pub fn compute_instructed(&self) -> Amount {
+        self.state.compute_instructed(self.payment.amount)
+    }
+
+    /// Whether its run has no file yet.
+    pub fn lacks_approval(&self) -> bool {
+        self.state.status == BankStatus::Unanswered
+            && self.run.is_some_and(|(run, _)| run.get_state() == RunState::NeedsApproval)
+    }
+
+    fn is_migrated(&self) -> bool {
+        self.run.is_some_and(|(run, _)| run.is_migrated)
+    }
+
+    pub fn get_sequence(&self) -> PaymentSequence {
+        self.run.map_or(PaymentSequence::MAX, |(run, _)| run.sequence)
+    }
+
+    /// Whether it counted as instructed just before the entry `sequence`.
+    fn was_instructed(&self, sequence: PaymentSequence, past_states: &mut PastStates) -> bool {
+        let Some((run, position)) = self.run.filter(|(run, _)| run.sequence < sequence) else {
+            return false;
+        };
+        let last_change = run.find_last_change(sequence);
+        let flags = past_states.entry((run.sequence, last_change));
+        flags.or_insert_with(|| run.list_instructed_flags(last_change))[position]
+    }
+}
+
+impl<'a> Attempt<'a> {
     pub fn sum_instructed(&self) -> Amount {
-        let rows = self.instructions.iter();
-        let amounts = rows.map(|row| row.state.compute_instructed(row.payment.amount).0);
-        Amount(amounts.fold(0, u64::saturating_add))
+        sum_amounts(self.instructions.iter().map(Instruction::compute_instructed))
     }
 
     pub fn is_paid(&self) -> bool {
         self.sum_instructed() > Amount::ZERO
     }
 
-    /// Whether the owner has released it as a duplicate, so that it is paid on top of its key.
-    pub fn is_additional(&self) -> bool {
-        self.instructions.iter().any(|row| row.payment.is_additional)
+    /// Whether a run that has no file yet pays it.
+    pub fn lacks_approval(&self) -> bool {
+        self.instructions.iter().any(Instruction::lacks_approval)
     }
 
-    /// An abort withdraws a job that is neither paid nor released.
+    /// Includes the rejected and returned ones.
+    pub fn list_uncancelled(&self) -> impl Iterator<Item = &Instruction<'a>> {
+        self.instructions.iter().filter(|row| row.state.status != BankStatus::Cancelled)
+    }
+
+    pub fn has_instruction(&self) -> bool {
+        self.list_uncancelled().next().is_some()
+    }
+
+    /// An abort withdraws a job that is neither applied nor released.
     pub fn is_withdrawn(&self) -> bool {
-        !self.is_paid() && (self.lacks_release || self.job.outcome == JobOutcome::Aborted)
+        !self.is_applied && (self.lacks_release || self.job.outcome == JobOutcome::Aborted)
+    }
+
+    /// Whether the owner holds it, which chooses another result of its version unless it is paid.
+    pub fn is_declined(&self) -> bool {
+        self.decision.is_held && !self.is_paid()
     }
 
     /// An unchecked failure or zero may be a lie, like any other outcome.
@@ -128,16 +191,19 @@ impl Attempt<'_> {
             if is_verified || self.decision.allows_unverified || self.is_paid())
     }
 
-    /// Whether its payout, which may be zero, states what its key is owed.
+    /// Whether its payout, which may be zero, states what its beneficiary is owed.
     pub fn is_result(&self) -> bool {
-        let stands = self.is_paid() || !(self.is_withdrawn() || self.decision.is_held);
-        self.job.has_payout() && self.is_accepted() && stands && !self.is_additional()
+        let is_current = self.is_accepted() && !self.is_withdrawn() && !self.decision.is_held;
+        self.job.has_payout() && (self.is_applied || is_current)
     }
 
-    /// Results agree if this is equal. Any two zeros do.
-    fn get_statement(&self) -> Option<(&str, Hash, Amount)> {
-        let payout = self.job.get_payout();
-        (payout > Amount::ZERO).then_some((&self.job.beneficiary, self.job.reading, payout))
+    /// Whether `other` is another attempt of its version and beneficiary.
+    pub fn is_copy_of(&self, other: &Self) -> bool {
+        !std::ptr::eq(self, other) && (self.version, self.payee) == (other.version, other.payee)
+    }
+
+    fn was_paid(&self, sequence: PaymentSequence, past_states: &mut PastStates) -> bool {
+        self.instructions.iter().any(|row| row.was_instructed(sequence, past_states))
     }
 }
 
@@ -147,32 +213,132 @@ impl<'a> Key<'a> {
         attempt.expect("a key has each job with its id")
     }
 
-    pub fn add_instruction(&mut self, batch: BatchNumber, mut instruction: Instruction<'a>) {
-        // A declaration may have moved the payment that this one was added to.
-        instruction.payment.is_additional &=
-            self.attempts.iter().any(|row| !row.instructions.is_empty());
+    fn add_attempt(&mut self, number: BatchNumber, batch: &BatchHistory, job: &'a JobFacts) {
+        let (decision, beneficiary) = (batch.get_decision(job), &job.beneficiary);
+        let payee = self.attempts.iter().position(|Attempt { job: other, .. }| {
+            other.beneficiary == *beneficiary
+                || normalize_id(&other.beneficiary) == normalize_id(beneficiary)
+        });
+        self.attempts.reserve_exact(1);
+        self.attempts.push(Attempt {
+            batch: number,
+            job,
+            payee: payee.unwrap_or(self.attempts.len()),
+            version: None,
+            role: Role::Ordinary,
+            decision,
+            lacks_release: batch.is_aborted && !decision.allows_abort,
+            is_applied: batch.has_observed(job),
+            policy: job.policy,
+            remaining_limit: None,
+            instructions: Vec::new(),
+        });
+    }
+
+    pub fn add_instruction(&mut self, batch: BatchNumber, instruction: Instruction<'a>) {
         let id = (batch, instruction.payment.job_index);
         for attempt in self.attempts.iter_mut().filter(|row| (row.batch, row.job.index) == id) {
             attempt.instructions.reserve_exact(1);
             attempt.instructions.push(instruction);
+            attempt.is_applied |= instruction.state.status != BankStatus::Cancelled;
         }
     }
 
-    /// Returns the newest statement of its policy. A retry or correction without one inherits it.
-    pub fn find_policy(&self) -> Option<(PaidKey, Amount)> {
-        let attempts = self.attempts.iter().filter(|row| row.job.policy.is_some());
-        attempts.max_by_key(|row| (!row.is_withdrawn(), row.version))?.job.policy
+    /// `lineages` has, by batch, the corrections and the newest batch among it and its originals.
+    fn assign_versions(
+        &mut self,
+        lineages: &HashMap<BatchNumber, (Vec<BatchNumber>, BatchNumber)>,
+    ) {
+        for position in 0..self.attempts.len() {
+            let has_key = |number: &_| self.attempts.iter().any(|row| row.batch == *number);
+            let corrections = &lineages[&self.attempts[position].batch].0;
+            self.attempts[position].version = corrections.iter().copied().find(has_key);
+        }
+        for position in 0..self.attempts.len() {
+            let Attempt { batch, version, job, .. } = self.attempts[position];
+            let sources = self.attempts.iter().filter(|row| {
+                row.job.policy.is_some()
+                    && row.version <= version
+                    && row.batch <= lineages[&batch].1
+            });
+            let source = sources.max_by_key(|row| {
+                let stands = !row.is_withdrawn() && !row.is_declined();
+                (stands, row.version, row.is_paid(), Reverse(row.batch))
+            });
+            self.attempts[position].policy = job.policy.or(source.and_then(|row| row.job.policy));
+        }
     }
 
-    /// Returns the newest correction that has the key. Only its attempts can be paid.
-    pub fn get_version(&self) -> Option<BatchNumber> {
-        self.attempts.iter().filter(|row| !row.is_withdrawn()).filter_map(|row| row.version).max()
+    /// The log stores one release, and one flag of a payment, for both a further payee and an extra
+    /// attempt. What the key had been paid at the release tells them apart.
+    fn assign_roles(&mut self, history: &EventHistory, past_states: &mut PastStates) {
+        if self.attempts.len() == 1 {
+            return;
+        }
+        let mut releases = Vec::new();
+        for (position, attempt) in self.attempts.iter().enumerate() {
+            let batch = &history.batches[&attempt.batch];
+            let payments = attempt.list_uncancelled().filter(|row| row.payment.is_additional);
+            let sequences = payments.filter_map(|row| {
+                let decision = batch.get_decision_before(attempt.job, row.get_sequence());
+                // The migration has logged each release after the run that follows from it.
+                (decision.allows_duplicate.then_some(decision.sequence))
+                    .or(row.is_migrated().then_some(row.get_sequence()))
+            });
+            let latest = attempt.decision.allows_duplicate.then_some(attempt.decision.sequence);
+            releases.extend(sequences.chain(latest).map(|sequence| (sequence, position)));
+        }
+        releases.sort_unstable();
+        for (sequence, position) in releases {
+            let attempt = &self.attempts[position];
+            let mut copies = self.attempts.iter().filter(|row| row.is_copy_of(attempt));
+            if copies.any(|row| row.role != Role::Extra && row.was_paid(sequence, past_states))
+                && !attempt.was_paid(sequence, past_states)
+            {
+                self.attempts[position].role = Role::Extra;
+            }
+        }
+        for position in 0..self.attempts.len() {
+            if self.attempts[position].role == Role::Ordinary {
+                self.attempts[position].role = self.derive_paid_role(position);
+            }
+        }
     }
 
-    /// Returns the newest result, which states what is owed and to whom.
-    pub fn find_owed(&self) -> Option<&Attempt<'a>> {
-        let results = self.attempts.iter().filter(|row| row.is_result());
-        results.max_by_key(|row| (row.version, row.is_paid()))
+    /// Returns the role that its payments give the attempt at `position`, which no release has made extra.
+    fn derive_paid_role(&self, position: usize) -> Role {
+        let attempt = &self.attempts[position];
+        // Releases up to 0.5.0 owed each pair of id and beneficiary, as they were spelled.
+        let is_old_payment = |row: &Attempt| {
+            row.version.is_none() && row.list_uncancelled().any(Instruction::is_migrated)
+        };
+        let is_same_pair = |Attempt { job, .. }: &Attempt| {
+            (&job.job_id, &job.beneficiary) == (&attempt.job.job_id, &attempt.job.beneficiary)
+        };
+        let old_payments = || self.attempts.iter().filter(|row| is_old_payment(row));
+        if is_old_payment(attempt) && old_payments().any(|row| !is_same_pair(row)) {
+            let find_first = |is_selected: &dyn Fn(&Attempt) -> bool| {
+                let first = old_payments().find(|row| is_selected(row));
+                first.is_some_and(|row| std::ptr::eq(row, attempt))
+            };
+            if find_first(&is_same_pair) && !find_first(&|row| row.payee == attempt.payee) {
+                return Role::Extra;
+            }
+            if old_payments().any(|row| row.payee != attempt.payee) {
+                return Role::FurtherPayee;
+            }
+        }
+        // A declaration may have moved the payment that this one was added to.
+        let is_added = attempt.list_uncancelled().any(|payment| {
+            let is_earlier = |row: &Instruction| row.get_sequence() < payment.get_sequence();
+            payment.payment.is_additional
+                && self.attempts.iter().any(|row| {
+                    row.version == attempt.version
+                        && row.payee != attempt.payee
+                        && row.instructions.iter().any(is_earlier)
+                })
+        });
+        if is_added { Role::FurtherPayee } else { Role::Ordinary }
     }
 
     /// Returns the newest attempt that is paid.
@@ -180,55 +346,10 @@ impl<'a> Key<'a> {
         self.attempts.iter().rfind(|row| row.is_paid())
     }
 
-    /// Returns the instructions to `beneficiary` that count towards what the key is owed.
-    pub fn sum_instructed(&self, beneficiary: &str) -> Amount {
-        let rows = self.attempts.iter().filter(|row| row.job.beneficiary == beneficiary);
-        let amounts = rows.filter(|row| !row.is_additional()).map(|row| row.sum_instructed().0);
-        Amount(amounts.fold(0, u64::saturating_add))
-    }
-
-    /// Returns what `beneficiary` has been sent beyond what it is owed.
-    pub fn compute_recoverable(&self, beneficiary: &str) -> Amount {
-        let owed = self.find_owed().filter(|row| row.job.beneficiary == beneficiary);
-        let owed = owed.map_or(Amount::ZERO, |row| row.job.get_payout());
-        Amount(self.sum_instructed(beneficiary).0.saturating_sub(owed.0))
-    }
-
-    /// Returns whether a payment of `attempt` is on top of what the key is owed.
-    pub fn is_additional(&self, attempt: &Attempt) -> bool {
-        let is_paid_copy = |row: &Attempt| row.version == attempt.version && row.is_paid();
-        attempt.is_additional()
-            || (attempt.decision.allows_duplicate
-                && !attempt.is_paid()
-                && self.attempts.iter().any(is_paid_copy))
-    }
-
-    /// Returns what a run can pay for `attempt`.
-    pub fn compute_due(&self, attempt: &Attempt) -> Amount {
-        self.compute_shortfall(attempt).min(self.remaining_limit.unwrap_or(Amount(u64::MAX)))
-    }
-
-    /// Returns the payout of `attempt`, less what has been instructed.
-    pub fn compute_shortfall(&self, attempt: &Attempt) -> Amount {
-        let instructed = match self.is_additional(attempt) {
-            true => attempt.sum_instructed(),
-            false => self.sum_instructed(&attempt.job.beneficiary),
-        };
-        Amount(attempt.job.get_payout().0.saturating_sub(instructed.0))
-    }
-
     /// Returns whether only the owner can say if one of its payments is paid.
     pub fn has_conflict(&self) -> bool {
         let mut instructions = self.attempts.iter().flat_map(|row| &row.instructions);
         instructions.any(|row| row.state.status == BankStatus::Conflict)
-    }
-
-    /// Returns whether the owner holds the key's newest version, or it has a result that is paid.
-    pub fn is_closed(&self) -> bool {
-        let version = self.get_version();
-        self.attempts.iter().filter(|row| row.version == version).any(|row| {
-            row.decision.is_held || (row.is_result() && self.compute_due(row) == Amount::ZERO)
-        })
     }
 
     /// Returns the attempt whose hold covers `attempt`. A hold covers every job of its key, apart
@@ -239,34 +360,9 @@ impl<'a> Key<'a> {
             .filter(|row| row.decision.sequence >= attempt.decision.sequence)
             .min_by_key(|row| row.batch != attempt.batch)
     }
+}
 
-    /// Returns the question that another attempt raises about the unpaid result `attempt`.
-    pub fn find_contradiction(&self, attempt: &Attempt) -> Option<(Question, BatchNumber)> {
-        let mut peers =
-            self.attempts.iter().filter(|row| row.version == attempt.version && row.is_result());
-        let (statement, beneficiary) = (attempt.get_statement(), &attempt.job.beneficiary);
-        if peers.clone().any(|row| row.is_paid() && row.get_statement() == statement) {
-            return None;
-        }
-        if let Some(peer) = peers.find(|row| row.get_statement() != statement) {
-            return Some(match peer.job.beneficiary == *beneficiary {
-                true => (Question::ChangedReading, peer.batch),
-                false => (Question::ChangedBeneficiary, peer.batch),
-            });
-        }
-        let is_new_payee = statement.is_some() && self.sum_instructed(beneficiary) == Amount::ZERO;
-        let payer = self.find_payer().filter(|_| is_new_payee)?;
-        Some((Question::ChangedBeneficiary, payer.batch))
-    }
-
-    /// Returns whether a job of an earlier batch has the beneficiary, reading and limit of `attempt`.
-    pub fn has_earlier_copy(&self, attempt: &Attempt) -> bool {
-        let Attempt { batch, job, .. } = *attempt;
-        self.attempts.iter().filter(|row| row.batch < batch).any(
-            |Attempt { job: other, .. }| {
-                (&other.beneficiary, other.reading, other.limit)
-                    == (&job.beneficiary, job.reading, job.limit)
-            },
-        )
-    }
+/// It saturates, because a forged run can have any amounts.
+pub(crate) fn sum_amounts(amounts: impl Iterator<Item = Amount>) -> Amount {
+    Amount(amounts.map(|amount| amount.0).fold(0, u64::saturating_add))
 }

@@ -3,7 +3,9 @@
 //! `docs/guides/payments.md` has the rules, and `journal/payment-log.md` their reasons.
 
 mod accounts;
+mod balance;
 mod bank;
+mod decisions;
 mod error;
 mod event;
 mod file;
@@ -14,6 +16,7 @@ mod keys;
 mod pain001;
 mod policy;
 mod policy_statement;
+mod questions;
 mod reconciliation;
 mod recorded_run;
 mod replies;
@@ -27,12 +30,13 @@ mod unit;
 mod validation;
 
 pub use bank::{Address, BankAccount, BankDetails, MissingAccount};
+pub use decisions::{DecisionEffects, DuePayment, JobSelection};
 pub use error::{PaymentError, Question};
 pub use event::{EventBatches, has_event_name, list_lineage, validate_move, validate_repeated_ids};
 pub use file::{Notice, PaymentFile, PaymentFormat};
-pub use history::{BatchHistory, EventHistory, RecordedRun};
+pub use history::{BatchHistory, EventHistory, JobDecision, RecordedRun};
 pub use iban::{Iban, IbanError};
-pub use job::{JobFacts, JobOutcome, get_uncapped_payout};
+pub use job::{JobFacts, JobOutcome, derive_policy_key, get_uncapped_payout};
 pub use policy_statement::{
     InstructedPayment, LimitUsage, PolicyJob, PolicyStatement, PolicyTotals,
 };
@@ -46,6 +50,6 @@ pub use run::{PaymentExport, derive_message_id, derive_payment_id};
 pub use scheme::{SchemeViolation, validate_party};
 pub use split::{FileLimits, FileTotals, SplitError};
 pub use statement::PayerStatement;
-pub use states::{Overpayment, Payment, PaymentState, validate_unambiguous};
+pub use states::{OpenReason, Overpayment, Payment, PaymentState, validate_unambiguous};
 pub use unit::{UnitConversion, UnitError};
 pub use validation::RejectedPayments;

@@ -2,14 +2,15 @@
 
 use crate::{EventHistory, JobOutcome, keys::collect_keys};
 use gerdt_types::{Amount, PaidKey, RunPayment};
-use std::collections::BTreeSet;
+use std::{cell::LazyCell, collections::BTreeSet};
 
 impl EventHistory {
     fn has_policy(&self) -> bool {
         self.batches.values().flat_map(|batch| &batch.jobs).any(|job| job.policy.is_some())
     }
 
-    /// Returns the keys of the policies whose totals can affect the batch's payments, now or once its jobs settle.
+    /// Returns the keys of the policies whose totals can affect the batch's payments, now or after any
+    /// settlement, hold or release.
     pub fn list_policy_keys(&self) -> BTreeSet<PaidKey> {
         if !self.has_policy() {
             return BTreeSet::new();
@@ -17,10 +18,34 @@ impl EventHistory {
         let keys = collect_keys(self).rows.into_iter().filter(|key| {
             key.attempts.iter().any(|attempt| {
                 attempt.job.outcome == JobOutcome::Unsettled
-                    || key.compute_shortfall(attempt) > Amount::ZERO
+                    || attempt.compute_unpaid() > Amount::ZERO
             })
         });
-        keys.filter_map(|key| Some(key.find_policy()?.0)).collect()
+        keys.flat_map(|key| key.attempts).filter_map(|row| Some(row.job.policy?.0)).collect()
+    }
+
+    /// Returns the keys of the policies whose limits leave a part of the batch's payouts unpaid. It
+    /// returns none if no run has paid any of its policies.
+    pub fn list_exhausted_policies(&self) -> BTreeSet<PaidKey> {
+        if self.policy_totals.values().all(|&total| total == Amount::ZERO) {
+            return BTreeSet::new();
+        }
+        let rows = self.get_batch().jobs.iter().zip(self.list_payments());
+        let indexes = rows.filter(|(_, row)| row.over_limit > Amount::ZERO).map(|row| row.0.index);
+        self.list_policies(indexes).into_iter().flatten().map(|policy| policy.0).collect()
+    }
+
+    /// Returns the key and the limit of the policy of each of the batch's jobs at `indexes`.
+    pub fn list_policies(
+        &self,
+        indexes: impl Iterator<Item = u32>,
+    ) -> Vec<Option<(PaidKey, Amount)>> {
+        let keys = LazyCell::new(|| collect_keys(self));
+        let find_policy = |index| {
+            let job = self.get_batch().find_job(index)?;
+            job.policy.or_else(|| keys[job].get_attempt(self.number, index).policy)
+        };
+        indexes.map(find_policy).collect()
     }
 
     /// Returns the index rows of those of a new run's `payments` that have a policy, in order.
@@ -31,11 +56,10 @@ impl EventHistory {
         if !self.has_policy() {
             return Vec::new();
         }
-        let keys = collect_keys(self);
-        let mut rows = Vec::from_iter((0..).zip(payments).filter_map(|(position, payment)| {
-            let job = self.get_batch().find_job(payment.job_index)?;
-            Some((keys[job].find_policy()?.0, position, payment.amount))
-        }));
+        let policies = self.list_policies(payments.iter().map(|payment| payment.job_index));
+        let mut rows = Vec::from_iter((0..).zip(payments).zip(policies).filter_map(
+            |((position, payment), policy)| Some((policy?.0, position, payment.amount)),
+        ));
         rows.sort_unstable();
         rows
     }

@@ -1,7 +1,8 @@
 //! What one beneficiary or policy is owed and has been sent, across an owner's batches.
 
 use crate::{
-    BankStatus, EventHistory, JobFacts, PaymentState, derive_payment_id, keys::collect_keys,
+    BankStatus, EventHistory, JobFacts, OpenReason, PaymentState, derive_payment_id,
+    keys::{collect_keys, sum_amounts},
 };
 use gerdt_types::{AccountId, Amount, Height, JobId, PaidKey, PolicyLimit};
 use serde::Serialize;
@@ -20,6 +21,8 @@ pub struct PolicyStatement {
     /// In order of submission.
     pub jobs: Vec<PolicyJob>,
     pub transfers: Vec<InstructedPayment>,
+    /// Its bundle's format cannot prove that the migration had converted every hold and release.
+    pub has_unproven_holds: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -48,7 +51,7 @@ pub struct LimitUsage {
     pub instructed: Amount,
 }
 
-/// Of the attempts at one key, only one has each of `owed`, `due`, `over_limit` and `recoverable`.
+/// No two attempts at one key show the same amount as `owed`, `due`, `over_limit` or `recoverable`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct PolicyJob {
     pub batch_id: String,
@@ -82,31 +85,54 @@ impl PolicyStatement {
         height: Height,
     ) -> Self {
         let (reference, first_batch_id) = (reference.to_owned(), first_batch_id.map(str::to_owned));
-        let (totals, limits, jobs, transfers) = Default::default();
-        Self { owner, reference, first_batch_id, height, totals, limits, jobs, transfers }
+        let (totals, limits, jobs, transfers, has_unproven_holds) = Default::default();
+        Self {
+            owner,
+            reference,
+            first_batch_id,
+            height,
+            totals,
+            limits,
+            jobs,
+            transfers,
+            has_unproven_holds,
+        }
     }
 
     /// Adds those jobs of the batch of `history` that are selected, given the key of their policy.
+    /// Returns the key of each selected job's policy, with what the job has due.
     pub fn add_jobs(
         &mut self,
         history: &EventHistory,
         is_selected: impl Fn(&JobFacts, Option<PaidKey>) -> bool,
-    ) {
+    ) -> Vec<(PaidKey, Amount)> {
+        let mut policy_dues = Vec::new();
         let (batch, keys) = (history.get_batch(), collect_keys(history));
         for (job, payment) in batch.jobs.iter().zip(history.list_payments()) {
             let key = &keys[job];
-            if !is_selected(job, key.find_policy().map(|policy| policy.0)) {
+            let attempt = key.get_attempt(history.number, job.index);
+            if !is_selected(job, attempt.policy.map(|policy| policy.0)) {
                 continue;
             }
-            let attempt = key.get_attempt(history.number, job.index);
-            let is_owed = key.find_owed().is_some_and(|owed| std::ptr::eq(owed, attempt))
-                || key.is_additional(attempt);
+            // Copies of one result each show the shortfall, which only one run will pay.
+            let is_owed = key.is_owed(attempt);
             let select_amount = |amount| if is_owed { amount } else { Amount::ZERO };
-            let is_last_payer = key
-                .attempts
-                .iter()
-                .rfind(|row| row.is_paid() && row.job.beneficiary == job.beneficiary)
-                .is_some_and(|payer| std::ptr::eq(payer, attempt));
+            let shares = key.list_recoverable(attempt.payee).into_iter();
+            let shares = shares.filter(|share| std::ptr::eq(share.0, attempt));
+            let correction = key.find_correction(attempt);
+            let awaits_correction = correction.is_some()
+                && !key.list_successors(attempt).any(|row| {
+                    row.version == correction && row.is_result() && !row.decision.is_held
+                });
+            let is_pending = awaits_correction
+                || attempt.lacks_approval()
+                || match payment.state {
+                    PaymentState::Held | PaymentState::Unexported => true,
+                    PaymentState::Payable | PaymentState::Superseded | PaymentState::Exported => {
+                        payment.open_reason.is_some_and(|reason| reason != OpenReason::Unresolved)
+                    }
+                    _ => payment.is_open,
+                };
             let row = PolicyJob {
                 batch_id: batch.name.clone(),
                 job_id: payment.job_id,
@@ -116,30 +142,24 @@ impl PolicyStatement {
                 owed: select_amount(payment.payout),
                 due: select_amount(payment.due),
                 over_limit: select_amount(payment.over_limit),
-                recoverable: match is_last_payer {
-                    true => key.compute_recoverable(&job.beneficiary),
-                    false => Amount::ZERO,
-                },
+                recoverable: sum_amounts(shares.map(|share| share.1)),
             };
             let totals = &mut self.totals;
             add_amount(&mut totals.owed, row.owed);
             add_amount(&mut totals.due, row.due);
             add_amount(&mut totals.over_limit, row.over_limit);
             add_amount(&mut totals.recoverable, row.recoverable);
-            totals.pending_count += usize::from(match row.state {
-                PaymentState::Payable | PaymentState::Superseded => false,
-                state => payment.is_open || state == PaymentState::Held,
-            });
+            totals.pending_count += usize::from(is_pending);
             let id = JobId { batch: history.number, index: job.index };
             for (earlier_count, instruction) in attempt.instructions.iter().enumerate() {
-                let instructed = instruction.state.compute_instructed(instruction.payment.amount);
+                let instructed = instruction.compute_instructed();
                 self.add_transfer(
                     instructed,
                     InstructedPayment {
                         batch_id: batch.name.clone(),
                         run_id: instruction
                             .run
-                            .map(|run| run.header.name.clone())
+                            .map(|(run, _)| run.header.name.clone())
                             .unwrap_or_default(),
                         job_id: job.job_id.clone(),
                         beneficiary: job.beneficiary.clone(),
@@ -150,8 +170,10 @@ impl PolicyStatement {
                     },
                 );
             }
+            policy_dues.extend(attempt.policy.map(|policy| (policy.0, row.due)));
             self.jobs.push(row);
         }
+        policy_dues
     }
 
     fn add_transfer(&mut self, instructed: Amount, transfer: InstructedPayment) {

@@ -2,7 +2,7 @@
 
 use crate::{PaymentError, RecordedRun, derive_message_id};
 use gerdt_types::{
-    AccountDigests, BatchNumber, ChainId, Height, PaymentRun, PaymentSequence, PublicKey,
+    AccountDigests, Amount, BatchNumber, ChainId, Height, PaymentRun, PaymentSequence, PublicKey,
     RunVerdict,
 };
 use std::{fmt, ops::Range};
@@ -38,7 +38,19 @@ impl RecordedRun {
     pub fn new(sequence: PaymentSequence, height: Height, header: PaymentRun) -> Self {
         let accounts = header.files.iter().map(|file| file.accounts).collect();
         let (payments, approvers, cancellers, replies) = Default::default();
-        Self { sequence, height, header, accounts, approvers, cancellers, replies, payments }
+        Self {
+            sequence,
+            height,
+            header,
+            is_migrated: false,
+            accounts,
+            approvers,
+            cancellers,
+            cancellation_sequence: None,
+            replies,
+            reply_sequences: Vec::new(),
+            payments,
+        }
     }
 
     pub(crate) fn add_accounts(&mut self, accounts: &[AccountDigests]) {
@@ -48,11 +60,35 @@ impl RecordedRun {
         }
     }
 
-    pub(crate) fn add_verdict(&mut self, verdict: RunVerdict, keys: Vec<PublicKey>) {
+    pub(crate) fn add_verdict(
+        &mut self,
+        sequence: PaymentSequence,
+        verdict: RunVerdict,
+        keys: Vec<PublicKey>,
+    ) {
         match verdict {
             RunVerdict::Approve => self.approvers = Some(keys),
-            RunVerdict::Cancel => self.cancellers = Some(keys),
+            RunVerdict::Cancel => {
+                (self.cancellers, self.cancellation_sequence) = (Some(keys), Some(sequence))
+            }
         }
+    }
+
+    /// Returns the sequence number of its last reply or cancellation before `sequence`, or else 0.
+    pub(crate) fn find_last_change(&self, sequence: PaymentSequence) -> PaymentSequence {
+        let count = self.reply_sequences.partition_point(|&other| other < sequence);
+        let cancellation = self.cancellation_sequence.filter(|&other| other < sequence);
+        self.reply_sequences[..count].last().copied().max(cancellation).unwrap_or_default()
+    }
+
+    /// Returns whether each payment counted as instructed after the entry `sequence`.
+    pub(crate) fn list_instructed_flags(&self, sequence: PaymentSequence) -> Vec<bool> {
+        let mut run = self.clone();
+        run.replies.truncate(self.reply_sequences.partition_point(|&other| other <= sequence));
+        run.cancellers.take_if(|_| self.cancellation_sequence > Some(sequence));
+        let rows = run.payments.iter().zip(run.list_bank_states());
+        rows.map(|(payment, state)| state.compute_instructed(payment.amount) > Amount::ZERO)
+            .collect()
     }
 
     pub fn is_cancelled(&self) -> bool {

@@ -64,18 +64,30 @@ impl EventHistory {
         })
     }
 
-    /// Fails if later rows, such as a correction or a booking, make a payment of `run` an overpayment.
+    /// Fails if later rows, such as a correction, a hold or a booking, forbid a payment of `run`.
+    /// `policy_totals` has the run's policies, and `newer_limits` their highest limits in later runs.
     pub fn validate_still_owed(&self, run: &RecordedRun) -> Result<(), PaymentError> {
         let (batch, keys) = (self.get_batch(), collect_keys(self));
-        let payments = run.payments.iter().filter(|payment| !payment.is_additional);
-        let mut jobs = payments.filter_map(|payment| batch.find_job(payment.job_index));
-        let job = jobs.find(|job| keys[job].compute_recoverable(&job.beneficiary) > Amount::ZERO);
-        job.map_or(Ok(()), |job| {
-            Err(PaymentError::OutdatedRun {
-                run_id: run.header.name.clone(),
-                job_id: job.job_id.clone(),
-            })
-        })
+        for job in run.payments.iter().filter_map(|payment| batch.find_job(payment.job_index)) {
+            let key = &keys[job];
+            let attempt = key.get_attempt(self.number, job.index);
+            let balance = key.compute_balance(attempt.payee);
+            let exceeds_limit = attempt.policy.is_some_and(|(id, limit)| {
+                self.policy_totals.get(&id) > Some(&limit).max(self.newer_limits.get(&id))
+            });
+            let (run_id, job_id) = (run.header.name.clone(), job.job_id.clone());
+            if balance.instructed > balance.owed {
+                return Err(PaymentError::OutdatedRun { run_id, job_id });
+            }
+            if exceeds_limit {
+                return Err(PaymentError::ExceededLimit { run_id, job_id });
+            }
+            if let Some(hold) = key.find_hold(attempt) {
+                let batch_id = self.batches[&hold.batch].name.clone();
+                return Err(PaymentError::HeldRun { run_id, job_id, batch_id });
+            }
+        }
+        Ok(())
     }
 
     pub fn list_findings(&self, run: &RecordedRun) -> RunFindings {
@@ -96,8 +108,8 @@ impl EventHistory {
             findings.additional_count += usize::from(payment.is_additional);
             findings.repeated_count += usize::from(earlier_indexes.contains(&job.index));
             let key = &keys[job];
-            let version = key.get_attempt(self.number, job.index).version;
-            findings.corrected_count += usize::from(key.get_version() > version);
+            let correction = key.find_correction(key.get_attempt(self.number, job.index));
+            findings.corrected_count += usize::from(correction.is_some());
         }
         findings
     }

@@ -123,6 +123,7 @@ impl EventHistory {
                     executions: None,
                     question: None,
                     is_open: false,
+                    open_reason: None,
                 })
             });
         PaymentExport {

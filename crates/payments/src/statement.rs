@@ -39,7 +39,7 @@ impl PayerStatement {
             row.due += payment.due;
             row.recoverable += payment.recoverable;
             row.pending_count += usize::from(match payment.state {
-                PaymentState::Payable => false,
+                PaymentState::Payable => payment.open_reason.is_some(),
                 PaymentState::Held => true,
                 _ => payment.is_open,
             });

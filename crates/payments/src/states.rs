@@ -2,14 +2,15 @@
 
 use crate::{
     BankState, BankStatus, EventHistory, JobFacts, JobOutcome, PaymentError, Question,
+    balance::subtract_amount,
     has_event_name,
-    keys::{Attempt, Instruction, Key, collect_keys},
+    keys::{Attempt, Instruction, Key, Role, collect_keys},
     run::derive_payment_id,
 };
 use gerdt_types::{Amount, BatchNumber, JobId, RunPayment};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 /// Where a job's payment stands.
 #[derive(
@@ -59,7 +60,7 @@ pub struct Payment {
     pub state: PaymentState,
     /// The latest run that has paid the job.
     pub run_id: Option<String>,
-    /// That of the next payment if the job is payable, so that a bank can detect a duplicate.
+    /// That of the payment in `run_id`, or else of the job's first payment.
     pub payment_id: String,
     /// The other batch whose payment or correction is the reason for the state.
     pub paid_in_batch: Option<String>,
@@ -67,7 +68,8 @@ pub struct Payment {
     pub instructed: Amount,
     /// What the next run pays.
     pub due: Amount,
-    /// What this row's beneficiary has been sent under the job's key, beyond what it is owed.
+    /// What this row's payer has sent its beneficiary under the job's key, beyond what is owed. No other
+    /// row of the event repeats it.
     pub recoverable: Amount,
     /// The row of the bank details whose account pays the job, if that is not the owner's.
     pub payer: Option<String>,
@@ -84,9 +86,22 @@ pub struct Payment {
     /// The job's key may be owed something that no run has, and the job has no hold of its own.
     #[serde(skip)]
     pub is_open: bool,
+    /// Why it is open, unless `state` says that.
+    #[serde(skip)]
+    pub open_reason: Option<OpenReason>,
 }
 
-/// What a beneficiary has been sent under one key, beyond what it is owed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpenReason {
+    /// It has failed or is superseded, and no retry or correction has paid its key.
+    Unresolved,
+    /// The bank's answers about a payment of its key contradict each other.
+    Conflict,
+    /// It exceeds its own row's aggregate limit, but a newer batch has raised that.
+    RaisedLimit,
+}
+
+/// What one payer has sent a beneficiary under one key, beyond what it is owed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Overpayment {
     pub job_id: String,
@@ -94,11 +109,14 @@ pub struct Overpayment {
     /// The newest batch that has paid this beneficiary.
     pub paid_in_batch: String,
     pub recoverable: Amount,
+    /// The row of the bank details whose account has paid it, if that is not the owner's.
+    pub payer: Option<String>,
 }
 
 impl Overpayment {
     /// The names of the fields, in order.
-    pub const COLUMNS: [&str; 4] = ["job_id", "beneficiary", "paid_in_batch", "recoverable"];
+    pub const COLUMNS: [&str; 5] =
+        ["job_id", "beneficiary", "paid_in_batch", "recoverable", "payer"];
 }
 
 impl Payment {
@@ -155,24 +173,37 @@ impl EventHistory {
         let (mut policy_totals, mut payments) = (self.policy_totals.clone(), Vec::new());
         for ((job, row), &row_index) in jobs.iter().zip(&mut rows).zip(&keys.row_indexes) {
             let key = &mut keys.rows[row_index];
-            let policy =
-                key.find_policy().map(|(id, limit)| (policy_totals.entry(id).or_default(), limit));
-            key.remaining_limit =
-                policy.as_ref().map(|(total, limit)| Amount(limit.0.saturating_sub(total.0)));
+            let mut is_limited = false;
+            for attempt in &mut key.attempts {
+                let Some((id, limit)) = attempt.policy else { continue };
+                let remaining = policy_totals.get(&id).map(|&total| subtract_amount(limit, total));
+                is_limited |= remaining.is_some_and(|rest| rest <= attempt.job.get_payout());
+                attempt.remaining_limit = remaining;
+            }
             // The ledger admits two ids in one batch that only look the same.
             let is_shared = key.attempts.iter().filter(|row| row.batch == self.number).count() > 1;
-            if is_shared || key.remaining_limit.is_some_and(|limit| limit <= job.get_payout()) {
+            if is_shared || is_limited {
                 *row = describe_job(key, job);
             }
-            if row.state == PaymentState::Payable {
-                let is_additional = key.is_additional(key.get_attempt(self.number, job.index));
-                let payment = RunPayment { job_index: job.index, amount: row.due, is_additional };
-                payments.push(payment);
-                if is_shared {
-                    let state = BankState::default();
-                    key.add_instruction(self.number, Instruction { run: None, payment, state });
+            let attempt = key.get_attempt(self.number, job.index);
+            let total = attempt.policy.map(|(id, _)| policy_totals.get_mut(&id));
+            match (row.state, total) {
+                // Only a bundle of an earlier release can lack a total.
+                (PaymentState::Payable, Some(None)) => {
+                    (row.state, row.due) = (PaymentState::Unexported, Amount::ZERO);
                 }
-                policy.into_iter().for_each(|(total, _)| *total += row.due);
+                (PaymentState::Payable, total) => {
+                    total.flatten().into_iter().for_each(|total| *total += row.due);
+                    let is_additional = key.is_additional(attempt);
+                    let payment =
+                        RunPayment { job_index: job.index, amount: row.due, is_additional };
+                    payments.push(payment);
+                    if is_shared {
+                        let state = BankState::default();
+                        key.add_instruction(self.number, Instruction { run: None, payment, state });
+                    }
+                }
+                _ => {}
             }
         }
         (rows, payments)
@@ -182,17 +213,19 @@ impl EventHistory {
     pub fn list_overpayments(&self) -> Vec<Overpayment> {
         let rows = collect_keys(self).rows.into_par_iter().flat_map_iter(|key| {
             let mut rows = Vec::<Overpayment>::new();
-            for Attempt { batch, job, .. } in key.attempts.iter().rev().filter(|row| row.is_paid())
-            {
-                let recoverable = key.compute_recoverable(&job.beneficiary);
-                let is_listed = rows.iter().any(|row| row.beneficiary == job.beneficiary);
-                if recoverable > Amount::ZERO && !is_listed {
-                    rows.push(Overpayment {
-                        job_id: job.job_id.clone(),
-                        beneficiary: job.beneficiary.clone(),
-                        paid_in_batch: self.get_name(*batch).clone(),
-                        recoverable,
-                    });
+            for payee in (0..key.attempts.len()).rev() {
+                let first_index = rows.len();
+                for (Attempt { batch, job, .. }, recoverable) in key.list_recoverable(payee) {
+                    match rows[first_index..].iter_mut().find(|row| row.payer == job.payer) {
+                        Some(row) => row.recoverable += recoverable,
+                        None => rows.push(Overpayment {
+                            job_id: job.job_id.clone(),
+                            beneficiary: job.beneficiary.clone(),
+                            paid_in_batch: self.get_name(*batch).clone(),
+                            recoverable,
+                            payer: job.payer.clone(),
+                        }),
+                    }
                 }
             }
             rows
@@ -229,12 +262,16 @@ pub fn validate_unambiguous(payments: &[Payment]) -> Result<(), PaymentError> {
 fn summarize_questions<'a>(
     questions: impl Iterator<Item = (Question, &'a String, &'a String)>,
 ) -> Result<(), PaymentError> {
-    let questions = Vec::from_iter(questions);
-    let Some(&(question, job_id, batch_id)) = questions.iter().min_by_key(|row| row.0) else {
-        return Ok(());
-    };
-    let (job_id, paid_in_batch) = (job_id.clone(), batch_id.clone());
-    Err(PaymentError::AmbiguousJobs { job_count: questions.len(), job_id, paid_in_batch, question })
+    let mut groups = BTreeMap::new();
+    for (question, job_id, batch_id) in questions {
+        groups.entry(question).or_insert((0, job_id, batch_id)).0 += 1;
+    }
+    let error = groups.into_iter().rfold(None, |next: Option<_>, (question, group)| {
+        let (job_count, job_id, paid_in_batch) = (group.0, group.1.clone(), group.2.clone());
+        let next = next.map(Box::new);
+        Some(PaymentError::AmbiguousJobs { job_count, job_id, paid_in_batch, question, next })
+    });
+    error.map_or(Ok(()), Err)
 }
 
 impl From<PaymentState> for Verdict {
@@ -267,17 +304,22 @@ impl<'a> Judge<'a> {
             Superseded, Unsettled, Unverified,
         };
         let Attempt { job, decision, .. } = *attempt;
-        let (payout, due) = (job.get_payout(), key.compute_due(attempt));
-        let correction = key.get_version().filter(|&version| Some(version) > attempt.version);
+        let (payout, shortfall) = (job.get_payout(), key.compute_shortfall(attempt));
+        let (due, correction) = (key.compute_due(attempt), key.find_correction(attempt));
         let hold = key.find_hold(attempt).map(|row| row.batch);
-        let is_held = hold.is_some() || attempt.lacks_release;
+        // An abort holds an applied result only if that has something left to pay.
+        let is_held = hold.is_some()
+            || (attempt.lacks_release && (!attempt.is_applied || shortfall > Amount::ZERO));
+        let is_stopped = hold.is_some() && (shortfall > Amount::ZERO || attempt.lacks_approval());
         let explain = |state: PaymentState, other_batch: Option<BatchNumber>| Verdict {
             other_batch: other_batch.filter(|&batch| batch != attempt.batch),
             ..state.into()
         };
         match job.outcome {
             JobOutcome::Aborted => return Aborted.into(),
-            _ if attempt.is_paid() && (correction.is_some() || due == Amount::ZERO) => {
+            _ if attempt.is_paid()
+                && (correction.is_some() || (due == Amount::ZERO && !is_stopped)) =>
+            {
                 return Exported.into();
             }
             _ if let Some(correction) = correction => {
@@ -299,18 +341,25 @@ impl<'a> Judge<'a> {
             _ if !attempt.is_accepted() => return Unverified.into(),
             _ => {}
         }
-        if !attempt.is_paid() && !decision.allows_duplicate {
+        if !attempt.is_paid() {
+            // The release of a key with several beneficiaries is the answer about those.
+            let is_answered = decision.allows_duplicate && !key.has_other_payee(attempt);
             let is_first_payment = payout > Amount::ZERO && key.find_payer().is_none();
-            let foreign_payer = self.find_foreign_payer(job).filter(|_| is_first_payment);
-            if let Some(question) = key.find_contradiction(attempt).or(foreign_payer) {
+            let foreign_payer =
+                self.find_foreign_payer(job).filter(|_| is_first_payment && !is_answered);
+            if let Some(question) = key.find_question(attempt).or(foreign_payer) {
                 return Verdict::create_ambiguous(question);
             }
         }
         let payer = key.find_payer().map(|row| row.batch);
+        let balance = key.compute_balance(attempt.payee);
         match due {
             Amount(1..) => explain(Payable, payer),
-            _ if key.compute_shortfall(attempt) > Amount::ZERO => explain(OverLimit, payer),
-            _ if !key.is_additional(attempt) && key.sum_instructed(&job.beneficiary) > payout => {
+            _ if shortfall > Amount::ZERO => explain(OverLimit, payer),
+            _ if attempt.role != Role::Extra
+                && balance.instructed > balance.owed
+                && balance.instructed > payout =>
+            {
                 explain(Overpaid, payer)
             }
             _ if payout == Amount::ZERO => NoPayout.into(),
@@ -347,45 +396,51 @@ impl<'a> Judge<'a> {
         let (Attempt { job, instructions, .. }, Verdict { state, other_batch, question }) =
             (attempt, self.judge_job(key, attempt));
         let id = JobId { batch: attempt.batch, index: job.index };
-        let earlier_count = instructions.len() - usize::from(state == Exported);
+        let earlier_count = instructions.len().saturating_sub(1);
         let bank_state = instructions.last().map(|row| row.state);
-        // The rows of the newest result show its beneficiary's overpayment, and no older row repeats it.
-        let shows_recoverable = key.find_owed().is_some_and(|owed| {
-            owed.job.beneficiary != job.beneficiary
-                || (owed.version == attempt.version && attempt.is_result() && state != Ambiguous)
+        let (correction, due) = (key.find_correction(attempt), key.compute_due(attempt));
+        let over_limit = match state {
+            Payable | Exported | OverLimit if correction.is_none() => {
+                key.compute_shortfall(attempt) - due
+            }
+            _ => Amount::ZERO,
+        };
+        let has_raised_limit = attempt.policy.is_some_and(|(id, limit)| {
+            let total = self.history.policy_totals.get(&id).copied().unwrap_or_default();
+            self.history.newer_limits.get(&id).is_some_and(|&newer| newer > limit.max(total))
         });
+        let is_replaced = correction.is_some() && attempt.compute_unpaid() > Amount::ZERO;
+        let open_reason = match state {
+            _ if attempt.decision.is_held => None,
+            Exported | Duplicate | Overpaid | OverLimit if key.has_conflict() => {
+                Some(OpenReason::Conflict)
+            }
+            Failed | Superseded if !key.is_closed(attempt) => Some(OpenReason::Unresolved),
+            Exported if is_replaced && !key.is_closed(attempt) => Some(OpenReason::Unresolved),
+            _ if over_limit > Amount::ZERO && has_raised_limit => Some(OpenReason::RaisedLimit),
+            _ => None,
+        };
         Payment {
             job_id: job.job_id.clone(),
             beneficiary: job.beneficiary.clone(),
             payout: job.get_payout(),
             state,
-            run_id: instructions.last().and_then(|row| Some(row.run?.header.name.clone())),
+            run_id: instructions.last().and_then(|row| Some(row.run?.0.header.name.clone())),
             payment_id: derive_payment_id(self.history.chain_id, id, earlier_count),
             paid_in_batch: other_batch.map(|number| self.history.get_name(number).clone()),
             instructed: attempt.sum_instructed(),
-            due: if state == Payable { key.compute_due(attempt) } else { Amount::ZERO },
-            recoverable: match shows_recoverable {
-                true => key.compute_recoverable(&job.beneficiary),
-                false => Amount::ZERO,
-            },
+            due: if state == Payable { due } else { Amount::ZERO },
+            recoverable: key.sum_listed_recoverable(attempt),
             payer: job.payer.clone(),
             executions: self.history.get_batch().count_executions(job),
             bank_status: bank_state.map(|row| row.status),
             bank_reason: bank_state.and_then(|row| row.reason).map(str::to_owned),
-            over_limit: match state {
-                Payable | Exported | OverLimit if attempt.version == key.get_version() => {
-                    key.compute_shortfall(attempt) - key.compute_due(attempt)
-                }
-                _ => Amount::ZERO,
-            },
+            over_limit,
             question,
-            is_open: match state {
-                _ if attempt.decision.is_held => false,
-                Failed | Superseded => !key.is_closed(),
-                Unsettled | Unverified | Held | Payable | Ambiguous => true,
-                Exported | Duplicate | Overpaid | OverLimit => key.has_conflict(),
-                _ => false,
-            },
+            is_open: open_reason.is_some()
+                || (!attempt.decision.is_held
+                    && matches!(state, Unsettled | Unverified | Held | Payable | Ambiguous)),
+            open_reason,
         }
     }
 }

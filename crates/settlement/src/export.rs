@@ -204,8 +204,7 @@ impl<'a> Exporter<'a> {
             history.get_batch_mut().apply_decision(unheld.into_iter(), PaymentDecision::Hold);
             return Ok(false);
         }
-        let job_ids = unheld.iter().map(|index| self.second_opinion.differing_jobs[index].clone());
-        let (signer, selection) = (self.load_owner_key()?, JobSelection::Ids(job_ids.collect()));
+        let (signer, selection) = (self.load_owner_key()?, JobSelection::Disputed(unheld));
         self.client
             .decide_payments(&signer, history.number, &selection, PaymentDecision::Hold)
             .await?;

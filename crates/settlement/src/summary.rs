@@ -2,7 +2,7 @@
 
 use gerdt_client::SubmissionState;
 use gerdt_payments::{
-    EventHistory, FileTotals, PaymentState, UnitConversion, validate_unambiguous,
+    EventHistory, FileTotals, OpenReason, PaymentState, UnitConversion, validate_unambiguous,
 };
 use gerdt_types::{Amount, Height};
 use serde::{Serialize, Serializer};
@@ -65,6 +65,8 @@ pub struct ExportSummary {
     /// The jobs that aggregate limits leave partly or wholly unpaid, and the sum of those parts.
     pub over_limit_count: usize,
     pub over_limit_total: Amount,
+    /// The part of `over_limit_count` whose policies a newer batch has given a higher limit.
+    pub raised_limit_count: usize,
     pub submission_state: SubmissionState,
     /// The batch's other runs that have a payment.
     pub other_run_ids: BTreeSet<String>,
@@ -118,11 +120,8 @@ impl ExportSummary {
         let get_count = |state, is_open| counts.get(&(state, is_open)).copied().unwrap_or_default();
         let count_jobs = |state| get_count(state, false) + get_count(state, true);
         let is_recorded = batch.find_run(&run_id).is_some();
-        let count_open = |state| get_count(state, true);
-        let paid_states = {
-            use PaymentState::{Duplicate, Exported, OverLimit, Overpaid};
-            [Exported, Duplicate, Overpaid, OverLimit]
-        };
+        let count_open =
+            |reason| payments.iter().filter(|row| row.open_reason == Some(reason)).count();
         let other_runs = batch.runs.iter().filter(|run| {
             run.header.name != run_id && !run.payments.is_empty() && !run.is_cancelled()
         });
@@ -137,9 +136,9 @@ impl ExportSummary {
         let mut summary = Self {
             is_complete: false,
             abort_held_count,
-            inherited_hold_count: count_open(PaymentState::Held) - abort_held_count,
-            unresolved_count: count_open(PaymentState::Failed)
-                + count_open(PaymentState::Superseded),
+            inherited_hold_count: get_count(PaymentState::Held, true) - abort_held_count,
+            unresolved_count: count_open(OpenReason::Unresolved),
+            raised_limit_count: count_open(OpenReason::RaisedLimit),
             height,
             is_repeat,
             is_preview,
@@ -152,7 +151,7 @@ impl ExportSummary {
             // The preview of a new run has them all.
             payable_count: if is_recorded { count_jobs(PaymentState::Payable) } else { 0 },
             unapproved_count: history.count_unapproved_jobs(),
-            conflict_count: paid_states.map(count_open).iter().sum(),
+            conflict_count: count_open(OpenReason::Conflict),
             failed_count: count_jobs(PaymentState::Failed),
             duplicate_count: count_jobs(PaymentState::Duplicate),
             aborted_count: count_jobs(PaymentState::Aborted),
@@ -194,6 +193,10 @@ impl ExportSummary {
             (
                 self.conflict_count,
                 "in conflict at the bank (declare each with `payment reconcile`)",
+            ),
+            (
+                self.raised_limit_count,
+                "over an aggregate limit that a newer batch has raised (submit them with the new limit and --corrects)",
             ),
             (self.payable_count, "payable"),
             (self.ambiguous_count, "ambiguous"),

@@ -3,8 +3,8 @@
 
 use crate::{ExportError, ExportRequest, run_files::RunRenderer};
 use gerdt_client::{
-    BatchError, Client, ClientConfig, ClientError, LiveSource, LogReader, PaymentError, SavedJob,
-    WriteError, create_job_facts,
+    BatchError, Client, ClientConfig, ClientError, HistoryCache, LiveSource, LogReader,
+    PaymentError, SavedJob, WriteError,
 };
 use gerdt_evidence::ModelSummary;
 use gerdt_jobs_file::parse_point_amount;
@@ -17,7 +17,7 @@ use gerdt_types::{
     tables::RunTallies,
 };
 use serde::{Deserialize, Serialize};
-use std::path::PathBuf;
+use std::{collections::BTreeMap, path::PathBuf};
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct VoteRequest {
@@ -76,8 +76,9 @@ pub async fn vote_on_run(
         client.submit_barrier(signer).await.map_err(BatchError::from)?;
     }
     let number = client.find_batch(owner, &request.batch_id).await?;
-    let jobs = client.fetch_indexed_jobs(number).await?.value;
-    let history = client.fetch_history_of_jobs(owner, number, create_job_facts(&jobs)).await?;
+    // It reads the log first, so the jobs of each run have settled.
+    let mut cache = HistoryCache::default();
+    let (history, jobs) = (cache.fetch_history(client, owner, number).await?, cache.jobs);
     let create_unknown = || ExportError::UnknownRun(request.run_id.clone());
     // A run that repeats an id stops its batch, so a vote on that id must reach it.
     let mut runs = history.get_batch().runs.iter().filter(|run| run.header.name == request.run_id);
@@ -93,7 +94,7 @@ pub async fn vote_on_run(
             validate_files(client, request, &history, run)?;
             validate_payments(client, owner, &history, run).await?;
             if review.state == RunState::NeedsApproval {
-                history.validate_still_owed(run)?;
+                validate_still_owed(client, owner, history.clone(), run).await?;
             }
         }
         RunVerdict::Cancel if run.is_at_bank() => Err(ExportError::AtBank(request.run_id.clone()))?,
@@ -175,6 +176,27 @@ async fn validate_payments(
         return Err(PaymentError::UnplannedRun(run.header.name.clone()).into());
     }
     Ok(())
+}
+
+/// The history lacks the totals of the policies whose jobs are instructed in full.
+async fn validate_still_owed(
+    client: &Client,
+    owner: AccountId,
+    mut history: EventHistory,
+    run: &RecordedRun,
+) -> Result<(), ExportError> {
+    let source = &mut LiveSource(client);
+    let mut reader = LogReader::open(source, client.get_chain_id(), owner).await?;
+    reader.sequence = history.sequence;
+    let policies = history.list_policies(run.payments.iter().map(|payment| payment.job_index));
+    let mut limits = BTreeMap::from_iter(policies.into_iter().flatten());
+    history.policy_totals = reader.read_policy_totals(limits.keys().copied().collect()).await?;
+    limits.retain(|key, limit| history.policy_totals[key] > *limit);
+    let is_later = |(_, sequence)| sequence > run.sequence;
+    let mut limits = reader.read_policy_limits(limits.into_keys().collect(), is_later).await?;
+    limits.sort_unstable();
+    history.newer_limits = limits.into_iter().collect();
+    Ok(history.validate_still_owed(run)?)
 }
 
 /// Compares the run's digests with those that the approver's bank details give.

@@ -156,6 +156,7 @@ impl Command {
                 }
                 let evidence =
                     add_path_context(&bundle.file, || Ok(verify_evidence(&bytes, &genesis)?))?;
+                warn_of_unproven_holds(evidence.summary.has_unproven_holds);
                 let conversion = payout_unit
                     .map(|unit| UnitConversion::new(&genesis, Some(unit)))
                     .transpose()?;
@@ -208,7 +209,9 @@ fn print_digests(context: &Context, evidence: &BatchEvidence) -> Result<()> {
 
 impl BundleArguments {
     fn load_evidence(&self) -> Result<BatchEvidence> {
-        self.verify_with(verify_evidence)
+        let evidence = self.verify_with(verify_evidence)?;
+        warn_of_unproven_holds(evidence.summary.has_unproven_holds);
+        Ok(evidence)
     }
 
     pub fn verify_with<T>(
@@ -217,6 +220,15 @@ impl BundleArguments {
     ) -> Result<T> {
         let genesis = load_genesis(&self.genesis)?;
         add_path_context(&self.file, || Ok(verify_bundle(&read_bundle(&self.file)?, &genesis)?))
+    }
+}
+
+pub fn warn_of_unproven_holds(has_unproven_holds: bool) {
+    if has_unproven_holds {
+        crate::output::print_message(
+            "warning: a bundle of release 0.6.0 does not prove the holds and releases of a migrated batch, \
+             or which of its unpaid jobs are payable; export it again",
+        );
     }
 }
 

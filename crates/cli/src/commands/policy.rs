@@ -1,6 +1,9 @@
 //! `gerdt policy`. Only `show` uses the network or a configuration.
 
-use super::{evidence::BundleArguments, payment::format_payment};
+use super::{
+    evidence::{BundleArguments, warn_of_unproven_holds},
+    payment::format_payment,
+};
 use crate::{
     context::{Context, block_on},
     output::warn_without_quorum,
@@ -41,6 +44,7 @@ impl Command {
             Self::Show(arguments) => block_on(arguments.fetch_statement(context))?,
             Self::Verify(bundle) => bundle.verify_with(verify_policy_evidence)?,
         };
+        warn_of_unproven_holds(statement.has_unproven_holds);
         context.print_data(&statement, |stdout| write_statement(stdout, &statement))
     }
 }

@@ -130,7 +130,7 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
     let name_offset = bundle.windows(6).position(|bytes| bytes == b"capped").unwrap();
     for (offset, expected) in [
         (0, "not an evidence bundle"),
-        (16, "format version 260"),
+        (16, "format version 261"),
         (20, "is from chain"),
         (name_offset, "proof hashes to root"),
         // The data file precedes an empty list of pages.

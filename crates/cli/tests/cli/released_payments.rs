@@ -8,8 +8,20 @@ use serde_json::Value;
 use std::fs;
 
 const BATCH_IDS: [&str; 6] = ["first", "retry", "correction", "second", "unpaid", "river"];
-/// The release computed these wrongly.
-const CORRECTED_FIELDS: [&str; 1] = ["unexported_payout"];
+/// The values that the release computed wrongly, by path, each with the right one in JSON.
+const CORRECTED_VALUES: [(&str, &str); 7] = [
+    // It counted a job that runs had paid in part as paid in full, or as unpaid.
+    ("history/first.summary.json.unexported_payout", r#""160.00""#),
+    ("history/correction.summary.json.unexported_payout", r#""310.00""#),
+    ("history/second.summary.json.unexported_payout", r#""340.00""#),
+    // It showed the id of the next payment beside the status of the returned one.
+    ("history/first.payments.json[4].payment_id", r#""eeb8f9ddf0b9f69a703ff14be1f47128""#),
+    // It repeated the overpayment of the retry, which has paid this job.
+    ("history/first.payments.json[5].recoverable", r#""0.00""#),
+    ("history/first.statement.json[0].recoverable", r#""0.00""#),
+    // It did not count the job whose run lacks approvals.
+    ("history/polder.policy.json.pending_count", "2"),
+];
 
 fn read_json(network: &TestNetwork, name: &str) -> Value {
     serde_json::from_slice(&fs::read(network.get_file_path(name)).unwrap()).unwrap()
@@ -19,9 +31,7 @@ fn read_json(network: &TestNetwork, name: &str) -> Value {
 fn assert_has_fields(actual: &Value, expected: &Value, path: &str) {
     match (actual, expected) {
         (Value::Object(_), Value::Object(fields)) => {
-            for (name, value) in
-                fields.iter().filter(|field| !CORRECTED_FIELDS.contains(&&**field.0))
-            {
+            for (name, value) in fields {
                 assert_has_fields(&actual[name], value, &format!("{path}.{name}"));
             }
         }
@@ -31,7 +41,10 @@ fn assert_has_fields(actual: &Value, expected: &Value, path: &str) {
                 assert_has_fields(actual, expected, &format!("{path}[{index}]"));
             }
         }
-        _ => assert_eq!(actual, expected, "{path}"),
+        _ => match CORRECTED_VALUES.iter().find(|row| row.0 == path) {
+            Some((_, json)) => assert_eq!(actual.to_string(), *json, "{path}"),
+            None => assert_eq!(actual, expected, "{path}"),
+        },
     }
 }
 

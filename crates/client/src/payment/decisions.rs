@@ -2,63 +2,21 @@
 
 use super::log::Attempts;
 use crate::{BatchError, Client, Signer};
-use gerdt_payments::{EventHistory, PaymentError, PaymentState};
+use gerdt_payments::{DecisionEffects, JobSelection};
 use gerdt_types::{
     BatchNumber, Height, LogChange, MAX_DECISION_RANGE_COUNT, PaymentDecision, PaymentEntry,
 };
-use serde::{Deserialize, Serialize};
-use std::collections::{BTreeSet, HashMap};
-
-/// The jobs of a hold or release.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum JobSelection {
-    /// If one of these ids is unknown or paid, the decision applies to none.
-    Ids(Vec<String>),
-    State(PaymentState),
-    /// The jobs that only the abort of their batch holds.
-    Finished,
-    /// The jobs that have no hold of their own, but one in another batch.
-    InheritedHolds,
-}
+use serde::Serialize;
+use std::collections::{HashMap, HashSet};
 
 /// The result of a hold or release.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct DecisionSummary {
     pub decision: PaymentDecision,
     pub payment_count: usize,
-    /// Released jobs that no run will cover, because they settled unverified.
-    pub unverified_count: usize,
     pub height: Height,
-    /// Released jobs that no run will pay, because another batch has paid them.
-    pub duplicate_count: usize,
-}
-
-impl JobSelection {
-    fn list_indexes(&self, history: &EventHistory) -> Result<BTreeSet<u32>, BatchError> {
-        let (batch, payments) = (history.get_batch(), history.list_payments());
-        let rows = batch.jobs.iter().zip(&payments);
-        let Self::Ids(job_ids) = self else {
-            let rows = rows.filter(|&(job, row)| match *self {
-                Self::State(selected) => row.state == selected,
-                Self::InheritedHolds => {
-                    row.state == PaymentState::Held && row.paid_in_batch.is_some()
-                }
-                _ if row.state == PaymentState::Held && row.paid_in_batch.is_some() => false,
-                _ => row.state != PaymentState::Exported && batch.is_held_by_abort(job),
-            });
-            return Ok(rows.map(|(job, _)| job.index).collect());
-        };
-        let rows = HashMap::<_, _>::from_iter(
-            rows.map(|(job, row)| (&job.job_id, (job.index, row.state))),
-        );
-        let indexes = job_ids.iter().map(|job_id| match rows.get(job_id) {
-            None => Err(BatchError::UnknownJob(job_id.clone())),
-            Some((_, PaymentState::Exported)) => Err(PaymentError::Exported(job_id.clone()).into()),
-            Some(&(index, _)) => Ok(index),
-        });
-        indexes.collect()
-    }
+    #[serde(flatten)]
+    pub effects: DecisionEffects,
 }
 
 impl Client {
@@ -76,44 +34,41 @@ impl Client {
         if decision != PaymentDecision::Hold {
             self.submit_barrier(signer).await?;
         }
-        let (mut attempts, mut decided) = (Attempts::default(), BTreeSet::new());
+        let (mut attempts, mut decided) = (Attempts::default(), HashMap::new());
         let mut history = 'attempt: loop {
             attempts.start_next()?;
             let history = self.fetch_payment_history(owner, batch).await?;
-            let indexes =
-                Vec::from_iter(selection.list_indexes(&history)?.difference(&decided).copied());
-            let groups = indexes.chunk_by(|left, right| left + 1 == *right);
-            let ranges = Vec::from_iter(groups.map(|group| (group[0], group[group.len() - 1] + 1)));
-            let is_batch_aborted = history.get_batch().is_aborted;
-            for (sequence, chunk) in
-                (history.sequence..).zip(ranges.chunks(MAX_DECISION_RANGE_COUNT))
-            {
-                let entry = PaymentEntry::Decision {
-                    decision,
-                    is_batch_aborted,
-                    index_ranges: chunk.to_vec(),
-                };
-                if !self.submit_change(signer, batch, sequence, LogChange::Append(entry)).await? {
-                    continue 'attempt;
+            if let JobSelection::Ids(job_ids) = selection {
+                let jobs = &history.get_batch().jobs;
+                let known_ids = HashSet::<_>::from_iter(jobs.iter().map(|job| &job.job_id));
+                if let Some(job_id) = job_ids.iter().find(|job_id| !known_ids.contains(job_id)) {
+                    return Err(BatchError::UnknownJob(job_id.clone()));
                 }
-                decided.extend(chunk.iter().flat_map(|&(start, end)| start..end));
+            }
+            let (mut sequence, is_batch_aborted) =
+                (history.sequence, history.get_batch().is_aborted);
+            for (decision, mut indexes) in history.plan_decision(selection, decision)? {
+                indexes.retain(|index| !decided.contains_key(index));
+                let groups = indexes.chunk_by(|left, right| left + 1 == *right);
+                let ranges =
+                    Vec::from_iter(groups.map(|group| (group[0], group[group.len() - 1] + 1)));
+                for chunk in ranges.chunks(MAX_DECISION_RANGE_COUNT) {
+                    let index_ranges = chunk.to_vec();
+                    let entry = PaymentEntry::Decision { decision, is_batch_aborted, index_ranges };
+                    if !self
+                        .submit_change(signer, batch, sequence, LogChange::Append(entry))
+                        .await?
+                    {
+                        continue 'attempt;
+                    }
+                    sequence += 1;
+                    let indexes = chunk.iter().flat_map(|&(start, end)| start..end);
+                    decided.extend(indexes.map(|index| (index, decision)));
+                }
             }
             break history;
         };
-        history.get_batch_mut().apply_decision(decided.iter().copied(), decision);
-        let rows = history.get_batch().jobs.iter().zip(history.list_payments());
-        let states = Vec::from_iter(
-            rows.filter(|(job, _)| decided.contains(&job.index)).map(|row| row.1.state),
-        );
-        let count_jobs = |selected: &[PaymentState]| {
-            states.iter().filter(|state| selected.contains(state)).count()
-        };
-        Ok(DecisionSummary {
-            decision,
-            payment_count: decided.len(),
-            unverified_count: count_jobs(&[PaymentState::Unverified]),
-            height: self.get_height(),
-            duplicate_count: count_jobs(&[PaymentState::Duplicate, PaymentState::Ambiguous]),
-        })
+        let (payment_count, effects) = (decided.len(), history.apply_decisions(&decided));
+        Ok(DecisionSummary { decision, payment_count, height: self.get_height(), effects })
     }
 }

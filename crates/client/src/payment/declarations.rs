@@ -61,8 +61,13 @@ impl Client {
             attempts.start_next()?;
             self.wait_for_pending_run(owner).await?;
             let mut reader = LogReader::open(source, self.get_chain_id(), owner).await?;
-            validate_move(&reader.read_event(batch).await?, batch, &event, &distinct_batches)?;
-            let jobs = create_job_facts(&reader.read_jobs(batch).await?);
+            let batches = reader.read_event(batch).await?;
+            validate_move(&batches, batch, &event, &distinct_batches)?;
+            // A batch that stays in its event keeps its keys, so its further ids are paid as before.
+            let jobs = match event.get_original().is_some_and(|row| batches.contains_key(&row)) {
+                true => Vec::new(),
+                false => create_job_facts(&reader.read_jobs(batch).await?),
+            };
             self.read_joined_event(&mut reader, &event, &jobs).await?;
             let (event, distinct_batches) = (event.clone(), distinct_batches.clone());
             let change = LogChange::Append(PaymentEntry::Declaration { event, distinct_batches });

@@ -9,14 +9,20 @@ use gerdt_payments::{
 use gerdt_types::{
     AccountId, Batch, BatchEvent, BatchNumber, ChainId, PaidKey, PaymentEntry, PaymentSequence,
     TableRow,
-    tables::{Batches, DeclaredBatches, ExecutionCounts, PaymentEntries, PaymentLogs, RunPayments},
+    tables::{
+        Batches, DeclaredBatches, ExecutionCounts, MigratedRuns, PaymentEntries, PaymentLogs,
+        RunPayments,
+    },
 };
 use rayon::prelude::*;
 use std::collections::{BTreeSet, HashMap};
 
+/// That of release 0.6.0, the first with a payment log.
+const FIRST_LOG_MACHINE_VERSION: u32 = 4;
+
 /// Reads an owner's payment log as of one sequence number.
 pub struct LogReader<'a, S> {
-    pub(super) source: &'a mut S,
+    pub source: &'a mut S,
     chain_id: ChainId,
     pub(super) owner: AccountId,
     pub sequence: PaymentSequence,
@@ -55,6 +61,7 @@ impl<'a, S: RowSource> LogReader<'a, S> {
     ) -> Result<EventHistory, S::Error> {
         let batches = self.read_event(number).await?;
         let mut history = self.read_batches(number, batches, jobs).await?;
+        self.mark_migrated_runs(&mut history).await?;
         // A run of this batch makes none of its jobs unpaid, and is no other event's.
         let last_run = history.get_batch().runs.last().filter(|run| run.sequence == self.sequence);
         let planned_sequence = last_run.map(RecordedRun::get_planned_sequence);
@@ -74,14 +81,14 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         let mut keys = history.list_policy_keys();
         keys.retain(|key| !history.policy_totals.contains_key(key));
         history.policy_totals.extend(self.read_policy_totals(keys).await?);
+        let keys = history.list_exhausted_policies();
+        let limits = self.read_policy_limits(keys, |(batch, _)| batch > number).await?;
+        history.newer_limits = limits.into_iter().collect();
         Ok(history)
     }
 
     /// Returns the entries of the batches that declarations connect with batch `number`.
-    pub(super) async fn read_event(
-        &mut self,
-        number: BatchNumber,
-    ) -> Result<EventBatches, S::Error> {
+    pub async fn read_event(&mut self, number: BatchNumber) -> Result<EventBatches, S::Error> {
         let (mut batches, mut targets) = (EventBatches::new(), BTreeSet::new());
         let mut pending = vec![(number, self.read_entries(number).await?)];
         while let Some((number, batch)) = pending.pop() {
@@ -161,6 +168,7 @@ impl<'a, S: RowSource> LogReader<'a, S> {
             entries,
         );
         history.usual_execution_count = 1 + batch.spec.verifiers.len() as u8;
+        history.has_old_machine = batch.spec.machine_version < FIRST_LOG_MACHINE_VERSION;
         history
     }
 
@@ -181,7 +189,7 @@ impl<'a, S: RowSource> LogReader<'a, S> {
     }
 
     /// Returns a history with the payments and the jobs of `batches`, and no lookups.
-    pub(super) async fn read_batches(
+    pub async fn read_batches(
         &mut self,
         number: BatchNumber,
         mut batches: EventBatches,
@@ -200,6 +208,7 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         let (first_payers, payer_names, unnamed_payers) = Default::default();
         let mut history = EventHistory {
             policy_totals: HashMap::new(),
+            newer_limits: HashMap::new(),
             chain_id,
             sequence,
             number,
@@ -213,6 +222,17 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         history.get_batch_mut().execution_counts =
             counts.map(|(id, count)| (id.index, count)).collect();
         Ok(history)
+    }
+
+    async fn mark_migrated_runs(&mut self, history: &mut EventHistory) -> Result<(), S::Error> {
+        let keys =
+            Vec::from_iter(history.list_old_runs().map(|(number, run)| (number, run.sequence)));
+        let rows = self.source.get_rows::<MigratedRuns>(&keys).await?;
+        history
+            .list_old_runs()
+            .zip(rows)
+            .for_each(|((_, run), row)| run.is_migrated = row.is_some());
+        Ok(())
     }
 
     /// Adds the first payers of the unpaid jobs.

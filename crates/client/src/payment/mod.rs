@@ -10,12 +10,12 @@ mod policies;
 mod source;
 
 pub use cache::HistoryCache;
-pub use decisions::{DecisionSummary, JobSelection};
+pub use decisions::DecisionSummary;
 pub use declarations::EventDeclaration;
 pub use history::{LogReader, create_job_facts};
 pub use index::RunLocation;
 pub use log::Attempts;
-pub use policies::read_policy_statement;
+pub use policies::{StatementBuilder, read_policy_statement};
 pub(crate) use source::join_jobs;
 pub use source::{LiveSource, RowSource, SavedJob};
 

@@ -1,17 +1,32 @@
 //! Reads that span an owner's events: the totals of policies, and the statement of a beneficiary.
 
-use super::{LogReader, RowSource, create_job_facts, source::LiveSource};
+use super::{LogReader, RowSource, RunLocation, SavedJob, create_job_facts, source::LiveSource};
 use crate::{BatchError, Client};
-use gerdt_payments::PolicyStatement;
+use gerdt_payments::{EventHistory, PolicyStatement, derive_policy_key};
 use gerdt_types::{
-    AccountId, Amount, ChainId, JobSpec, PaidKey, PolicyLimit, hash_name, normalize_id,
-    tables::BatchNames,
+    AccountId, Amount, ChainId, JobId, JobSpec, MAX_CHUNK_PAYMENT_COUNT, PaidKey, PolicyLimit,
+    hash_name, normalize_id,
+    tables::{BatchNames, JobSpecs, RunPayments},
 };
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
+/// Collects a statement from an owner's batches, oldest first.
+pub struct StatementBuilder {
+    statement: PolicyStatement,
+    /// It is normalized.
+    reference: String,
+    /// The ids of the jobs whose policy is `reference`. Their retries and corrections inherit it.
+    job_ids: HashSet<String>,
+    own_policy_keys: HashSet<PaidKey>,
+    /// By each policy of the statement's jobs, what those have due.
+    policy_dues: BTreeMap<PaidKey, Amount>,
+    /// The newest row of each policy, whatever its beneficiary.
+    policies: HashMap<PaidKey, PolicyLimit>,
+}
+
 impl<S: RowSource> LogReader<'_, S> {
     /// Returns what the runs have instructed under each of `keys`, less what is released.
-    pub(super) async fn read_policy_totals(
+    pub async fn read_policy_totals(
         &mut self,
         keys: BTreeSet<PaidKey>,
     ) -> Result<HashMap<PaidKey, Amount>, S::Error> {
@@ -37,6 +52,102 @@ impl<S: RowSource> LogReader<'_, S> {
         }
         Ok(totals)
     }
+
+    /// Returns the aggregate limit under which each selected run has paid one of `keys`, in order of batch.
+    /// It omits cancelled runs, and the limits that jobs inherit.
+    pub async fn read_policy_limits(
+        &mut self,
+        keys: BTreeSet<PaidKey>,
+        is_selected: impl Fn(RunLocation) -> bool,
+    ) -> Result<Vec<(PaidKey, Amount)>, S::Error> {
+        let rows = self.read_policy_payments(keys).await?.into_iter();
+        let rows = rows.filter(|row| is_selected(row.0));
+        let mut positions = BTreeMap::from_iter(rows.map(|(run, row)| ((run, row.0), row.1)));
+        let numbers = Vec::from_iter(BTreeSet::from_iter(positions.keys().map(|row| row.0.0)));
+        let batches = self.read_all_entries(&numbers).await?;
+        positions.retain(|((number, sequence), _), _| {
+            let mut runs = batches.get(number).into_iter().flat_map(|batch| &batch.runs);
+            runs.any(|run| run.sequence == *sequence && !run.is_cancelled())
+        });
+        let chunk_size = MAX_CHUNK_PAYMENT_COUNT as u32;
+        let locate_chunk = |(number, sequence), position| (number, sequence, position / chunk_size);
+        let chunk_keys = positions.iter().map(|(&(run, _), &position)| locate_chunk(run, position));
+        let chunk_keys = Vec::from_iter(BTreeSet::from_iter(chunk_keys));
+        let chunks = self.source.get_rows::<RunPayments>(&chunk_keys).await?;
+        let chunks = BTreeMap::from_iter(chunk_keys.into_iter().zip(chunks));
+        let ids = positions.into_iter().filter_map(|((run, _), position)| {
+            let chunk = chunks[&locate_chunk(run, position)].as_ref()?;
+            Some(JobId {
+                batch: run.0,
+                index: chunk.get((position % chunk_size) as usize)?.job_index,
+            })
+        });
+        let ids = Vec::from_iter(BTreeSet::from_iter(ids));
+        let specs = self.source.get_rows::<JobSpecs>(&ids).await?.into_iter();
+        let policies = specs.filter_map(|spec| spec?.policy);
+        Ok(policies.map(|policy| (derive_policy_key(&policy), policy.aggregate_limit)).collect())
+    }
+}
+
+impl StatementBuilder {
+    pub fn new(statement: PolicyStatement) -> Self {
+        let (job_ids, own_policy_keys, policy_dues, policies) = Default::default();
+        let reference = normalize_id(&statement.reference);
+        Self { statement, reference, job_ids, own_policy_keys, policy_dues, policies }
+    }
+
+    /// Returns those `jobs` of the next batch that can affect the statement. This selection is part
+    /// of the format of every bundle of a statement.
+    pub fn select_jobs(&mut self, mut jobs: Vec<SavedJob>) -> Vec<SavedJob> {
+        let is_policy = |policy: &PolicyLimit| normalize_id(&policy.policy_id) == self.reference;
+        let is_candidate = |spec: &JobSpec| {
+            normalize_id(&spec.beneficiary) == self.reference
+                || spec.policy.as_deref().map_or_else(
+                    || !self.job_ids.is_empty() && self.job_ids.contains(&normalize_id(&spec.name)),
+                    is_policy,
+                )
+        };
+        let specs = jobs.iter().map(|row| &row.1.0);
+        let policies = specs.clone().filter_map(|spec| spec.policy.as_deref());
+        self.policies.extend(policies.map(|policy| (derive_policy_key(policy), policy.clone())));
+        // The policy's other jobs may take what is left of its limit first.
+        let candidates = specs.filter(|spec| is_candidate(spec));
+        let limits = HashSet::<_>::from_iter(candidates.filter_map(|spec| spec.policy.clone()));
+        jobs.retain(|(_, (spec, _))| {
+            is_candidate(spec) || spec.policy.iter().any(|row| limits.contains(row))
+        });
+        for (_, (spec, _)) in &jobs {
+            if let Some(policy) = spec.policy.as_deref().filter(|policy| is_policy(policy)) {
+                self.job_ids.insert(normalize_id(&spec.name));
+                self.own_policy_keys.insert(derive_policy_key(policy));
+            }
+        }
+        jobs
+    }
+
+    /// Adds the history of the result of [`Self::select_jobs`]. What earlier batches have due uses their
+    /// policies' limits first.
+    pub fn add_history(&mut self, mut history: EventHistory) {
+        for (key, total) in &mut history.policy_totals {
+            total.0 = total.0.saturating_add(self.policy_dues.get(key).map_or(0, |due| due.0));
+        }
+        let dues = self.statement.add_jobs(&history, |job, policy_key| {
+            normalize_id(&job.beneficiary) == self.reference
+                || policy_key.is_some_and(|key| self.own_policy_keys.contains(&key))
+        });
+        for (key, due) in dues {
+            *self.policy_dues.entry(key).or_default() += due;
+        }
+    }
+
+    /// Lists each policy of `totals` with its newest limit.
+    pub fn finish_statement(mut self, totals: HashMap<PaidKey, Amount>) -> PolicyStatement {
+        let limits = totals
+            .into_iter()
+            .filter_map(|(key, total)| Some((self.policies.remove(&key)?, total)));
+        self.statement.add_limits(limits);
+        self.statement
+    }
 }
 
 /// Returns every job whose beneficiary or policy is `reference`, from batch `first_batch_id` on.
@@ -57,51 +168,16 @@ pub async fn read_policy_statement<S: RowSource, E: From<S::Error> + From<BatchE
         let name = name.to_owned();
         numbers = numbers.split_off(&first.ok_or(BatchError::UnknownBatch { owner, name })?.1);
     }
-    let mut statement = PolicyStatement::new(owner, reference, first_batch_id, names.height);
-    let (reference, mut policies) = (normalize_id(reference), BTreeMap::new());
-    // The ids and keys of the jobs whose policy is `reference`. Their retries and corrections inherit it.
-    let (mut job_ids, mut policy_keys) = (HashSet::new(), HashSet::new());
+    let statement = PolicyStatement::new(owner, reference, first_batch_id, names.height);
+    let mut builder = StatementBuilder::new(statement);
     for number in numbers {
-        let mut jobs = reader.read_jobs(number).await?;
-        let is_beneficiary = |beneficiary: &str| normalize_id(beneficiary) == reference;
-        let is_policy = |policy: &PolicyLimit| normalize_id(&policy.policy_id) == reference;
-        let is_candidate = |spec: &JobSpec| {
-            is_beneficiary(&spec.beneficiary)
-                || spec.policy.as_deref().map_or_else(
-                    || !job_ids.is_empty() && job_ids.contains(&normalize_id(&spec.name)),
-                    is_policy,
-                )
-        };
-        // The policy's other jobs may take what is left of its limit first.
-        let candidates = jobs.iter().map(|row| &row.1.0).filter(|spec| is_candidate(spec));
-        let limits = HashSet::<_>::from_iter(candidates.filter_map(|spec| spec.policy.clone()));
-        jobs.retain(|(_, (spec, _))| {
-            is_candidate(spec) || spec.policy.iter().any(|row| limits.contains(row))
-        });
-        if jobs.is_empty() {
-            continue;
+        let jobs = builder.select_jobs(reader.read_jobs(number).await?);
+        if !jobs.is_empty() {
+            builder.add_history(reader.read_history(number, create_job_facts(&jobs)).await?);
         }
-        let facts = create_job_facts(&jobs);
-        for (job, (_, (spec, _))) in facts.iter().zip(jobs) {
-            let Some(((key, _), policy)) = job.policy.zip(spec.policy) else { continue };
-            if is_policy(&policy) {
-                job_ids.insert(job.normalized_id.clone());
-                policy_keys.insert(key);
-            }
-            policies.insert(key, policy);
-        }
-        statement.add_jobs(&reader.read_history(number, facts).await?, |job, policy_key| {
-            is_beneficiary(&job.beneficiary)
-                || policy_key.is_some_and(|key| policy_keys.contains(&key))
-        });
     }
-    let totals = reader.read_policy_totals(policies.keys().copied().collect()).await?;
-    statement.add_limits(
-        policies
-            .into_iter()
-            .map(|(key, policy)| (*policy, totals.get(&key).copied().unwrap_or_default())),
-    );
-    Ok(statement)
+    let totals = reader.read_policy_totals(builder.policy_dues.keys().copied().collect()).await?;
+    Ok(builder.finish_statement(totals))
 }
 
 impl Client {

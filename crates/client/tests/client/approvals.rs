@@ -1,6 +1,6 @@
 //! An account whose runs need two of three approvers, and whose nightly key is not trusted.
 
-use crate::{bank_messages::*, exchange::*, mock::*};
+use crate::{balances::*, bank_messages::*, exchange::*, mock::*};
 use gerdt_client::{ClientConfig, Signer, files::write_key};
 use gerdt_evidence::{BatchEvidence, PaymentChecks, export_evidence, verify_evidence};
 use gerdt_payments::RunState;
@@ -377,4 +377,66 @@ async fn a_half_sent_run_of_the_nightly_key_hides_no_later_payment() {
     let copy = create_night("copy", 2, &[300], None);
     let error = exchange.submit_batch(&copy).await.unwrap_err().to_string();
     assert!(error.contains("\"second\""), "{error}");
+}
+
+/// Records the run `run` of `batch_id`, which then awaits its approvals.
+async fn record_run(exchange: &Exchange, batch_id: &str) -> ExportRequest {
+    let request = exchange.create_export(batch_id, "run");
+    assert_eq!(
+        export_run(exchange, &request).await.unwrap_err().get_kind(),
+        ErrorKind::NeedsApproval
+    );
+    request
+}
+
+async fn assert_unapprovable(exchange: &Exchange, request: &ExportRequest, expected: &str) {
+    let error =
+        submit_vote(exchange, APPROVERS[0], &create_vote(request, Approve)).await.unwrap_err();
+    assert!(error.to_string().contains(expected), "expected {expected:?}: {error}");
+}
+
+#[tokio::test]
+async fn a_hold_in_another_batch_stops_the_approval_of_its_key() {
+    let exchange = start_exchange().await;
+    let request = record_run(&exchange, "night").await;
+    exchange
+        .settle_batch(&create_night("fix", 2, &[150], create_correction("night")))
+        .await
+        .unwrap();
+    exchange.decide_payments(1, select_jobs(&[0]), PaymentDecision::Hold).await.unwrap();
+    assert_unapprovable(&exchange, &request, "held in batch \"fix\"").await;
+    exchange.decide_payments(1, select_jobs(&[0]), PaymentDecision::Release).await.unwrap();
+    assert_eq!(complete_vote(&exchange, &request, Approve).await.state, RunState::Approved);
+}
+
+#[tokio::test]
+async fn an_approval_fails_once_a_booking_has_exhausted_the_limit_and_not_after_a_raise() {
+    let exchange = start_exchange().await;
+    let settle_event = async |name: &str, payout, limit| {
+        let batch = create_batch(name, &[("acme", payout)], create_event(name));
+        exchange.settle_batch(&add_policy(batch, "2027", limit)).await.unwrap();
+        record_run(&exchange, name).await
+    };
+    complete_vote(&exchange, &settle_event("flood", 100, 100).await, Approve).await;
+    let ids = exchange.export_payment_ids("flood", "run").await;
+    exchange.import_status(&ids[0], "rejected", 1).await;
+    let request = settle_event("storm", 90, 100).await;
+    settle_event("hail", 50, 150).await;
+    submit_vote(&exchange, APPROVERS[0], &create_vote(&request, Approve)).await.unwrap();
+    exchange.import_status(&ids[0], "paid", 2).await;
+    assert_unapprovable(&exchange, &request, "beyond its policy's aggregate limit").await;
+}
+
+#[tokio::test]
+async fn a_run_that_lacks_approvals_makes_no_debtor() {
+    let exchange = start_exchange().await;
+    let request = record_run(&exchange, "night").await;
+    exchange
+        .settle_batch(&create_night("fix", 2, &[10], create_correction("night")))
+        .await
+        .unwrap();
+    assert_unapprovable(&exchange, &request, "would overpay").await;
+    assert_eq!(exchange.list_debts(1).await, []);
+    let totals = exchange.fetch_statement("payee").await.totals;
+    assert_eq!((totals.recoverable, totals.pending_count), (Amount::ZERO, 2));
 }

@@ -244,7 +244,12 @@ async fn a_released_duplicate_is_paid_on_top_and_leaves_a_correction_its_differe
         .await
         .unwrap();
     assert_eq!(
-        exchange.decide_payments(1, select_jobs(&[0]), Release).await.unwrap().duplicate_count,
+        exchange
+            .decide_payments(1, select_jobs(&[0]), Release)
+            .await
+            .unwrap()
+            .effects
+            .duplicate_count,
         1
     );
     exchange.decide_payments(1, JobSelection::State(Duplicate), ReleaseDuplicate).await.unwrap();

@@ -4,7 +4,7 @@ use crate::{batches::*, exchange::*, mock::*};
 use gerdt_client::Client;
 use gerdt_evidence::{EvidenceError, export_evidence, verify_evidence};
 use gerdt_settlement::{ExportRequest, export_with_signer};
-use gerdt_types::{api::QueryReply, certificate::FinalityProof, *};
+use gerdt_types::{api::QueryReply, certificate::FinalityProof, tables::*, *};
 use gerdt_vm::assembler::{A1, ZERO, addi, build_elf, exit_program, store_payout};
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ pub type Bundle = (
 );
 
 /// The reply with the owner's sequence number.
-const LOG_REPLY_INDEX: usize = 7;
+const LOG_REPLY_INDEX: usize = 9;
 
 pub async fn export_bundle(client: &Client) -> Result<Vec<u8>, EvidenceError> {
     export_evidence(client, create_signer(0).get_account(), "night").await
@@ -104,6 +104,29 @@ async fn altered_missing_repeated_and_stale_records_are_rejected() {
     }
 }
 
+/// The migration adds the holds to the payment log in one of its last steps.
+#[tokio::test]
+async fn no_bundle_starts_in_a_state_that_is_still_migrating() {
+    let network = Network::start().await;
+    let client = network.create_client();
+    settle_batch(&client).await;
+    let keys = [ActiveProtocolVersion::encode_key(&()), Migrations::encode_key(&())];
+    let ranges = keys.clone().map(KeyRange::from_key).into();
+    let query = api::Query { ranges, max_rows: 1, min_height: 0, changed_after: None, wait_ms: 0 };
+    let [migrating_reply, _] =
+        [Some(encode(&MigrationProgress::default())), None].map(|progress| {
+            let mut chain = network.chain.lock();
+            chain.commit_state(&Changes::from([(keys[1].clone(), progress)]));
+            chain.create_reply(chain.get_height(), &query)
+        });
+    let mut bundle: Bundle = decode(&export_bundle(&client).await.unwrap()).unwrap();
+    for (reply, proof) in bundle.2.iter_mut().zip(migrating_reply.proofs) {
+        *reply = QueryReply { finality: migrating_reply.finality.clone(), proofs: vec![proof] };
+    }
+    let error = verify_evidence(&encode(&bundle), client.get_genesis()).err().unwrap();
+    assert!(error.to_string().contains("before the end of the chain's upgrade"), "{error}");
+}
+
 /// An earlier format reads other tables, so it would show exported payments as payable.
 #[tokio::test]
 async fn a_bundle_cannot_hide_a_run_by_naming_an_earlier_format() {
@@ -111,6 +134,8 @@ async fn a_bundle_cannot_hide_a_run_by_naming_an_earlier_format() {
     let client = network.create_client();
     settle_batch(&client).await;
     let mut bundle: Bundle = decode(&export_bundle(&client).await.unwrap()).unwrap();
+    // Those formats do not start with the chain's phase.
+    bundle.2.drain(..2);
     for format_version in 1..=3 {
         bundle.0.1 = format_version;
         let bytes = encode(&(&bundle.0, &bundle.1, &bundle.2, &bundle.3));

@@ -153,7 +153,7 @@ async fn only_an_explicit_release_pays_an_unverified_job_and_a_paid_job_takes_no
     exchange.submit_batch(&create_night("night", 0, &[1, 2, 0], None)).await.unwrap();
     exchange.settle_jobs(0, 0..3, false);
     let summary = exchange.decide_payments(0, select_jobs(&[0]), Release).await.unwrap();
-    assert_eq!((summary.payment_count, summary.unverified_count), (1, 1));
+    assert_eq!((summary.payment_count, summary.effects.unverified_count), (1, 1));
     exchange.decide_payments(0, select_jobs(&[1]), Hold).await.unwrap();
     assert_eq!(exchange.fetch_states(0).await, [Unverified, Held, Unverified]);
     exchange.decide_payments(0, JobSelection::State(Unverified), ReleaseUnverified).await.unwrap();

@@ -2,6 +2,7 @@
 
 mod approvals;
 mod archive;
+mod balances;
 #[path = "../../../payments/tests/payments/bank_messages.rs"]
 mod bank_messages;
 mod bank_replies;

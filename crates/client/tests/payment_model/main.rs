@@ -30,21 +30,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 const SEEDS_PER_PROPERTY: u64 = 150;
 
 /// The properties that the product violates, each with a seed that shows it.
-const KNOWN_ISSUES: &[(Property, u64)] = &[
-    (Overpayment, 62),
-    (Acceptance, 1010),
-    (Holds, 67),
-    (Questions, 154),
-    (Copies, 0),
-    (Limits, 45),
-    (Payers, 1241),
-    (Liveness, 18),
-    (Advice, 10),
-    (Files, 329),
-    (Recoverable, 21),
-    (Statements, 8),
-    (Evidence, 29),
-];
+const KNOWN_ISSUES: &[(Property, u64)] = &[(Copies, 4), (Advice, 10), (Files, 329), (Evidence, 29)];
 
 /// By violated rule, its seeds.
 type Failures = BTreeMap<(Property, &'static str), Vec<u64>>;
@@ -108,25 +94,21 @@ fn selected_seeds_violate_no_property() {
 }
 
 #[test]
-#[should_panic(expected = "known issue Overpayment")]
 fn no_run_pays_more_than_is_owed() {
     check_property(Overpayment);
 }
 
 #[test]
-#[should_panic(expected = "known issue Acceptance")]
 fn only_verified_or_released_results_are_paid() {
     check_property(Acceptance);
 }
 
 #[test]
-#[should_panic(expected = "known issue Holds")]
 fn no_new_file_pays_a_held_key() {
     check_property(Holds);
 }
 
 #[test]
-#[should_panic(expected = "known issue Questions")]
 fn contradicting_results_need_an_answer() {
     check_property(Questions);
 }
@@ -138,19 +120,16 @@ fn a_copy_of_another_event_needs_an_answer() {
 }
 
 #[test]
-#[should_panic(expected = "known issue Limits")]
 fn no_run_exceeds_an_aggregate_limit() {
     check_property(Limits);
 }
 
 #[test]
-#[should_panic(expected = "known issue Payers")]
 fn each_payment_is_drawn_from_its_payer() {
     check_property(Payers);
 }
 
 #[test]
-#[should_panic(expected = "known issue Liveness")]
 fn nothing_that_is_owed_is_withheld_silently() {
     check_property(Liveness);
 }
@@ -173,13 +152,11 @@ fn a_run_keeps_its_files() {
 }
 
 #[test]
-#[should_panic(expected = "known issue Recoverable")]
 fn exactly_the_overpayments_are_recoverable() {
     check_property(Recoverable);
 }
 
 #[test]
-#[should_panic(expected = "known issue Statements")]
 fn statements_agree_with_the_books() {
     check_property(Statements);
 }

@@ -106,8 +106,8 @@ fn convert_release(release: Release, job_ids: Vec<String>) -> (JobSelection, Pay
             },
         ),
         Release::AllUnverified => (State(Unverified), Decision::ReleaseUnverified),
-        Release::AllDuplicates => (State(Duplicate), Decision::ReleaseUnverifiedDuplicate),
-        Release::AllAmbiguous => (State(Ambiguous), Decision::ReleaseUnverifiedDuplicate),
+        Release::AllDuplicates => (State(Duplicate), Decision::ReleaseDuplicate),
+        Release::AllAmbiguous => (State(Ambiguous), Decision::ReleaseDuplicate),
         Release::AllFinished => (Finished, Decision::Release),
         Release::AllInherited => (InheritedHolds, Decision::Release),
     }

@@ -2,6 +2,7 @@
 //!
 //! It is frozen: the order of its reads is the format. Only its conversion to today's types may change.
 
+pub(crate) mod lookups;
 mod migrated;
 mod payments;
 mod tables;
@@ -84,6 +85,7 @@ pub(crate) async fn read_records(
         currency: genesis.currency.clone(),
         runs: runs.chunks(1).map(RunSummary::new).collect(),
         datasets: Vec::new(),
+        has_unproven_holds: false,
         models: ModelSummary::list_models(jobs.iter().map(|job| &job.spec)),
     };
     let describe_dispute = create_dispute_lookup(claims, events);

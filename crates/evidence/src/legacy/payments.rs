@@ -179,6 +179,7 @@ impl PaymentRecords {
                 payer: None,
                 executions: None,
                 question: None,
+                open_reason: None,
                 is_open: false,
             }
         });

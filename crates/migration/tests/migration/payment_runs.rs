@@ -221,3 +221,21 @@ fn a_run_of_a_yen_chain_of_version_3_keeps_its_latest_unit() {
     let units = Vec::from_iter(history.get_batch().runs.iter().map(|run| run.header.unit));
     assert_eq!(units, [Some(gerdt_types::PayoutUnit::Minor), None]);
 }
+
+#[test]
+fn each_pair_of_id_and_beneficiary_that_a_release_has_paid_stays_owed() {
+    let mut chain = TestChain::start_old_chain(5);
+    let batches = [("1", "north", 10), ("1", "south", 20), ("01", "south", 30)].map(|row| {
+        let (job_id, beneficiary, payout) = row;
+        let spec = old::JobSpec { beneficiary: beneficiary.into(), ..create_spec(job_id, payout) };
+        let batch = chain.settle_batch(&[spec]);
+        chain.declare_event(batch, old::BatchEvent::Named("flood".into()));
+        chain.record_run(batch, "morning");
+        batch
+    });
+    chain.migrate_chain();
+    for batch in batches {
+        chain.assert_states(batch, &[Exported]);
+        assert_eq!(chain.read_history(batch).list_overpayments(), []);
+    }
+}

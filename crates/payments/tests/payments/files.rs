@@ -30,6 +30,7 @@ fn create_export(timestamp_s: u64) -> PaymentExport {
         payer: None,
         executions: None,
         question: None,
+        open_reason: None,
         is_open: false,
     });
     PaymentExport {

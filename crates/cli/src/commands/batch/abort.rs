@@ -14,7 +14,7 @@ pub async fn abort_batch(batch: BatchArgument, context: &Context) -> Result<()> 
         writeln!(stdout, "{aborted_count} job(s) are aborted at height {height}")?;
         if claimed_count > 0 {
             write!(stdout, "{claimed_count} job(s) had a claim and settle as usual; ")?;
-            writeln!(stdout, "they are held until `payment release --all-finished`")?;
+            writeln!(stdout, "they are held until `payment release --all-finished`, and a result that a run has applied stays in force")?;
         }
         Ok(())
     })

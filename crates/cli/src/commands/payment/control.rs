@@ -3,9 +3,13 @@
 use crate::{commands::batch::BatchArgument, context::Context, output::print_message};
 use anyhow::Result;
 use gerdt_client::{DecisionSummary, JobSelection, PaymentState};
+use gerdt_payments::{DecisionEffects, DuePayment};
 use gerdt_types::PaymentDecision::{
     self, Hold, Release, ReleaseDuplicate, ReleaseUnverified, ReleaseUnverifiedDuplicate,
 };
+use std::io::{self, Write};
+
+const MAX_LISTED_PAYMENT_COUNT: usize = 10;
 
 #[derive(clap::Args)]
 pub struct HoldArguments {
@@ -33,13 +37,13 @@ pub struct ReleaseArguments {
     /// Release every final, unverified job that is not held; that closes those without a payout
     #[arg(long, group = "jobs", conflicts_with = "duplicate")]
     all_unverified: bool,
-    /// Pay these jobs even if another batch has paid them
+    /// Pay these jobs on top of what another batch has paid so far
     #[arg(long)]
     duplicate: bool,
     /// Pay again every job in the state `duplicate`
     #[arg(long, group = "jobs", conflicts_with = "unverified")]
     all_duplicates: bool,
-    /// Pay in full every job in the state `ambiguous`
+    /// Pay every `ambiguous` job whose beneficiary has changed. Unless the batch is a correction, the former one keeps its payment too
     #[arg(long, group = "jobs", conflicts_with = "unverified")]
     all_ambiguous: bool,
     /// Release every job that only the abort of its batch holds
@@ -68,13 +72,12 @@ impl ReleaseArguments {
             (false, true) => ReleaseDuplicate,
             (true, true) => ReleaseUnverifiedDuplicate,
         };
-        // A duplicate or ambiguous job is verified, or the owner has already accepted it unverified.
         let (selection, decision) = if self.all_unverified {
             (JobSelection::State(PaymentState::Unverified), ReleaseUnverified)
         } else if self.all_duplicates {
-            (JobSelection::State(PaymentState::Duplicate), ReleaseUnverifiedDuplicate)
+            (JobSelection::State(PaymentState::Duplicate), ReleaseDuplicate)
         } else if self.all_ambiguous {
-            (JobSelection::State(PaymentState::Ambiguous), ReleaseUnverifiedDuplicate)
+            (JobSelection::State(PaymentState::Ambiguous), ReleaseDuplicate)
         } else if self.all_finished {
             (JobSelection::Finished, decision)
         } else if self.all_inherited {
@@ -95,19 +98,60 @@ async fn decide_payments(
     let signer = context.load_client_config()?.load_signer()?;
     let (client, number) = batch.open_batch(context).await?;
     let summary = client.decide_payments(&signer, number, selection, decision).await?;
-    let DecisionSummary { payment_count, unverified_count, duplicate_count, height, .. } = summary;
-    if unverified_count > 0 {
-        print_message(format_args!(
-            "warning: {unverified_count} job(s) settled unverified and stay unpaid without --unverified"
-        ));
-    }
-    if duplicate_count > 0 {
-        print_message(format_args!(
-            "warning: another batch has paid or contradicts {duplicate_count} job(s), so no run pays them without --duplicate"
-        ));
+    let DecisionSummary { payment_count, height, effects, .. } = &summary;
+    let warnings = [
+        (effects.unverified_count, "settled unverified and stay unpaid without --unverified"),
+        (
+            effects.duplicate_count,
+            "are paid by another batch, so no run pays them without --duplicate",
+        ),
+        (
+            effects.superseded_count,
+            "are superseded by a correction, so no run of this batch pays them",
+        ),
+        (
+            effects.ambiguous_count,
+            "of the batch are still ambiguous; `payment export --dry-run` asks their question",
+        ),
+        (
+            effects.instructed_count,
+            "have a payment in a recorded run. The hold stops only later runs, and approvals",
+        ),
+    ];
+    for (count, text) in warnings.into_iter().filter(|(count, _)| *count > 0) {
+        print_message(format_args!("warning: {count} job(s) {text}"));
     }
     let verb = if decision == Hold { "held" } else { "released" };
     context.print_data(&summary, |stdout| {
-        writeln!(stdout, "{verb} {payment_count} payment(s) at height {height}")
+        writeln!(stdout, "{verb} {payment_count} payment(s) at height {height}")?;
+        write_due_payments(stdout, effects)
     })
+}
+
+fn write_due_payments(output: &mut dyn Write, effects: &DecisionEffects) -> io::Result<()> {
+    let DecisionEffects { due_payments, due_total, .. } = effects;
+    if !due_payments.is_empty() {
+        writeln!(output, "the next run pays {due_total} for {} of them", due_payments.len())?;
+    }
+    for DuePayment { job_id, beneficiary, due, in_addition_to } in
+        due_payments.iter().take(MAX_LISTED_PAYMENT_COUNT)
+    {
+        let other =
+            in_addition_to.as_ref().map(|other| format!(", on top of the payment to {other}"));
+        writeln!(output, "  {due} to {beneficiary} for job {job_id}{}", other.unwrap_or_default())?;
+    }
+    if due_payments.len() > MAX_LISTED_PAYMENT_COUNT {
+        writeln!(output, "  `payment list` has the others")?;
+    }
+    let is_second_party = |row: &&DuePayment| {
+        row.in_addition_to.as_ref().is_some_and(|other| *other != row.beneficiary)
+    };
+    match due_payments.iter().filter(is_second_party).count() {
+        0 => Ok(()),
+        count => writeln!(
+            output,
+            "{count} job(s) pay both beneficiaries. To replace the former ones, run `payment declare` with \
+             --corrects before the export"
+        ),
+    }
 }

@@ -1,0 +1,438 @@
+//! One balance per key and beneficiary: what answers, holds, aborts and returns do to it.
+
+use crate::{exchange::*, mock::*};
+use gerdt_client::{
+    BatchError, BatchRequest, EventDeclaration, JobSelection, PaymentError, PaymentState::*,
+};
+use gerdt_evidence::{export_evidence, verify_evidence};
+use gerdt_payments::{PayerStatement, PolicyStatement};
+use gerdt_types::{PaymentDecision::*, *};
+
+const AMBIGUOUS: JobSelection = JobSelection::State(Ambiguous);
+
+/// Returns a batch with one job for each beneficiary and payout. The payout is also the reading.
+pub fn create_batch(
+    name: &str,
+    jobs: &[(&str, u8)],
+    event: Option<EventDeclaration>,
+) -> BatchRequest {
+    let payouts = Vec::from_iter(jobs.iter().map(|job| u64::from(job.1)));
+    let mut request = create_night(name, 0, &payouts, event);
+    for (job, &(beneficiary, payout)) in request.jobs.iter_mut().zip(jobs) {
+        (job.beneficiary, job.input) = (beneficiary.into(), vec![payout]);
+    }
+    request
+}
+
+pub fn add_policy(mut request: BatchRequest, period: &str, limit: u64) -> BatchRequest {
+    let (policy_id, period, aggregate_limit) = ("P-1".into(), period.into(), Amount(limit));
+    let policy = PolicyLimit { policy_id, period, aggregate_limit };
+    request.jobs.iter_mut().for_each(|job| job.policy = Some(policy.clone().into()));
+    request
+}
+
+fn add_payer(mut request: BatchRequest) -> BatchRequest {
+    request.jobs.iter_mut().for_each(|job| job.payer = Some("nord".into()));
+    request
+}
+
+async fn start_night(request: BatchRequest) -> Exchange {
+    let exchange = Exchange::start(create_genesis()).await;
+    exchange.settle_batch(&request).await.unwrap();
+    exchange
+}
+
+fn create_flood(jobs: &[(&str, u8)]) -> BatchRequest {
+    create_batch("night", jobs, create_event("flood"))
+}
+
+async fn start_paid_night(jobs: &[(&str, u8)]) -> Exchange {
+    let exchange = start_night(create_flood(jobs)).await;
+    exchange.export_amounts("night", "run").await;
+    exchange
+}
+
+impl Exchange {
+    async fn settle_correction(&self, name: &str, jobs: &[(&str, u8)]) {
+        self.settle_batch(&create_batch(name, jobs, create_correction("night"))).await.unwrap();
+    }
+
+    async fn settle_retry(&self, name: &str, jobs: &[(&str, u8)], original: &str) {
+        self.settle_batch(&create_batch(name, jobs, create_retry(original))).await.unwrap();
+    }
+
+    async fn abort_batch(&self, batch: BatchNumber) {
+        self.client.abort_batch(&create_signer(0), batch).await.unwrap();
+    }
+
+    pub async fn import_status(&self, payment_id: &str, status: &str, day: u8) {
+        let table =
+            format!("payment_id,status,booking_date\n{payment_id},{status},2026-03-{day:02}\n");
+        self.import_replies(&[&table]).await;
+    }
+
+    pub async fn list_debts(&self, batch: BatchNumber) -> Vec<(String, u64)> {
+        let rows = self.client.fetch_overpayments(batch).await.unwrap();
+        rows.into_iter().map(|row| (row.beneficiary, row.recoverable.0)).collect()
+    }
+
+    pub async fn fetch_statement(&self, reference: &str) -> PolicyStatement {
+        let owner = create_signer(0).get_account();
+        self.client.fetch_policy_statement(owner, reference, None).await.unwrap()
+    }
+
+    /// Returns the payer and the amount of each row of the batches' statements that has a recoverable amount.
+    async fn list_credits(&self, batch_count: BatchNumber) -> Vec<(Option<String>, u64)> {
+        let mut rows = Vec::new();
+        for batch in 0..batch_count {
+            rows.extend(PayerStatement::list_statements(&self.fetch_payments(batch).await));
+        }
+        rows.retain(|row| row.recoverable > Amount::ZERO);
+        rows.into_iter().map(|row| (row.payer, row.recoverable.0)).collect()
+    }
+}
+
+#[tokio::test]
+async fn the_release_of_a_changed_beneficiary_answers_no_changed_reading() {
+    let exchange = start_paid_night(&[("acme", 100), ("seller", 100)]).await;
+    exchange.settle_retry("again", &[("acme", 110), ("buyer", 110)], "night").await;
+    exchange
+        .assert_stops("again", "1 job(s) are ambiguous; batch \"night\" has a result for \"job-0\"")
+        .await;
+    exchange.assert_stops("again", "further 1 job(s) are ambiguous").await;
+    let summary = exchange.decide_payments(1, AMBIGUOUS, ReleaseDuplicate).await.unwrap();
+    assert_eq!((summary.payment_count, summary.effects.ambiguous_count), (1, 1));
+    exchange.declare_event(1, create_correction("night"), &[]).await.unwrap();
+    assert_eq!(exchange.export_amounts("again", "run").await, [10, 110]);
+    assert_eq!(exchange.list_debts(1).await, [("seller".into(), 100)]);
+}
+
+#[tokio::test]
+async fn a_release_says_what_it_pays_to_whom_and_whether_both_parties_are_paid() {
+    for (event, other) in
+        [(create_retry("night"), Some("seller")), (create_correction("night"), None)]
+    {
+        let exchange = start_paid_night(&[("seller", 100)]).await;
+        exchange.settle_batch(&create_batch("sale", &[("buyer", 90)], event)).await.unwrap();
+        exchange.assert_stops("sale", "both parties are paid").await;
+        let effects =
+            exchange.decide_payments(1, AMBIGUOUS, ReleaseDuplicate).await.unwrap().effects;
+        let rows = effects.due_payments.iter();
+        let rows = rows.map(|row| (&*row.beneficiary, row.due.0, row.in_addition_to.as_deref()));
+        assert_eq!(Vec::from_iter(rows), [("buyer", 90, other)]);
+    }
+}
+
+#[tokio::test]
+async fn a_correction_after_a_changed_beneficiary_pays_only_the_difference() {
+    let exchange = start_paid_night(&[("seller", 100)]).await;
+    exchange.settle_retry("sale", &[("buyer", 100)], "night").await;
+    exchange.decide_payments(1, AMBIGUOUS, ReleaseDuplicate).await.unwrap();
+    assert_eq!(exchange.export_amounts("sale", "run").await, [100]);
+    exchange.settle_correction("fix", &[("buyer", 150)]).await;
+    assert_eq!(exchange.export_amounts("fix", "run").await, [50]);
+}
+
+#[tokio::test]
+async fn a_released_correction_and_its_released_retry_pay_once() {
+    let exchange = start_paid_night(&[("seller", 100)]).await;
+    exchange.settle_correction("fix", &[("buyer", 100)]).await;
+    exchange.settle_retry("again", &[("buyer", 100)], "fix").await;
+    for batch in [1, 2] {
+        exchange.decide_payments(batch, select_jobs(&[0]), ReleaseDuplicate).await.unwrap();
+    }
+    assert_eq!(exchange.export_amounts("fix", "run").await, [100]);
+    assert!(exchange.export_amounts("again", "run").await.is_empty());
+}
+
+#[tokio::test]
+async fn a_duplicate_is_on_top_only_of_what_was_paid_at_its_release() {
+    for (is_rejected_first, expected) in [(true, vec![]), (false, vec![100])] {
+        let exchange = start_night(create_flood(&[("acme", 100)])).await;
+        let ids = exchange.export_payment_ids("night", "run").await;
+        exchange.settle_retry("again", &[("acme", 100)], "night").await;
+        if is_rejected_first {
+            exchange.import_status(&ids[0], "rejected", 1).await;
+        }
+        exchange.decide_payments(1, select_jobs(&[0]), ReleaseDuplicate).await.unwrap();
+        exchange.import_status(&ids[0], "rejected", 1).await;
+        assert_eq!(exchange.export_amounts("again", "run").await, [100]);
+        assert!(exchange.export_amounts("again", "later").await.is_empty());
+        assert_eq!(exchange.export_amounts("night", "later").await, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_release_of_all_ambiguous_jobs_accepts_no_unverified_one() {
+    let exchange = start_night(create_flood(&[("acme", 100)])).await;
+    exchange.settle_correction("fix", &[("acme", 150)]).await;
+    let newer = create_batch("newer", &[("acme", 200)], create_event("flood"));
+    exchange.submit_batch(&newer).await.unwrap();
+    exchange.settle_jobs(2, [0], false);
+    // This is the decision that release 0.6.0 sent.
+    exchange.decide_payments(2, AMBIGUOUS, ReleaseUnverifiedDuplicate).await.unwrap();
+    exchange.declare_event(2, create_correction("fix"), &[]).await.unwrap();
+    assert_eq!(exchange.fetch_states(2).await, [Unverified]);
+}
+
+#[tokio::test]
+async fn a_repaid_payment_to_a_further_beneficiary_is_recoverable_once_both_are_booked() {
+    let exchange = start_paid_night(&[("seller", 100)]).await;
+    exchange.settle_retry("sale", &[("buyer", 100)], "night").await;
+    exchange.decide_payments(1, AMBIGUOUS, ReleaseDuplicate).await.unwrap();
+    let ids = exchange.export_payment_ids("sale", "run").await;
+    exchange.import_status(&ids[0], "rejected", 1).await;
+    assert_eq!(exchange.export_amounts("sale", "again").await, [100]);
+    exchange.import_status(&ids[0], "paid", 2).await;
+    exchange.import_status(&ids[0], "reinstated", 3).await;
+    assert_eq!(exchange.list_debts(1).await, [("buyer".into(), 100)]);
+}
+
+#[tokio::test]
+async fn a_correction_asks_before_it_pays_a_former_or_an_unconfirmed_beneficiary() {
+    let exchange = start_paid_night(&[("seller", 100)]).await;
+    exchange.settle_correction("sale", &[("buyer", 100)]).await;
+    exchange.settle_correction("gauge", &[("buyer", 120)]).await;
+    exchange.assert_stops("gauge", "another beneficiary").await;
+    exchange.decide_payments(2, AMBIGUOUS, ReleaseDuplicate).await.unwrap();
+    assert_eq!(exchange.export_amounts("gauge", "run").await, [120]);
+    exchange.settle_correction("revert", &[("seller", 200)]).await;
+    exchange.assert_stops("revert", "another beneficiary").await;
+}
+
+#[tokio::test]
+async fn another_spelling_of_a_beneficiary_has_the_same_balance() {
+    let exchange = start_paid_night(&[("0012345", 100)]).await;
+    exchange.settle_correction("fix", &[("12345", 150)]).await;
+    assert_eq!(exchange.export_amounts("fix", "run").await, [50]);
+    assert_eq!(exchange.list_debts(1).await, []);
+}
+
+#[tokio::test]
+async fn a_hold_fails_if_a_retry_or_a_correction_has_paid_its_key() {
+    for event in [create_retry("night"), create_correction("night")] {
+        let exchange = start_night(create_flood(&[("acme", 100)])).await;
+        exchange.settle_batch(&create_batch("again", &[("acme", 100)], event)).await.unwrap();
+        exchange.export_amounts("again", "run").await;
+        let result = exchange.decide_payments(0, select_jobs(&[0]), Hold).await;
+        assert_eq!(result, Err(PaymentError::Exported("job-0".into()).into()));
+    }
+}
+
+#[tokio::test]
+async fn the_rest_of_a_job_that_its_limit_has_cut_can_be_held() {
+    let exchange =
+        start_night(add_policy(create_flood(&[("acme", 90), ("acme", 90)]), "2027", 100)).await;
+    let ids = exchange.export_payment_ids("night", "run").await;
+    let summary = exchange.decide_payments(0, select_jobs(&[1]), Hold).await.unwrap();
+    assert_eq!(summary.effects.instructed_count, 1);
+    exchange.import_status(&ids[0], "rejected", 1).await;
+    exchange.decide_payments(0, select_jobs(&[0]), Hold).await.unwrap();
+    assert!(exchange.export_amounts("night", "held").await.is_empty());
+    exchange.decide_payments(0, select_jobs(&[1]), Release).await.unwrap();
+    assert_eq!(exchange.export_amounts("night", "later").await, [80]);
+}
+
+#[tokio::test]
+async fn a_release_of_all_finished_jobs_leaves_the_hold_of_a_correction() {
+    let exchange = start_night(create_flood(&[("acme", 90), ("polder", 50)])).await;
+    exchange.abort_batch(0).await;
+    exchange.settle_correction("fix", &[("acme", 80)]).await;
+    exchange.decide_payments(1, select_jobs(&[0]), Hold).await.unwrap();
+    exchange.decide_payments(0, JobSelection::Finished, Release).await.unwrap();
+    exchange.abort_batch(1).await;
+    assert_eq!(exchange.export_amounts("night", "run").await, [50]);
+}
+
+#[tokio::test]
+async fn the_release_of_a_superseded_job_fails_and_names_its_correction() {
+    let exchange = start_night(create_flood(&[("acme", 90)])).await;
+    exchange.settle_correction("fix", &[("acme", 10)]).await;
+    exchange.decide_payments(1, select_jobs(&[0]), Hold).await.unwrap();
+    let (job_id, correction_id) = ("job-0".into(), "fix".into());
+    let result = exchange.decide_payments(0, select_jobs(&[0]), Release).await;
+    assert_eq!(result, Err(PaymentError::Superseded { job_id, correction_id }.into()));
+}
+
+#[tokio::test]
+async fn an_abort_withdraws_no_zero_that_a_run_has_observed_unless_that_is_cancelled() {
+    for (is_cancelled, expected) in [(false, vec![]), (true, vec![90])] {
+        let exchange = start_night(create_flood(&[("acme", 90)])).await;
+        exchange.settle_correction("fix", &[("acme", 0)]).await;
+        exchange.export_amounts("fix", "run").await;
+        if is_cancelled {
+            exchange.cancel_run("fix", "run").await.unwrap();
+        }
+        exchange.abort_batch(1).await;
+        assert_eq!(exchange.export_amounts("night", "run").await, expected);
+    }
+}
+
+#[tokio::test]
+async fn an_abort_erases_no_overpayment_of_an_exported_correction() {
+    let exchange = start_paid_night(&[("acme", 90), ("polder", 10), ("tenant", 50)]).await;
+    exchange.settle_correction("fix", &[("acme", 40), ("polder", 30), ("tenant", 5)]).await;
+    exchange.decide_payments(1, select_jobs(&[2]), Hold).await.unwrap();
+    assert_eq!(exchange.export_amounts("fix", "run").await, [20]);
+    exchange.abort_batch(1).await;
+    assert_eq!(exchange.list_debts(0).await, [("acme".into(), 50)]);
+}
+
+#[tokio::test]
+async fn a_return_leaves_the_correction_of_an_aborted_batch_in_force() {
+    let exchange = start_night(create_flood(&[("acme", 90)])).await;
+    exchange.settle_correction("fix", &[("acme", 10)]).await;
+    let ids = exchange.export_payment_ids("fix", "run").await;
+    exchange.abort_batch(1).await;
+    exchange.import_status(&ids[0], "returned", 1).await;
+    assert!(exchange.export_amounts("night", "run").await.is_empty());
+    assert!(!exchange.is_export_complete("night", "run").await);
+    exchange.decide_payments(1, JobSelection::Finished, Release).await.unwrap();
+    assert_eq!(exchange.export_amounts("fix", "again").await, [10]);
+}
+
+#[tokio::test]
+async fn a_retry_of_a_correction_corrects_only_the_jobs_of_that_one() {
+    let jobs = [("polder", 50), ("acme", 90)];
+    let exchange = start_night(create_flood(&jobs)).await;
+    exchange.settle_correction("zero", &[jobs[0], ("acme", 0)]).await;
+    exchange.settle_correction("fix", &[("polder", 60)]).await;
+    exchange.settle_retry("again", &[("polder", 60), jobs[1]], "fix").await;
+    assert_eq!(exchange.export_amounts("again", "run").await, [60]);
+}
+
+#[tokio::test]
+async fn a_retry_with_another_payer_or_limit_stops_even_if_its_original_is_stuck() {
+    let night = create_flood(&[("acme", 90)]);
+    for night in [add_payer(add_policy(night.clone(), "2027", 200)), add_policy(night, "2027", 10)]
+    {
+        let exchange = Exchange::start(create_genesis()).await;
+        exchange.submit_batch(&night).await.unwrap();
+        let retry = create_batch("again", &[("acme", 90)], create_retry("night"));
+        exchange.settle_batch(&add_policy(retry, "2027", 200)).await.unwrap();
+        exchange.assert_stops("again", "another payer, policy").await;
+        exchange.declare_event(1, create_correction("night"), &[]).await.unwrap();
+        assert_eq!(exchange.export_amounts("again", "run").await, [90]);
+    }
+}
+
+#[tokio::test]
+async fn a_held_retry_does_not_lift_the_limit_of_its_original() {
+    let exchange = start_night(add_policy(create_flood(&[("acme", 90)]), "2027", 10)).await;
+    let retry = create_batch("again", &[("acme", 90)], create_retry("night"));
+    exchange.settle_batch(&add_policy(retry, "2027", 1000)).await.unwrap();
+    exchange.decide_payments(1, select_jobs(&[0]), Hold).await.unwrap();
+    exchange.decide_payments(0, select_jobs(&[0]), Release).await.unwrap();
+    assert_eq!(exchange.export_amounts("night", "run").await, [10]);
+}
+
+#[tokio::test]
+async fn a_correction_cannot_move_a_paid_job_to_another_period() {
+    let exchange = start_night(add_policy(create_flood(&[("acme", 90)]), "2026", 100)).await;
+    exchange.export_amounts("night", "run").await;
+    for (name, period) in [("moved", "2027"), ("fix", "2026")] {
+        let correction = create_batch(name, &[("acme", 95)], create_correction("night"));
+        exchange.settle_batch(&add_policy(correction, period, 100)).await.unwrap();
+        if name == "moved" {
+            exchange.assert_stops(name, "under another policy or period").await;
+        }
+    }
+    assert_eq!(exchange.export_amounts("fix", "run").await, [5]);
+}
+
+#[tokio::test]
+async fn a_repayment_that_only_a_raised_limit_admits_keeps_the_export_partial() {
+    let exchange = start_night(add_policy(create_flood(&[("acme", 40)]), "2027", 50)).await;
+    let ids = exchange.export_payment_ids("night", "run").await;
+    let storm = create_batch("storm", &[("buyer", 50)], create_event("storm"));
+    exchange.settle_batch(&add_policy(storm, "2027", 90)).await.unwrap();
+    assert_eq!(exchange.export_amounts("storm", "run").await, [50]);
+    exchange.import_status(&ids[0], "returned", 1).await;
+    let summary = exchange.export_run(&exchange.create_export("night", "again")).await.unwrap();
+    assert_eq!((summary.is_complete, summary.raised_limit_count), (false, 1));
+    let correction = create_batch("fix", &[("acme", 40)], create_correction("night"));
+    exchange.settle_batch(&add_policy(correction, "2027", 90)).await.unwrap();
+    assert_eq!(exchange.export_amounts("fix", "run").await, [40]);
+    assert!(exchange.is_export_complete("night", "again").await);
+}
+
+#[tokio::test]
+async fn a_statement_has_the_newest_limit_whichever_beneficiary_that_row_names() {
+    let exchange = start_night(add_policy(create_flood(&[("seller", 40)]), "2027", 50)).await;
+    let storm = create_batch("storm", &[("buyer", 45)], create_event("storm"));
+    exchange.settle_batch(&add_policy(storm, "2027", 90)).await.unwrap();
+    exchange.settle_correction("fix", &[("heir", 40)]).await;
+    for reference in ["seller", "heir"] {
+        let limits = exchange.fetch_statement(reference).await.limits;
+        assert_eq!(Vec::from_iter(limits.iter().map(|row| row.policy.aggregate_limit.0)), [90]);
+    }
+}
+
+#[tokio::test]
+async fn a_job_is_pending_until_its_correction_for_another_beneficiary_has_a_result() {
+    let exchange = start_night(create_flood(&[("seller", 90)])).await;
+    let correction = create_batch("fix", &[("buyer", 90)], create_correction("night"));
+    exchange.submit_batch(&correction).await.unwrap();
+    assert_eq!(exchange.fetch_statement("seller").await.totals.pending_count, 1);
+    exchange.settle_jobs(1, [0], true);
+    assert_eq!(exchange.fetch_statement("seller").await.totals, Default::default());
+}
+
+#[tokio::test]
+async fn an_overpayment_is_credited_to_the_payer_that_has_made_it() {
+    let exchange = start_night(add_payer(create_flood(&[("acme", 90)]))).await;
+    exchange.export_run(&exchange.create_export("night", "run")).await.unwrap();
+    exchange.settle_correction("fix", &[("acme", 10)]).await;
+    assert_eq!(exchange.list_credits(2).await, [(Some("nord".into()), 80)]);
+    assert_eq!(exchange.client.fetch_overpayments(1).await.unwrap()[0].payer, Some("nord".into()));
+}
+
+#[tokio::test]
+async fn the_statements_of_an_event_list_each_overpayment_once() {
+    let exchange = start_paid_night(&[("seller", 100)]).await;
+    exchange.settle_correction("gauge", &[("seller", 150)]).await;
+    exchange.export_amounts("gauge", "run").await;
+    exchange.settle_correction("sale", &[("buyer", 150)]).await;
+    assert_eq!(exchange.list_credits(3).await, [(None, 100), (None, 50)]);
+}
+
+#[tokio::test]
+async fn evidence_counts_the_unpaid_part_of_a_payout_as_in_no_run() {
+    let exchange = start_night(add_policy(create_flood(&[("acme", 90)]), "2027", 10)).await;
+    exchange.export_amounts("night", "run").await;
+    let (client, owner) = (&exchange.client, create_signer(0).get_account());
+    let bundle = export_evidence(client, owner, "night").await.unwrap();
+    let summary = verify_evidence(&bundle, client.get_genesis()).unwrap().summary;
+    assert_eq!(summary.unexported_payout, Amount(80));
+}
+
+#[tokio::test]
+async fn the_advice_for_a_corrected_file_with_a_further_job_pays_both() {
+    let exchange = start_paid_night(&[("acme", 100)]).await;
+    let jobs = [("acme", 150), ("polder", 70)];
+    let result =
+        exchange.submit_batch(&create_batch("fix", &jobs, create_correction("night"))).await;
+    let Err(BatchError::Payment(error)) = result else { panic!("{result:?}") };
+    assert!(error.to_string().contains("then accepts --corrects"), "{error}");
+    exchange.settle_batch(&create_batch("fix", &jobs, create_event("flood"))).await.unwrap();
+    exchange.assert_stops("fix", "with --corrects").await;
+    exchange.declare_event(1, create_correction("night"), &[]).await.unwrap();
+    assert_eq!(exchange.export_amounts("fix", "run").await, [50, 70]);
+}
+
+#[tokio::test]
+async fn a_list_has_the_id_of_the_payment_whose_status_it_shows() {
+    let exchange = start_night(create_flood(&[("acme", 90)])).await;
+    let ids = exchange.export_payment_ids("night", "run").await;
+    exchange.import_status(&ids[0], "returned", 1).await;
+    assert_eq!(exchange.fetch_payments(0).await[0].payment_id, ids[0]);
+}
+
+#[tokio::test]
+async fn the_unexported_events_of_a_statement_share_their_limit() {
+    let exchange = start_night(add_policy(create_flood(&[("acme", 40)]), "2027", 60)).await;
+    let storm = create_batch("storm", &[("acme", 50)], create_event("storm"));
+    exchange.settle_batch(&add_policy(storm, "2027", 60)).await.unwrap();
+    let totals = exchange.fetch_statement("acme").await.totals;
+    assert_eq!((totals.due, totals.over_limit), (Amount(60), Amount(30)));
+}

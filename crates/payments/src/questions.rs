@@ -1,0 +1,99 @@
+//! The questions that the other attempts at a key raise about a result, and what answers each.
+
+use crate::{
+    Question,
+    keys::{Attempt, Key, Role},
+};
+use gerdt_types::{Amount, BatchNumber, Hash};
+
+impl Attempt<'_> {
+    /// The results of one version and beneficiary agree if this is equal. Any two zeros do.
+    fn get_statement(&self) -> Option<(Hash, Amount)> {
+        let payout = self.job.get_payout();
+        (payout > Amount::ZERO).then_some((self.job.reading, payout))
+    }
+
+    /// Whether it is a result that another one has to agree with.
+    fn is_peer(&self) -> bool {
+        self.is_result() && !self.is_declined() && self.role != Role::Extra
+    }
+}
+
+impl Key<'_> {
+    /// Returns the first question about the unpaid result `attempt`, and the batch that raises it.
+    pub fn find_question(&self, attempt: &Attempt) -> Option<(Question, BatchNumber)> {
+        let questions = [
+            (Question::ChangedReading, Self::find_changed_reading as fn(_, _) -> _),
+            (Question::ChangedTerms, Self::find_changed_terms),
+            (Question::ChangedPolicy, Self::find_changed_policy),
+            (Question::ChangedBeneficiary, Self::find_changed_beneficiary),
+        ];
+        // Its release has answered for it: it is paid as it is, whatever its copies have.
+        let questions = questions.into_iter().filter(|_| attempt.role != Role::Extra);
+        questions.filter_map(|(question, find)| Some((question, find(self, attempt)?))).next()
+    }
+
+    fn find_changed_reading(&self, attempt: &Attempt) -> Option<BatchNumber> {
+        let mut peers = self.attempts.iter().filter(|row| row.is_copy_of(attempt) && row.is_peer());
+        let statement = attempt.get_statement();
+        if peers.clone().any(|row| row.is_paid() && row.get_statement() == statement) {
+            return None;
+        }
+        Some(peers.find(|row| row.get_statement() != statement)?.batch)
+    }
+
+    /// The terms of an earlier job count even if it has no result, which is the usual reason for a retry.
+    fn find_changed_terms(&self, attempt: &Attempt) -> Option<BatchNumber> {
+        let mut earlier = self.attempts.iter().filter(|row| row.batch < attempt.batch);
+        let first = earlier.find(|row| row.is_copy_of(attempt) && !row.is_declined())?;
+        let has_changed = (&first.job.payer, first.policy) != (&attempt.job.payer, attempt.policy);
+        let is_owed = || self.compute_shortfall(attempt) > Amount::ZERO;
+        (has_changed && is_owed()).then_some(first.batch)
+    }
+
+    /// The index row of a payment never moves to another policy.
+    fn find_changed_policy(&self, attempt: &Attempt) -> Option<BatchNumber> {
+        let (policy_key, _) = attempt.policy.filter(|_| attempt.get_statement().is_some())?;
+        let payer = self.attempts.iter().find(|row| {
+            (row.payee == attempt.payee && row.role != Role::Extra && row.is_paid())
+                && (row.version < attempt.version || self.compute_shortfall(attempt) > Amount::ZERO)
+                && row.policy.is_some_and(|policy| policy.0 != policy_key)
+        });
+        Some(payer?.batch)
+    }
+
+    /// Finds a result for another beneficiary, in whose version or a later one the owner has neither
+    /// released nor paid that of `attempt`.
+    fn find_changed_beneficiary(&self, attempt: &Attempt) -> Option<BatchNumber> {
+        let has_payout = attempt.get_statement().is_some();
+        let is_confirmed = |peer: &Attempt| {
+            let rows = self.attempts.iter().filter(|row| row.payee == attempt.payee);
+            rows.filter(|row| (peer.version..=attempt.version).contains(&row.version)).any(|row| {
+                (row.decision.allows_duplicate && !row.is_withdrawn())
+                    || row.is_paid()
+                    || (row.has_instruction()
+                        && (row.version > peer.version || self.is_further_payee(peer.payee)))
+            })
+        };
+        let peer = self.attempts.iter().rfind(|row| {
+            let is_contradiction = match row.version.cmp(&attempt.version) {
+                std::cmp::Ordering::Less => has_payout,
+                std::cmp::Ordering::Equal => has_payout || row.get_statement().is_some(),
+                std::cmp::Ordering::Greater => false,
+            };
+            row.payee != attempt.payee && is_contradiction && row.is_peer() && !is_confirmed(row)
+        });
+        peer.filter(|_| !self.is_further_payee(attempt.payee)).map(|row| row.batch)
+    }
+
+    pub fn has_other_payee(&self, attempt: &Attempt) -> bool {
+        self.attempts.iter().any(|row| row.payee != attempt.payee)
+    }
+
+    /// Returns whether a job of an earlier batch has the beneficiary, reading and limit of `attempt`.
+    pub fn has_earlier_copy(&self, attempt: &Attempt) -> bool {
+        let get_fields = |row: &Attempt| (row.payee, row.job.reading, row.job.limit);
+        let mut earlier = self.attempts.iter().filter(|row| row.batch < attempt.batch);
+        earlier.any(|row| get_fields(row) == get_fields(attempt))
+    }
+}
