@@ -7,7 +7,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, fields
 from decimal import Decimal
 from pathlib import Path
-from typing import TypedDict
+from typing import TypedDict, cast
 
 from gerdt.errors import InvalidInputError
 
@@ -75,12 +75,15 @@ class SubmitOptions(TypedDict, total=False):
     allow_failures: bool
     allow_late_close: bool
     allow_zeroed_ids: bool
+    allow_unusual_ids: bool
+    allow_shared_policies: bool
     columns: Mapping[str, str | Sequence[str]] | None
     ignore_columns: Sequence[str]
     step_limit: int | None
     priority: int
     expect_job_count: int | None
     expect_total_limit: Decimal | int | None
+    no_control_totals: bool
     rate: int | None
     event: str | None
     retry_of: str | None
@@ -110,12 +113,15 @@ class JobTable:
     allow_failures: bool = False
     allow_late_close: bool = False
     allow_zeroed_ids: bool = False
+    allow_unusual_ids: bool = False
+    allow_shared_policies: bool = False
     columns: Mapping[str, str | Sequence[str]] | None = None
     ignore_columns: Sequence[str] = ()
     step_limit: int | None = None
     priority: int = 0
     expect_job_count: int | None = None
     expect_total_limit: Decimal | int | None = None
+    no_control_totals: bool = False
     rate: int | None = None
     event: str | None = None
     retry_of: str | None = None
@@ -237,7 +243,9 @@ def format_cell(index: int, name: str, value: object) -> str:
         case "input", _:
             expected = "bytes"
         case "arguments", [*words] if all(isinstance(word, str) for word in words):
-            return " ".join("'" + str(word).replace("'", "'\"'\"'") + "'" for word in words)
+            # `str(word)` would give an enum's member as `Peril.FLOOD`.
+            texts = cast(list[str], words)
+            return " ".join("'" + text.replace("'", "'\"'\"'") + "'" for text in texts)
         case "arguments", _:
             expected = "a sequence of str"
         case "limit" | "aggregate_limit", _:

@@ -11,8 +11,8 @@ use gerdt_jobs_file::{
 use gerdt_payments::PayerStatement;
 use gerdt_sample::{build_migrated_model, build_model, choose_rates, validate_sample};
 use gerdt_settlement::{
-    SettleRequest, Submission, export_payments, reconcile_payments, settle_batch, vote_on_run,
-    wait_for_validators,
+    SettleRequest, Submission, export_payments, fetch_file_options, reconcile_payments,
+    settle_batch, vote_on_run, wait_for_validators,
 };
 use gerdt_types::{AmountFormat, BatchNumber, Genesis};
 use gerdt_vm::{DATA_PATH, Declarations, JobFiles, SharedData};
@@ -54,9 +54,10 @@ impl Context {
             table.corrects.clone(),
         );
         let signer = run_computation(move || Ok(config.load_signer()?)).await?;
-        let is_migrated_batch = client.is_migrated_batch(signer.get_account(), &name).await?;
+        let options =
+            fetch_file_options(&client, signer.get_account(), &name, event.as_ref()).await?;
         let load_inputs = move || {
-            let jobs = table.parse_jobs(client.get_genesis(), is_migrated_batch);
+            let jobs = table.parse_jobs(client.get_genesis(), options);
             jobs.map_err(Error::new::<InvalidInputError>)
         };
         let (list, files) = run_computation(load_inputs).await?;
@@ -98,12 +99,15 @@ struct JobTable {
     allow_failures: bool,
     allow_late_close: bool,
     allow_zeroed_ids: bool,
+    allow_unusual_ids: bool,
+    allow_shared_policies: bool,
     column_mappings: Vec<(String, String)>,
     ignore_columns: Vec<String>,
     step_limit: Option<u64>,
     priority: u8,
     expect_job_count: Option<u64>,
     expect_total_text: Option<String>,
+    no_control_totals: bool,
     rate: Option<u64>,
     event: Option<String>,
     retry_of: Option<String>,
@@ -139,7 +143,7 @@ impl JobTable {
     fn parse_jobs(
         self,
         genesis: &Genesis,
-        is_migrated_batch: bool,
+        options: JobsFileOptions,
     ) -> Result<(JobList, JobFiles), String> {
         let declarations = self.create_declarations()?;
         let digest = self.data_sha256.as_deref().map(str::parse).transpose();
@@ -159,7 +163,7 @@ impl JobTable {
             .transpose()
             .map_err(|error: DirectoryError| format!("data_directory: {error}"))?;
         let files = JobFiles { data, dataset };
-        let model = self.program.map(|elf| match is_migrated_batch {
+        let model = self.program.map(|elf| match options.is_migrated_batch {
             true => Ok(build_migrated_model(&elf, declarations)),
             false => build_model(&elf, declarations, files.data.as_deref()),
         });
@@ -175,7 +179,8 @@ impl JobTable {
         let mappings =
             self.column_mappings.into_iter().map(|(name, heading)| ColumnMapping { name, heading });
         let options = JobsFileOptions {
-            is_migrated_batch,
+            allows_unusual_ids: self.allow_unusual_ids,
+            allows_shared_policies: self.allow_shared_policies,
             allows_zeroed_ids: self.allow_zeroed_ids,
             step_limit: self.step_limit,
             priority: self.priority,
@@ -183,8 +188,13 @@ impl JobTable {
                 mappings: mappings.collect(),
                 ignored_headings: self.ignore_columns,
             },
-            control_totals: ControlTotals { job_count: self.expect_job_count, total_limit },
-            ..JobsFileOptions::for_chain(genesis)
+            control_totals: ControlTotals {
+                job_count: self.expect_job_count,
+                total_limit,
+                // Objects have passed through no file that could be damaged.
+                is_waived: self.no_control_totals || self.file_name.is_none(),
+            },
+            ..options
         };
         let list = read_jobs_with_options(&self.content[..], program, &options);
         let list = list.map_err(|error| match (self.file_name, error) {
@@ -194,7 +204,8 @@ impl JobTable {
             }
             (None, error) => format!("jobs: {error}"),
         })?;
-        if has_program && !is_migrated_batch && !list.jobs.is_empty() {
+        let is_fixed = options.is_migrated_batch || options.is_recorded(&list);
+        if has_program && !is_fixed && !list.jobs.is_empty() {
             validate_sample(&list, &files, self.allow_failures)
                 .map_err(|error| error.to_string())?;
         }

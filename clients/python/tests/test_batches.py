@@ -2,12 +2,14 @@
 
 import dataclasses
 import decimal
+import enum
 from decimal import Decimal
 
 import pytest
 from conftest import REPOSITORY, TIMEOUT_S, Devnet, create_job
 
 from gerdt import Client, ProgramJob, WorkloadJob, errors
+from gerdt._jobs import create_table
 
 
 def test_batch_equals_local_execution_and_the_commands_output(client, devnet, tmp_path):
@@ -82,6 +84,27 @@ def test_job_has_arguments_a_directory_outputs_and_a_routine(client):
     assert client.fetch_result("command", "a") == bytes(1024)
 
 
+def test_an_enum_member_is_an_argument_by_its_value():
+    class Peril(str, enum.Enum):  # noqa: UP042
+        FLOOD = "flood"
+
+    def create_content(argument):
+        job = ProgramJob(job_id="a", beneficiary="b", limit=1, step_limit=1, arguments=[argument])
+        return create_table([job], {"program": b"model"}).content
+
+    assert create_content(Peril.FLOOD) == create_content("flood")
+
+
+def test_a_recorded_batch_accepts_its_file_without_the_options_that_admitted_it(client, tmp_path):
+    path = tmp_path / "jobs.csv"
+    path.write_text("job_id,beneficiary,limit,steps\n'00123,policy,1,1000\n")
+    with pytest.raises(errors.InvalidInputError, match="allow_unusual_ids"):
+        client.submit_batch("unusual", path)
+    batch = client.submit_batch("unusual", path, allow_unusual_ids=True)
+    assert client.submit_batch("unusual", path).number == batch.number
+    client.submit_batch("unusual-retry", path, retry_of="unusual")
+
+
 def test_forgotten_data_and_rounded_ids_are_refused(client):
     program = (REPOSITORY / "guests/elf/terrain.elf").read_bytes()
     job = ProgramJob(job_id="a", beneficiary="policy", limit=5, step_limit=10**6, input=b"9 10")
@@ -127,7 +150,8 @@ def test_amounts_are_exact_in_any_decimal_context(client):
     limits = [Decimal("1.500"), Decimal("1.23457E+5"), Decimal("0.07"), 1000]
     jobs = [create_job(job_id=str(limit), limit=limit) for limit in limits]
     with decimal.localcontext(prec=2):
-        assert str(client.submit_batch("amounts", jobs).total_limit) == "124458.57"
+        batch = client.submit_batch("amounts", jobs, allow_unusual_ids=True)
+        assert str(batch.total_limit) == "124458.57"
     with pytest.raises(errors.RefusedError, match="but the balance is"):
         client.submit_batch("expensive", [create_job(limit=10**17)])
 

@@ -2,7 +2,7 @@
 
 use crate::{
     header::Schema,
-    record::{Cell, CellKind, HEADER_SEARCH_COUNT, Record, TableError},
+    record::{Cell, CellKind, HEADER_SEARCH_COUNT, Record, TableError, Violation},
 };
 use serde::Serialize;
 use std::{borrow::Cow, io};
@@ -75,15 +75,17 @@ pub(crate) fn list_records(
         if end == text.len() + 2 && record.as_slice().ends_with(b"\n\n") {
             return Some(Err(TableError::Row { line, reason: "a quote is not closed".into() }));
         }
-        // The library does not report which cells had quotes.
-        let mut parts = source[empty_line_count..].split(|&byte| byte == separator).peekable();
+        // The library reports neither which cells had quotes, nor malformed ones.
+        let mut rest = &source[empty_line_count..];
         let cells = Vec::from_iter(record.iter().map(|bytes| {
-            let is_quoted = parts.peek().is_some_and(|part| part.starts_with(b"\""));
-            parts.nth(bytes.iter().filter(|&&byte| byte == separator).count());
-            Cell {
-                bytes: bytes.into(),
-                kind: if is_quoted { CellKind::QuotedText } else { CellKind::Text },
-            }
+            // The cell's source ends at the first separator or line ending that is not in the cell.
+            let is_delimiter = |byte: &u8| *byte == separator || *byte == b'\n';
+            let part_count = bytes.iter().filter(|byte| is_delimiter(byte)).count() + 1;
+            let length: usize =
+                rest.split(is_delimiter).take(part_count).map(|part| part.len() + 1).sum();
+            let cell = create_cell(bytes, &rest[..length - 1]);
+            rest = rest.get(length..).unwrap_or_default();
+            cell
         }));
         Some(Ok(Record {
             line,
@@ -94,6 +96,22 @@ pub(crate) fn list_records(
     })
 }
 
+/// `bytes` are what the library has made of `source`.
+fn create_cell(bytes: &[u8], source: &[u8]) -> Cell {
+    if !source.starts_with(b"\"") {
+        let violation =
+            source.trim_ascii_start().starts_with(b"\"").then_some(Violation::SpaceBeforeQuote);
+        return Cell { violation, ..Cell::from_bytes(bytes.into(), CellKind::Text) };
+    }
+    // The library appends what follows the closing quote, and keeps the quotes in that part.
+    let quoted = source.trim_ascii_end();
+    let bytes = &bytes[..bytes.len().saturating_sub(source.len() - quoted.len())];
+    let quote_count = bytes.iter().filter(|&&byte| byte == b'"').count();
+    let is_valid = quoted.ends_with(b"\"") && quoted.len() == bytes.len() + quote_count + 2;
+    let violation = (!is_valid).then_some(Violation::TextAfterQuote);
+    Cell { violation, ..Cell::from_bytes(bytes.into(), CellKind::QuotedText) }
+}
+
 pub(crate) fn join_cells(record: &Record) -> Vec<u8> {
     Vec::from_iter(record.cells.iter().map(|cell| &cell.bytes[..]))
         .join(&record.separator.unwrap_or(b','))
@@ -102,7 +120,7 @@ pub(crate) fn join_cells(record: &Record) -> Vec<u8> {
 pub(crate) fn split_line(line: &[u8], separator: u8) -> Record {
     let cells = line
         .split(|&byte| byte == separator)
-        .map(|bytes| Cell { bytes: bytes.into(), kind: CellKind::Text });
+        .map(|bytes| Cell::from_bytes(bytes.into(), CellKind::Text));
     Record { line: 0, cells: cells.collect(), separator: Some(separator), is_unterminated: false }
 }
 

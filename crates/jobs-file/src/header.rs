@@ -3,7 +3,8 @@
 use crate::{
     number::resembles_number,
     policies::POLICY_NAME_COLUMNS,
-    record::{CellKind, Record, TableError, create_cell_error, format_value_error},
+    record::{CellKind, Reading, Record, TableError, create_cell_error, format_value_error},
+    units::states_other_unit,
     values::define_pattern,
 };
 use iso_currency::Currency;
@@ -21,6 +22,8 @@ pub(crate) const NUMBER_COLUMNS: [&str; 8] = [
     "result_bytes",
 ];
 pub(crate) const AMOUNT_COLUMNS: [&str; 2] = ["limit", "aggregate_limit"];
+/// If a file lacks one of these, its default changes a payout or the account that pays it.
+const PAYOUT_COLUMNS: [&str; 4] = ["aggregate_limit", "payer", "input", "arguments"];
 const JOINABLE_COLUMNS: [&str; 3] = ["job_id", "input", "arguments"];
 const IGNORE_ADVICE: &str = "name it with --column NAME=HEADING, or if it has no effect on a \
     payout with --ignore-column HEADING (Python: columns, ignore_columns)";
@@ -40,6 +43,11 @@ define_pattern!(
 );
 // `Cap per year` is a rate, whatever its last word.
 define_pattern!(RATE_HEADING, r"(?i).*[\W_]per[\W_].*");
+// `Paid to date` and `Deductible (policy year)` hold amounts, but `Paid date` does not.
+define_pattern!(
+    AMOUNT_HEADING,
+    r"(?i)(?:.*[\W_])?(?:limits?|cap|aggregate|deductible|excess|retention|paid|amount|share)(?:/|[\W_].*[\W_])(?:year|date|zone|region|country)\W*"
+);
 define_pattern!(
     pub(crate) SCALE,
     r"(?i)(?:.*[\W_])?(?:cents?|pence|percent|pct|thousands?|[mb]illions?|k|ml?n|mio|bn|tsd|[kmt](?:eur|usd|gbp|chf|\p{Sc})|000s?)(?:[\W_].*)?|.*[%％٪‰‱¢￠].*"
@@ -127,23 +135,43 @@ impl Schema {
     }
 
     fn is_declared_ignored(&self, heading: &str) -> bool {
-        self.declarations.ignored_headings.iter().any(|ignored| is_heading(heading, ignored))
+        // The name of a Parquet struct stands for all of its fields.
+        let parents = heading.match_indices('.').map(|(index, _)| &heading[..index]);
+        let mut names = parents.filter(|_| !heading.contains(' ')).chain([heading]);
+        names.any(|name| {
+            self.declarations.ignored_headings.iter().any(|ignored| is_heading(name, ignored))
+        })
     }
 
     /// Returns whether `heading` is the column `name`, in the absence of a mapping.
-    fn is_own_heading(&self, heading: &str, name: &str) -> bool {
+    fn is_own_heading(&self, heading: &str, name: &str, reading: Reading) -> bool {
+        let code = self.currency.unwrap_or(Currency::EUR).code();
+        let has_code = reading == Reading::Checked
+            && AMOUNT_COLUMNS.contains(&name)
+            && ["", "in"].iter().any(|word| is_heading(heading, &format!("{name} {word} {code}")));
         let aliases = self.aliases.iter().filter(|alias| alias.0 == name).map(|alias| alias.1);
-        aliases.chain([name]).any(|own| is_heading(heading, own))
+        (has_code || aliases.chain([name]).any(|own| is_heading(heading, own)))
             && !self.is_declared_ignored(heading)
     }
 
+    /// A title such as `Payer,Nord AG,Period,2027` has two known words too, but with their values.
     pub(crate) fn is_header(&self, record: &Record) -> bool {
         let mapped_headings = self.declarations.mappings.iter().map(|mapping| &*mapping.heading);
-        let mut known = Vec::from_iter(mapped_headings);
-        known.extend(self.list_names().map(|name| -> &str { name }));
-        let headings =
-            record.cells.iter().filter(|cell| !cell.is_empty()).map(|cell| cell.get_text());
-        headings.filter(|heading| known.iter().any(|known| is_heading(heading, known))).count() >= 2
+        let required = Vec::from_iter(mapped_headings.chain(self.required.iter().copied()));
+        let known = Vec::from_iter(
+            required.iter().copied().chain(self.list_names().map(|name| -> &str { name })),
+        );
+        let cells = record.cells.iter().filter(|cell| !cell.is_empty());
+        let headings = Vec::from_iter(cells.map(|cell| cell.get_text()));
+        let count_headings = |names: &[&str]| {
+            headings.iter().filter(|text| names.iter().any(|name| is_heading(text, name))).count()
+        };
+        count_headings(&known) >= 2
+            && match count_headings(&required) {
+                0 => false,
+                1 => !headings.iter().any(|heading| resembles_number(heading)),
+                _ => true,
+            }
     }
 
     fn format_columns(&self) -> String {
@@ -169,8 +197,11 @@ impl Schema {
                 || (!is_mapped && text.contains(is_other_script))
         };
         let is_foreign = |text: &str| {
-            let text = format!("{text} {}", list_words(text).join(" "));
-            is_amount && self.currency.is_some_and(|currency| names_other_currency(&text, currency))
+            let words = format!("{text} {}", list_words(text).join(" "));
+            let is_other = |currency| {
+                names_other_currency(&words, currency) || states_other_unit(text, currency)
+            };
+            is_amount && self.currency.is_some_and(is_other)
         };
         let readings = decode_heading(heading);
         if readings.iter().any(|text| !has_scale(text) && !is_foreign(text)) {
@@ -221,10 +252,10 @@ pub(crate) fn names_other_currency(text: &str, currency: Currency) -> bool {
     let text = text.replace('＄', "$").replace('￡', "£").replace('￥', "¥").replace('￦', "₩");
     let mut signs =
         text.matches(|sign: char| CURRENCY_SIGN.is_match(sign.encode_utf8(&mut [0; 4])));
-    // `ALL` and `TOP` are more often words than the currencies of Albania and Tonga.
+    // `ALL`, `TOP` and `CHE` are more often words and Switzerland than currencies.
     let words = text
         .split(|letter: char| !letter.is_alphabetic())
-        .filter(|&word| !matches!(word, "ALL" | "TOP"));
+        .filter(|&word| !matches!(word, "ALL" | "TOP" | "CHE"));
     signs.any(|sign| !currency.symbol().symbol.contains(sign))
         || words.filter_map(Currency::from_code).any(|code| code != currency)
 }
@@ -244,6 +275,7 @@ pub(crate) enum Role {
 
 pub(crate) struct Header<'a> {
     pub schema: &'a Schema,
+    pub reading: Reading,
     record: &'a Record,
     pub roles: Vec<Role>,
     /// The name and index of each column that is read.
@@ -251,7 +283,7 @@ pub(crate) struct Header<'a> {
 }
 
 impl<'a> Header<'a> {
-    pub fn parse(schema: &'a Schema, record: &'a Record) -> Result<Self, String> {
+    pub fn parse(schema: &'a Schema, record: &'a Record, reading: Reading) -> Result<Self, String> {
         let headings = Vec::from_iter(record.cells.iter().map(|cell| cell.get_text()));
         let mut columns = Vec::new();
         for name in schema.list_names() {
@@ -277,7 +309,7 @@ impl<'a> Header<'a> {
                     None => {
                         (decode_heading(&record.cells[index].bytes).iter().map(|text| text.trim()))
                             .chain([&*headings[index]])
-                            .any(|heading| schema.is_own_heading(heading, name))
+                            .any(|heading| schema.is_own_heading(heading, name, reading))
                     }
                 };
                 let label = mapped.unwrap_or(name).escape_debug();
@@ -294,10 +326,14 @@ impl<'a> Header<'a> {
                 }
             }
         }
-        for &(name, index) in columns.iter().filter(|(name, _)| NUMBER_COLUMNS.contains(name)) {
+        let mut header = Self { schema, reading, record, roles: Vec::new(), columns };
+        if reading == Reading::Recorded {
+            return Ok(header);
+        }
+        for (name, index) in header.list_columns().filter(|(name, _)| NUMBER_COLUMNS.contains(name))
+        {
             schema.validate_unit(name, &record.cells[index].bytes)?;
         }
-        let mut header = Self { schema, record, roles: Vec::new(), columns };
         let roles =
             headings.iter().enumerate().map(|(index, text)| header.choose_role(index, text));
         header.roles = Result::from_iter(roles)?;
@@ -321,6 +357,17 @@ impl<'a> Header<'a> {
             }
             _ if has_limit && CURRENCY_HEADING.is_match(heading) => Role::Currency,
             _ if schema.is_declared_ignored("*") => Role::Ignored,
+            _ if let Some(name) = self.find_absent_name(heading) => {
+                return Err(format!(
+                    "the heading {heading:?} may mean {name}, which the file lacks; {IGNORE_ADVICE}"
+                ));
+            }
+            _ if has_limit
+                && AMOUNT_HEADING.is_match(heading)
+                && !RATE_HEADING.is_match(heading) =>
+            {
+                Role::Unknown
+            }
             _ if DESCRIPTIVE_HEADING.is_match(heading) && !RATE_HEADING.is_match(heading) => {
                 Role::Ignored
             }
@@ -337,6 +384,16 @@ impl<'a> Header<'a> {
         })
     }
 
+    /// Returns the absent column whose name is among the words of `heading`, as in `payer_id`.
+    fn find_absent_name(&self, heading: &str) -> Option<&'static str> {
+        let words = format!("_{}_", list_words(heading).join("_")).to_lowercase();
+        self.schema.list_names().find(|name| {
+            PAYOUT_COLUMNS.contains(name)
+                && self.list_indices(name).next().is_none()
+                && words.contains(&format!("_{name}_"))
+        })
+    }
+
     pub fn list_columns(&self) -> impl Iterator<Item = (&'static str, usize)> {
         self.columns.iter().copied()
     }
@@ -348,7 +405,7 @@ impl<'a> Header<'a> {
     /// Returns the ignored columns beside a `limit` that no declaration names.
     pub fn list_undeclared_columns(&self) -> impl Iterator<Item = usize> {
         (0..self.roles.len()).filter(|&index| {
-            self.roles[index] == Role::Ignored
+            matches!(self.roles[index], Role::Ignored | Role::Unknown)
                 && self.schema.required.contains(&"limit")
                 && !self.schema.is_declared_ignored(&self.record.cells[index].get_text())
         })
@@ -376,14 +433,18 @@ impl<'a> Header<'a> {
                     );
                     return Err(TableError::Row { line: record.line, reason });
                 }
-                Role::Currency if let CellKind::Unusable(reason) = cell.kind => reason.into(),
+                Role::Currency if let Some(reason) = cell.get_error() => reason.into(),
                 Role::Currency
                     if !text.eq_ignore_ascii_case(currency.code())
                         && text != currency.symbol().symbol =>
                 {
                     format!("expected {}, the currency of every limit and payout", currency.code())
                 }
-                Role::Unknown if resembles_number(&text) || is_other_unit(&text, currency) => {
+                Role::Unknown
+                    if matches!(cell.kind, CellKind::Unreadable(_))
+                        || resembles_number(&text)
+                        || is_other_unit(&text, currency) =>
+                {
                     format!(
                         "the column is unknown, and the value could change an amount; {IGNORE_ADVICE}"
                     )

@@ -2,18 +2,20 @@
 
 use crate::{
     arguments::Arguments,
+    formulas::ZeroFormulas,
     header::{ColumnDeclarations, NUMBER_COLUMNS, Schema},
+    ids::IdParser,
     locale::Locale,
     policies::PolicyLimits,
-    reader::read_table,
-    record::{Cell, TableError, create_cell_error, format_value_error},
+    reader::{read_content, read_rows},
+    record::{Cell, CellKind, Reading, TableError, create_cell_error, format_value_error},
     rounded_ids::{RoundedIds, find_rounded_ids},
     row::TableRow,
     totals::{ControlTotals, Totals},
-    values::{validate_id, validate_input_words, validate_public_text},
+    values::{validate_input_words, validate_public_text},
 };
 use gerdt_types::{
-    Genesis, Hash, JobSpec, hash_program,
+    Genesis, Hash, JobSpec, hash_jobs, hash_program, hash_value,
     limits::{MAX_BATCH_JOB_COUNT, MAX_PRIORITY, MAX_STEP_LIMIT},
     normalize_id, validate_csv_name, validate_name,
 };
@@ -73,10 +75,19 @@ impl ProgramOptions {
 pub struct JobsFileOptions {
     /// The ISO 4217 code of every `limit`, if it is known.
     pub currency: Option<String>,
-    /// The chain pays real money, so a built-in workload runs only for a row that names its `kernel`.
+    /// The chain pays real money, so a file needs control totals, and a built-in workload runs only
+    /// for a row that names its `kernel`.
     pub is_production: bool,
     /// A release before protocol version 6 has created the batch, which fixes that release's jobs.
     pub is_migrated_batch: bool,
+    /// The `jobs_digest` of the batch, if it exists. A file that reproduces it breaks no rule.
+    pub recorded_digest: Option<Hash>,
+    /// The same for the batch of which this one is a retry.
+    pub original_digest: Option<Hash>,
+    /// Ids that look like formatted numbers, quoted text or IBANs are meant as written.
+    pub allows_unusual_ids: bool,
+    /// A policy with several payers and beneficiaries is one policy.
+    pub allows_shared_policies: bool,
     /// Long ids that end in zeros are not rounded.
     pub allows_zeroed_ids: bool,
     /// That of each job whose row has none.
@@ -93,7 +104,12 @@ impl JobsFileOptions {
         Self { currency, is_production: !genesis.is_test_network, ..Self::default() }
     }
 
-    fn create_schema(&self, has_program: bool) -> Schema {
+    /// Returns whether `list` has the jobs of the existing batch.
+    pub fn is_recorded(&self, list: &JobList) -> bool {
+        self.recorded_digest.is_some_and(|digest| has_digest(&list.jobs, digest))
+    }
+
+    fn create_schema(&self, has_program: bool, reading: Reading) -> Schema {
         const COLUMNS: &[&str] = &["job_id", "beneficiary", "limit", "step_limit"];
         const SUPPLEMENTARY: &[&str] = &[
             "step_limit",
@@ -112,6 +128,7 @@ impl JobsFileOptions {
                 false => &["steps", "seed", "kernel", "result_bytes"],
             },
             supplementary: match (has_program, self.step_limit) {
+                _ if self.is_migrated_batch && reading == Reading::Recorded => &[],
                 (true, Some(_)) => SUPPLEMENTARY,
                 (true, None) => &SUPPLEMENTARY[1..],
                 (false, _) => &SUPPLEMENTARY[2..],
@@ -144,16 +161,19 @@ pub fn read_jobs_with_options(
     if options.priority > MAX_PRIORITY {
         return Err(TableError::File(format!("priority: expected 0 to {MAX_PRIORITY}")));
     }
-    let mut reader = JobReader::default();
-    let schema = options.create_schema(program.is_some());
-    let result = read_table(input, &schema, |row| reader.add_row(row, program.as_ref(), options));
-    result.map_err(|error| match error {
-        TableError::Header { line, reason } if program.is_none() => {
-            TableError::Header { line, reason: format!("{reason}; {PROGRAM_ADVICE}") }
+    let content = read_content(input)?;
+    let parse_content = |reading| parse_jobs(&content, program.as_ref(), options, reading);
+    let checked = parse_content(Reading::Checked);
+    // A retry is a new batch, so it needs its original's reading only if the rules refuse the file.
+    let digest = options.recorded_digest.or(options.original_digest.filter(|_| checked.is_err()));
+    let reproduces_batch =
+        |jobs: &Vec<JobSpec>| digest.is_some_and(|digest| has_digest(jobs, digest));
+    let jobs = match digest.is_none() || checked.as_ref().is_ok_and(reproduces_batch) {
+        true => checked?,
+        false => {
+            parse_content(Reading::Recorded).ok().filter(reproduces_batch).map_or(checked, Ok)?
         }
-        error => error,
-    })?;
-    let jobs = reader.finish(options)?;
+    };
     let programs = match program {
         Some(program) => vec![program.elf],
         None => gerdt_workloads::list_programs(&jobs),
@@ -161,8 +181,41 @@ pub fn read_jobs_with_options(
     Ok(JobList { jobs, programs })
 }
 
+/// A cancellation replaces a batch's digest by a hash of it.
+fn has_digest(jobs: &[JobSpec], digest: Hash) -> bool {
+    let own_digest = hash_jobs(jobs);
+    digest == own_digest || digest == hash_value("cancelled jobs", &own_digest)
+}
+
+fn parse_jobs(
+    content: &bytes::Bytes,
+    program: Option<&ProgramOptions>,
+    options: &JobsFileOptions,
+    reading: Reading,
+) -> Result<Vec<JobSpec>, TableError> {
+    let mut reader = JobReader::default();
+    reader.ids.allows_unusual_ids = options.allows_unusual_ids;
+    reader.policies.allows_shared_policies = options.allows_shared_policies;
+    let schema = options.create_schema(program.is_some(), reading);
+    let result = read_rows(content, &schema, reading, |row| reader.add_row(row, program, options));
+    result.map_err(|error| match error {
+        TableError::Header { line, reason } if program.is_none() => {
+            TableError::Header { line, reason: format!("{reason}; {PROGRAM_ADVICE}") }
+        }
+        error => error,
+    })?;
+    match reading {
+        Reading::Checked => reader.finish(options),
+        Reading::Recorded => {
+            reader.totals.validate_control_totals(options.control_totals).map(|()| reader.jobs)
+        }
+    }
+}
+
 #[derive(Default)]
 struct JobReader {
+    ids: IdParser,
+    formulas: ZeroFormulas,
     jobs: Vec<JobSpec>,
     lines: Vec<u64>,
     /// The index of the first job with each normalized `job_id`, and `beneficiary`.
@@ -183,17 +236,22 @@ impl JobReader {
         program: Option<&ProgramOptions>,
         options: &JobsFileOptions,
     ) -> Result<(), TableError> {
-        if self.totals.is_totals_row(row)? {
+        // Releases before protocol version 6 knew no totals row.
+        if (row.is_checked() || !options.is_migrated_batch) && self.totals.is_totals_row(row)? {
             return Ok(());
         }
+        self.formulas.add_row(row);
         if self.jobs.len() == MAX_BATCH_JOB_COUNT as usize {
             return Err(
                 row.create_row_error(format!("a batch has at most {MAX_BATCH_JOB_COUNT} jobs"))
             );
         }
-        let (name, beneficiary) = (parse_id(row, "job_id")?, parse_id(row, "beneficiary")?);
+        let (name, beneficiary) =
+            (self.ids.parse_id(row, "job_id")?, self.ids.parse_id(row, "beneficiary")?);
         let limit = row.require_value("limit", row.parse_amount("limit")?)?;
-        self.validate_distinct_ids(row, &name, &beneficiary)?;
+        if row.is_checked() {
+            self.validate_distinct_ids(row, &name, &beneficiary)?;
+        }
         self.totals.add_job(row, limit)?;
         let job = match program {
             None if options.is_migrated_batch => {
@@ -228,7 +286,8 @@ impl JobReader {
         };
         let priority = parse_in_range(row, "priority", 0..=MAX_PRIORITY.into())?;
         let priority = priority.map_or(options.priority, |priority| priority as u8);
-        let (payer, policy) = (self.parse_payer(row)?, self.policies.parse_policy(row)?);
+        let (payer, policy) =
+            (self.parse_payer(row)?, self.policies.parse_policy(row, &mut self.ids)?);
         self.jobs.push(JobSpec { priority, payer, policy, ..job });
         self.lines.push(row.record.line);
         Ok(())
@@ -239,10 +298,10 @@ impl JobReader {
         if row.list_cells("payer").all(|(_, cell)| cell.is_empty()) {
             return Ok(None);
         }
-        let payer = parse_id(row, "payer")?;
+        let payer = self.ids.parse_id(row, "payer")?;
         let spelling = self.payers.entry(normalize_id(&payer).to_lowercase());
         let (other, line) = spelling.or_insert_with(|| (payer.clone(), row.record.line));
-        if *other != payer {
+        if *other != payer && row.is_checked() {
             let reason = format!("{payer:?} is another spelling of {other:?} in line {line}");
             return Err(row.create_cell_error("payer", reason));
         }
@@ -287,6 +346,7 @@ impl JobReader {
             self.locale.record_number(&cell.get_text());
         }
         let is_joined = row.list_cells("input").count() > 1;
+        let padded_text = if is_joined { None } else { find_padded_input(row)? };
         let parse_cell = |index, cell: &Cell| -> Result<Vec<u8>, Box<dyn Error>> {
             let text = cell.get_text();
             if is_joined && (text.contains(char::is_whitespace) || text.starts_with(HEX_PREFIX)) {
@@ -305,14 +365,18 @@ impl JobReader {
                         .into(),
                 );
             }
-            validate_input_words(&text)?;
+            if row.is_checked() {
+                validate_input_words(&text)?;
+                self.ids.ibans.add_text(row, "input", index, &text);
+            }
             if !cell.is_number() {
                 self.locale.record_input(&text);
                 self.text_inputs.push((row.record.line, index, "input", text.to_string()));
             }
             Ok(text.into_owned().into())
         };
-        Ok(row.parse_cells("input", parse_cell)?.join(&b' '))
+        let words = row.parse_cells("input", parse_cell)?;
+        Ok(padded_text.unwrap_or_else(|| words.join(&b' ')))
     }
 
     /// Each of several joined cells is one argument.
@@ -325,9 +389,13 @@ impl JobReader {
                     "a joined cell must be one argument, or it would shift the next ones".into()
                 );
             }
-            validate_public_text(&words.join(" "))?;
-            validate_input_words(&unquoted_text)
-                .map_err(|error| format!("{error}{QUOTE_ADVICE}"))?;
+            if row.is_checked() {
+                let text = words.join(" ");
+                validate_public_text(&text)?;
+                self.ids.ibans.add_text(row, "arguments", index, &text);
+                validate_input_words(&unquoted_text)
+                    .map_err(|error| format!("{error}{QUOTE_ADVICE}"))?;
+            }
             if !cell.is_number() {
                 self.locale.record_input(&unquoted_text);
                 self.text_inputs.push((row.record.line, index, "arguments", unquoted_text));
@@ -339,6 +407,8 @@ impl JobReader {
 
     /// Applies the rules that need the whole file.
     fn finish(self, options: &JobsFileOptions) -> Result<Vec<JobSpec>, TableError> {
+        self.formulas.validate_file()?;
+        self.ids.ibans.validate_file(options.allows_unusual_ids)?;
         for (line, index, name, text) in self.text_inputs {
             (self.locale.validate_input(&text)).map_err(|error| {
                 let advice = if name == "arguments" { QUOTE_ADVICE } else { "" };
@@ -359,6 +429,9 @@ impl JobReader {
             )?;
         }
         self.totals.validate_control_totals(options.control_totals)?;
+        if options.is_production {
+            options.control_totals.validate_presence()?;
+        }
         Ok(self.jobs)
     }
 }
@@ -369,15 +442,30 @@ pub fn parse_name(text: &str) -> Result<String, gerdt_types::Refusal> {
     validate_csv_name(text).map(|()| text.to_owned())
 }
 
-/// Joins the cells of the column `name` with slashes.
-pub(crate) fn parse_id(row: &TableRow, name: &str) -> Result<String, TableError> {
-    let parts =
-        row.parse_exact_cells(name, |text, _| validate_id(text).map(|()| text.to_owned()))?;
-    let id = row.require_value(name, (!parts.is_empty()).then(|| parts.join("/")))?;
-    if normalize_id(&id).is_empty() {
-        return Err(row.create_cell_error(name, "the value has only invisible characters"));
-    }
-    parse_name(&id).map_err(|error| row.create_cell_error(name, format_value_error(&id, error)))
+/// Returns the cell `input` if its outer whitespace is a part of it, as in a fixed-width record.
+fn find_padded_input(row: &TableRow) -> Result<Option<Vec<u8>>, TableError> {
+    let cell = row.list_cells("input").find(|(_, cell)| {
+        row.is_checked() && cell.has_outer_whitespace() && !cell.get_text().starts_with(HEX_PREFIX)
+    });
+    let Some((index, cell)) = cell else { return Ok(None) };
+    let reason = if cell.bytes.contains(&b'\n') {
+        "the cell spans lines; close its quote, or write the bytes as hex:DIGITS"
+    } else if cell.kind == CellKind::QuotedText || row.record.separator.is_none() {
+        return Ok(Some(cell.bytes.clone()));
+    } else if (row.header.list_columns().filter(|column| column.1 != index))
+        .filter_map(|(_, index)| row.record.cells.get(index))
+        .any(|other| other.kind == CellKind::Text && other.has_outer_whitespace())
+    {
+        // The row pads its cells, as in `a, b, c`.
+        return Ok(None);
+    } else {
+        "the cell has outer whitespace, which may be a part of a fixed-width record; remove it, or \
+         to pass it to the program put the cell in quotes (pandas: quoting=csv.QUOTE_ALL)"
+    };
+    Err(row.create_cell_error(
+        "input",
+        format_value_error(&String::from_utf8_lossy(&cell.bytes), reason),
+    ))
 }
 
 fn validate_long_ids<'a>(

@@ -1,11 +1,16 @@
 //! Jobs files and other tables that users save. See `docs/guides/batches.md`.
 
 mod arguments;
+mod arrow_schema;
 mod delimited;
+mod formulas;
 mod header;
+mod ibans;
+mod ids;
 mod jobs;
 mod locale;
 mod number;
+mod number_format;
 mod parquet_file;
 mod policies;
 mod reader;
@@ -27,7 +32,7 @@ pub use jobs::{
 };
 pub use number::{parse_amount, parse_point_amount};
 pub use parquet_file::find_panic_cause;
-pub use reader::read_table;
+pub use reader::{read_recorded_table, read_table};
 pub use record::TableError;
 pub use row::TableRow;
 pub use totals::ControlTotals;

@@ -1,10 +1,14 @@
 //! Parquet files. The column names are line 1, and the first row is line 2, as in a spreadsheet.
 
-use crate::record::{Cell, CellKind, MAX_TABLE_BYTES, Record, TableError};
+use crate::{
+    arrow_schema::list_encoded_flags,
+    record::{Cell, CellKind, MAX_TABLE_BYTES, Reading, Record, TableError, Violation},
+};
 use parquet::{
     basic::{ConvertedType, LogicalType},
     file::reader::{FileReader, SerializedFileReader},
-    record::{Field, reader::RowIter},
+    record::{Field, Row, reader::RowIter},
+    schema::types::TypePtr,
 };
 
 const UNSUPPORTED: CellKind = CellKind::Unusable("expected text, bytes, a number or a date");
@@ -33,10 +37,10 @@ fn catch_panic<T>(operation: impl FnOnce() -> T) -> Result<T, TableError> {
 }
 
 pub(crate) fn list_records(
-    bytes: Vec<u8>,
+    bytes: bytes::Bytes,
+    reading: Reading,
 ) -> Result<impl Iterator<Item = Result<Record, TableError>>, TableError> {
-    let reader = catch_panic(|| SerializedFileReader::new(bytes::Bytes::from(bytes)))?
-        .map_err(convert_error)?;
+    let reader = catch_panic(|| SerializedFileReader::new(bytes))?.map_err(convert_error)?;
     let chunks = reader.metadata().row_groups().iter().flat_map(|group| group.columns());
     let sizes = chunks.map(|chunk| u128::from(chunk.uncompressed_size().unsigned_abs()));
     if sizes.sum::<u128>() > MAX_TABLE_BYTES.into() {
@@ -53,35 +57,88 @@ pub(crate) fn list_records(
             column.path().string()
         )));
     }
+    let mut encoded_flags = list_encoded_flags(reader.metadata().file_metadata()).into_iter();
+    let mut headings = Vec::new();
     let fields = schema.root_schema().get_fields();
-    let headings =
-        Vec::from_iter(fields.iter().map(|field| Cell::new(field.name(), CellKind::Text)));
-    // The library returns a time in nanoseconds as a plain integer.
-    let time_flags = Vec::from_iter(fields.iter().map(|field| {
-        matches!(
-            field.get_basic_info().logical_type_ref(),
-            Some(LogicalType::Time { .. } | LogicalType::Timestamp { .. })
-        )
-    }));
+    let columns = list_columns(fields, "", reading, &mut encoded_flags, &mut headings);
     let mut rows = catch_panic(|| RowIter::from_file_into(Box::new(reader)))?;
     let rows =
         std::iter::from_fn(move || catch_panic(|| rows.next()).transpose()).map(move |row| {
-            let fields = row?.map_err(convert_error)?.into_columns().into_iter().zip(&time_flags);
-            Ok(Vec::from_iter(fields.map(|((_, field), &is_time)| convert_field(field, is_time))))
+            let mut cells = Vec::new();
+            add_cells(Some(row?.map_err(convert_error)?), &columns, &mut cells);
+            Ok(cells)
         });
     Ok(std::iter::once(Ok(headings)).chain(rows).zip(1..).map(|(cells, line)| {
         cells.map(|cells| Record { line, cells, separator: None, is_unterminated: false })
     }))
 }
 
+enum Column {
+    /// Each field of a struct is a column of its own.
+    Struct(Vec<Column>),
+    Leaf {
+        is_time: bool,
+        is_encoded: bool,
+    },
+}
+
+/// Also appends the heading of each leaf to `headings`, such as `terms.currency`.
+fn list_columns(
+    fields: &[TypePtr],
+    prefix: &str,
+    reading: Reading,
+    encoded_flags: &mut impl Iterator<Item = bool>,
+    headings: &mut Vec<Cell>,
+) -> Vec<Column> {
+    Vec::from_iter(fields.iter().map(|field| {
+        let heading = format!("{prefix}{}", field.name());
+        if field.is_group() && reading == Reading::Checked {
+            let (fields, prefix) = (field.get_fields(), format!("{heading}."));
+            return Column::Struct(list_columns(fields, &prefix, reading, encoded_flags, headings));
+        }
+        headings.push(Cell::new(heading, CellKind::Text));
+        let logical_type = field.get_basic_info().logical_type_ref();
+        Column::Leaf {
+            // The library returns a time in nanoseconds as a plain integer.
+            is_time: matches!(
+                logical_type,
+                Some(LogicalType::Time { .. } | LogicalType::Timestamp { .. })
+            ),
+            is_encoded: encoded_flags.next() == Some(true)
+                || logical_type == Some(&LogicalType::Uuid),
+        }
+    }))
+}
+
+/// `row` is absent for a struct that is null.
+fn add_cells(row: Option<Row>, columns: &[Column], cells: &mut Vec<Cell>) {
+    let mut fields = row.map(Row::into_columns).unwrap_or_default().into_iter();
+    for column in columns {
+        match (column, fields.next().map_or(Field::Null, |(_, field)| field)) {
+            (Column::Struct(columns), Field::Group(row)) => add_cells(Some(row), columns, cells),
+            (Column::Struct(columns), _) => add_cells(None, columns, cells),
+            (&Column::Leaf { is_time, is_encoded }, field) => {
+                // A text, as in a column of JSON, is the value itself.
+                let is_encoded = is_encoded && !matches!(field, Field::Str(_));
+                let cell = convert_field(field, is_time);
+                let violation = is_encoded.then_some(Violation::EncodedType).or(cell.violation);
+                cells.push(Cell { violation, ..cell });
+            }
+        }
+    }
+}
+
 fn convert_field(field: Field, is_time: bool) -> Cell {
     match field {
         Field::Null => Cell::default(),
         _ if is_time => Cell::new("", UNSUPPORTED),
-        Field::Str(text) => Cell { bytes: text.into_bytes(), kind: CellKind::Text },
-        Field::Bytes(bytes) => Cell::new(format!("hex:{}", hex::encode(bytes)), CellKind::Text),
+        Field::Str(text) => Cell::from_bytes(text.into_bytes(), CellKind::Text),
+        Field::Bytes(bytes) => Cell {
+            violation: Some(Violation::Bytes),
+            ..Cell::new(format!("hex:{}", hex::encode(bytes)), CellKind::Text)
+        },
         Field::Bool(_) | Field::Date(_) => Cell::new(field, CellKind::Text),
-        Field::Double(number) => Cell::new(number, CellKind::Float),
+        Field::Double(number) => Cell::from_float(number, number),
         Field::Float(number) => Cell::new(number, CellKind::ShortFloat),
         Field::Float16(number) => Cell::new(number, CellKind::ShortFloat),
         Field::Byte(_)

@@ -1,9 +1,12 @@
 //! A row's cells by the names of their columns.
 
 use crate::{
-    header::Header,
+    header::{Header, NUMBER_COLUMNS},
     number::{NumberError, parse_amount, parse_integer, parse_point_amount},
-    record::{Cell, CellKind, Record, TableError, create_cell_error, format_value_error},
+    record::{
+        Cell, CellKind, Reading, Record, TableError, Violation, create_cell_error,
+        format_value_error,
+    },
 };
 use gerdt_types::Amount;
 use std::{borrow::Cow, fmt::Display};
@@ -15,9 +18,23 @@ pub struct TableRow<'a> {
 }
 
 impl TableRow<'_> {
+    /// Returns whether a violation of a rule is an error.
+    pub(crate) fn is_checked(&self) -> bool {
+        self.header.reading == Reading::Checked
+    }
+
+    fn find_violation(&self, name: &str, cell: &Cell) -> Option<Violation> {
+        cell.violation.filter(|violation| match violation {
+            _ if !self.is_checked() => false,
+            Violation::Bytes => name != "input",
+            Violation::NumberFormat => !NUMBER_COLUMNS.contains(&name),
+            _ => true,
+        })
+    }
+
     /// Returns the index and the cell of each of the file's columns that make up `name`.
     pub(crate) fn list_cells(&self, name: &str) -> impl Iterator<Item = (usize, &Cell)> {
-        static EMPTY_CELL: Cell = Cell { bytes: Vec::new(), kind: CellKind::Text };
+        static EMPTY_CELL: Cell = Cell::from_bytes(Vec::new(), CellKind::Text);
         let indices = self.header.list_indices(name);
         indices.map(|index| (index, self.record.cells.get(index).unwrap_or(&EMPTY_CELL)))
     }
@@ -37,8 +54,9 @@ impl TableRow<'_> {
         let cells = self.list_cells(name).filter(|(_, cell)| is_joined || !cell.is_empty());
         Result::from_iter(cells.map(|(index, cell)| {
             let text = cell.get_text();
-            let reason = match cell.kind {
-                CellKind::Unusable(reason) => format_value_error(&text, reason),
+            let reason = match (cell.get_error(), self.find_violation(name, cell)) {
+                (Some(reason), _) => format_value_error(&text, reason),
+                (_, Some(violation)) => format_value_error(&text, violation),
                 _ if text.is_empty() => "a value is required".into(),
                 _ if text.contains(char::REPLACEMENT_CHARACTER) => {
                     "invalid UTF-8; save the file as CSV UTF-8".into()
@@ -53,7 +71,7 @@ impl TableRow<'_> {
     }
 
     /// Parses each cell of `name` as an id or a quantity.
-    pub(crate) fn parse_exact_cells<T, E: Display>(
+    fn parse_exact_cells<T, E: Display>(
         &self,
         name: &str,
         parse_text: impl Fn(&str, &Cell) -> Result<T, E>,
@@ -72,6 +90,20 @@ impl TableRow<'_> {
         Ok(self.parse_exact_cells(name, |text, _| parse_text(text))?.pop())
     }
 
+    /// Like [`Self::parse_optional`], but also passes a workbook's date, as YYYY-MM-DD.
+    pub fn parse_optional_date<T, E: Display>(
+        &self,
+        name: &str,
+        parse_text: impl Fn(&str) -> Result<T, E>,
+    ) -> Result<Option<T>, TableError> {
+        match self.list_cells(name).find(|(_, cell)| cell.kind == CellKind::Date) {
+            Some((_, cell)) => parse_text(&cell.get_text()).map(Some).map_err(|reason| {
+                self.create_cell_error(name, format_value_error(&cell.get_text(), reason))
+            }),
+            None => self.parse_optional(name, parse_text),
+        }
+    }
+
     /// Parses a cell of a required column, which must not be empty.
     pub fn parse_required<T, E: Display>(
         &self,
@@ -86,6 +118,10 @@ impl TableRow<'_> {
     }
 
     pub(crate) fn parse_amount(&self, name: &str) -> Result<Option<Amount>, TableError> {
+        if self.is_checked() && self.list_cells(name).any(|(_, cell)| cell.shows_other_text) {
+            let reason = "the cell's format shows a text that may be a scale or another currency; expected a plain number, or the chain's currency code";
+            return Err(self.create_cell_error(name, reason));
+        }
         let has_point = self.record.separator == Some(b',');
         self.parse_number(name, if has_point { parse_point_amount } else { parse_amount })
     }

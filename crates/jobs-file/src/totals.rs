@@ -1,7 +1,7 @@
 //! What shows that a file is whole: the sender's control totals, a totals row and the last cell.
 
 use crate::{number::parse_integer, record::TableError, row::TableRow, values::define_pattern};
-use gerdt_types::Amount;
+use gerdt_types::{Amount, AmountFormat};
 
 define_pattern!(
     TOTAL_LABEL,
@@ -9,12 +9,36 @@ define_pattern!(
       |(?:gesamt|zwischen)?(?:summe|ergebnis)|gesamt|razem|celkem|итого?|всего|合計|合计|总计|総計|합계)
       \s*(?:\(.*\)|:.*|(?-i:\x20[A-Z]{3}))?"
 );
+// What pivot tables and summaries call their other rows.
+define_pattern!(
+    STATISTIC_LABEL,
+    r"(?i)all|average|avg|mean|median|min(?:imum)?|max(?:imum)?|count|std|alle|anzahl|durchschnitt|mittelwert|moyenne"
+);
 
 /// What the sender of a file states about it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ControlTotals {
     pub job_count: Option<u64>,
     pub total_limit: Option<Amount>,
+    /// The user accepts that a production chain gets a file without them.
+    pub is_waived: bool,
+}
+
+impl ControlTotals {
+    /// The message names none of the file's own totals, because a damaged file agrees with those.
+    pub(crate) fn validate_presence(self) -> Result<(), TableError> {
+        if self.is_waived || (self.job_count.is_some() && self.total_limit.is_some()) {
+            return Ok(());
+        }
+        Err(TableError::File(
+            "a production chain needs the sender's control totals, because a file that is cut or \
+             has another unit can look valid; pass --expect-job-count and --expect-total-limit, from \
+             the sender's books and not from this file, in the chain's plain currency without a \
+             scale, or waive the check with --no-control-totals (Python: expect_job_count, \
+             expect_total_limit, no_control_totals)"
+                .into(),
+        ))
+    }
 }
 
 /// The totals of the jobs so far.
@@ -36,14 +60,17 @@ impl Totals {
         let has_count = count.is_empty() || parse_integer(count) == Ok(self.job_count);
         // In any language, a totals row has no number for an id, and no reference for a beneficiary.
         let may_be_total = has_count && self.job_count >= 2 && !label.contains(char::is_numeric);
-        if !has_label && !may_be_total {
+        // A pivot table repeats its label in each column of the index.
+        let repeats_label =
+            self.job_count >= 2 && id == beneficiary && !id.contains(char::is_numeric);
+        if !has_label && !may_be_total && !repeats_label {
             return Ok(false);
         }
-        let has_sum = row.parse_amount("limit")? == Some(self.total_limit);
+        let has_sum = self.has_sum(row)?;
         if has_sum && has_count && (has_label || count.is_empty()) {
             return Ok(true);
         }
-        if !has_sum && !has_label {
+        if !row.is_checked() || !(has_sum || has_label || STATISTIC_LABEL.is_match(label)) {
             return Ok(false);
         }
         Err(row.create_row_error(format!(
@@ -53,13 +80,24 @@ impl Totals {
         )))
     }
 
+    /// A sum of floats has an error in its last digits, so it counts to the nearest minor unit.
+    fn has_sum(&self, row: &TableRow) -> Result<bool, TableError> {
+        row.parse_amount("limit").map(|limit| limit == Some(self.total_limit)).or_else(|error| {
+            let scale = 10f64.powi(AmountFormat::get_current().decimal_count.into());
+            let sum = row.get_text("limit").replace(',', ".").parse::<f64>();
+            let is_near =
+                sum.is_ok_and(|sum| (sum * scale - self.total_limit.0 as f64).abs() < 0.5);
+            if is_near { Ok(true) } else { Err(error) }
+        })
+    }
+
     pub fn add_job(&mut self, row: &TableRow, limit: Amount) -> Result<(), TableError> {
         let has_decimals = row.get_text("limit").contains(['.', ',']);
         let is_last_cell =
             row.header.list_indices("limit").eq([row.record.cells.len().saturating_sub(1)]);
         let breaks_format =
             !has_decimals && self.job_count >= 2 && self.decimal_limit_count == self.job_count;
-        if row.record.is_unterminated && is_last_cell && breaks_format {
+        if row.is_checked() && row.record.is_unterminated && is_last_cell && breaks_format {
             return Err(row.create_cell_error(
                 "limit",
                 "the file may be cut inside this cell, which alone \

@@ -37,9 +37,6 @@ define_pattern!(
 );
 static EMAIL_ADDRESS: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"\w@(?:[\w-]*\p{L}[\w-]*\.)+\p{L}{2,}\b").expect("valid pattern"));
-static IBAN_START: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?:^|[^A-Za-z0-9])([A-Za-z]{2}[0-9]{2})").expect("valid pattern")
-});
 
 /// A cell cannot be passed on as it is.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -99,30 +96,7 @@ pub(crate) fn validate_input_words(text: &str) -> Result<(), ValueError> {
 pub(crate) fn validate_public_text(text: &str) -> Result<(), ValueError> {
     if text.contains('@') && EMAIL_ADDRESS.is_match(text) {
         Err(ValueError::PersonalData("an e-mail address"))
-    } else if contains_iban(text) {
-        Err(ValueError::PersonalData("an IBAN"))
     } else {
         Ok(())
     }
-}
-
-/// Returns whether consecutive words of `text` form an IBAN with valid check digits.
-pub(crate) fn contains_iban(text: &str) -> bool {
-    const LENGTHS: std::ops::RangeInclusive<usize> = 15..=34;
-    text.len() >= *LENGTHS.start()
-        && IBAN_START.captures_iter(text).filter_map(|captures| captures.get(1)).any(|start| {
-            let mut iban = String::new();
-            let words = text[start.start()..].split(|letter: char| !letter.is_ascii_alphanumeric());
-            words.take(*LENGTHS.end()).any(|word| {
-                iban += &word[..word.len().min(LENGTHS.end() + 1)].to_ascii_uppercase();
-                // One of a million hexadecimal ids would otherwise pass by chance.
-                let is_hex_id = || {
-                    iban.bytes().all(|byte| byte.is_ascii_hexdigit())
-                        && iban[2..].contains(char::is_alphabetic)
-                };
-                LENGTHS.contains(&iban.len())
-                    && !is_hex_id()
-                    && iban_validation_rs::validate_iban_str(&iban).is_ok()
-            })
-        })
 }

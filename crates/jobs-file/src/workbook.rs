@@ -2,15 +2,16 @@
 
 use crate::{
     header::Schema,
+    number_format::NumberFormat,
     record::{
-        Cell, CellKind, HEADER_SEARCH_COUNT, MAX_TABLE_BYTES, Record, TableError, round_float,
+        Cell, CellKind, DATE_REASON, HEADER_SEARCH_COUNT, MAX_TABLE_BYTES, Record, TableError,
+        Violation, round_float,
     },
     values::define_pattern,
 };
 use calamine::{DataRef, Dimensions, Reader, SheetType, SheetVisible, Xlsx};
-use iso_currency::Currency;
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     io::{self, Cursor, Read},
 };
 
@@ -20,8 +21,8 @@ const MAX_SHEET_COUNT: usize = 256;
 /// The built-in formats that show the same text in every locale.
 const PERCENT_FORMAT_IDS: [u32; 2] = [9, 10];
 
-const NO_RESULT: CellKind = CellKind::Unusable(
-    "the formula has no saved result, or one that may be a placeholder; recalculate the workbook in a spreadsheet, and save it with automatic calculation",
+const NO_RESULT: CellKind = CellKind::Unreadable(
+    "the formula has no saved result, or one that may be a placeholder; recalculate the workbook in a spreadsheet (LibreOffice: Data > Calculate > Recalculate Hard), and save it with automatic calculation",
 );
 
 define_pattern!(
@@ -30,6 +31,7 @@ define_pattern!(
 );
 
 type Archive<'a> = zip::ZipArchive<Cursor<&'a [u8]>>;
+type Formats = HashMap<(u32, u32), NumberFormat>;
 
 pub(crate) struct Workbook<'a> {
     file: Xlsx<Cursor<&'a [u8]>>,
@@ -46,6 +48,12 @@ fn convert_error(error: impl std::fmt::Display) -> TableError {
 impl<'a> Workbook<'a> {
     pub fn open(bytes: &'a [u8]) -> Result<Self, TableError> {
         let mut archive = zip::ZipArchive::new(Cursor::new(bytes)).map_err(convert_error)?;
+        if archive.by_name("_rels/.rels").is_err() && archive.by_name("xl/workbook.xml").is_err() {
+            return Err(match archive.by_name("content.xml") {
+                Ok(_) => TableError::File("it is an OpenDocument file; save it as .xlsx".into()),
+                Err(_) => TableError::Archive,
+            });
+        }
         validate_archive_size(&mut archive)?;
         let file = Xlsx::new(Cursor::new(bytes)).map_err(convert_error)?;
         let settings = read_member(&mut archive, "xl/workbook.xml")?;
@@ -68,7 +76,7 @@ impl<'a> Workbook<'a> {
         });
         let mut names = Vec::new();
         for sheet in sheets {
-            for record in self.list_records(&sheet.name, HashSet::new())?.take(HEADER_SEARCH_COUNT)
+            for record in self.list_records(&sheet.name, HashMap::new())?.take(HEADER_SEARCH_COUNT)
             {
                 if schema.is_header(&record?) {
                     names.push(sheet.name.clone());
@@ -84,33 +92,27 @@ impl<'a> Workbook<'a> {
         names.pop().ok_or_else(|| schema.create_missing_header_error())
     }
 
-    /// Returns the positions of the cells whose number format satisfies `is_match`.
-    pub fn find_formatted_cells(
-        &mut self,
-        sheet: &str,
-        schema: &Schema,
-        is_match: fn(&str, Currency) -> bool,
-    ) -> Result<HashSet<(u32, u32)>, TableError> {
+    /// Returns, by position, each number format that shows more than the number and the currency.
+    pub fn find_formats(&mut self, sheet: &str, schema: &Schema) -> Result<Formats, TableError> {
         let mut reader = self.file.worksheet_cells_reader(sheet).map_err(convert_error)?;
-        let match_flags = Vec::from_iter(reader.styles().iter().map(|style| {
+        let style_formats = Vec::from_iter(reader.styles().iter().map(|style| {
             let format = style.number_format.as_ref().filter(|format| {
                 format.format_id.is_some_and(|id| {
                     PERCENT_FORMAT_IDS.contains(&id) || self.format_ids.contains(&id)
                 })
             });
-            format
-                .zip(schema.currency)
-                .is_some_and(|(format, currency)| is_match(&format.format_code, currency))
+            let format = NumberFormat::parse(&format?.format_code, schema.currency);
+            (format != NumberFormat::default()).then_some(format)
         }));
-        let mut positions = HashSet::new();
-        if match_flags.contains(&true) {
+        let mut formats = HashMap::new();
+        if style_formats.iter().any(Option::is_some) {
             while let Some((row, column, style_id)) =
                 reader.next_style_id().map_err(convert_error)?
             {
-                positions.extend(match_flags[style_id].then_some((row, column)));
+                formats.extend(style_formats[style_id].map(|format| ((row, column), format)));
             }
         }
-        Ok(positions)
+        Ok(formats)
     }
 
     pub fn find_merged_cells(&mut self, sheet: &str) -> Result<MergedCells, TableError> {
@@ -122,7 +124,7 @@ impl<'a> Workbook<'a> {
     pub fn list_records(
         &mut self,
         sheet: &str,
-        foreign_cells: HashSet<(u32, u32)>,
+        formats: Formats,
     ) -> Result<impl Iterator<Item = Result<Record, TableError>>, TableError> {
         let needs_recalculation = self.needs_recalculation;
         let mut reader = self.file.worksheet_cells_reader(sheet).map_err(convert_error)?;
@@ -137,13 +139,12 @@ impl<'a> Workbook<'a> {
                 let (line, column) = (u64::from(source.pos.0) + 1, source.pos.1);
                 let lacks_result = needs_recalculation || source.value == DataRef::Empty;
                 let mut cell = convert_cell(source.value);
-                if source.formula.is_some() && lacks_result {
+                cell.is_formula = source.formula.is_some();
+                if cell.is_formula && lacks_result {
                     cell.kind = NO_RESULT;
                 }
-                if cell.is_number() && foreign_cells.contains(&source.pos) {
-                    cell.kind = CellKind::Unusable(
-                        "the cell's format shows another currency than the chain's",
-                    );
+                if let Some(format) = formats.get(&source.pos).filter(|_| cell.is_number()) {
+                    apply_format(&mut cell, format);
                 }
                 if cell.is_empty() {
                     continue;
@@ -224,23 +225,34 @@ fn validate_archive_size(archive: &mut Archive) -> Result<(), TableError> {
     Ok(())
 }
 
+fn apply_format(cell: &mut Cell, format: &NumberFormat) {
+    cell.shows_other_text = format.shows_other_text;
+    if format.shows_other_currency {
+        cell.kind =
+            CellKind::Unreadable("the cell's format shows another currency than the chain's");
+    } else if format.changes_number(&cell.get_text()) {
+        cell.violation.get_or_insert(Violation::NumberFormat);
+    }
+}
+
 fn convert_cell(value: DataRef) -> Cell {
-    const DATE: CellKind = CellKind::Unusable(
-        "the cell is a date or a time, which a spreadsheet also makes of a number or an id; store it as text",
-    );
+    const TIME: CellKind = CellKind::Unusable(DATE_REASON);
     match value {
         DataRef::String(text) => Cell::new(text, CellKind::Text),
         DataRef::SharedString(text) => Cell::new(text, CellKind::Text),
         DataRef::Int(number) => Cell::new(number, CellKind::Exact),
-        DataRef::Float(number) => Cell::new(round_float(number), CellKind::Float),
+        DataRef::Float(number) => Cell::from_float(number, round_float(number)),
         DataRef::Bool(flag) => Cell::new(if flag { "TRUE" } else { "FALSE" }, CellKind::Text),
         DataRef::DateTime(date) => {
             let (year, month, day, ..) = date.to_ymd_hms_milli();
-            Cell::new(format!("{year}-{month:02}-{day:02}"), DATE)
+            let kind =
+                if date.is_datetime() && date.as_f64() >= 1.0 { CellKind::Date } else { TIME };
+            Cell::new(format!("{year}-{month:02}-{day:02}"), kind)
         }
-        DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => Cell::new(text, DATE),
+        DataRef::DateTimeIso(text) => Cell::new(text, CellKind::Date),
+        DataRef::DurationIso(text) => Cell::new(text, TIME),
         DataRef::Error(error) => {
-            Cell::new(error, CellKind::Unusable("the cell is a spreadsheet's error value"))
+            Cell::new(error, CellKind::Unreadable("the cell is a spreadsheet's error value"))
         }
         DataRef::Empty => Cell::default(),
     }

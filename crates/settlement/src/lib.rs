@@ -6,6 +6,7 @@ mod datasets;
 mod error_kind;
 mod export;
 mod export_request;
+mod file_options;
 mod output;
 mod reconcile;
 mod run_files;
@@ -20,6 +21,7 @@ pub use datasets::{DatasetDownloadError, download_dataset, upload_dataset};
 pub use error_kind::{ErrorKind, HasErrorKind};
 pub use export::{export_payments, export_with_signer};
 pub use export_request::{ExportError, ExportRequest};
+pub use file_options::fetch_file_options;
 pub use reconcile::{ReconcileError, ReconcileRequest, ReconcileSummary, reconcile_payments};
 pub use settle::{
     SettleError, SettleEvent, SettleOutcome, SettleRequest, SettleSummary, settle_batch,

@@ -154,7 +154,8 @@ async fn a_forgotten_program_or_data_file_is_refused_before_any_request() {
         ("job_id,beneficiary,limit\na,b,1\n", "submit --batch-id a", "a production chain"),
         ("job_id,beneficiary,limit,seed\na,b,1,7\n", "submit --batch-id a", "pass --program"),
         (model_jobs, "submit --batch-id a", "pass --program"),
-        (model_jobs, "submit --batch-id a --program model.elf", "pass --data"),
+        (model_jobs, "submit --batch-id a --program model.elf", "the sender's control totals"),
+        (model_jobs, "submit --batch-id a --program model.elf --no-control-totals", "pass --data"),
         (model_jobs, "run-local --program model.elf", "pass --data"),
     ] {
         fs::write(network.get_file_path("jobs.csv"), text).unwrap();

@@ -46,6 +46,26 @@ async fn no_runs_together_pay_more_than_the_limit_of_a_period() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue insurers-share-policy-limit-across-batches")]
+async fn the_policies_of_two_payers_share_no_limit_without_a_question() {
+    let exchange = Exchange::start(create_genesis()).await;
+    let [first, second] = [("nord", "acme"), ("sued", "polder")].map(|(payer, beneficiary)| {
+        let mut request = create_limited_night(payer, &[60], "2027", 100);
+        (request.jobs[0].payer, request.jobs[0].beneficiary) =
+            (Some(payer.into()), beneficiary.into());
+        request
+    });
+    exchange.settle_batch(&first).await.unwrap();
+    exchange.export_run(&exchange.create_export("nord", "run")).await.unwrap();
+    if exchange.settle_batch(&second).await.is_ok() {
+        let result = exchange.export_run(&exchange.create_export("sued", "run")).await;
+        let is_cut =
+            result.is_ok_and(|summary| summary.is_complete && summary.over_limit_count > 0);
+        assert!(!is_cut, "known issue insurers-share-policy-limit-across-batches");
+    }
+}
+
+#[tokio::test]
 async fn concurrent_exports_of_two_events_share_one_limit() {
     let exchange = Exchange::start(create_genesis()).await;
     for name in ["flood", "storm"] {

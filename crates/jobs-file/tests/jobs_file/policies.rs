@@ -1,6 +1,6 @@
 //! The columns of aggregate limits.
 
-use gerdt_jobs_file::read_jobs;
+use gerdt_jobs_file::{JobsFileOptions, read_jobs, read_jobs_with_options};
 
 /// Returns each job's policy as `id period limit`. `text` has only the headings and cells after `limit`.
 fn read_policies(text: &str) -> Result<Vec<String>, String> {
@@ -32,6 +32,24 @@ fn each_policy_and_period_has_one_limit_or_none() {
 }
 
 #[test]
+fn two_payers_share_a_policy_id_only_for_one_beneficiary_or_if_declared() {
+    let read_parties = |second_parties: &str, allows_shared_policies| {
+        let text = format!(
+            "job_id,payer,beneficiary,limit,policy_id,period,aggregate_limit\n\
+             j1,nord,acme,5,1001,2027,600\nj2,{second_parties},5,1001,2027,600"
+        );
+        let options = JobsFileOptions { allows_shared_policies, ..Default::default() };
+        read_jobs_with_options(text.as_bytes(), None, &options).map_err(|error| error.to_string())
+    };
+    assert!(read_parties("sued,polder", false).unwrap_err().contains("--allow-shared-policies"));
+    for (parties, is_declared) in
+        [("sued,polder", true), ("sued,acme", false), ("nord,polder", false)]
+    {
+        read_parties(parties, is_declared).expect(parties);
+    }
+}
+
+#[test]
 fn a_limit_that_is_incomplete_or_contradicted_is_refused() {
     for (text, expected) in [
         ("policy_id,aggregate_limit\nP1,10", "missing column period"),
@@ -41,6 +59,7 @@ fn a_limit_that_is_incomplete_or_contradicted_is_refused() {
         ("policy_id,period,aggregate_limit\nP1,2027,0", "leave the cell empty"),
         ("policy_id,period,aggregate_limit\n017,2027,10\n17,2027,11", "line 2 gives"),
         ("policy_id,period,aggregate_limit\nP1,2027,10\nP1,2027,", "line 2 gives"),
+        ("policy_id,period,aggregate_limit\nP1,\"2,027\",10", "digit groups"),
         ("policy_id,period,aggregate_limit\n=1+1,2027,10", "policy_id"),
         ("policy_id,period,aggregate_limit (千円)\nP1,2027,10", "states a scale"),
         // Without a limit it may be a model's return period.

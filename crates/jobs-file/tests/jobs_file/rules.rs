@@ -6,7 +6,7 @@ use gerdt_jobs_file::{
 use gerdt_types::{Amount, JobSpec};
 use gerdt_workloads::Kernel;
 
-const HEADER: &str = "job_id,beneficiary,limit,step_limit,input";
+pub const HEADER: &str = "job_id,beneficiary,limit,step_limit,input";
 
 pub fn create_options(currency: &str, mappings: &[&str], ignored: &[&str]) -> JobsFileOptions {
     let declarations = ColumnDeclarations {
@@ -25,7 +25,7 @@ pub fn read_file(
     list.map(|list| list.jobs).map_err(|error| error.to_string())
 }
 
-fn read_rows(rows: &str) -> Result<Vec<JobSpec>, String> {
+pub fn read_rows(rows: &str) -> Result<Vec<JobSpec>, String> {
     read_file(format!("{HEADER}\n{rows}"), &create_options("EUR", &[], &[]))
 }
 
@@ -119,19 +119,31 @@ fn a_column_of_currency_codes_has_only_that_of_the_chain_under_any_heading() {
 }
 
 #[test]
-#[should_panic(expected = "known issue unit-in-free-text-is-ignored")]
 fn a_scale_or_another_currency_in_free_text_is_refused() {
-    let files = [
-        format!("Amounts in EUR m\n{HEADER}\nj,p,9,9,5"),
-        format!("Limits (EUR '000)\n{HEADER}\nj,p,9,9,5"),
-        format!("Amounts are in US dollars\n{HEADER}\nj,p,9,9,5"),
-        format!("{HEADER},Remarks\nj,p,9,9,5,limit in yen"),
-        format!("{HEADER},Remarks\nj,p,9,9,5,jpy"),
-        format!("{HEADER},Remarks\nj,p,9,9,5,JPY\nk,p,9,9,5,n/a"),
-    ];
     let options = create_options("EUR", &[], &[]);
-    let is_any_refused = files.iter().any(|file| read_file(file, &options).is_err());
-    assert!(is_any_refused, "known issue unit-in-free-text-is-ignored");
+    let read_remarks = |remark: &str, options: &JobsFileOptions| {
+        read_file(format!("{HEADER},Remarks\nj,p,9,9,5,{remark}\nk,p,9,9,5,n/a"), options)
+    };
+    for remark in ["limit in yen", "jpy", "JPY", "limit is USD", "in thousands", "in EUR m"] {
+        assert_refused(read_remarks(remark, &options), "line 2, column 6 (Remarks)");
+        assert!(read_remarks(remark, &create_options("EUR", &[], &["Remarks"])).is_ok());
+    }
+    let text =
+        format!("{HEADER},expected_steps,memory_bytes,Terms\nj,p,9,9,5,,,the limit is in yen");
+    assert_refused(read_file(text, &options), "(Terms)");
+    for remark in
+        ["Pound Lane paid in EUR", "Yen Nguyen", "Dollar Store", "EUR 2 m", "in euros", "try again"]
+    {
+        assert_eq!(read_remarks(remark, &options), read_rows("j,p,9,9,5\nk,p,9,9,5"), "{remark}");
+    }
+    for heading in ["Sum insured (dollars)", "Sum insured in yen", "Sum (EUR '000)"] {
+        let options = create_options("EUR", &[&format!("limit={heading}")], &[]);
+        let text = format!("job_id,beneficiary,step_limit,{heading}\nj,p,9,9");
+        assert_refused(read_file(text, &options), "states a scale or another currency");
+    }
+    let text = format!("Amounts in US dollars\n{HEADER}\nj,p,9,9,5");
+    assert!(read_file(&text, &create_options("USD", &[], &[])).is_ok());
+    assert_refused(read_file(&text, &create_options("CAD", &[], &[])), "the title states");
 }
 
 #[test]
@@ -148,6 +160,16 @@ fn a_title_states_no_scale_or_other_currency() {
         "Flood bordereau (USD)",
         "Amounts in USD as agreed in Paris",
         ",,TEUR",
+        "Amounts in EUR m",
+        "Limits (EUR '000)",
+        "Limits (€000s)",
+        "Flood 2027 (EUR millions)",
+        "Alle Beträge in Mio. EUR",
+        "Limits x 1000",
+        "Amounts are in US dollars",
+        "All figures: pounds sterling",
+        "amounts in usd",
+        "Flood 2027 - in thousands of euros",
     ] {
         assert_refused(read_titled_file(title), "the title states a scale or another currency");
     }
@@ -157,6 +179,15 @@ fn a_title_states_no_scale_or_other_currency() {
         "Total: 2 million",
         "Total limit: 1,000,000",
         "THE TOP CLAIMS",
+        "Country:,CHE",
+        "Payer,Nord AG,Period,2027",
+        "Limit,5000",
+        "Total: EUR 2 m",
+        "Total: 1 000 000 EUR",
+        "Total: 1'000'000.00",
+        "Report 0001 of Europe's floods",
+        "Amounts in euros",
+        "Thousands of homes flooded",
     ] {
         assert_eq!(read_titled_file(title), read_rows("j,p,9,9,5"), "{title}");
     }
@@ -208,6 +239,90 @@ fn the_heading_of_the_limit_has_no_sign_of_another_currency() {
 }
 
 #[test]
+fn a_descriptive_word_hides_no_term_of_a_payout() {
+    let read_column = |heading: &str, cell: &str, ignored: &[&str]| {
+        let text = format!("{HEADER},{heading}\nj,p,9,9,5,{cell}");
+        read_file(text, &create_options("EUR", &[], ignored))
+    };
+    for (heading, cell) in [
+        ("Aggregate limit (policy year)", "30"),
+        ("Aggregate limit/year", "30"),
+        ("payer_id", "nord"),
+        ("PayerName", "Nord AG"),
+        ("Paid to date", "30"),
+        ("Deductible (policy year)", "30"),
+    ] {
+        assert_refused(read_column(heading, cell, &[]), "--ignore-column");
+        assert_eq!(read_column(heading, cell, &[heading]), read_rows("j,p,9,9,5"));
+    }
+    for (heading, cell) in [
+        ("Taxpayer ID", "17"),
+        ("Paid date", "2027-01-09"),
+        ("Paid date", "20270109"),
+        ("Paid on date", "09.01.2027"),
+        ("Limit code", "3"),
+        ("Input date", "2027-01-09"),
+    ] {
+        assert_eq!(read_column(heading, cell, &[]), read_rows("j,p,9,9,5"), "{heading}");
+    }
+}
+
+#[test]
+fn the_heading_of_an_amount_may_name_the_currency_of_the_chain() {
+    let read_heading = |heading| {
+        let text = format!("job_id,beneficiary,{heading},step_limit,input\nj,p,9,9,5");
+        read_file(text, &create_options("EUR", &[], &[]))
+    };
+    for heading in ["Limit (EUR)", "limit_eur", "Limit in EUR"] {
+        assert_eq!(read_heading(heading), read_rows("j,p,9,9,5"), "{heading}");
+    }
+    for heading in ["Limit (USD)", "Limit (EUR m)", "Limit (EUR %)", "Limit (kEUR)"] {
+        assert_refused(read_heading(heading), "line 1");
+    }
+}
+
+#[test]
+fn quotes_and_outer_whitespace_are_read_exactly_or_refused() {
+    let read_input = |row: &str| read_rows(row).map(|jobs| jobs[0].input.clone());
+    for (row, expected) in [
+        (r#"j,p,9,9,"   12 1200 ""#, "   12 1200 "),
+        (r#"j,p,9,9,"a ""b"", c"  "#, r#"a "b", c"#),
+        (r#""j,1","p",9,9,"  ""#, "  "),
+        (r#"j,p,9,9,5" pipe"#, r#"5" pipe"#),
+        ("j, p, 9, 9, 12 1200", "12 1200"),
+    ] {
+        assert_eq!(read_input(row), Ok(expected.into()), "{row}");
+    }
+    for (row, expected) in [
+        ("j,p,9,9,   12 1200", "outer whitespace"),
+        (r#"j,p,9,9,"{\"level\":4.5}""#, "follows the cell's closing quote"),
+        (r#"j,p,9,9,"Rhine" 4.5"#, "follows the cell's closing quote"),
+        (r#"j,"Hotel "Post"",9,9,5"#, "follows the cell's closing quote"),
+        (r#"j, "00123", 9, 9, 5"#, "a space precedes"),
+    ] {
+        assert_refused(read_rows(row), expected);
+    }
+    let text = format!("{HEADER},Remarks\nj,p,9,9,5,\"a \\\"b\\\" c\"");
+    assert_eq!(read_file(text, &Default::default()), read_rows("j,p,9,9,5"));
+}
+
+#[test]
+fn a_production_chain_needs_both_control_totals_or_a_waiver() {
+    let read_with_totals = |job_count, total_limit: Option<u64>, is_waived| {
+        let control_totals =
+            ControlTotals { job_count, total_limit: total_limit.map(Amount), is_waived };
+        let options = JobsFileOptions { is_production: true, control_totals, ..Default::default() };
+        read_file(format!("{HEADER}\nj,p,9,9,5"), &options)
+    };
+    for (job_count, total_limit) in [(None, None), (Some(1), None), (None, Some(900))] {
+        assert_refused(read_with_totals(job_count, total_limit, false), "the sender's books");
+        assert_eq!(read_with_totals(job_count, total_limit, true), read_rows("j,p,9,9,5"));
+    }
+    assert_eq!(read_with_totals(Some(1), Some(900), false), read_rows("j,p,9,9,5"));
+    assert_refused(read_with_totals(Some(2), None, true), "has 1 jobs");
+}
+
+#[test]
 fn a_totals_row_is_no_job() {
     let rows = "j1,p1,1000.00,9,5\nj2,p2,1000.50,9,5\n";
     for total in [
@@ -216,6 +331,8 @@ fn a_totals_row_is_no_job() {
         ",Summe:,2000.50,,",
         "Yhteensä,,2000.50,,",
         ",,2000.50,,",
+        "Total,2,2000.5000000000002,,",
+        "Total,,2000.49994,,",
     ] {
         assert_eq!(read_rows(&format!("{rows}{total}")), read_rows(rows), "{total}");
     }
@@ -225,6 +342,10 @@ fn a_totals_row_is_no_job() {
         "Subtotal,1,1000.50,9,",
         "TOTAL,all,2000.50,18,",
         "Yhteensä,2,2000.50,18,",
+        "All,All,2000.50,18,",
+        "Kaikki,Kaikki,2000.50,18,",
+        "All,All,1000.25,9,",
+        "Average,2,1000.25,9,",
     ] {
         assert_refused(read_rows(&format!("{rows}{total}")), "line 4: the row looks like a total");
     }
@@ -233,6 +354,7 @@ fn a_totals_row_is_no_job() {
         "Cologne,Total,2000.50,9,5",
         "total-loss-3,p3,2000.50,9,5",
         "Bonn,2,7.00,9,5",
+        "Bonn,Bonn,7.00,9,5",
     ] {
         assert_eq!(read_rows(&format!("{rows}{job}")).map(|jobs| jobs.len()), Ok(3), "{job}");
     }
@@ -242,8 +364,11 @@ fn a_totals_row_is_no_job() {
 fn control_totals_refuse_every_cut_that_changes_a_limit_or_drops_a_job() {
     let text =
         "job_id,beneficiary,step_limit,limit\nj1,p,9,900.00\nj2,p,9,250000.50\nj3,p,9,250000.25\n";
-    let control_totals =
-        ControlTotals { job_count: Some(3), total_limit: Some(Amount(50_090_075)) };
+    let control_totals = ControlTotals {
+        job_count: Some(3),
+        total_limit: Some(Amount(50_090_075)),
+        is_waived: false,
+    };
     let options = JobsFileOptions { control_totals, ..Default::default() };
     assert_eq!(read_file(text, &options).map(|jobs| jobs.len()), Ok(3));
     for length in 0..text.len() - 1 {

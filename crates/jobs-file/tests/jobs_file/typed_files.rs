@@ -14,12 +14,13 @@ use zip::{ZipWriter, write::SimpleFileOptions};
 const HEADINGS: [&str; 5] = ["job_id", "beneficiary", "limit", "step_limit", "input"];
 const ROW: [&str; 5] = ["j", "p", "9", "9", "5"];
 /// Number formats, and whether an amount in EUR may have them.
-const TEXT_FORMATS: [(&str, bool); 10] = [
+const TEXT_FORMATS: [(&str, bool); 11] = [
     (r"#,##0.00\ [$zł-415]", false),
     (r"0\ \k\r", false),
     ("#,##0 &quot;TEUR&quot;", false),
     ("0.0 &quot;m€&quot;", false),
     ("0.000%", false),
+    ("&quot;Fr.&quot; #,##0.00", false),
     (r"#,##0.00\ [$EUR];[Red]\-#,##0.00\ [$EUR]", true),
     ("[Blue]General &quot;Euro&quot;", true),
     (r"_-* #,##0.00\ _z_ł_-;\-0;&quot;nil&quot;;@", true),
@@ -118,6 +119,8 @@ fn typed_cells_of_a_workbook_need_no_guess() {
 fn a_cell_of_a_workbook_that_has_lost_its_value_is_refused() {
     for (index, cell, expected) in [
         (0, "4000123456789011", "rounded it to 15 digits"),
+        (4, "1234567890123457", "rounded it to 15 digits"),
+        (0, "1.5", "a number with a fraction"),
         (2, "1.234", "at most 2 decimals"),
         (2, "<c s='3'><v>80000</v></c>", "another currency"),
         (2, "<c s='4'><v>80000</v></c>", "another currency"),
@@ -167,6 +170,65 @@ fn a_formula_that_awaits_recalculation_is_refused() {
         read_limit("<c><f>3*3</f><v>9</v></c>", "fullCalcOnLoad='0'"),
         read_csv("j,p,9,9,5")
     );
+}
+
+/// LibreOffice keeps those results, and removes the flag.
+#[test]
+fn a_column_whose_formulas_are_all_zero_is_refused() {
+    let [zero, nine] = ["<c><f>A1</f><v>0</v></c>", "<c><f>A1</f><v>9</v></c>"];
+    let (job, total) = (["k", "p", zero, "9", "5"], ["Total", "", nine, "", ""]);
+    assert_refused(
+        read_sheet(&[HEADINGS, ROW, job, total]),
+        "line 3, column 3 (limit): every formula",
+    );
+    assert_refused(read_sheet(&[HEADINGS, ["j", "p", nine, "9", zero]]), "(input): every formula");
+    let actual = read_sheet(&[HEADINGS, ["j", "p", nine, "9", "5"], job]);
+    assert_eq!(actual, read_csv("j,p,9,9,5\nk,p,0,9,5"));
+}
+
+#[test]
+fn a_chain_in_swiss_francs_accepts_their_abbreviation() {
+    let style = 7 + TEXT_FORMATS.iter().position(|(code, _)| code.contains("Fr.")).unwrap();
+    let sheet =
+        format_sheet(&[HEADINGS, ["j", "p", &format!("<c s='{style}'><v>9</v></c>"), "9", "5"]]);
+    let workbook = create_workbook(&[("visible", sheet.as_bytes())]);
+    assert_eq!(read_file(workbook, &create_options("CHF", &[], &[])), read_csv("j,p,9,9,5"));
+}
+
+#[test]
+fn an_unknown_column_may_hold_a_date_but_no_unreadable_value() {
+    let read_cell = |cell| {
+        let rows = [
+            ["job_id", "beneficiary", "limit", "step_limit", "Paid to date"],
+            ["j", "p", "9", "9", cell],
+        ];
+        read_sheet(&rows)
+    };
+    assert_eq!(read_cell("<c s='1'><v>46571</v></c>"), read_csv("j,p,9,9,"));
+    for cell in ["<c t='e'><v>#REF!</v></c>", "<c><f>A1</f></c>"] {
+        assert_refused(read_cell(cell), "could change an amount");
+    }
+}
+
+#[test]
+fn only_a_column_of_dates_accepts_a_date() {
+    let schema = gerdt_jobs_file::Schema { required: &HEADINGS, ..Default::default() };
+    let row = ["j", "p", "9", "<c s='1'><v>0.5</v></c>", "<c s='1'><v>46571</v></c>"];
+    let workbook = create_workbook(&[("visible", format_sheet(&[HEADINGS, row]).as_bytes())]);
+    let mut dates = Vec::new();
+    let result = gerdt_jobs_file::read_table(&workbook[..], &schema, |row| {
+        assert!(row.parse_optional("input", str::parse::<String>).is_err());
+        assert!(row.parse_optional_date("step_limit", str::parse::<String>).is_err());
+        row.parse_optional_date("input", str::parse::<String>).map(|date| dates.extend(date))
+    });
+    assert_eq!(result.map(|()| dates).unwrap(), ["2027-07-03"]);
+}
+
+#[test]
+fn an_archive_of_other_files_is_no_workbook() {
+    let mut archive = ZipWriter::new(Cursor::new(Vec::new()));
+    archive.start_file("camt053.xml", SimpleFileOptions::default()).unwrap();
+    assert_refused(read_bytes(archive.finish().unwrap().into_inner()), "a ZIP archive");
 }
 
 /// pandas merges the equal cells of an index.
@@ -329,6 +391,9 @@ fn typed_columns_of_a_parquet_file_need_no_guess() {
 fn a_parquet_value_that_is_missing_or_inexact_is_refused() {
     for (index, column, expected) in [
         (0, ("double", "", ["1", "4000123456789011"]), "rounded it to 15 digits"),
+        (0, ("binary", "", ["a", "b"]), "holds bytes"),
+        (0, ("int64", "(DECIMAL(18,10))", ["10000000000", "20000000000"]), "or decimals"),
+        (4, ("double", "", ["1", "9007199254740993"]), "rounded it to 15 digits"),
         (2, ("double", "", ["1", ""]), "line 3, column 3 (limit): a value is required"),
         (2, ("double", "", ["1", "nan"]), "line 3, column 3 (limit)"),
         (2, ("double", "", ["1", "1.234"]), "at most 2 decimals"),

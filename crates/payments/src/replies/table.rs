@@ -57,7 +57,7 @@ pub(super) fn parse_table(bytes: &[u8]) -> Result<Vec<BankEntry>, TableError> {
         let currency = row.parse_optional("currency", str::parse::<String>)?;
         let amount = row.parse_optional("amount", parse_amount)?;
         let amount = amount.map(|amount| Money { currency, value: amount.to_string() });
-        let booking_date = row.parse_optional("booking_date", |text| {
+        let booking_date = row.parse_optional_date("booking_date", |text| {
             let date = parse_booking_date(text).filter(|&date| Some(date) <= today);
             date.ok_or("expected today or an earlier date, as YYYY-MM-DD")
         })?;

@@ -93,6 +93,12 @@ pub struct JobsFileArguments {
     /// Accept long numeric ids that end in zeros, as if a spreadsheet had rounded them
     #[arg(long)]
     pub allow_zeroed_ids: bool,
+    /// Accept ids that look like formatted numbers or quoted text, or in a short file like IBANs
+    #[arg(long)]
+    pub allow_unusual_ids: bool,
+    /// State that rows with one policy_id are one policy, although payers and beneficiaries differ
+    #[arg(long)]
+    pub allow_shared_policies: bool,
     /// Read the column NAME from the file's column HEADING; repeat job_id, input or arguments to join columns
     #[arg(long = "column", value_name = "NAME=HEADING")]
     pub columns: Vec<ColumnMapping>,
@@ -111,6 +117,9 @@ pub struct JobsFileArguments {
     /// Refuse the file unless its limits sum to exactly this amount
     #[arg(long, value_name = "AMOUNT")]
     pub expect_total_limit: Option<String>,
+    /// Submit to a production chain without --expect-job-count and --expect-total-limit
+    #[arg(long)]
+    pub no_control_totals: bool,
 }
 
 impl JobsFileArguments {
@@ -142,8 +151,8 @@ impl JobsFileArguments {
             Ok(list)
         })?;
         match self.program {
-            // The batch has fixed its jobs, and the sample would run them on another machine version.
-            Some(_) if options.is_migrated_batch => {}
+            // The batch has fixed its jobs, and the sample could run them on another machine version.
+            Some(_) if options.is_migrated_batch || options.is_recorded(&list) => {}
             Some(_) => validate_sample(&list, &files, allows_failures)?,
             None => print_message("no --program: these jobs run built-in test workloads"),
         }
@@ -156,13 +165,19 @@ impl JobsFileArguments {
         let total_limit = total_limit.context("invalid --expect-total-limit")?;
         Ok(JobsFileOptions {
             allows_zeroed_ids: self.allow_zeroed_ids,
+            allows_unusual_ids: self.allow_unusual_ids,
+            allows_shared_policies: self.allow_shared_policies,
             step_limit: self.step_limit,
             priority: self.priority,
             declarations: ColumnDeclarations {
                 mappings: self.columns.clone(),
                 ignored_headings: self.ignored_columns.clone(),
             },
-            control_totals: ControlTotals { job_count: self.expect_job_count, total_limit },
+            control_totals: ControlTotals {
+                job_count: self.expect_job_count,
+                total_limit,
+                is_waived: self.no_control_totals,
+            },
             ..options
         })
     }

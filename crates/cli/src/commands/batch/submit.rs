@@ -7,7 +7,7 @@ use anyhow::Result;
 use gerdt_client::{BatchError, BatchRequest, Client, ClientConfig, SubmittedBatch};
 use gerdt_jobs_file::{JobList, JobsFileOptions};
 use gerdt_sample::choose_rates;
-use gerdt_settlement::{Submission, SubmissionEvent};
+use gerdt_settlement::{Submission, SubmissionEvent, fetch_file_options};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -49,19 +49,20 @@ impl SubmissionArguments {
     ) -> Result<Submission> {
         let (signer, genesis) = (config.load_signer()?, client.get_genesis());
         genesis.validate_minor_unit()?;
-        let is_migrated_batch =
-            client.is_migrated_batch(signer.get_account(), &self.batch_id).await?;
-        let (list, files) = self.input.load_jobs(
-            JobsFileOptions { is_migrated_batch, ..JobsFileOptions::for_chain(genesis) },
-            Some(genesis),
-            self.allow_failures,
-        )?;
+        let event = self.event.into_declaration();
+        let options =
+            fetch_file_options(client, signer.get_account(), &self.batch_id, event.as_ref()).await;
+        // An outage does not hide an error in the files.
+        let known_options =
+            options.as_ref().map_or(JobsFileOptions::for_chain(genesis), Clone::clone);
+        let (list, files) =
+            self.input.load_jobs(known_options, Some(genesis), self.allow_failures)?;
+        options?;
         let parameters = client.fetch_parameters().await?;
         let rates = choose_rates(&list, &files, &parameters, self.rate)?;
         let verifiers =
             if self.no_verifier { Vec::new() } else { config.resolve_verifiers(&signer) };
         let JobList { jobs, programs } = list;
-        let event = self.event.into_declaration();
         let request = BatchRequest { name: self.batch_id, jobs, programs, verifiers, rates, event };
         let (has_stated_rate, allows_late_close) = (self.rate.is_some(), self.allow_late_close);
         let gerdt_vm::JobFiles { data, dataset } = files;

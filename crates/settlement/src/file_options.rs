@@ -1,0 +1,35 @@
+//! What the ledger states about the jobs file of a batch.
+
+use gerdt_client::{BatchError, Client, EventDeclaration};
+use gerdt_jobs_file::JobsFileOptions;
+use gerdt_types::{AccountId, Hash};
+
+/// Returns the options for the file of the batch `name`, which may exist already.
+pub async fn fetch_file_options(
+    client: &Client,
+    owner: AccountId,
+    name: &str,
+    event: Option<&EventDeclaration>,
+) -> Result<JobsFileOptions, BatchError> {
+    let original_digest = match event {
+        Some(EventDeclaration::RetryOf(original)) => fetch_digest(client, owner, original).await?,
+        _ => None,
+    };
+    Ok(JobsFileOptions {
+        is_migrated_batch: client.is_migrated_batch(owner, name).await?,
+        recorded_digest: fetch_digest(client, owner, name).await?,
+        original_digest,
+        ..JobsFileOptions::for_chain(client.get_genesis())
+    })
+}
+
+async fn fetch_digest(
+    client: &Client,
+    owner: AccountId,
+    name: &str,
+) -> Result<Option<Hash>, BatchError> {
+    match client.find_batch(owner, name).await {
+        Err(BatchError::UnknownBatch { .. }) => Ok(None),
+        number => Ok(Some(client.fetch_batch(number?).await?.spec.jobs_digest)),
+    }
+}
