@@ -160,7 +160,7 @@ impl Client {
             floor: height::HeightFloor::new(height_file.transpose()?),
             last_cross_check: Mutex::default(),
             primary_choice: std::sync::Once::new(),
-            is_live: (genesis.protocol_version >= gerdt_types::PROTOCOL_VERSION).into(),
+            is_live: (genesis.protocol_version >= gerdt_types::LIVE_ROW_VERSION).into(),
             redundant_write_permits: tokio::sync::Semaphore::new(write::MAX_REDUNDANT_WRITE_COUNT),
             bulk_window: transfer_window::TransferWindow::new(
                 1..=program::MAX_PENDING_CHUNK_COUNT,

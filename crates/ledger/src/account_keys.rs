@@ -2,12 +2,12 @@
 
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, is_planted, require_condition};
 use gerdt_types::tables::{
-    KeyFees, KeyPolicies, KeyProposals, PaymentEntries, PaymentLogs, RunTallies,
+    KeyFees, KeyPolicies, KeyProposals, PaymentEntries, PaymentLogs, RunTallies, Workers,
 };
 use gerdt_types::{
     AccountId, Action, Amount, Authority, DailyFees, Hash, KeyPolicy, KeyProposal, KeyRefusal,
-    KeyRole, LogChange, PaymentEntry, PaymentRefusal, PublicKey, Refusal, RunTally, RunVerdict,
-    RunVote, TableRead, TransactionBody,
+    KeyRole, LogChange, PaymentEntry, PaymentRefusal, PublicKey, Refusal, Registration, RunTally,
+    RunVerdict, RunVote, TableRead, TransactionBody, Worker,
 };
 
 impl Ledger<'_> {
@@ -17,7 +17,7 @@ impl Ledger<'_> {
     }
 
     /// Returns the account's policy if its `daily_fee_limit` applies to the signer. An admin can lower
-    /// that, so it must not apply to the approvers who can replace an admin.
+    /// that, so it must not apply to the votes that can replace an admin.
     pub fn validate_authority(
         &self,
         body: &TransactionBody,
@@ -28,6 +28,7 @@ impl Ledger<'_> {
                 require_condition(account == signer, Refusal::AccountKeyRequired)?;
                 return Ok(None);
             }
+            Authority::Worker if self.is_unrestricted_drain(body)? => return Ok(None),
             Authority::Worker => return self.validate_worker(account, signer).map(|()| None),
             Authority::Roles(_) if self.overrides_declaration(&body.action)? => {
                 Some(&[KeyRole::Reviewer][..])
@@ -40,7 +41,23 @@ impl Ledger<'_> {
             Some(roles) => policy.validate_roles(signer, roles)?,
             None => policy.validate_voter(signer)?,
         }
-        Ok(policy.limits_fees(&signer).then_some(policy))
+        // A client sends a barrier before it votes.
+        let is_vote = (roles.is_none() || body.action == Action::Barrier)
+            && policy.validate_voter(signer).is_ok()
+            && self.version.exempts_votes_from_fee_limit();
+        Ok((policy.limits_fees(&signer) && !is_vote).then_some(policy))
+    }
+
+    /// Returns whether `body` gives up the slots of a registered worker. That is free, and a key whose
+    /// authority has ended would otherwise get leases that it cannot claim.
+    fn is_unrestricted_drain(&self, body: &TransactionBody) -> Result<bool> {
+        let Action::RegisterWorker(Registration { slot_count: 0, .. }) = body.action else {
+            return Ok(false);
+        };
+        let is_active =
+            |worker: Worker| worker.account == body.get_account() && worker.slot_count > 0;
+        Ok(self.version.protects_drains()
+            && self.get_row::<Workers>(&body.signer)?.is_some_and(is_active))
     }
 
     /// The account's own key is a worker while it is an admin.

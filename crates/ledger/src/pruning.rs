@@ -11,19 +11,20 @@ use gerdt_types::tables::{AccountClaims, Claims, DisputeEvents, Receipts, Table,
 /// More than a block can create, because a key and a signature alone take 96 bytes.
 const RECEIPT_BUDGET: usize = MAX_BLOCK_BYTES / 96;
 
-impl JobEntry {
-    /// Returns whether the job has one trace, and neither a timeline nor indexed claims.
-    fn is_ordinary(&self) -> bool {
-        self.state.event_count == 0 && self.record.claim_count <= UNINDEXED_CLAIM_COUNT
-    }
-}
-
 impl Ledger<'_> {
+    /// Returns whether `job` has one trace, and neither a timeline nor indexed claims. The state of a job
+    /// that was restored after its pruning counts no events, so only the record shows its dispute.
+    fn is_ordinary_job(&self, JobEntry { record, state, .. }: &JobEntry) -> bool {
+        state.event_count == 0
+            && record.claim_count <= UNINDEXED_CLAIM_COUNT
+            && (record.eliminated_claim_count == 0 || !self.version.keeps_claims_of_restored_jobs())
+    }
+
     /// Deletes up to `max_rows` rows of the timer's job, and returns their number. The timer stays
     /// until none is left.
     pub fn prune_job(&mut self, job: &JobEntry, timer: &Timer, max_rows: usize) -> Result<usize> {
         let row_count = match &job.record.settlement {
-            Some(settlement) if job.is_ordinary() => {
+            Some(settlement) if self.is_ordinary_job(job) => {
                 (0..job.record.claim_count)
                     .for_each(|index| self.delete_row::<Claims>(&(job.id, index)));
                 self.delete_row::<Traces>(&(job.id, settlement.trace_digest));

@@ -44,6 +44,8 @@ define_tables! {
     FallenTraces = 24: (JobId, Hash) => Option<u32>;
     /// The jobs with an open claim that the bond of a verifier's key backs (W1).
     VerifierClaims = 25: ((AccountId, WorkerId, BatchNumber), PageIndex) => JobBitmap;
+    /// The jobs that a verifier's key has executed and may not claim yet. Its bond stays for them (W4).
+    ExecutedLeases = 239: ((AccountId, WorkerId, BatchNumber), PageIndex) => JobBitmap;
     /// The barred keys whose void claims may not all be removed yet (W3).
     BarredKeys = 26: VerifierKey => ();
     /// The standing claims of each trace, oldest first. It omits the first few of a job.

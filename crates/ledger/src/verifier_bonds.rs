@@ -6,10 +6,10 @@
 use crate::accounts::add_to_total;
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, is_planted};
-use crate::schema::{BarredKeys, VerifierClaims};
+use crate::schema::{BarredKeys, ExecutedLeases, VerifierClaims};
 use gerdt_types::tables::{Accounts, VerifierBonds, Workers};
 use gerdt_types::{
-    AccountId, Amount, Claim, ClaimIndex, Conviction, JobId, Lane, Refusal, Role, TableRead,
+    AccountId, Amount, Claim, ClaimIndex, Conviction, JobId, Lane, Lease, Refusal, Role, TableRead,
     VerifierBond, WorkerId,
 };
 
@@ -48,10 +48,9 @@ impl Ledger<'_> {
         }
         bond.amount += debit;
         // A restarted watcher has deregistered, and its account may have nothing but its bond.
-        if old.is_some()
-            && !self.has_row::<Workers>(&key.1)?
-            && self.height >= bond.free_registration_height
-        {
+        let is_deregistered = (self.get_row::<Workers>(&key.1)?)
+            .is_none_or(|worker| worker.slot_count == 0 && self.version.protects_drains());
+        if old.is_some() && is_deregistered && self.height >= bond.free_registration_height {
             bond.free_registration_height = self.height + self.rules.compute_renewal_blocks();
             (registration.is_prepaid, registration.lane) = (true, Lane::Claim);
         }
@@ -63,7 +62,8 @@ impl Ledger<'_> {
         Ok(Plan { effect, debit, ..registration })
     }
 
-    /// Returns the bond of `key` to its account, once it has deregistered and has no open claim (W4).
+    /// Returns the bond of `key` to its account, once it has deregistered and has neither an open claim
+    /// nor a lease that will end with one (W4).
     pub fn release_verifier_bond(&mut self, key: &VerifierKey) -> Result<()> {
         let worker = self.get_row::<Workers>(&key.1)?;
         if worker.is_none_or(|worker| (worker.account, worker.role) != (key.0, Role::Watcher))
@@ -71,11 +71,35 @@ impl Ledger<'_> {
             && bond.amount > Amount::ZERO
             && (self.get_first_row::<VerifierClaims>(key)?.is_none()
                 || is_planted!(BondReturnsEarly))
+            && self.get_first_row::<ExecutedLeases>(key)?.is_none()
         {
             self.put_row::<VerifierBonds>(key, &VerifierBond { amount: Amount::ZERO, ..bond });
             self.change_bond(&key.0, bond.amount, Amount::ZERO)?;
         }
         Ok(())
+    }
+
+    /// Keeps the bond for a `lease` of job `id` that no longer occupies a slot, and so no longer keeps
+    /// a draining key registered. Call it before the slot is freed.
+    pub fn open_executed_lease(&mut self, id: JobId, lease: Lease) -> Result<()> {
+        if !self.version.protects_drains() {
+            return Ok(());
+        }
+        self.set_membership::<ExecutedLeases, _>(
+            (lease.account, lease.worker, id.batch),
+            id.index,
+            true,
+        )
+    }
+
+    /// Undoes [`Self::open_executed_lease`] when `lease` ends.
+    pub fn close_executed_lease(&mut self, id: JobId, lease: Lease) -> Result<()> {
+        let Lease { account, worker, .. } = lease;
+        if !self.is_set_member::<ExecutedLeases, _>((account, worker, id.batch), id.index)? {
+            return Ok(());
+        }
+        self.set_membership::<ExecutedLeases, _>((account, worker, id.batch), id.index, false)?;
+        self.release_verifier_bond(&(account, worker))
     }
 
     /// Adds `claim` to those that the bond of its key backs, unless it has its own.

@@ -12,6 +12,11 @@ use crate::ledger::is_planted;
 pub struct ProtocolVersion(pub(crate) u32);
 
 impl ProtocolVersion {
+    /// T7: a job keeps its eliminated claims also when it is pruned again, after a result run.
+    pub fn keeps_claims_of_restored_jobs(self) -> bool {
+        self.0 >= 7
+    }
+
     /// W5: a trace that a void claim contradicts does not settle at the verification deadline.
     pub fn upholds_void_challenges(self) -> bool {
         self.0 >= 7 && !is_planted!(VoidChallengesAreIgnored)
@@ -35,6 +40,27 @@ impl ProtocolVersion {
     /// L5: an excluded key takes the unserved jobs that have no verifier.
     pub fn leases_to_excluded_keys(self) -> bool {
         self.0 >= 7 && !is_planted!(ExclusionStallsJobs)
+    }
+
+    /// The migration derives `verifier_bond` from the `min_bond` in force, not from the genesis's.
+    pub fn derives_bond_from_current_rules(self) -> bool {
+        self.0 >= 7
+    }
+
+    /// The migration keeps the event names that every batch has left, so that clients refuse them.
+    pub fn keeps_former_event_names(self) -> bool {
+        self.0 >= 7
+    }
+
+    /// `daily_fee_limit` does not apply to a voter's votes, whatever its other roles.
+    pub fn exempts_votes_from_fee_limit(self) -> bool {
+        self.0 >= 7
+    }
+
+    /// A worker needs no authority to drain. A draining watcher keeps its bond until its leases have
+    /// ended, and registers again for free (W4, B3).
+    pub fn protects_drains(self) -> bool {
+        self.0 >= 7
     }
 
     /// U6: the grace period after an upgrade also delays the windows of jobs that are admitted in it.

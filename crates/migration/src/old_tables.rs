@@ -19,6 +19,7 @@ define_tables! {
     Jobs = 13: JobId => old::Job;
     Claims = 14: (JobId, ClaimIndex) => old::Claim;
     GameTasks = 21: (WorkerId, JobId, TaskKey) => old::Task;
+    EventBatchCounts = 39: (AccountId, Hash) => u32;
     Version3PaymentRuns = 40: (BatchNumber, Hash) => old::PaymentRun;
     PaymentControls = 42: JobId => old::PaymentControl;
     PaymentRuns = 43: (BatchNumber, Hash) => old::PaymentRun;

@@ -9,8 +9,8 @@ use gerdt_legacy::types::{
 };
 use gerdt_payments::JobFacts;
 use gerdt_types::tables::{
-    Batches, DeclaredBatches, MigratedRuns, PaidKeys, PaymentEntries, PaymentLogs, RunPayments,
-    Table,
+    Batches, DeclaredBatches, FormerEventNames, MigratedRuns, PaidKeys, PaymentEntries,
+    PaymentLogs, RunPayments, Table,
 };
 use gerdt_types::{
     AccountDigests, AccountId, Amount, Batch, BatchEvent, BatchNumber, JobId, JobSpec,
@@ -154,6 +154,18 @@ pub fn append_decisions(migrator: &mut Migrator, rows: &[Row]) -> Result<()> {
         let (decision, is_batch_aborted) = (recode_value(&tag)?, batch.is_aborted());
         let entry = PaymentEntry::Decision { decision, is_batch_aborted, index_ranges };
         migrator.append_entry(batch.owner, number, entry)?;
+    }
+    Ok(())
+}
+
+/// Converts those of `rows` that count no batch for an event name. Only the name's hash is stored, so no
+/// row of [`DeclaredBatches`] can be derived.
+pub fn keep_former_event_names(migrator: &mut Migrator, rows: &[Row]) -> Result<()> {
+    for row in rows.iter().filter(|(key, _)| key[0] == old::EventBatchCounts::ID) {
+        let (key, batch_count) = old::EventBatchCounts::decode_row(row)?;
+        if batch_count == 0 && migrator.ledger.version.keeps_former_event_names() {
+            migrator.ledger.put_row::<FormerEventNames>(&key, &());
+        }
     }
     Ok(())
 }

@@ -9,7 +9,7 @@ use crate::{Result, accounts, batches, disputes, jobs, old_tables as old, paymen
 use crate::{programs, recode_value, results, workers};
 use gerdt_ledger::internals::{Challenges, JobStates, Ledger};
 use gerdt_legacy::JobReader;
-use gerdt_types::tables::{Migrations, Table};
+use gerdt_types::tables::{ActiveParameters, Migrations, Table};
 use gerdt_types::{
     Block, Changes, Genesis, KeyRange, MigrationProgress, Row, StateRead, StorageError, TableRead,
     TableRow,
@@ -65,7 +65,7 @@ const fn define_step(
 const APPROVAL_TABLE_IDS: &[u8] = &[81, 230];
 /// The queues, timers and sums that saving a job or a worker writes again.
 const DERIVED_TABLE_IDS: &[u8] = &[5, 58, 85, 88, 145, 146, 150, 175];
-/// The tables that no live rule has.
+/// The tables whose rows no live rule reads.
 const RETIRED_TABLE_IDS: &[u8] = &[
     20, 39, 40, 41, 42, 43, 44, 45, 46, 48, 49, 55, 57, 87, 89, 91, 120, 127, 130, 134, 135, 136,
     137, 142, 147, 148, 149, 158, 159, 161, 162, 163, 164, 165, 166, 167, 169, 170, 172, 173, 174,
@@ -78,6 +78,7 @@ const FIRST_STEPS: &[Step] = &[
     define_step("approvals", APPROVAL_TABLE_IDS, usize::MAX, delete_rows),
     define_step("acknowledgements", &[53], usize::MAX, results::clear_acknowledgements),
     define_step("rule changes", &[89], usize::MAX, batches::convert_activation_height),
+    define_step("verifier bond", &[ActiveParameters::ID], usize::MAX, workers::set_verifier_bond),
 ];
 
 /// Old clients cannot decode a converted batch, so batches come before every row whose absence
@@ -98,7 +99,7 @@ const STEPS: &[Step] = &[
     define_step("claims", &[old::Claims::ID], ROW_BUDGET, disputes::convert_claims),
     define_step("payments", &[old::IncompleteRuns::ID], FILE_BUDGET, payments::complete_runs),
     define_step("decisions", &[old::PaymentControls::ID], ROW_BUDGET, payments::append_decisions),
-    define_step("retired tables", RETIRED_TABLE_IDS, DELETION_BUDGET, delete_rows),
+    define_step("retired tables", RETIRED_TABLE_IDS, DELETION_BUDGET, delete_retired_rows),
     define_step("challenges", &[Challenges::ID], ROW_BUDGET, disputes::restart_challenges),
     define_step("windows", &[JobStates::ID], JOB_BUDGET, jobs::restart_windows),
 ];
@@ -106,6 +107,11 @@ const STEPS: &[Step] = &[
 fn delete_rows(migrator: &mut Migrator, rows: &[Row]) -> Result<()> {
     rows.iter().for_each(|(key, _)| migrator.ledger.state.write_bytes(key, None));
     Ok(())
+}
+
+fn delete_retired_rows(migrator: &mut Migrator, rows: &[Row]) -> Result<()> {
+    delete_rows(migrator, rows)?;
+    payments::keep_former_event_names(migrator, rows)
 }
 
 /// Says which step the block after a state with `progress` continues.

@@ -60,3 +60,12 @@ pub fn convert_game_tasks(migrator: &mut Migrator, rows: &[Row]) -> Result<()> {
     }
     Ok(())
 }
+
+/// Without a row of its own, `verifier_bond` would follow the `min_bond` that a rule change has replaced.
+pub fn set_verifier_bond(Migrator { ledger, .. }: &mut Migrator, rows: &[Row]) -> Result<()> {
+    if !rows.is_empty() && ledger.version.derives_bond_from_current_rules() {
+        let parameters = ledger.genesis.derive_protocol_parameters(ledger.rules.min_bond);
+        ledger.put_row::<gerdt_types::tables::ActiveProtocolParameters>(&(), &parameters);
+    }
+    Ok(())
+}

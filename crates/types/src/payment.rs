@@ -54,6 +54,8 @@ pub(crate) mod tables {
         /// By their first one, a run's payments to the policies of one group, each with its position in the run.
         /// They count only if that entry is a run.
         PolicyPayments = 105: (AccountId, PaidKey, (BatchNumber, PaymentSequence, u32)) => Vec<(KeyMember, u32, Amount)>;
+        /// By owner and [`crate::hash_name`], the event names that every batch had left before the migration.
+        FormerEventNames = 39: (AccountId, Hash) => ();
         /// The runs that an earlier release has recorded, each with whether that was 0.3.0 or older.
         MigratedRuns = 236: (BatchNumber, PaymentSequence) => bool;
     }

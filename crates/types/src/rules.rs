@@ -71,9 +71,13 @@ impl Genesis {
 
     /// Returns the protocol parameters before the first rule change.
     pub fn compute_protocol_parameters(&self) -> ProtocolParameters {
+        self.derive_protocol_parameters(self.parameters.min_bond)
+    }
+
+    /// Returns the initial protocol parameters that go with `min_bond`.
+    pub fn derive_protocol_parameters(&self, min_bond: Amount) -> ProtocolParameters {
         let factor = VERIFIER_BOND_FACTOR_PER_VALIDATOR * self.validators.get_quorum_count() as u64;
-        let verifier_bond =
-            self.parameters.min_bond.0.saturating_mul(factor.max(MIN_VERIFIER_BOND_FACTOR));
+        let verifier_bond = min_bond.0.saturating_mul(factor.max(MIN_VERIFIER_BOND_FACTOR));
         ProtocolParameters { verifier_bond: Amount(verifier_bond) }
     }
 

@@ -6,7 +6,10 @@ use gerdt_payments::{
     BatchHistory, EventBatches, JobFacts, PaymentError, list_lineage, validate_move,
     validate_repeated_ids, validate_unambiguous,
 };
-use gerdt_types::{AccountId, BatchEvent, BatchNumber, Height, LogChange, PaymentEntry, hash_jobs};
+use gerdt_types::{
+    AccountId, BatchEvent, BatchNumber, Height, LIVE_ROW_VERSION, LogChange, PaymentEntry,
+    hash_jobs, hash_name, tables::FormerEventNames,
+};
 use std::collections::HashSet;
 
 /// Stands for a batch that is not submitted yet, and is therefore newer than every other.
@@ -160,12 +163,13 @@ impl Client {
     ) -> Result<EventBatches, BatchError> {
         let original = match *event {
             BatchEvent::Named(ref name) => {
-                return match reader.read_declarers(event).await? {
-                    (true, declarers) if declarers.is_empty() => {
-                        Err(PaymentError::FormerEventName(name.clone()).into())
-                    }
-                    _ => Ok(EventBatches::new()),
-                };
+                let (has_declarer, declarers) = reader.read_declarers(event).await?;
+                if declarers.is_empty()
+                    && (has_declarer || self.is_migrated_former_name(reader.owner, name).await?)
+                {
+                    return Err(PaymentError::FormerEventName(name.clone()).into());
+                }
+                return Ok(EventBatches::new());
             }
             BatchEvent::RetryOf(original) => original,
             BatchEvent::Corrects(original) => {
@@ -191,6 +195,16 @@ impl Client {
         }
         validate_repeated_ids(jobs, name, &original_ids, is_complete)?;
         Ok(batches)
+    }
+
+    /// Returns whether every batch of `owner` had left the event `name` before the migration.
+    async fn is_migrated_former_name(
+        &self,
+        owner: AccountId,
+        name: &str,
+    ) -> Result<bool, BatchError> {
+        Ok(self.get_genesis().protocol_version < LIVE_ROW_VERSION
+            && self.get_row::<FormerEventNames>(&(owner, hash_name(name))).await?.value.is_some())
     }
 
     async fn convert_declaration(

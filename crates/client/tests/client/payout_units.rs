@@ -1,4 +1,4 @@
-//! A chain of release 0.3.0 in yen, whose payouts count a unit that only its operator knows.
+//! Migrated chains. One is of release 0.3.0 and in yen, so its payouts count a unit that only its operator knows.
 
 use crate::{exchange::*, mock::*, withdrawals::create_partial_batch};
 use gerdt_evidence::{PaymentChecks, export_evidence, verify_evidence};
@@ -88,4 +88,19 @@ async fn only_one_of_concurrent_exports_with_different_units_writes_a_file() {
     let results = tokio::join!(exchange.export_run(&first), exchange.export_run(&second));
     assert_ne!(results.0.is_ok(), results.1.is_ok(), "{results:?}");
     assert_ne!(first.output_path.exists(), second.output_path.exists());
+}
+
+#[tokio::test]
+async fn an_event_name_that_was_left_before_the_migration_is_refused() {
+    use tables::{FormerEventNames, Table};
+    let exchange = Exchange::start(Genesis { protocol_version: 5, ..create_genesis() }).await;
+    let name_key = (create_signer(0).get_account(), hash_name("flood"));
+    exchange.network.chain.lock().commit_state(&Changes::from([
+        (tables::ActiveProtocolVersion::encode_key(&()), Some(encode(&PROTOCOL_VERSION))),
+        (FormerEventNames::encode_key(&name_key), Some(Vec::new())),
+    ]));
+    let create_request = |event| create_night("night", 0, &[10], create_event(event));
+    let error = exchange.submit_batch(&create_request("flood")).await.unwrap_err();
+    assert!(error.to_string().contains("former name"), "{error}");
+    exchange.submit_batch(&create_request("storm")).await.unwrap();
 }

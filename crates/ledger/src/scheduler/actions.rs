@@ -81,6 +81,7 @@ impl Ledger<'_> {
         let height = self.height;
         self.update_worker(held.lease.worker, |worker| worker.record_answer(held, height))?;
         self.record_finished_lease(job.state.schedule.owner, held)?;
+        self.open_executed_lease(job.id, held.lease)?;
         for other in job.state.schedule.runs[run_index].leases.clone() {
             self.end_lease(job, run_index, other)?;
         }

@@ -101,7 +101,7 @@ impl Ledger<'_> {
             self.change_bond(&held.lease.account, job.state.terms.bond, Amount::ZERO)?;
         }
         if held.stage == LeaseStage::Executed {
-            return Ok(());
+            return self.close_executed_lease(job.id, held.lease);
         }
         self.change_share_load((runs[run_index].pool, owner), held.load_ms, -1)?;
         let max_ms = self.rules.compute_prefetch_ms();

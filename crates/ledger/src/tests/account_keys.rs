@@ -191,6 +191,7 @@ fn the_nightly_key_spends_at_most_its_fee_limit_in_a_day() {
 #[test]
 fn a_stolen_admin_key_cannot_keep_the_approvers_from_revoking_it() {
     let (mut exchange, mut policy) = (Exchange::with_policy(), create_policy());
+    exchange.change_log(NIGHTLY, create_run(true)).unwrap();
     policy.keys.remove(&ADMIN);
     let expected = Err(KeyRefusal::NoAdmin.into());
     assert_eq!(exchange.submit(APPROVERS[0], create_approval(policy.clone())), expected);
@@ -200,8 +201,14 @@ fn a_stolen_admin_key_cannot_keep_the_approvers_from_revoking_it() {
     let (mut other, stale_change) = (create_policy(), exchange.create_key_change(create_policy()));
     other.keys.remove(&NIGHTLY);
     other.daily_fee_limit = Amount::ZERO;
+    other.keys.extend(APPROVERS.map(|key| (key, [Approver, Reviewer, Submitter].into())));
     exchange.submit(ADMIN, exchange.create_key_change(other)).unwrap();
     assert_eq!(exchange.submit(ADMIN, stale_change), Err(KeyRefusal::StalePolicy.into()));
+    // The limit still applies to an approver's other roles.
+    let result = exchange.change_log(APPROVERS[2], create_decision(PaymentDecision::Hold, 0));
+    assert!(matches!(result, Err(Refusal::Key(KeyRefusal::FeeLimit { .. }))), "{result:?}");
+    exchange.submit(APPROVERS[2], Action::Barrier).unwrap();
+    exchange.vote(APPROVERS[2], RunVerdict::Cancel).unwrap();
     exchange.submit(APPROVERS[2], create_approval(policy.clone())).unwrap();
     assert_eq!(exchange.get_policy(), policy);
     assert!(exchange.0.list_rows::<KeyProposals>(&()).is_empty());
@@ -242,7 +249,7 @@ fn the_largest_policy_and_run_cost_no_more_than_estimated() {
 struct Checker {
     proposals: BTreeMap<PublicKey, KeyPolicy>,
     votes: BTreeMap<(PaymentSequence, PublicKey), RunVote>,
-    /// What each submitter or reviewer has cost the account while it was no admin.
+    /// What each submitter or reviewer has cost the account while it was no admin, apart from votes.
     losses: BTreeMap<PublicKey, Amount>,
     /// The kinds of change that were checked.
     events: BTreeSet<&'static str>,
@@ -267,7 +274,9 @@ impl Checker {
             assert!(is_allowed, "unauthorized {event} by {signer} under {policy:?}");
             self.events.insert(event);
         };
-        if (has_role(signer, Submitter) || has_role(signer, Reviewer)) && !has_role(signer, Admin) {
+        let is_vote = matches!(action, Action::ApproveKeys(_) | Action::VoteOnRun(_));
+        let is_limited = has_role(signer, Submitter) || has_role(signer, Reviewer);
+        if is_limited && !has_role(signer, Admin) && !is_vote {
             *self.losses.entry(signer).or_default() += loss;
             check("fee", self.losses[&signer] <= FEE_LIMIT);
         }

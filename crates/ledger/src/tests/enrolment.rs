@@ -150,3 +150,31 @@ fn a_worker_of_a_revoked_enroller_gets_leases_until_one_is_late() {
     let refusal = Refusal::UnauthorizedWorker { account: EXECUTOR, signer: worker };
     assert_eq!(chain.submit_worker_action(EXECUTOR, worker, registration).unwrap_err(), refusal);
 }
+
+#[test]
+fn a_worker_without_authority_can_only_drain_and_costs_its_account_nothing() {
+    let (mut chain, worker) = (TestChain::new(create_genesis(0)), WORKERS[0]);
+    chain.set_enroller(WATCHER, ENROLLERS[0], FEE_LIMIT);
+    chain.submit_worker_action(WATCHER, ENROLLERS[0], Action::EnrolWorker { worker }).unwrap();
+    let register = |chain: &mut TestChain, account, signer, slot_count| {
+        let registration = create_registration(Role::Executor, slot_count, 1);
+        chain.submit_worker_action(account, signer, registration).map(drop)
+    };
+    register(&mut chain, WATCHER, worker, 1).unwrap();
+    chain.set_enroller(WATCHER, ENROLLERS[1], FEE_LIMIT);
+    let funds = chain.get_account(WATCHER);
+
+    for (account, signer, slot_count, is_valid) in [
+        (WATCHER, worker, 1, false),
+        (WATCHER, WORKERS[1], 0, false),
+        (EXECUTOR, worker, 0, false),
+        (WATCHER, worker, 0, true),
+        (WATCHER, worker, 0, false),
+    ] {
+        let refusal = Refusal::UnauthorizedWorker { account, signer };
+        let expected = if is_valid { Ok(()) } else { Err(refusal) };
+        assert_eq!(register(&mut chain, account, signer, slot_count), expected);
+    }
+    assert_eq!(chain.find_row::<Workers>(&worker), None);
+    assert_eq!(chain.get_account(WATCHER), funds);
+}

@@ -13,6 +13,7 @@ mod costs;
 mod data;
 mod deadlines;
 mod dispute_prices;
+mod drains;
 mod encoding_checks;
 mod enrolment;
 mod exclusions;

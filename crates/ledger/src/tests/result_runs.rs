@@ -253,3 +253,26 @@ fn the_run_of_a_verifier_without_watchers_ends_with_the_retention() {
 }
 
 impl TestChain {}
+
+/// The verifier commits at each deadline and never uploads, so the job is pruned several times.
+#[test]
+fn a_job_that_is_pruned_again_keeps_its_eliminated_claim_and_its_timeline() {
+    let mut scenario = Scenario::new();
+    scenario.claim_as_executor(GOOD_ROOT);
+    scenario.settle_by_replay();
+    let list_history = |chain: &TestChain| {
+        (chain.list_rows::<Claims>(&JOB), chain.list_rows::<DisputeEvents>(&JOB))
+    };
+    let expected = list_history(&scenario.chain);
+    assert_eq!(scenario.chain.list_eliminations(), [None, Some(Evidence::JobReplay)]);
+    for _ in 0..2 {
+        while scenario.chain.find_row::<ResultRuns>(&JOB).is_none() {
+            scenario.chain.advance_blocks(1);
+        }
+        scenario.start_watcher(0);
+        scenario.claim_as_watcher(0).unwrap();
+        scenario.chain.advance_blocks(1);
+    }
+    scenario.assert_rows_expire();
+    assert_eq!(list_history(&scenario.chain), expected);
+}

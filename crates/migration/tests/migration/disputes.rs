@@ -254,3 +254,23 @@ fn a_migration_to_version_6_ignores_the_next_activation_until_it_has_ended() {
     assert_eq!(activate(&mut chain, 7), 7);
     chain.assert_claimed_jobs_settle();
 }
+
+#[test]
+fn the_verifier_bond_follows_a_changed_min_bond() {
+    let mut chain = TestChain::start_old_chain(5);
+    let min_bond = Amount::from_units(50_000);
+    let change = old::RuleChange {
+        index: 0,
+        parameters: recode_value(&gerdt_types::Parameters { min_bond, ..chain.genesis.parameters }),
+        program_caps: Default::default(),
+        default_owners: Default::default(),
+    };
+    for key in &chain.list_operator_keys()[..3] {
+        let (recipient, amount) = (recode_value(key), old::Amount(100));
+        chain.send_action(OWNER, old::Action::Transfer { recipient, amount });
+        chain.send_action(recipient, old::Action::ApproveRules(change.clone().into()));
+    }
+    chain.migrate_chain();
+    let parameters = chain.genesis.load_protocol_parameters(&chain.state).unwrap();
+    assert_eq!(parameters.verifier_bond, Amount(100 * min_bond.0));
+}

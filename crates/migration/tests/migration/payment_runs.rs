@@ -239,3 +239,19 @@ fn each_pair_of_id_and_beneficiary_that_a_release_has_paid_stays_owed() {
         assert_eq!(chain.read_history(batch).list_overpayments(), []);
     }
 }
+
+#[test]
+fn only_the_names_that_every_batch_has_left_stay_former_names() {
+    let mut chain = TestChain::start_old_chain(5);
+    let batches = [(); 3].map(|()| chain.settle_batch(&create_specs(&[10])));
+    for (index, name) in [(0, "flood"), (0, "march"), (1, "storm"), (2, "storm")] {
+        chain.declare_event(batches[index], old::BatchEvent::Named(name.into()));
+    }
+    chain.migrate_chain();
+    let owner: gerdt_types::AccountId = recode_value(&OWNER);
+    let names = ["flood", "march", "storm"].into_iter().filter(|name| {
+        let key = (owner, gerdt_types::hash_name(name));
+        chain.find_row::<gerdt_types::tables::FormerEventNames>(&key).is_some()
+    });
+    assert_eq!(Vec::from_iter(names), ["flood"]);
+}

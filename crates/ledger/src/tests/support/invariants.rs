@@ -16,6 +16,9 @@ impl TestChain {
         self.assert_lease_invariants(&unsettled);
         self.assert_storage_indexes();
         jobs.iter().for_each(|(id, job)| self.assert_verifiers_cover_result(*id, job));
+        if self.genesis.protocol_version >= 7 {
+            jobs.iter().for_each(|(id, job)| self.assert_eliminated_claims_stay(*id, job));
+        }
         let states = self.list_job_states();
         if states.iter().all(|(id, state)| unsettled.contains(id) || state.review.is_none()) {
             self.assert_bonds(&unsettled);
@@ -34,6 +37,17 @@ impl TestChain {
                 assert_eq!(job.eliminated_claim_count as usize, eliminated.len());
                 assert_eq!(job.void_claim_count as usize, void.len());
             }
+        }
+    }
+
+    /// T7: no pruning deletes the record of who lied.
+    pub fn assert_eliminated_claims_stay(&self, id: JobId, job: &Job) {
+        if job.eliminated_claim_count > 0 {
+            assert_eq!(
+                self.list_rows::<Claims>(&id).len(),
+                job.claim_count as usize,
+                "T7: job {id}"
+            );
         }
     }
 
@@ -167,9 +181,20 @@ impl TestChain {
                 .map(move |index| ((account, worker), JobId { batch, index }))
         });
         assert_eq!(BTreeSet::from_iter(actual), expected);
+        for (((_, worker, batch), page_index), bitmap) in self.list_rows::<ExecutedLeases>(&()) {
+            for index in bitmap.list_indexes(page_index) {
+                let task =
+                    self.find_row::<Tasks>(&(worker, JobId { batch, index }, TaskKey::Execute));
+                assert!(
+                    matches!(task, Some(Task::Execute { occupies_slot: false, .. })),
+                    "{task:?}"
+                );
+            }
+        }
         for (key, bond) in self.list_rows::<VerifierBonds>(&()) {
             let is_in_use = self.find_row::<Workers>(&key.1).is_some()
-                || expected.iter().any(|row| row.0 == key);
+                || expected.iter().any(|row| row.0 == key)
+                || !self.list_rows::<ExecutedLeases>(&key).is_empty();
             assert!(
                 is_in_use || bond.amount == Amount::ZERO,
                 "W4: an unused bond has not returned"
