@@ -12,6 +12,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: No block is proven to become final}
 
+      - alert: GerdtBatchesUnreadable
+        expr: gerdt_batches_current == 0 and gerdt_quorum == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: Blocks become final but the monitor cannot read the batches}
+
       - alert: GerdtWindowsNotClosing
         expr: gerdt_lane_stalled == 1
         for: 2m

@@ -16,6 +16,7 @@ use gerdt_types::{
     StorageError, Transaction,
 };
 use parking_lot::Mutex;
+use std::convert::Infallible;
 use std::{
     collections::BTreeMap,
     sync::{Arc, OnceLock},
@@ -60,6 +61,8 @@ struct NodeState {
     component_statuses: Mutex<BTreeMap<String, String>>,
     component_states: Mutex<ComponentStates>,
     shared_inputs: OnceLock<Arc<SharedInputs>>,
+    /// Those that [`Node::create_client`] has returned.
+    clients: Mutex<Vec<Client>>,
     faults: mpsc::Sender<anyhow::Error>,
 }
 
@@ -93,6 +96,7 @@ impl Node {
             component_statuses: Mutex::default(),
             component_states: Mutex::default(),
             shared_inputs: OnceLock::new(),
+            clients: Mutex::default(),
             faults,
         })))
     }
@@ -110,10 +114,26 @@ impl Node {
     }
 
     /// Creates a client whose requests other validators serve from this one's reserved share.
+    /// It lives as long as the node, which keeps its validator set current.
     pub(crate) fn create_client(&self) -> Result<Client, ClientError> {
         let credential_signer = Some(self.get_operator_key().clone().into());
         let options = ClientOptions { credential_signer, ..ClientOptions::default() };
-        Client::new((**self.get_genesis()).clone(), options)
+        let client = Client::new((**self.get_genesis()).clone(), options)?;
+        self.0.clients.lock().push(client.clone());
+        Ok(client)
+    }
+
+    /// Passes the validator set to the node's clients, for as long as it runs. A client that is seldom
+    /// used cannot learn the set itself, because no validator that it knows may be running.
+    pub(crate) async fn update_clients(&self) -> anyhow::Result<Infallible> {
+        loop {
+            let verifier = self.get_consensus().get_finality_verifier();
+            let clients = self.0.clients.lock().clone();
+            for client in clients {
+                client.adopt_position(&verifier, 0).await?;
+            }
+            self.wait_for_execution(self.get_executed_state().get_height() + 1).await;
+        }
     }
 
     pub fn get_consensus(&self) -> &ConsensusHandle {

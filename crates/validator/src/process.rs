@@ -91,6 +91,7 @@ pub fn run_validator_until(
         tokio::select! {
             Err(error) = bootstrap => Err(error),
             Err(error) = distribution => Err(error),
+            Err(error) = node.update_clients() => Err(error),
             error = running.wait_for_fault() => Err(error),
             () = shutdown => Ok(()),
         }

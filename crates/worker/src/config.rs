@@ -25,7 +25,9 @@ const DEFAULT_SNAPSHOT_CACHE_MIB: u32 = 1024;
 #[serde(deny_unknown_fields)]
 pub struct WorkerConfig {
     pub genesis: PathBuf,
-    /// The key that signs this worker's transactions. No two workers share one.
+    /// The key that signs this worker's transactions. No two workers share one. The default is
+    /// `worker.key` in `data_dir`.
+    #[serde(default)]
     pub key_file: PathBuf,
     /// The account that has authorized the key and posts the bonds. The default is the key's own.
     pub account: Option<AccountId>,
@@ -62,6 +64,9 @@ pub struct WorkerConfig {
 
 impl ConfigFile for WorkerConfig {
     fn get_paths_mut(&mut self) -> Vec<&mut PathBuf> {
+        if self.key_file.as_os_str().is_empty() {
+            self.key_file = self.data_dir.join("worker.key");
+        }
         let paths = [&mut self.genesis, &mut self.key_file, &mut self.data_dir];
         paths
             .into_iter()
@@ -121,13 +126,17 @@ impl WorkerConfig {
         Ok(Signer { key, principal, external: None })
     }
 
+    pub fn get_height_path(&self) -> PathBuf {
+        self.data_dir.join("height")
+    }
+
     /// Creates `data_dir`, and returns the options of a client that resumes from its height file.
     pub fn create_client_options(&self) -> Result<ClientOptions, FileError> {
         std::fs::create_dir_all(&self.data_dir)
             .map_err(|error| FileError::new(&self.data_dir, error))?;
         Ok(ClientOptions {
             validator_urls: self.validator_urls.clone(),
-            height_file: Some(self.data_dir.join("height")),
+            height_file: Some(self.get_height_path()),
             // A sync per block in each of 2,000 workers would saturate a disk, and an old height is
             // harmless: the ledger refuses an obsolete claim or move.
             syncs_height_file: false,

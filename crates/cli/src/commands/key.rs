@@ -119,7 +119,6 @@ impl Command {
             Self::Generate(KeyRole::Enrolment { output, account }) => {
                 let config = json!({
                     "enrolment_key_file": "enrolment.key",
-                    "key_file": "data/worker.key",
                     "account": account,
                     "data_dir": "data",
                 });

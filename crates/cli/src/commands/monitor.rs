@@ -79,15 +79,25 @@ impl Arguments {
 
 impl Monitor {
     async fn publish_metrics(&mut self, server: &MetricsServer) {
-        let result = self.refresh_batches().await;
+        // During a migration the status can be read, but no batch.
+        let status = self.client.fetch_status().await;
+        let result = match &status {
+            Ok(status) => self.refresh_batches(status.height).await,
+            Err(error) => Err(error.clone()),
+        };
         let result = result.inspect_err(|error| tracing::warn!(%error, "cannot read the ledger"));
         let mut metrics = Metrics::default();
         metrics.add_gauge(
             "gerdt_quorum",
             "1 while blocks are proven to become final",
-            result.as_ref().is_ok_and(|status| status.has_quorum).into(),
+            status.as_ref().is_ok_and(|status| status.has_quorum).into(),
         );
-        if let Ok(NetworkStatus { inclusion_lag_blocks, stalled_lanes, .. }) = &result {
+        metrics.add_gauge(
+            "gerdt_batches_current",
+            "1 if the last read of the batches has succeeded",
+            result.is_ok().into(),
+        );
+        if let Ok(NetworkStatus { inclusion_lag_blocks, stalled_lanes, .. }) = &status {
             let lags = inclusion_lag_blocks.iter();
             metrics.add_labelled_gauge(
                 "gerdt_inclusion_lag_blocks",
@@ -113,15 +123,14 @@ impl Monitor {
                 .map(|batch| (batch.batch_id.clone(), batch.gauges[index].2.into()));
             metrics.add_labelled_gauge(&format!("gerdt_batch_{name}"), help, "batch", samples);
         }
-        server.publish_metrics(metrics, result.map(drop).map_err(|error| error.to_string()));
+        server.publish_metrics(metrics, result.map_err(|error| error.to_string()));
     }
 
-    /// Reads the owner's unsettled and recent batches, and returns the network's status.
-    async fn refresh_batches(&mut self) -> Result<NetworkStatus, ClientError> {
-        let status = self.client.fetch_status().await?;
+    /// Reads the owner's unsettled and recent batches. `height` is the chain's.
+    async fn refresh_batches(&mut self, height: Height) -> Result<(), ClientError> {
         let rules = &self.client.get_genesis().parameters;
         let min_height =
-            status.height.saturating_sub(rules.retention_blocks.min(rules.result_retention_blocks));
+            height.saturating_sub(rules.retention_blocks.min(rules.result_retention_blocks));
         let names = self.client.scan_rows::<BatchNames>(&self.owner).await?.value;
         let mut numbers = Vec::from_iter(names.into_iter().map(|(_, number)| number));
         numbers.retain(|number| {
@@ -147,7 +156,7 @@ impl Monitor {
             batch.finished_height.is_some_and(|height| height < min_height)
         });
         self.expired_batches.extend(expired.map(|(number, _)| number));
-        Ok(status)
+        Ok(())
     }
 }
 

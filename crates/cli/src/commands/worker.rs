@@ -35,10 +35,10 @@ impl Command {
             log_served_owners(&config)?;
         }
         let enroller = load_enroller(&config, role)?;
-        enroller.iter().try_for_each(|_| create_missing_key(&config))?;
+        let is_new_key = enroller.is_some() && create_missing_key(&config)?;
         start_worker_metrics(&config, None).await?;
         if let Some(enroller) = &enroller {
-            enrol_worker(&config, enroller).await?;
+            enrol_worker(&config, enroller, is_new_key).await?;
         }
         start_background_purging()?;
         #[cfg(feature = "adversaries")]

@@ -68,11 +68,18 @@ pub async fn start_worker_metrics(
     status: Option<watch::Receiver<WatchStatus>>,
 ) -> Result<()> {
     let Some(address) = config.metrics_address else { return Ok(()) };
-    let (reader, server) = (WorkerReader::new(config)?, MetricsServer::start(address).await?);
+    let (mut reader, server) = (WorkerReader::new(config)?, MetricsServer::start(address).await?);
     tracing::info!(url = server.url, "serving metrics");
+    let config = config.clone();
     tokio::spawn(async move {
         let mut last_rows = None;
         loop {
+            // An enrolment may replace the key after the server has started.
+            if config.enrolment_key_file.is_some()
+                && read_key(&config.key_file).is_ok_and(|key| key.get_public_key() != reader.signer)
+            {
+                reader = WorkerReader::new(&config).unwrap_or(reader);
+            }
             let (rows, mut metrics) = (reader.fetch_rows().await, Metrics::default());
             let (is_connected, height) = (rows.is_ok(), reader.client.get_height());
             let gauges = [

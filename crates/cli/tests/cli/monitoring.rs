@@ -1,7 +1,10 @@
 //! Metrics and the alert rules that read them.
 
 use crate::support::{TestNetwork, wait_until};
+use gerdt_client::files::{load_genesis, write_genesis};
 use gerdt_devnet::DevnetOptions;
+use gerdt_testkit::adversary::ValidatorBehavior;
+use gerdt_types::Genesis;
 use serde_json::{Value, json};
 use std::process::{Command, Stdio};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -178,4 +181,24 @@ fn alert_rules_fire_on_their_conditions() {
     let mut command = Command::new("promtool");
     command.args(["test", "rules", "alerts.test.yml"]).current_dir(RULE_DIRECTORY);
     assert!(command.status().unwrap().success());
+}
+
+#[tokio::test]
+async fn metrics_show_the_quorum_of_a_chain_that_is_migrating() {
+    let options = DevnetOptions { executor_count: 0, watcher_count: 0, ..Default::default() };
+    let mut network = TestNetwork::create(options).await;
+    let path = network.get_file_path("genesis.json");
+    write_genesis(&path, &Genesis { protocol_version: 5, ..load_genesis(&path).unwrap() }).unwrap();
+    // The migration has about 20 blocks.
+    let behavior = ValidatorBehavior { execution_delay_ms: 1500, ..Default::default() };
+    for index in 0..4 {
+        network.devnet.set_behavior(&format!("validator-{index}"), &behavior).unwrap();
+    }
+    network.devnet.start_nodes(|_| true).unwrap();
+    let (_monitor, url) = start_monitor(&network).await;
+    wait_until("the monitor proves blocks, but reads no batch", async || {
+        let text = scrape_metrics(&url).await;
+        text.contains("\ngerdt_quorum 1") && text.contains("\ngerdt_batches_current 0")
+    })
+    .await;
 }

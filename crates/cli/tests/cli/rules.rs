@@ -90,6 +90,12 @@ async fn commands_use_the_changed_fee_and_bond() {
     let arguments = format!("watch --owner {} --config watch.toml", bond_account.trim());
     let error = network.run_failing_command(&arguments).await;
     assert!(error.contains("has 1000.00, but a challenge needs at least 5000.00"), "{error}");
+    for (role, expected) in [("executor", "at least 5000.00"), ("watcher", "verifier_bond is")] {
+        let arguments = format!("preflight {role} --config watch.toml");
+        let output = network.create_command(&arguments).output().await.unwrap();
+        let report = String::from_utf8(output.stdout).unwrap();
+        assert!(!output.status.success() && report.contains(expected), "{report}");
+    }
 
     network.run_command(&format!("bond withdraw {key} --transfer-id out")).await;
     let client = network.devnet.create_client().unwrap();

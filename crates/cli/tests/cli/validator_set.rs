@@ -7,7 +7,7 @@ use gerdt_client::ReportRow;
 use gerdt_devnet::{DevnetOptions, NodeRole};
 use gerdt_testkit::adversary::{Strategy, WorkerBehavior};
 use gerdt_types::storage::{SHARD_DOWNLOAD_PATH, Shard};
-use gerdt_types::tables::{ActiveValidators, Replays};
+use gerdt_types::tables::{ActiveValidators, Replays, Workers};
 use gerdt_types::{Genesis, Parameters, ValidatorInfo, api, decode, encode};
 use serde_json::{Value, json};
 use std::{fs, process::Stdio};
@@ -292,6 +292,13 @@ async fn validator_switches_to_its_next_key_with_f_validators_down() {
     network.generate_rotated_key(&member, "fourth").await;
     fs::rename(network.get_file_path("fourth/consensus.key"), &key_path).unwrap();
     network.change_validators(4, "--remove validator-1 --add fourth/validator.json").await;
+
+    network.devnet.kill_nodes(|_| true).unwrap();
+    let arguments = "preflight validator --json --config nodes/validator-1/config.toml";
+    let output = network.create_command(arguments).output().await.unwrap();
+    let checks: Vec<Value> = serde_json::from_slice(&output.stdout).unwrap();
+    let membership = checks.iter().find(|check| check["name"] == "membership").unwrap();
+    assert_eq!(membership["status"], "warning", "{membership}");
 }
 
 /// The last new validator starts with an empty disk, and no key of the genesis accepts its connections.
@@ -300,15 +307,21 @@ async fn validator_joins_through_bootstrap_urls_when_no_genesis_validator_remain
     let parameters = Parameters { epoch_length_blocks: 20, ..Parameters::for_devnet() };
     let mut network = create_network(parameters, &[]).await;
     network.devnet.start_network().await.unwrap();
-    replace_genesis_validators(&mut network, 4).await;
+    replace_genesis_validators(&mut network, 4, false).await;
 }
 
-/// Gives the first `count` validators new keys and empty disks, and returns their processes.
+/// Gives the first `count` validators new keys and empty disks, and returns their processes. With
+/// `swaps_ports`, both addresses of each are new too.
 async fn replace_genesis_validators(
     network: &mut TestNetwork,
     count: usize,
+    swaps_ports: bool,
 ) -> Vec<tokio::process::Child> {
-    let members = network.devnet.create_client().unwrap().get_validators().0;
+    let mut members = network.devnet.create_client().unwrap().get_validators().0;
+    for member in members[..count].iter_mut().filter(|_| swaps_ports) {
+        (member.peer_address, member.rpc_url) =
+            (member.rpc_url.replace("http://", ""), format!("http://{}", member.peer_address));
+    }
     let urls = Vec::from_iter(members.iter().map(|member| &member.rpc_url));
     let mut key_paths =
         Vec::from_iter(members.iter().map(|member| format!("nodes/{}/node.key", member.name)));
@@ -388,7 +401,7 @@ async fn last_validator_of_the_genesis_recovers_from_an_empty_disk() {
     let mut network = create_network(parameters, &[]).await;
     network.devnet.start_network().await.unwrap();
     let members = network.devnet.create_client().unwrap().get_validators().0;
-    let _validators = replace_genesis_validators(&mut network, members.len() - 1).await;
+    let _validators = replace_genesis_validators(&mut network, members.len() - 1, false).await;
     let ValidatorInfo { name, rpc_url, .. } = members.last().unwrap();
     network.devnet.kill_nodes(|node| node.name == *name).unwrap();
     let node = network.devnet.get_node(name).unwrap();
@@ -396,4 +409,53 @@ async fn last_validator_of_the_genesis_recovers_from_an_empty_disk() {
     let arguments = format!("validator run --config {}", node.get_config_path().display());
     let _validator = network.create_command(&arguments).stderr(Stdio::null()).spawn().unwrap();
     wait_until_complete(rpc_url, 0).await;
+}
+
+/// Three validators are replaced, and the fourth crashes.
+#[tokio::test]
+async fn replays_enrolments_and_preflights_need_no_validator_of_the_genesis() {
+    let parameters =
+        Parameters { epoch_length_blocks: 20, base_game_blocks: 8, ..Parameters::for_devnet() };
+    let liar = WorkerBehavior { strategy: Strategy::Silent, ..WorkerBehavior::create_liar(0) };
+    let mut network = create_network(parameters, &[liar]).await;
+    network.devnet.start_network().await.unwrap();
+    let (account, enroller) = crate::enrolment::create_fleet(&network).await;
+    let grant = format!("--grant {enroller}=enroller --daily-fee-limit 1");
+    network.run_command(&format!("account change-keys {grant} --config bonds/client.toml")).await;
+    // The enrolled executor serves only its own account, and so leaves the job to the liar.
+    let config_path = network.get_file_path("fleet/worker.toml");
+    let config = fs::read_to_string(&config_path).unwrap() + &format!("owners = ['{account}']\n");
+    fs::write(config_path, config).unwrap();
+    let start_executor = |network: &TestNetwork| {
+        let mut command = network.create_command("executor run --config fleet/worker.toml");
+        command.stderr(Stdio::null()).spawn().unwrap()
+    };
+    let mut executor = start_executor(&network);
+    let _validators = replace_genesis_validators(&mut network, 3, true).await;
+    network.devnet.kill_nodes(|node| node.role == NodeRole::Validator).unwrap();
+
+    let jobs =
+        "job_id,beneficiary,limit,step_limit,input\njob-0,policy-0,1000,100000000,3.2 1000 10\n";
+    fs::write(network.get_file_path("own.csv"), jobs).unwrap();
+    fs::write(network.get_file_path("own.data"), "1\n".repeat(1000)).unwrap();
+    fs::write(network.get_file_path("own.elf"), include_bytes!("../../../../guests/elf/flood.elf"))
+        .unwrap();
+    network
+        .run_command("batch submit own.csv --batch-id own --program own.elf --data own.data")
+        .await;
+    network.run_command("batch wait own --timeout 120").await;
+    assert_eq!(list_eliminations(&network).await.len(), 1);
+
+    executor.kill().await.unwrap();
+    let client = network.devnet.create_client().unwrap();
+    let restart_height = client.fetch_height().await.unwrap();
+    network.run_command("preflight executor --config fleet/worker.toml").await;
+    let _executor = start_executor(&network);
+    wait_until("the enrolled executor has registered again", async || {
+        let mut workers = scan_table::<Workers>(&network).await.into_iter().map(|row| row.1);
+        workers.any(|worker| {
+            worker.account.to_string() == account && worker.registration_height > restart_height
+        })
+    })
+    .await;
 }

@@ -9,7 +9,8 @@ use crate::context::Context;
 use anyhow::{Result, bail, ensure};
 use gerdt_client::files::{load_config, load_genesis, read_consensus_key, read_key};
 use gerdt_client::{Client, Signer};
-use gerdt_types::{PublicKey, Role, ValidatorInfo, tables::Accounts};
+use gerdt_types::tables::{Accounts, ActiveProtocolParameters, VerifierBonds};
+use gerdt_types::{AccountId, Amount, PublicKey, Role, ValidatorInfo};
 use gerdt_validator::{SubprocessRunner, ValidatorConfig, get_next_key_path};
 use gerdt_worker::WorkerConfig;
 use serde::Serialize;
@@ -108,8 +109,9 @@ async fn check_node(report: &mut Report, path: &Path, role: NodeRole) -> Result<
     );
     report.add_check("open files", machine::check_descriptor_limit());
     let public_key = operator_key.get_public_key();
-    let client =
-        network::create_client(genesis, &config.bootstrap_urls, Some(operator_key.into())).await?;
+    let (client, has_reply) =
+        network::create_client(genesis, &config.bootstrap_urls, None, Some(operator_key.into()))
+            .await?;
     if role == NodeRole::Validator {
         report.add_check("consensus_key_file", machine::check_key_mode(&config.consensus_key_file));
         report.add_check("peer_address", machine::check_listener(config.peer_address));
@@ -118,7 +120,14 @@ async fn check_node(report: &mut Report, path: &Path, role: NodeRole) -> Result<
             "replays",
             runner.map(|_| Finding::Passed("a sandboxed replay runs".into())),
         );
-        report.add_check("membership", check_membership(&config, &client, public_key));
+        // Only the validator can open the changes of the set that it has stored.
+        let membership = match has_reply || !config.data_dir.join("consensus").exists() {
+            true => check_membership(&config, &client, public_key),
+            false => Ok(Finding::Warning(
+                "not checked, because no validator replies and the set may have changed".into(),
+            )),
+        };
+        report.add_check("membership", membership);
         report.add_check("peers", network::check_peer_ports(&client, public_key).await);
     }
     let own_key = (role == NodeRole::Validator).then_some(public_key);
@@ -182,15 +191,23 @@ async fn check_worker(report: &mut Report, path: &Path, role: Role) -> Result<()
     }
     report.add_check("data_dir", machine::check_disk(&config.data_dir, MIN_WORKER_DISK_MIB));
     report.add_check("open files", machine::check_descriptor_limit());
-    let client =
-        network::create_client(genesis, &config.validator_urls, Some(signer.clone())).await?;
+    let height_file = Some(config.get_height_path()).filter(|path| path.exists());
+    let (client, _) =
+        network::create_client(genesis, &config.validator_urls, height_file, Some(signer.clone()))
+            .await?;
     if network::check_validators(report, &client, None).await {
-        report.add_check("account", check_account(&client, &signer, enroller.is_some()).await);
+        report
+            .add_check("account", check_account(&client, &signer, role, enroller.is_some()).await);
     }
     Ok(())
 }
 
-async fn check_account(client: &Client, signer: &Signer, is_enrolling: bool) -> Result<Finding> {
+async fn check_account(
+    client: &Client,
+    signer: &Signer,
+    role: Role,
+    is_enrolling: bool,
+) -> Result<Finding> {
     let (account, key) = (signer.get_account(), signer.get_public_key());
     if is_enrolling && !is_enroller(client, account, key).await? {
         bail!("key {key} does not have the role enroller in account {account}");
@@ -198,11 +215,35 @@ async fn check_account(client: &Client, signer: &Signer, is_enrolling: bool) -> 
         bail!("account {account} has not authorized key {key}");
     }
     let record = client.get_row::<Accounts>(&account).await?.value.unwrap_or_default();
-    let (funds, min_bond) =
-        (record.balance + record.bonded, client.get_genesis().parameters.min_bond);
-    ensure!(
-        funds >= min_bond,
-        "account {account} has {funds}, and a bond takes at least {min_bond}"
-    );
+    let funds = record.balance + record.bonded;
+    if role == Role::Executor {
+        let min_bond = client.fetch_parameters().await?.min_bond;
+        ensure!(
+            funds >= min_bond,
+            "account {account} has {funds}, and a bond takes at least {min_bond}"
+        );
+    } else {
+        validate_verifier_bond(client, (account, key), record.balance).await?;
+    }
     Ok(Finding::Passed(format!("the key is authorized, and {account} has {funds}")))
+}
+
+/// Refuses a watcher's `key` that is barred, or that has no bond and a `balance` below one (W1, W2).
+async fn validate_verifier_bond(
+    client: &Client,
+    key @ (account, worker): (AccountId, PublicKey),
+    balance: Amount,
+) -> Result<()> {
+    let bond = client.get_row::<VerifierBonds>(&key).await?.value.unwrap_or_default();
+    if let Some(conviction) = bond.conviction {
+        bail!("key {worker} is barred for its claim on job {}", conviction.job);
+    }
+    let parameters = client.get_row::<ActiveProtocolParameters>(&()).await?.value;
+    let required =
+        parameters.unwrap_or(client.get_genesis().compute_protocol_parameters()).verifier_bond;
+    ensure!(
+        bond.amount > Amount::ZERO || balance >= required,
+        "account {account} has a balance of {balance}, and verifier_bond is {required}"
+    );
+    Ok(())
 }

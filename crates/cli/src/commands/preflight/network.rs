@@ -7,24 +7,33 @@ use futures::future::join_all;
 use gerdt_client::{Client, ClientOptions, Signer, parse_rpc_url};
 use gerdt_types::{Genesis, LIVE_ROW_VERSION, PROTOCOL_VERSION, PublicKey, ValidatorInfo};
 use gerdt_validator::MAX_CLOCK_OFFSET_MS;
+use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 use tokio::{net::TcpStream, time::timeout};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Returns a client with the latest set that the genesis's validators or `other_urls` prove.
+/// Returns a client with the latest set that `height_file`, its validators or `other_urls` prove, and
+/// whether any of those URLs has replied.
 pub async fn create_client(
     genesis: Genesis,
     other_urls: &[String],
+    height_file: Option<PathBuf>,
     credential_signer: Option<Signer>,
-) -> Result<Client> {
+) -> Result<(Client, bool)> {
     other_urls.iter().try_for_each(|url| parse_rpc_url(url).map(drop))?;
-    let client =
-        Client::new(genesis, ClientOptions { credential_signer, ..ClientOptions::default() })?;
-    let urls =
-        client.get_genesis().validators.0.iter().map(|entry| &entry.rpc_url).chain(other_urls);
-    join_all(urls.map(|url| timeout(PROBE_TIMEOUT, client.update_validators_from(url)))).await;
-    Ok(client)
+    let options = ClientOptions {
+        height_file,
+        requires_height_file: false,
+        credential_signer,
+        ..ClientOptions::default()
+    };
+    let client = Client::new(genesis, options)?;
+    let validators = client.get_validators();
+    let urls = validators.0.iter().map(|entry| &entry.rpc_url).chain(other_urls);
+    let updates = urls.map(|url| timeout(PROBE_TIMEOUT, client.update_validators_from(url)));
+    let has_reply = join_all(updates).await.iter().any(|result| matches!(result, Ok(Ok(()))));
+    Ok((client, has_reply))
 }
 
 pub async fn check_peer_ports(client: &Client, own_key: PublicKey) -> Result<Finding> {
