@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use gerdt_client::{Client, ReportRow, files};
 use gerdt_devnet::{Devnet, DevnetOptions, NodeRole};
-use gerdt_types::{AccountId, ChainPhase, Parameters};
+use gerdt_types::{AccountId, PROTOCOL_VERSION, Parameters, tables::ActiveProtocolVersion};
 use rand::{RngExt, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use std::path::Path;
@@ -87,8 +87,10 @@ impl OldBatch {
             old_devnet.kill_nodes(|node| node.name == *name)?;
             devnet.start_nodes(|node| node.name == *name)?;
         }
-        let is_activated =
-            async || !matches!(get_phase().await, None | Some(ChainPhase::Frozen(_)));
+        let is_activated = async || {
+            let version = client.get_row::<ActiveProtocolVersion>(&()).await;
+            version.is_ok_and(|version| version.value == Some(PROTOCOL_VERSION))
+        };
         wait_until("the activation", is_activated).await?;
         sleep(Duration::from_millis(rng.random_range(0..MAX_KILL_DELAY_MS))).await;
         devnet.kill_nodes(|_| true)?;
