@@ -74,9 +74,12 @@ They show **26 of the known bugs**:
 |---|---|
 | A new batch of machine version 1 was taken for a migrated one, so a respelled id was paid twice | 3 of 900 |
 | A beneficiary whom the owner had chosen by a hold stayed owed beside a later correction's | 1 of 900 |
-| `settle` recorded no run for a correction to 0.00, so an abort revived the original | 1 of 3,600 |
-| A newer batch's higher limit was missed if another of its jobs inherited the policy | 1 of 3,600 |
+| `settle` recorded no run for a correction to 0.00, so an abort revived the original | 1 of 6,600 |
+| A newer batch's higher limit was missed if another of its jobs inherited the policy | 1 of 6,600 |
 | The advice `--corrects` was refused as circular, after an older batch was declared a retry of a newer one | 2 of 3,600 |
+| Two joined events had paid one key under different policies, and each correction was told to take the other one | 1 of 6,600 |
+
+The last four are so rare that CI's seeds show only the circular advice.
 
 The oracle was wrong nine times, and was relaxed to what the guides say. Four of those concerned payments that it moved to a correction's policy
 although they were recoverable, returned or another beneficiary's.

@@ -272,6 +272,7 @@ impl Books {
             // A correction that no export has questioned moves its beneficiary's payments to its policy.
             if let Some(policy) = attempt.job.policy
                 && is_in_force
+                && !attempt.observations.iter().any(|row| row.is_in_force)
                 && attempt.job.get_payout()
                     > key.sum_transfers(attempt.job.beneficiary, |row| {
                         row.policy == Some(policy.key)
