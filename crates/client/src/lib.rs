@@ -8,6 +8,7 @@
 mod archive;
 mod authorization;
 mod batch;
+mod challenges;
 mod change_log;
 mod config;
 mod credentials;
@@ -27,12 +28,15 @@ mod query;
 mod read;
 mod receipts;
 mod send;
+#[cfg(test)]
+mod simulation;
 mod start_state;
 mod statement;
 mod status;
 mod storage;
 mod tasks;
 mod transfer;
+mod transfer_budget;
 mod transfer_window;
 mod transport;
 mod upgrade;
@@ -40,6 +44,7 @@ mod workers;
 mod write;
 
 pub use batch::*;
+pub use challenges::{Challenge, ChallengeQueue, QueuedChallenge};
 pub use config::ClientConfig;
 pub use error::{ClientError, ReplyError};
 pub use external_signer::ExternalSigner;
@@ -48,10 +53,11 @@ pub use nights::{DatedEntry, NightRow, format_night, format_time};
 pub use payment::*;
 pub use progress::run_with_idle_timeout;
 pub use read::{RangeWatch, Verified, Watch, decode_rows};
-pub use send::{Delivery, split_by_size};
+pub use send::{Delivery, is_obsolete_refusal, split_by_size};
 pub use start_state::{OfferHistory, StateSource};
 pub use status::{NetworkStatus, ValidatorHealth};
 pub use storage::*;
+pub use transfer_budget::BudgetExceeded;
 pub use transport::{InvalidRpcUrl, parse_rpc_url};
 pub use workers::{WorkerCondition, WorkerRow};
 pub use write::{Signer, UnknownCause, WriteError, WriteOutcome};
@@ -59,6 +65,7 @@ pub use write::{Signer, UnknownCause, WriteError, WriteOutcome};
 use gerdt_types::{AmountFormat, ChainId, Genesis, Height};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+use transfer_budget::{Direction, TransferBudget};
 
 /// Optional settings of a [`Client`].
 #[derive(Clone, Debug)]
@@ -74,7 +81,7 @@ pub struct ClientOptions {
     pub requires_height_file: bool,
     /// How long a call waits for a verified reply, or a write for the next block.
     pub timeout: Duration,
-    /// Whether a read asks a starting or overloaded validator again, until `timeout`.
+    /// Whether a read asks a starting, overloaded or lagging validator again, until `timeout`.
     pub retries_refused_reads: bool,
     /// Signs a credential for each request, which validators then queue apart from anonymous ones.
     pub credential_signer: Option<Signer>,
@@ -117,9 +124,12 @@ struct SharedState {
     storage_timeouts: Mutex<BTreeMap<String, tokio::time::Instant>>,
     /// Orders the validators that are asked for pages of the archive.
     archive_seed: gerdt_types::Hash,
+    /// Derives the order of each other download from `archive_seed`.
+    download_count: std::sync::atomic::AtomicU64,
     redundant_write_permits: tokio::sync::Semaphore,
     bulk_window: transfer_window::TransferWindow,
-    download_window: transfer_window::TransferWindow,
+    download_budget: TransferBudget,
+    upload_budget: TransferBudget,
     last_cross_check: Mutex<Option<tokio::time::Instant>>,
     primary_choice: std::sync::Once,
     /// Whether the state at the floor is known to have the live rows.
@@ -166,9 +176,11 @@ impl Client {
                 1..=program::MAX_PENDING_CHUNK_COUNT,
                 query::HEDGE_DELAY,
             ),
-            download_window: storage::create_download_window(),
+            download_budget: TransferBudget::new(Direction::Download),
+            upload_budget: TransferBudget::new(Direction::Upload),
             storage_timeouts: Mutex::default(),
             archive_seed: gerdt_types::Hash(rand::random()),
+            download_count: Default::default(),
             genesis,
             chain_id,
             timeout,

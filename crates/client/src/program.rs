@@ -61,7 +61,13 @@ impl Client {
     pub async fn fetch_program(&self, program: &Hash) -> Result<Vec<u8>, BatchError> {
         let record = self.get_row::<Programs>(program).await?.value;
         let record = record.ok_or(BatchError::UnknownProgram(*program))?;
-        let chunks = self.scan_rows::<ProgramChunks>(&(*program, record.uploader)).await?.value;
+        let (prefix, size_bytes) = ((*program, record.uploader), record.length_bytes as usize);
+        let chunks = loop {
+            let read = self.scan_rows::<ProgramChunks>(&prefix);
+            if let Ok(rows) = self.run_download(size_bytes, Duration::MAX, read).await {
+                break rows?.value;
+            }
+        };
         let elf: Vec<u8> = chunks.into_iter().flat_map(|(_, bytes)| bytes).collect();
         match hash_program(&elf) {
             actual if actual == *program => Ok(elf),

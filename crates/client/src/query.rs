@@ -73,7 +73,7 @@ pub(crate) struct Page {
 }
 
 impl Page {
-    fn get_position(&self) -> ChainPosition {
+    pub fn get_position(&self) -> ChainPosition {
         ChainPosition { height: self.height, set_index: self.set_index }
     }
 
@@ -331,7 +331,7 @@ impl Client {
                     Err(reason) => {
                         tracing::debug!(%url, %reason, "query failed");
                         if self.shared.retries_refused_reads
-                            && matches!(reason, ReplyError::Status { status: 429 | 503, .. })
+                            && matches!(reason, ReplyError::Status { status: 429 | 503, .. } | ReplyError::Behind { .. })
                         {
                             retries.push(sleep(HEDGE_DELAY).map(move |()| url));
                         } else {

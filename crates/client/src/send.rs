@@ -275,6 +275,17 @@ impl Client {
         Ok(admissions)
     }
 
+    /// Posts `transactions` in one request, and returns an answer for each.
+    pub(crate) async fn post_transactions(
+        &self,
+        url: &str,
+        transactions: Vec<Transaction>,
+    ) -> Result<Vec<Admission>, ReplyError> {
+        let transaction_count = transactions.len();
+        let body = encode(&Submission { transactions, min_height: self.get_height() }).into();
+        self.post_request(url, &Request { body, transaction_count }).await
+    }
+
     async fn post_request(
         &self,
         url: &str,
@@ -295,8 +306,16 @@ fn has_job(transactions: &[Transaction]) -> bool {
     transactions.iter().any(|transaction| transaction.body.action.concerns_jobs())
 }
 
+/// A transaction often races with the end of its game or job.
+pub fn is_obsolete_refusal(refusal: &Refusal) -> bool {
+    matches!(
+        refusal,
+        Refusal::Duplicate | Refusal::GameEnded | Refusal::JobSettled(_) | Refusal::JobAborted(_)
+    )
+}
+
 /// A Byzantine validator chooses the strings of its refusal, which reach terminals and logs.
-fn is_plain_text(refusal: &Refusal) -> bool {
+pub(crate) fn is_plain_text(refusal: &Refusal) -> bool {
     !refusal.to_string().contains(gerdt_types::is_unprintable)
 }
 

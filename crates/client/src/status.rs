@@ -6,11 +6,11 @@ use crate::{
 };
 use futures::{StreamExt, future, stream::FuturesUnordered};
 use gerdt_types::tables::{ActiveProtocolVersion, LaneHeights};
-use gerdt_types::{ChainId, Height, Lane, ValidatorInfo, compute_inclusion_heights};
+use gerdt_types::{ChainId, Height, Lane, ValidatorInfo, ValidatorSet, compute_inclusion_heights};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The ledger has no quorum if no block follows a stale one for this long.
@@ -79,6 +79,64 @@ impl Client {
         }
     }
 
+    /// Fails unless the client has a recent state, or a quorum of validators replies. A validator that
+    /// is cut off serves its last state while windows close. Those of a halted ledger pause (T1).
+    pub async fn validate_connection(&self) -> Result<(), ClientError> {
+        if !self.is_stale(&self.query_page(&[], WaitCondition::None).await?) {
+            return Ok(());
+        }
+        let validators = self.get_validators();
+        let quorum_count = validators.get_quorum_count();
+        let (reply_count, latest_page) = self.survey_validators(validators).await;
+        if let Some((url, page)) = latest_page.filter(|(_, page)| page.height > self.get_height()) {
+            self.raise_floor(page.get_position()).await?;
+            self.shared.transport.replace_primary_validator(&self.get_primary_url(), &url);
+            if !self.is_stale(&page) {
+                return Ok(());
+            }
+        }
+        if reply_count >= quorum_count {
+            return Ok(());
+        }
+        let elapsed_s = self.shared.floor.get_age().as_secs();
+        Err(ClientError::NoQuorum { height: self.get_height(), elapsed_s, quorum_count })
+    }
+
+    /// Returns the number of `validators` that reply, up to a quorum, and their highest state.
+    async fn survey_validators(&self, validators: ValidatorSet) -> (usize, Option<(String, Page)>) {
+        let quorum_count = validators.get_quorum_count();
+        let url_lists = self.list_independent_urls(validators, quorum_count);
+        let mut probes = FuturesUnordered::new();
+        for (index, urls) in url_lists.iter().enumerate() {
+            probes.extend(urls.iter().map(|url| async move {
+                (index, self.attempt_query(url, &[], WaitCondition::None, Duration::ZERO).await)
+            }));
+        }
+        let (mut counts, mut pages) = ([0; 2], Vec::new());
+        let deadline = Instant::now() + QUORUM_TIMEOUT;
+        while !counts.contains(&quorum_count)
+            && let Ok(Some((index, (url, result)))) = timeout_at(deadline, probes.next()).await
+        {
+            counts[index] += usize::from(matches!(result, Ok(_) | Err(ReplyError::Behind { .. })));
+            pages.extend(result.map(|page| (url.to_owned(), page)));
+        }
+        (counts[0].max(counts[1]), pages.into_iter().max_by_key(|(_, page)| page.height))
+    }
+
+    /// Returns the client's URLs, and each `rpc_url` if those are fewer than `min_count`. Two URLs may
+    /// name one validator, so each list needs its own count.
+    fn list_independent_urls(
+        &self,
+        validators: ValidatorSet,
+        min_count: usize,
+    ) -> Vec<BTreeSet<String>> {
+        let mut url_lists = vec![BTreeSet::from_iter(self.shared.transport.get_urls())];
+        if url_lists[0].len() < min_count {
+            url_lists.push(validators.0.into_iter().map(|info| info.rpc_url).collect());
+        }
+        url_lists
+    }
+
     /// Returns the latest state, and whether the height advances. The local clock may be wrong in
     /// either direction, so only a new block shows that.
     async fn observe_progress(&self) -> Result<(Page, bool), ClientError> {
@@ -102,11 +160,7 @@ impl Client {
     async fn confirm_progress(&self) -> bool {
         let validators = self.get_validators();
         let max_faulty_count = validators.get_max_faulty_count();
-        // Two URLs may name one validator, so each list has its own count.
-        let mut url_lists = vec![BTreeSet::from_iter(self.shared.transport.get_urls())];
-        if url_lists[0].len() <= 2 * max_faulty_count {
-            url_lists.push(validators.0.into_iter().map(|info| info.rpc_url).collect());
-        }
+        let url_lists = self.list_independent_urls(validators, 2 * max_faulty_count + 1);
         let mut confirmations = FuturesUnordered::from_iter(url_lists.iter().map(|urls| {
             let probes =
                 FuturesUnordered::from_iter(urls.iter().map(|url| self.wait_for_advance(url)));

@@ -1,4 +1,4 @@
-//! Congestion control for concurrent uploads and downloads.
+//! Congestion control for concurrent submissions.
 //!
 //! Socket buffers hide how much of a request has left, so only the time until its reply shows that
 //! the link is full. Without a limit, requests that share a slow link all time out together.
@@ -28,42 +28,24 @@ impl TransferWindow {
 
     /// Admits callers in the order of their calls.
     pub async fn acquire_permit(&self) -> TransferPermit<'_> {
-        self.acquire_weighted_permit(1).await
-    }
-
-    /// Admits a request that counts as `weight` requests, which must fit the smallest window.
-    pub async fn acquire_weighted_permit(&self, weight: u32) -> TransferPermit<'_> {
-        TransferPermit(
-            self.permits.acquire_many(weight).await.expect("the semaphore stays open"),
-            self,
-        )
+        TransferPermit(self.permits.acquire().await.expect("the semaphore stays open"), self)
     }
 }
 
 impl TransferPermit<'_> {
-    /// Like [`Self::record_latency`], but the window grows only while it is full. Otherwise sequential
-    /// requests would open it for a burst that the link has never carried.
-    pub fn record_loaded_latency(self, latency: Duration) {
-        if latency > self.1.target_latency || self.1.permits.available_permits() == 0 {
-            self.record_latency(latency);
-        }
-    }
-
     /// Resizes the window after a reply. Returns false if even the smallest window is too slow.
     pub fn record_latency(self, latency: Duration) -> bool {
-        let Self(mut permit, window) = self;
+        let Self(permit, window) = self;
         let mut size = window.size.lock();
         if latency > window.target_latency {
             if *size == *window.sizes.start() {
                 return false;
             }
-            let count = permit.num_permits().min(*size - window.sizes.start());
-            *size -= count;
-            permit.split(count).expect("the permit has `count`").forget();
-        } else {
-            let count = permit.num_permits().min(window.sizes.end() - *size);
-            *size += count;
-            window.permits.add_permits(count);
+            *size -= 1;
+            permit.forget();
+        } else if *size < *window.sizes.end() {
+            *size += 1;
+            window.permits.add_permits(1);
         }
         true
     }
@@ -72,20 +54,6 @@ impl TransferPermit<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[tokio::test]
-    async fn only_a_full_window_grows_and_each_step_is_the_weight_of_its_request() {
-        let window = TransferWindow::new(4..=99, Duration::from_secs(2));
-        for (weight, latency_s, expected_size) in
-            [(1, 1, 4), (4, 1, 8), (4, 1, 8), (1, 3, 7), (4, 3, 4)]
-        {
-            window
-                .acquire_weighted_permit(weight)
-                .await
-                .record_loaded_latency(Duration::from_secs(latency_s));
-            assert_eq!(window.permits.available_permits(), expected_size);
-        }
-    }
 
     #[tokio::test]
     async fn size_follows_the_latency_within_its_bounds() {

@@ -43,6 +43,8 @@ pub(crate) struct Transport {
     pub upload_permits: Semaphore,
     has_configured_urls: bool,
     endpoints: Mutex<Endpoints>,
+    #[cfg(test)]
+    pub simulated_network: std::sync::OnceLock<Arc<crate::simulation::SimulatedNetwork>>,
 }
 
 struct Endpoints {
@@ -98,6 +100,8 @@ impl Transport {
             upload_permits,
             has_configured_urls,
             endpoints: endpoints.into(),
+            #[cfg(test)]
+            simulated_network: Default::default(),
         })
     }
 
@@ -231,6 +235,10 @@ impl Client {
         body: Bytes,
         max_bytes: usize,
     ) -> Result<Vec<u8>, ReplyError> {
+        #[cfg(test)]
+        if let Some(network) = self.shared.transport.simulated_network.get() {
+            return network.post_bytes(rpc_url, path, body).await;
+        }
         let create_request = |http: &reqwest::Client| {
             let request = self.create_request(http, Method::POST, rpc_url, path);
             request.header(reqwest::header::CONTENT_TYPE, BINARY_CONTENT_TYPE).body(body.clone())
@@ -303,7 +311,9 @@ pub(crate) async fn read_reply(
         if body.len() + chunk.len() > max_bytes {
             return Err(ReplyError::TooLarge { max_bytes });
         }
-        record_received_bytes(chunk.len());
+        if response.status().is_success() {
+            record_received_bytes(chunk.len());
+        }
         body.extend_from_slice(&chunk);
     }
     if response.status().is_success() {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::{AbortHandle, BoxFuture, OptionFuture, abortable};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use gerdt_client::{Challenge, ChallengeQueue, QueuedChallenge};
 use gerdt_client::{ClientError, RangeWatch, Signer, Verified, decode_rows};
 use gerdt_types::tables::{GameTasks, Table, Tasks, Workers};
 use gerdt_types::{Action, Height, JobId, JobSpec, KeyRange, Refusal, Role, Row, Task, TaskKey};
@@ -14,12 +15,14 @@ use tokio::time::timeout_at;
 use crate::cpu_time::Corrections;
 use crate::plan::{Effect, WorkerPlan, is_holding_claims, plan_actions};
 use crate::requests::{
-    RETRY_DELAY, fetch_specs, log_exclusion, register_worker, send_actions, skip_outage,
+    RETRY_DELAY, fetch_specs, log_exclusion, register_worker, send_actions, sign_idempotent_action,
+    skip_outage,
 };
 use crate::results::store_result;
 use crate::task::create_late_rank_map;
 use crate::view::{
-    IDLE_TICK_INTERVAL, Progress, SendRecord, TICK_INTERVAL, TaskId, TaskState, View,
+    CHALLENGE_ATTEMPT, IDLE_TICK_INTERVAL, Progress, SendRecord, TICK_INTERVAL, TaskId, TaskState,
+    View,
 };
 use crate::{Capacity, TaskContext, TaskOutput, WorkerError, WorkerHooks, WorkerRuntime};
 
@@ -49,6 +52,8 @@ struct Daemon<'a, H> {
     view: View,
     futures: FuturesUnordered<BoxFuture<'a, Option<Event>>>,
     running_tasks: BTreeMap<TaskId, AbortHandle>,
+    challenge_queue: ChallengeQueue,
+    challenges: BTreeMap<TaskId, QueuedChallenge>,
     /// What the daemon returns after its drain.
     exit_error: Option<WorkerError>,
 }
@@ -77,6 +82,8 @@ pub async fn run_daemon(
         view: View::new(capacity, &runtime.client.get_genesis().parameters),
         futures: FuturesUnordered::new(),
         running_tasks: BTreeMap::new(),
+        challenge_queue: ChallengeQueue::start(runtime.client.clone()),
+        challenges: BTreeMap::new(),
         exit_error: None,
     };
     daemon.start_poll(runtime.client.watch_ranges(daemon.ranges.clone()));
@@ -170,6 +177,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                     Ok(None) => self.runtime.cpu_meter.add_corrections(corrections),
                     Err(error @ WorkerError::RegistrationRefused(Refusal::KeyBarred(_))) => {
                         (self.view.is_barred, self.exit_error) = (true, Some(error));
+                        self.challenges.clear();
                         self.start_drain(Some(BARRED_DRAIN_TIMEOUT));
                     }
                     Err(error) => return Err(error),
@@ -219,6 +227,10 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
             }
             self.running_tasks.remove(&id).inspect(|handle| handle.abort());
         }
+        // A task that has changed has no send, and may need another claim.
+        let tasks = &self.view.tasks;
+        self.challenges
+            .retain(|id, _| tasks.get(id).is_some_and(|state| state.last_send.is_some()));
         let remaining_jobs = self.list_disputed_jobs();
         for (&job, spec) in
             disputed_jobs.iter().filter(|(job, _)| !remaining_jobs.contains_key(job))
@@ -237,6 +249,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
     fn apply_effects(&mut self, effects: Vec<Effect>) {
         let (client, signer) = (&self.runtime.client, self.signer);
         let mut actions_by_attempt = BTreeMap::<u32, Vec<Action>>::new();
+        let mut challenges = Vec::new();
         for effect in effects {
             match effect {
                 Effect::Register(capacity) => {
@@ -263,13 +276,16 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                 Effect::StartTask(id) => self.start_task(id),
                 Effect::Send { tasks, action, attempt } => {
                     let record = self.view.create_send_record(attempt);
-                    for id in tasks {
+                    for &id in &tasks {
                         self.view.tasks.entry(id).and_modify(|state| {
                             let send_count = 1 + state.last_send.map_or(0, |old| old.send_count);
                             state.last_send = Some(SendRecord { send_count, ..record })
                         });
                     }
-                    actions_by_attempt.entry(attempt).or_default().push(action);
+                    match attempt {
+                        CHALLENGE_ATTEMPT => challenges.push((tasks[0], action)),
+                        _ => actions_by_attempt.entry(attempt).or_default().push(action),
+                    }
                 }
             }
         }
@@ -277,6 +293,21 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
             self.view.active_send_count += 1;
             self.push_future(send_actions(client, signer, actions, attempt).map(|()| Event::Sent));
         }
+        self.queue_challenges(challenges);
+    }
+
+    /// Skips those of `claims` that the queue is repeating already.
+    fn queue_challenges(&mut self, mut claims: Vec<(TaskId, Action)>) {
+        claims.retain(|(id, _)| !self.challenges.contains_key(id));
+        let is_durable =
+            self.view.capacity.as_ref().is_none_or(|capacity| capacity.role != Role::Watcher);
+        let create_challenge = |(id, action): (TaskId, Action)| {
+            let transaction = sign_idempotent_action(&self.runtime.client, self.signer, action);
+            (id, Challenge { transaction, limit: self.view.specs[&id.0].limit, is_durable })
+        };
+        let (ids, challenges): (Vec<_>, _) = claims.into_iter().map(create_challenge).unzip();
+        self.challenges
+            .extend(ids.into_iter().zip(self.challenge_queue.push_challenges(challenges)));
     }
 
     fn start_task(&mut self, id: TaskId) {

@@ -28,7 +28,7 @@ use gerdt_types::limits::MAX_EXTENSION_COUNT;
 use gerdt_types::tables::{Jobs, Table};
 use gerdt_types::{AccountId, BatchNumber, Job, JobId, KeyRange, Role, TableRow};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Interval, MissedTickBehavior, interval};
+use tokio::time::{Interval, MissedTickBehavior, interval, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::requests::skip_outage;
@@ -57,7 +57,7 @@ pub struct JobSelection {
     pub owner: AccountId,
     /// If empty: every batch that is unsettled at the first start with `data_dir`, or created later.
     pub batch_ids: BTreeSet<String>,
-    /// If empty: every beneficiary.
+    /// If empty: every beneficiary. References that look the same are equal.
     pub beneficiaries: BTreeSet<String>,
 }
 
@@ -77,6 +77,7 @@ struct Watcher {
     /// The read of jobs that are no longer live. It is a task, so that no poll waits for the archive.
     archive_read: Option<AbortOnDropHandle<Result<Vec<TableRow<Jobs>>, ClientError>>>,
     closing_jobs: watch::Receiver<BTreeSet<JobId>>,
+    is_connected: watch::Receiver<bool>,
     executions: ExecutionQueue,
     spender: Spender,
     traces: TraceWriter,
@@ -105,12 +106,14 @@ pub async fn run_independent_watcher(
         .map(|name| config.data_dir.join(format!("{name}-v1-{chain_id}-{}", selection.owner)));
     let (resume_file, resume_state) = StateFile::open(resume_path);
     let (closing_job_sender, closing_jobs) = watch::channel(BTreeSet::new());
+    let (connection_sender, is_connected) = watch::channel(true);
     let watcher = Watcher {
         client: client.clone(),
         jobs: BTreeMap::new(),
         page_start: None,
         archive_read: None,
         closing_jobs,
+        is_connected,
         executions: ExecutionQueue::start(runtime.clone(), traces.clone(), core_count),
         spender: Spender::start(client.clone(), signer.clone(), core_count, reserve_path),
         traces: traces.clone(),
@@ -121,7 +124,7 @@ pub async fn run_independent_watcher(
     };
     let (sender, discoveries) = mpsc::unbounded_channel();
     let finder = JobFinder::new(client.clone(), selection, store, traces, resume_state);
-    let finder = tokio::spawn(finder.run_polls(sender, closing_job_sender));
+    let finder = tokio::spawn(finder.run_polls(sender, closing_job_sender, connection_sender));
     tokio::select! {
         Err(error) = poll_authorization(client, signer.clone()) => Err(error),
         Err(error) = run_daemon(runtime, signer, None, HonestHooks, std::future::pending()) => Err(error),
@@ -162,6 +165,14 @@ impl Watcher {
         mut on_change: impl FnMut(&WatchStatus),
     ) -> Result<WatchStatus, ClientError> {
         let (mut polls, mut last_status) = (create_poll_interval(&self.client), None);
+        let mut report_status = |status: &WatchStatus| {
+            if last_status.replace(status.clone()).as_ref() != Some(status) {
+                on_change(status);
+            }
+        };
+        // A lie may have appeared since the previous poll, and its challenge needs time too.
+        let poll_timeout = polls.period() * (POLLS_PER_WINDOW / 2) as u32;
+        let mut status = WatchStatus::default();
         let mut new_discoveries = Vec::from_iter(discoveries.recv().await);
         loop {
             for discovery in new_discoveries.drain(..) {
@@ -169,13 +180,22 @@ impl Watcher {
                 self.unread_batches = discovery.unread_batches.or(self.unread_batches.take());
                 polls.reset();
             }
-            let is_read = skip_outage(self.poll_jobs().await)?.is_some();
+            let is_read = {
+                let mut poll = std::pin::pin!(self.poll_jobs());
+                let result = match timeout(poll_timeout, &mut poll).await {
+                    Ok(result) => result,
+                    Err(_) => {
+                        report_status(&WatchStatus { is_disconnected: true, ..status });
+                        poll.await
+                    }
+                };
+                skip_outage(result)?.is_some()
+            };
             self.save_resume_state();
-            let (is_disconnected, coverage) = (!is_read, self.count_jobs());
-            let status = WatchStatus { is_disconnected, coverage, ..self.status.clone() };
-            if last_status.replace(status.clone()).as_ref() != Some(&status) {
-                on_change(&status);
-            }
+            let is_disconnected = !is_read || !*self.is_connected.borrow();
+            status =
+                WatchStatus { is_disconnected, coverage: self.count_jobs(), ..self.status.clone() };
+            report_status(&status);
             let batches = self.unread_batches.as_ref();
             if is_disconnected {
                 self.jobs.values_mut().for_each(|job| job.progress.is_covered = false);
@@ -188,6 +208,19 @@ impl Watcher {
                 1.. = discoveries.recv_many(&mut new_discoveries, usize::MAX) => {}
                 _ = polls.tick() => {}
                 () = std::future::ready(()), if is_read && self.page_start.is_some() => {}
+            }
+        }
+    }
+
+    /// Saves each change of an unsettled job's coverage, which may be its last before a restart.
+    fn save_marks(&mut self) {
+        for (&id, job) in &mut self.jobs {
+            let is_uncovered = self.status.uncovered_jobs.contains_key(&id);
+            let is_open = job.progress.record.as_ref().is_some_and(|record| !record.has_ended());
+            if is_open
+                && std::mem::replace(&mut job.is_marked_uncovered, is_uncovered) != is_uncovered
+            {
+                self.traces.save_mark(id, is_uncovered);
             }
         }
     }
@@ -254,6 +287,7 @@ impl Watcher {
         let has_unread_jobs = self.unread_batches.is_none();
         let update = self.spender.cover_jobs(&mut self.jobs, has_unread_jobs, &self.traces);
         (self.status.uncovered_jobs, self.status.needed_funds) = update.await?;
+        self.save_marks();
         Ok(())
     }
 
@@ -276,15 +310,17 @@ impl Watcher {
 
     /// Counts and removes a job that is settled or aborted.
     fn finish_job(&mut self, id: JobId, record: &Job) {
-        let was_uncovered = Arc::make_mut(&mut self.status.uncovered_jobs).remove(&id).is_some();
-        self.status.settled_uncovered_count +=
-            usize::from(was_uncovered && record.settlement.is_some());
+        Arc::make_mut(&mut self.status.uncovered_jobs).remove(&id);
         // A restart derives an unwritten verdict from the saved trace, so none is counted before that.
         if self.jobs[&id].has_unsaved_trace() {
             return;
         }
         let job = self.jobs.remove(&id).expect("the caller found the job");
-        let Some(settlement) = &record.settlement else { return self.traces.delete_trace(id) };
+        let Some(settlement) = &record.settlement else {
+            self.status.aborted_count += 1;
+            return self.traces.delete_trace(id);
+        };
+        self.status.settled_uncovered_count += usize::from(job.is_marked_uncovered);
         let new_verdict =
             job.trace.map(|trace| match trace.compute_digest() == settlement.trace_digest {
                 true => Verdict::Confirmed,

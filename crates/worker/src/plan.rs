@@ -15,7 +15,7 @@ use crate::{Capacity, TaskOutput};
 pub(crate) use claim_groups::is_holding_claims;
 
 /// Further transactions wait and then share a request, so slow validators get fewer requests
-/// instead of more. A challenge never waits (T3).
+/// instead of more. A challenge goes to the challenge queue instead (T3).
 const MAX_ACTIVE_SEND_COUNT: usize = 4;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -135,7 +135,8 @@ fn plan_send(view: &View, id: TaskId, state: &TaskState) -> Option<Effect> {
     let is_challenge = is_challenge(&state.task, &action);
     let is_verifier = view.capacity.as_ref().is_some_and(|capacity| capacity.role == Role::Watcher);
     // A window waits for its verifiers (C6), so a watcher first tries a cheaper delivery.
-    if is_challenge && (attempt > 0 || !is_verifier) {
+    let is_saturated = view.active_send_count >= MAX_ACTIVE_SEND_COUNT;
+    if is_challenge && (attempt > 0 || !is_verifier || is_saturated) {
         attempt = CHALLENGE_ATTEMPT;
     } else if is_verifier
         && (is_challenge || matches!(action, Action::Refute(_)))
@@ -144,7 +145,7 @@ fn plan_send(view: &View, id: TaskId, state: &TaskState) -> Option<Effect> {
         // The last disputes end a batch. One first attempt in 30 would reach only censors.
         attempt = RESEND_ATTEMPT;
     }
-    if !is_challenge && view.active_send_count >= MAX_ACTIVE_SEND_COUNT {
+    if !is_challenge && is_saturated {
         return None;
     }
     Some(Effect::Send { action, tasks: vec![id], attempt })

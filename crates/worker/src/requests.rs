@@ -2,7 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gerdt_client::{Client, ClientError, Delivery, Signer, UnknownCause, WriteError, WriteOutcome};
+use gerdt_client::{
+    Client, ClientError, Delivery, Signer, UnknownCause, WriteError, WriteOutcome,
+    is_obsolete_refusal,
+};
 use gerdt_types::{
     Action, Height, JobId, JobSpec, Refusal, Registration, Transaction,
     tables::{JobSpecs, WorkerStates},
@@ -96,6 +99,15 @@ pub(crate) async fn fetch_specs(
     Ok(specs)
 }
 
+/// The transaction has no expiry, so each repetition is identical.
+pub(crate) fn sign_idempotent_action(
+    client: &Client,
+    signer: &Signer,
+    action: Action,
+) -> Transaction {
+    Transaction::sign(&client.get_chain_id(), &signer.key, signer.principal, None, action)
+}
+
 /// Signs and sends idempotent `actions`. A refusal is unproven, so it is only logged.
 pub(crate) async fn send_actions(
     client: &Client,
@@ -103,9 +115,7 @@ pub(crate) async fn send_actions(
     actions: Vec<Action>,
     attempt: u32,
 ) {
-    let sign_action = |action| {
-        Transaction::sign(&client.get_chain_id(), &signer.key, signer.principal, None, action)
-    };
+    let sign_action = |action| sign_idempotent_action(client, signer, action);
     let transactions = Vec::from_iter(actions.into_iter().map(sign_action));
     log_refusals(&transactions, &client.send_transactions(&transactions, attempt).await, attempt);
 }
@@ -116,15 +126,7 @@ fn log_refusals(transactions: &[Transaction], deliveries: &[Delivery], attempt: 
             continue;
         };
         let job = transaction.body.action.get_job().map(tracing::field::display);
-        // A transaction often races with the end of its game or job.
-        let is_obsolete = matches!(
-            refusal,
-            Refusal::Duplicate
-                | Refusal::GameEnded
-                | Refusal::JobSettled(_)
-                | Refusal::JobAborted(_)
-        );
-        if attempt == 0 || is_obsolete {
+        if attempt == 0 || is_obsolete_refusal(refusal) {
             tracing::debug!(job, attempt, %refusal, "transaction refused");
         } else {
             tracing::warn!(job, attempt, %refusal, "transaction refused");

@@ -15,7 +15,7 @@ const RESEND_INTERVAL_BLOCKS: u32 = 8;
 /// The attempt number of every resend. It adds a few random validators, of which one honest one is
 /// enough. A wider fan-out would multiply the traffic just when the ledger is congested.
 pub(crate) const RESEND_ATTEMPT: u32 = 1;
-/// The attempt number of a challenge that races a window. Its fan-out is all validators.
+/// The attempt number of a challenge that races a window. The challenge queue sends it to all validators.
 pub(crate) const CHALLENGE_ATTEMPT: u32 = u32::MAX;
 const MIN_REFRESH_INTERVAL_BLOCKS: u32 = 4;
 /// The period of planning while a transaction awaits its effect.

@@ -81,7 +81,7 @@ impl Arguments {
         let publish_status =
             move |status: &WatchStatus| _ = status_sender.send_replace(status.clone());
         crate::allocator::start_background_purging()?;
-        let WatchStatus { coverage, settled_uncovered_count, .. } =
+        let WatchStatus { coverage, settled_uncovered_count, aborted_count, .. } =
             run_independent_watcher(config, selection, publish_status).await?;
         let Coverage { confirmed_count, replayed_count, missed_count, contradicted_count, .. } =
             coverage;
@@ -91,7 +91,7 @@ impl Arguments {
             "{missed_count} job(s) settled before this watcher executed them, and {contradicted_count} on another trace"
         );
         ensure!(
-            confirmed_count + replayed_count > 0,
+            confirmed_count + replayed_count + aborted_count > 0,
             "the batches have no job that matches the selection"
         );
         ensure!(settled_uncovered_count == 0, UncoveredSettlements(settled_uncovered_count));
@@ -165,7 +165,10 @@ fn write_update(output: &mut dyn Write, update: &Update, is_json: bool) -> io::R
         )?;
     }
     if update.is_disconnected {
-        return writeln!(output, "no validator replies, so no job is protected");
+        return writeln!(
+            output,
+            "no validator replies, so no job is protected (a late or outdated reply does not count)"
+        );
     }
     let Update { coverage, uncovered_count, needed_funds, .. } = update;
     writeln!(

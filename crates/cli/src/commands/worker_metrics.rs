@@ -43,6 +43,7 @@ impl WorkerReader {
     }
 
     async fn fetch_rows(&self) -> Result<WorkerRows, ClientError> {
+        self.client.validate_connection().await?;
         let ranges = vec![
             Accounts::get_prefix_range(&self.account),
             Workers::get_prefix_range(&self.signer),
@@ -81,9 +82,12 @@ pub async fn start_worker_metrics(
                 reader = WorkerReader::new(&config).unwrap_or(reader);
             }
             let (rows, mut metrics) = (reader.fetch_rows().await, Metrics::default());
-            let (is_connected, height) = (rows.is_ok(), reader.client.get_height());
+            let is_watch_late =
+                status.as_ref().is_some_and(|status| status.borrow().is_disconnected);
+            let (is_connected, height) =
+                (rows.is_ok() && !is_watch_late, reader.client.get_height());
             let gauges = [
-                ("connected", "1 while a validator gives verified replies", is_connected.into()),
+                ("connected", "1 while validators prove the current state", is_connected.into()),
                 ("height", "The highest verified height", height),
             ];
             add_gauges(&mut metrics, gauges);

@@ -236,6 +236,21 @@ async fn independent_watcher_names_an_uncovered_job_at_once_and_exits_with_statu
 }
 
 #[tokio::test]
+async fn independent_watcher_succeeds_for_an_aborted_batch() {
+    let options = DevnetOptions { executor_count: 0, watcher_count: 0, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    network.create_worker_keys().await;
+    let owner = network.devnet.load_submitter().unwrap().get_account();
+    let text = "job_id,beneficiary,limit,steps,result_bytes\na,b,1,2000000,0\n";
+    std::fs::write(network.get_file_path("night.csv"), text).unwrap();
+    network.run_command("batch submit night.csv --batch-id night --no-verifier").await;
+    network.run_command("batch abort night").await;
+    let watch = format!("watch --config worker/worker.toml --owner {owner} --batch-id night");
+    let coverage = network.run_command(&watch).await;
+    assert!(coverage.ends_with("confirmed 0, missed 0, contradicted 0\n"), "{coverage}");
+}
+
+#[tokio::test]
 async fn independent_watcher_waits_out_an_outage_at_its_start() {
     let options = DevnetOptions { executor_count: 1, watcher_count: 0, ..Default::default() };
     let mut network = TestNetwork::create(options).await;

@@ -1,7 +1,7 @@
 //! Verified downloads of datasets and data files (`docs/reference/datasets.md`).
 
 use super::{StorageClient, TransferError, results::BUSY_TIMEOUT};
-use crate::{Client, transfer_window::TransferWindow};
+use crate::Client;
 use futures::{StreamExt, TryStreamExt, stream};
 use gerdt_dataset::{DataIndex, DiskCache, PackEntry, decode_pack};
 use gerdt_types::data::DataName;
@@ -10,23 +10,9 @@ use gerdt_types::tables::{DataFiles, DataIndexes, Encodings};
 use gerdt_types::{Hash, PublicKey, TableRow};
 use gerdt_vm::dataset::{Chunk, ChunkSource, Dataset};
 use gerdt_vm::{DataCommitment, compute_result_root};
-use std::{ops::RangeInclusive, time::Duration};
-use tokio::{runtime::Handle, time::Instant};
+use tokio::runtime::Handle;
 
 const CONCURRENT_CHUNK_COUNT: usize = 8;
-/// Downloads count by size, so that fast small packs do not open the window for as many full ones.
-const DOWNLOAD_UNIT_BYTES: u64 = 64 << 10;
-/// The units of a full pack. A larger index counts as no more, so it does not hold up every pack.
-const PACK_UNIT_COUNT: usize = 16;
-const WINDOW_UNIT_COUNTS: RangeInclusive<usize> = 2 * PACK_UNIT_COUNT..=1024 * PACK_UNIT_COUNT;
-/// It allows for new connections to another region, and for a hedge after a frozen validator.
-const TARGET_DOWNLOAD_TIME: Duration = Duration::from_secs(4);
-
-/// An owner can make every thread of a watcher download at once. On a slow link, its polls and
-/// extensions would then get too small a share to be in time (T4).
-pub(crate) fn create_download_window() -> TransferWindow {
-    TransferWindow::new(WINDOW_UNIT_COUNTS, TARGET_DOWNLOAD_TIME)
-}
 
 /// Downloads for threads that block, through a cache if there is one.
 #[derive(Clone)]
@@ -144,16 +130,7 @@ impl Client {
         &self,
         row: (EncodingNumber, ResultEncoding),
     ) -> Result<Vec<u8>, TransferError> {
-        let weight = row.1.result_bytes.div_ceil(DOWNLOAD_UNIT_BYTES).min(PACK_UNIT_COUNT as u64);
-        let permit = self.shared.download_window.acquire_weighted_permit(weight as u32).await;
-        let start_time = Instant::now();
-        let result = self.create_data_client().download_results(&[row]).await.remove(0);
-        let latency = start_time.elapsed();
-        // A fast failure, as in an outage, does not show that the link can carry more.
-        if result.is_ok() || latency > TARGET_DOWNLOAD_TIME {
-            permit.record_loaded_latency(latency);
-        }
-        Ok(result?)
+        Ok(self.create_data_client().download_results(&[row]).await.remove(0)?)
     }
 
     /// Returns a client for the configured validators and every holder.

@@ -14,7 +14,6 @@ mod upload;
 pub use coding::{
     compute_max_holder_bytes, compute_shard_commitment, decode_result, encode_result, verify_shard,
 };
-pub(crate) use data::create_download_window;
 pub use data_plan::{UploadPlan, run_blocking};
 pub use data_upload::UploadProgress;
 pub use result_state::{ResultCounts, ResultState};

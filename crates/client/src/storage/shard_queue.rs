@@ -10,7 +10,7 @@ use gerdt_types::storage::{
     EncodingNumber, MAX_OFFERED_COUNT, SHARD_BATCH_BYTES, SHARD_OFFER_PATH, SHARD_UPLOAD_PATH,
     Shard, ShardOffer, ShardUpload,
 };
-use gerdt_types::{Height, decode, encode};
+use gerdt_types::{Height, api::MAX_BODY_BYTES, decode, encode};
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::unconstrained;
@@ -34,8 +34,9 @@ const MAX_OFFER_ATTEMPT_COUNT: usize = 2;
 const MAX_UPLOAD_ATTEMPT_COUNT: usize = 4;
 /// A holder that has replied to no offer for this long is not busy but frozen or unreachable.
 const MAX_SILENCE: Duration = Duration::from_secs(40);
-/// A single shard cannot be split, so its timeout doubles up to this multiple.
-const MAX_TIMEOUT_FACTOR: u32 = 4;
+/// Shards whose results have their quorums wait for the upload budget behind the others. Their holders
+/// are the slowest, and would leave most of a slow link idle.
+const SURPLUS_RANK_DELAY: Duration = Duration::from_secs(3600);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub(super) struct QueuedShard {
@@ -57,8 +58,8 @@ struct HolderLink {
     needs_offer: bool,
     /// Adapts to a slow link, on which full batches to all holders at once would all time out.
     max_batch_bytes: usize,
-    /// The multiple of the request timeout that the next upload gets.
-    timeout_factor: u32,
+    /// That of the latest upload. The fastest holders get their shards first, and form the quorum.
+    upload_time: Duration,
     /// When the holder last accepted or refused an offer.
     reply_time: Option<Instant>,
 }
@@ -76,7 +77,7 @@ pub(super) async fn run_shard_queue(
         index,
         needs_offer: true,
         max_batch_bytes: BATCH_BYTES,
-        timeout_factor: 1,
+        upload_time: Duration::ZERO,
         reply_time: None,
     };
     while let Some(first) = queue.recv().await {
@@ -97,6 +98,11 @@ pub(super) async fn run_shard_queue(
         next_batch_time = Instant::now() + batch_interval;
         match link.send_batch(&batch).await {
             Ok(()) => batch.iter().for_each(|queued| _ = queued.receipts.send(())),
+            Err(ReplyError::Status { status: 413, .. }) => tracing::warn!(
+                url = link.holders.urls[index],
+                max_body_bytes = MAX_BODY_BYTES,
+                "a shard upload is too large; the validator's proxy must allow bodies of max_body_bytes"
+            ),
             Err(error) => {
                 tracing::debug!(index, %error, "a shard upload failed");
                 // Each further batch would keep its memory for another timeout.
@@ -144,37 +150,39 @@ impl HolderLink {
         if shards.is_empty() {
             return Ok(());
         }
-        self.upload_shards(ShardUpload { min_height, shards }).await
+        let body = Bytes::from(encode(&ShardUpload { min_height, shards }));
+        self.upload_shards(body, batch).await
     }
 
-    async fn upload_shards(&mut self, upload: ShardUpload) -> Result<(), ReplyError> {
-        let (body, is_single) = (Bytes::from(encode(&upload)), upload.shards.len() == 1);
-        drop(upload);
-        let (size_bytes, start, factor) = (body.len(), Instant::now(), self.timeout_factor);
-        let request = self.holders.post_request(self.index, SHARD_UPLOAD_PATH, body, 0, factor);
-        let outcome = request.await.map(drop);
-        if is_single && outcome == Err(ReplyError::Timeout) {
-            self.timeout_factor = MAX_TIMEOUT_FACTOR.min(2 * factor);
-        } else if start.elapsed() < TARGET_UPLOAD_TIME {
-            self.timeout_factor = 1;
+    async fn upload_shards(
+        &mut self,
+        body: Bytes,
+        batch: &[QueuedShard],
+    ) -> Result<(), ReplyError> {
+        let size_bytes = body.len();
+        let get_rank = || match batch.iter().all(|queued| queued.receipts.is_closed()) {
+            true => batch[0].queue_time + SURPLUS_RANK_DELAY,
+            false => batch[0].queue_time + self.upload_time,
+        };
+        let result =
+            self.holders.post_queued_upload(self.index, SHARD_UPLOAD_PATH, body, get_rank).await;
+        self.upload_time = *result.as_ref().unwrap_or(&self.upload_time);
+        match result {
+            Ok(duration) if size_bytes >= self.max_batch_bytes || duration > TARGET_UPLOAD_TIME => {
+                self.max_batch_bytes = compute_batch_bytes(size_bytes, duration);
+            }
+            Err(ReplyError::Timeout) => self.max_batch_bytes = 0,
+            _ => {}
         }
-        if size_bytes >= self.max_batch_bytes || start.elapsed() > TARGET_UPLOAD_TIME {
-            self.max_batch_bytes = compute_batch_bytes(size_bytes, start.elapsed());
-        }
-        outcome
+        result.map(drop)
     }
 
     /// Returns the encodings whose shards to send.
     async fn offer_shards(&mut self, offer: ShardOffer) -> Result<Vec<EncodingNumber>, ReplyError> {
         let body = Bytes::from(encode(&offer));
         for _ in 0..if self.needs_offer { MAX_OFFER_ATTEMPT_COUNT } else { 0 } {
-            let request = self.holders.post_request(
-                self.index,
-                SHARD_OFFER_PATH,
-                body.clone(),
-                body.len(),
-                1,
-            );
+            let request =
+                self.holders.post_request(self.index, SHARD_OFFER_PATH, body.clone(), body.len());
             let reply = request.await;
             if matches!(reply, Ok(_) | Err(ReplyError::Status { .. })) {
                 self.reply_time = Some(Instant::now());

@@ -1,31 +1,39 @@
 //! Requests to the storage endpoints. Validators use them too, to disperse and to repair.
 
 use super::coding::{compute_max_holder_bytes, decode_result, verify_shard};
-use crate::progress::{ByteCounter, run_with_idle_timeout};
+use crate::progress::run_with_idle_timeout;
+use crate::transfer_budget::{BudgetExceeded, TransferPermit, TransferStatus};
 use crate::{Client, ReplyError};
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::future::{AbortHandle, OptionFuture, abortable};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use gerdt_types::archive::{PAGE_DOWNLOAD_PATH, PageReference, hash_page};
 use gerdt_types::storage::{
     CHUNK_DOWNLOAD_PATH, ChunkId, DATA_CHUNK_BYTES, EncodingNumber, ResultEncoding,
     SHARD_DOWNLOAD_PATH, Shard, hash_stored_bytes,
 };
 use gerdt_types::{Hash, decode, encode, hash_value};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::Ordering::Relaxed;
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, interval_at};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 
 /// The idle timeout of a request, for each [`TIMEOUT_UNIT_BYTES`] that it or its reply carries.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 const TIMEOUT_UNIT_BYTES: usize = 4 << 20;
-/// After each such interval a download asks further validators, in case some are frozen.
-const HEDGE_INTERVAL: Duration = Duration::from_secs(1);
-/// Replies that arrive at this many bytes per interval are not hedged: copies would share their link.
-const MIN_UNHEDGED_BYTES: usize = 64 << 10;
-/// How long a validator ranks last after a timeout.
+/// The period at which a download replaces its lagging requests.
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The longest pause before a busy validator is asked again.
+const MAX_BUSY_DELAY: Duration = Duration::from_secs(1);
+/// How long a validator ranks last after a timeout or a lagging request.
 const DEMOTION_PERIOD: Duration = Duration::from_secs(60);
 /// The size limit of a reply that carries at most an error message.
 const MAX_ERROR_BYTES: usize = 4096;
+
+fn compute_timeout(size_bytes: usize) -> Duration {
+    REQUEST_TIMEOUT * (size_bytes / TIMEOUT_UNIT_BYTES).max(1) as u32
+}
 
 /// Why an encoding did not yield its result.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -73,18 +81,23 @@ impl StorageClient {
         Self { busy_timeout, ..self }
     }
 
-    /// Returns the validator indexes in a pseudorandom order that depends only on `seed`, except
-    /// that those with a recent timeout come last.
-    fn rank_validators(&self, seed: Hash) -> Vec<usize> {
-        let mut order = Vec::from_iter(0..self.urls.len());
+    /// Removes the first of `indexes` without a recent timeout, or else the one with the oldest.
+    fn take_best_validator(&self, indexes: &mut Vec<usize>) -> usize {
         let timeout_times = self.client.shared.storage_timeouts.lock();
-        order.sort_by_cached_key(|&index| {
-            let is_demoted = timeout_times
-                .get(&self.urls[index])
-                .is_some_and(|time| time.elapsed() < DEMOTION_PERIOD);
-            (is_demoted, hash_value("storage rank", &(seed, index as u64)))
-        });
-        order
+        let get_time = |&position: &usize| {
+            let time = timeout_times.get(&self.urls[indexes[position]]);
+            time.filter(|time| time.elapsed() < DEMOTION_PERIOD)
+        };
+        indexes.remove((0..indexes.len()).min_by_key(get_time).expect("`indexes` is not empty"))
+    }
+
+    /// Returns an unpredictable order of the validators for one download.
+    fn create_seed(&self) -> Hash {
+        let shared = &self.client.shared;
+        hash_value(
+            "download seed",
+            &(shared.archive_seed, shared.download_count.fetch_add(1, Relaxed)),
+        )
     }
 
     fn record_timeout(&self, index: usize) -> ReplyError {
@@ -92,20 +105,17 @@ impl StorageClient {
         ReplyError::Timeout
     }
 
-    /// Posts `body` to the validator at `index`, with `timeout_factor` times the normal timeout.
+    /// Posts the small `body` to the validator at `index`.
     pub(super) async fn post_request(
         &self,
         index: usize,
         path: &str,
         body: Bytes,
         max_bytes: usize,
-        timeout_factor: u32,
     ) -> Result<Vec<u8>, ReplyError> {
-        let unit_count = ((body.len() + max_bytes) / TIMEOUT_UNIT_BYTES).max(1) as u32;
-        let idle_timeout = REQUEST_TIMEOUT * unit_count * timeout_factor;
         let request =
             self.client.post_bytes(&self.urls[index], path, body, max_bytes + MAX_ERROR_BYTES);
-        run_with_idle_timeout(idle_timeout, request)
+        run_with_idle_timeout(compute_timeout(max_bytes), request)
             .await
             .map_err(|_| self.record_timeout(index))?
     }
@@ -118,7 +128,28 @@ impl StorageClient {
         path: &str,
         body: Bytes,
     ) -> Result<(), ReplyError> {
-        self.post_request(index, path, body, 0, 1).await.map(drop)
+        let start = Instant::now();
+        self.post_queued_upload(index, path, body, || start).await.map(drop)
+    }
+
+    /// Waits for the upload budget in the order of `get_rank`. Returns the duration of the request.
+    pub(super) async fn post_queued_upload(
+        &self,
+        index: usize,
+        path: &str,
+        body: Bytes,
+        get_rank: impl Fn() -> Instant,
+    ) -> Result<Duration, ReplyError> {
+        let create_request = || async {
+            let start = Instant::now();
+            self.client.post_bytes(&self.urls[index], path, body.clone(), MAX_ERROR_BYTES).await?;
+            Ok(start.elapsed())
+        };
+        let (budget, period) = (&self.client.shared.upload_budget, compute_timeout(body.len()));
+        match budget.run_upload(get_rank, body.len(), period, create_request).await {
+            Err(ReplyError::Timeout) => Err(self.record_timeout(index)),
+            result => result,
+        }
     }
 
     /// Downloads, decodes and verifies the result of each of `encodings`, which must be within
@@ -138,7 +169,7 @@ impl StorageClient {
             path: SHARD_DOWNLOAD_PATH,
             body: encode(&numbers).into(),
             max_bytes: encodings.iter().map(get_max_bytes).sum(),
-            seed: Hash(rand::random()),
+            seed: self.create_seed(),
             reply_count: encodings
                 .iter()
                 .map(|encoding| encoding.shards.get_required_count())
@@ -186,7 +217,7 @@ impl StorageClient {
             path: CHUNK_DOWNLOAD_PATH,
             body: encode(&id).into(),
             max_bytes: DATA_CHUNK_BYTES,
-            seed: Hash(rand::random()),
+            seed: self.create_seed(),
             reply_count: 1,
         };
         let mut chunk = None;
@@ -231,57 +262,89 @@ impl StorageClient {
     }
 
     /// Asks validators until `consume_reply`, which returns the number of replies that it still
-    /// needs, returns 0, or until every validator has replied or timed out.
+    /// needs, returns 0, or until every validator has replied or timed out. It asks another one only
+    /// for a request that fails or lags.
     async fn collect_replies(
         &self,
         request: Download,
         mut consume_reply: impl FnMut(&[u8]) -> usize,
     ) {
         let Download { path, body, max_bytes, seed, reply_count: mut missing_count } = request;
-        let mut order = self.rank_validators(seed).into_iter();
-        let mut hedge_timer = interval_at(Instant::now() + HEDGE_INTERVAL, HEDGE_INTERVAL);
-        let counter = &ByteCounter::default();
-        let (mut requests, mut hedge_count) = (FuturesUnordered::new(), 0);
-        let mut unanswered_indexes = BTreeSet::new();
-        let (mut busy_indexes, busy_deadline) = (Vec::new(), Instant::now() + self.busy_timeout);
-        // A validator can delay a reply of any size by at most `REQUEST_TIMEOUT` without a hedge.
-        let min_bytes = MIN_UNHEDGED_BYTES
-            .max(max_bytes / REQUEST_TIMEOUT.div_duration_f64(HEDGE_INTERVAL) as usize);
+        let mut indexes = Vec::from_iter(0..self.urls.len());
+        indexes.sort_by_cached_key(|&index| hash_value("storage rank", &(seed, index as u64)));
+        let (budget, start) = (&self.client.shared.download_budget, Instant::now());
+        let (mut permits, mut requests) = (VecDeque::new(), FuturesUnordered::new());
+        let mut attempts = Vec::<Attempt>::new();
+        let (mut busy_indexes, mut busy_deadline, mut retry_time) = (Vec::new(), None, start);
         while missing_count > 0 {
-            let new_count = (missing_count + hedge_count).saturating_sub(requests.len());
-            for index in order.by_ref().take(new_count) {
-                unanswered_indexes.insert(index);
-                let request = self.post_request(index, path, body.clone(), max_bytes, 1);
-                requests.push(async move { (index, counter.count_bytes(request).await) });
+            let mut lagging_count = 0;
+            for attempt in attempts.iter().filter(|attempt| attempt.is_lagging()) {
+                self.record_timeout(attempt.index);
+                lagging_count += 1;
             }
-            let completion = tokio::select! {
-                completion = requests.next() => completion,
-                _ = hedge_timer.tick() => {
-                    unanswered_indexes.iter().for_each(|&index| _ = self.record_timeout(index));
-                    if counter.take_count() < min_bytes * unanswered_indexes.len() { hedge_count += 2 * missing_count - 1; }
-                    // The request to a frozen validator can outlast `busy_deadline`.
-                    if order.len() == 0 && Instant::now() < busy_deadline {
-                        order = std::mem::take(&mut busy_indexes).into_iter();
+            // These are hedges of a request that no longer lags.
+            while lagging_count == 0 && attempts.len() > missing_count {
+                let attempt = attempts.pop().expect("`attempts` is not empty");
+                attempt.handle.abort();
+                indexes.push(attempt.index);
+            }
+            if indexes.is_empty() && Instant::now() >= retry_time {
+                indexes = std::mem::take(&mut busy_indexes);
+            }
+            // The replacements may lag too.
+            let target_count = missing_count + lagging_count + lagging_count.min(missing_count - 1);
+            let permit_count = target_count.saturating_sub(attempts.len()).min(indexes.len());
+            permits.resize_with(permit_count, || budget.request_permit(start, max_bytes));
+            if permits.is_empty() && attempts.is_empty() && busy_indexes.is_empty() {
+                return;
+            }
+            tokio::select! {
+                biased;
+                Some(()) = OptionFuture::from(permits.front_mut().map(TransferPermit::wait_for_start)) => {
+                    let permit = permits.pop_front().expect("it has started");
+                    let (index, status) = (self.take_best_validator(&mut indexes), permit.watch_status());
+                    let request = permit.run_request(self.post_request(index, path, body.clone(), max_bytes));
+                    let (request, handle) = abortable(request.map(move |reply| (index, reply)));
+                    requests.push(request);
+                    attempts.push(Attempt { index, status, handle });
+                }
+                Some(completion) = requests.next() => {
+                    let Ok((index, reply)) = completion else { continue };
+                    let attempt = attempts.extract_if(.., |attempt| attempt.index == index).next();
+                    match reply {
+                        Ok(Ok(reply)) => {
+                            if attempt.is_some_and(|attempt| !attempt.is_lagging()) {
+                                self.client.shared.storage_timeouts.lock().remove(&self.urls[index]);
+                            }
+                            missing_count = consume_reply(&reply);
+                        }
+                        Ok(Err(ReplyError::Status { status: 503, .. })) => {
+                            let now = Instant::now();
+                            if now < *busy_deadline.get_or_insert(now + self.busy_timeout) {
+                                busy_indexes.push(index);
+                                retry_time = now + MAX_BUSY_DELAY.mul_f64(rand::random());
+                            }
+                        }
+                        Ok(Err(error)) => tracing::debug!(path, %error, "a download request failed"),
+                        Err(BudgetExceeded) => indexes.push(index),
                     }
-                    continue;
                 }
-            };
-            let Some((index, reply)) = completion else {
-                if busy_indexes.is_empty() || Instant::now() >= busy_deadline {
-                    return;
-                }
-                tokio::time::sleep(HEDGE_INTERVAL.mul_f64(rand::random())).await;
-                hedge_timer.reset();
-                (order, hedge_count) = (std::mem::take(&mut busy_indexes).into_iter(), 0);
-                continue;
-            };
-            unanswered_indexes.remove(&index);
-            match reply {
-                Ok(reply) => missing_count = consume_reply(&reply),
-                Err(ReplyError::Status { status: 503, .. }) => busy_indexes.push(index),
-                Err(error) => tracing::debug!(path, %error, "a download request failed"),
+                () = sleep(CHECK_INTERVAL) => {}
             }
         }
+    }
+}
+
+/// A download's running request to the validator at `index`.
+struct Attempt {
+    index: usize,
+    status: watch::Receiver<TransferStatus>,
+    handle: AbortHandle,
+}
+
+impl Attempt {
+    fn is_lagging(&self) -> bool {
+        *self.status.borrow() == TransferStatus::Lagging
     }
 }
 

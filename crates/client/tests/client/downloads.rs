@@ -100,13 +100,6 @@ async fn failed_downloads_do_not_open_the_window() {
     assert!(are_slow_downloads_limited(64, StatusCode::NOT_FOUND).await);
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue slowed-link-starves-watcher")]
-async fn downloads_are_limited_on_a_link_that_was_fast() {
-    let is_limited = are_slow_downloads_limited(64, StatusCode::OK).await;
-    assert!(is_limited, "known issue slowed-link-starves-watcher");
-}
-
 /// Runs `fast_count` concurrent downloads that get `fast_status` at once, and then some that get no reply.
 async fn are_slow_downloads_limited(fast_count: usize, fast_status: StatusCode) -> bool {
     const DOWNLOAD_COUNT: usize = 32;

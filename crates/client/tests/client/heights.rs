@@ -247,3 +247,30 @@ async fn a_read_outlasts_refusals_by_every_validator_until_its_timeout() {
     });
     result.unwrap();
 }
+
+#[tokio::test]
+async fn a_read_waits_for_validators_that_are_behind() {
+    let network = Network::start().await;
+    let options = ClientOptions {
+        retries_refused_reads: true,
+        timeout: Duration::from_secs(120),
+        ..Default::default()
+    };
+    let client = network.create_client_with(options);
+    network.chain.lock().produce_block();
+    let height = client.fetch_height().await.unwrap();
+    let (sender, mut reply_count) = tokio::sync::watch::channel(0);
+    network.set_all_faults(Fault::Forge(std::sync::Arc::new(move |chain, query| {
+        sender.send_modify(|count| *count += 1);
+        gerdt_types::encode(&chain.create_reply(0, query))
+    })));
+    let recovery = async {
+        reply_count.wait_for(|count| *count > 3 * VALIDATOR_COUNT).await.unwrap();
+        network.set_all_faults(Fault::None);
+        std::future::pending().await
+    };
+    tokio::select! {
+        result = client.fetch_height() => assert!(result.unwrap() >= height),
+        () = recovery => {}
+    }
+}

@@ -33,6 +33,9 @@ pub enum Fault {
     Censor(Admission),
     /// Includes transactions, but answers that they are refused.
     FalseRefusal,
+    /// Answers queries, and holds each submission without a reply.
+    #[allow(dead_code, reason = "the worker's tests use it")]
+    HoldSubmissions,
 }
 
 pub struct Chain {
@@ -50,6 +53,8 @@ pub struct Chain {
     pub changes: Vec<FinalityProof>,
     /// What every validator serves for the hash of each page of the archive.
     pub archive_pages: std::collections::BTreeMap<Hash, Vec<u8>>,
+    /// Each submission that [`Fault::HoldSubmissions`] is holding has a clone.
+    pub held_submissions: Arc<()>,
     store: Store,
 }
 
@@ -103,6 +108,7 @@ impl Chain {
             excluded_transactions: Vec::new(),
             changes: Vec::new(),
             archive_pages: Default::default(),
+            held_submissions: Arc::default(),
             store: Store::open_on_disk(MemoryDisk::default(), Default::default()).unwrap(),
         };
         chain.commit_state(&create_genesis_changes(&chain.genesis));
@@ -232,6 +238,10 @@ async fn handle_submission(
     body: Bytes,
 ) -> Result<Vec<u8>, StatusCode> {
     let fault = apply_fault(&server).await?;
+    if let Fault::HoldSubmissions = fault {
+        let _clone = server.0.lock().held_submissions.clone();
+        return std::future::pending().await;
+    }
     let mut chain = server.0.lock();
     let transactions = decode::<Submission>(&body).unwrap().transactions.into_iter();
     let admissions = transactions.map(|transaction| match &fault {

@@ -31,11 +31,20 @@ pub(super) async fn follow_blocks(
         let finalized_height = upstream.node.get_consensus().get_status().finalized_height;
         let is_slow = application.get_executed_height() + 1 < finalized_height
             && duration > block_interval * block_count / 2;
-        source_index += usize::from(is_slow || block_count == 0);
+        if is_slow || block_count == 0 {
+            source_index = choose_next_source(&urls, source_index, &upstream.surveyed_urls.lock());
+        }
         if block_count == 0 {
             sleep_until(start + RETRY_DELAY).await;
         }
     }
+}
+
+/// Returns the index of the first of `surveyed_urls` after `index` in `urls`, or else the next index.
+/// Each silent validator would cost a timeout.
+fn choose_next_source(urls: &[String], index: usize, surveyed_urls: &[String]) -> usize {
+    let mut indexes = (index + 1..index + urls.len()).map(|index| index % urls.len());
+    indexes.find(|&index| surveyed_urls.contains(&urls[index])).unwrap_or(index + 1)
 }
 
 /// Returns the verified blocks that `url` serves from `height` on, each with its own proof if it has one.
@@ -95,6 +104,16 @@ mod tests {
     use super::*;
     use crate::follower::server::encode_block;
     use gerdt_types::{Hash, certificate::Certificate, decode};
+
+    #[test]
+    fn the_next_source_is_another_validator_that_has_answered_the_survey() {
+        let urls = Vec::from_iter((0..100).map(|index| format!("http://validator-{index}")));
+        for (index, surveyed_indexes, expected) in
+            [(0, 33..100, 33), (33, 33..100, 34), (99, 33..100, 33), (5, 5..6, 6), (5, 0..0, 6)]
+        {
+            assert_eq!(choose_next_source(&urls, index, &urls[surveyed_indexes]), expected);
+        }
+    }
 
     #[test]
     fn a_decoded_run_has_the_requested_heights_and_the_transactions_of_its_headers() {

@@ -2,7 +2,7 @@
 
 use super::server::{STATE_SYNC_PATH, SignedSyncReply, compute_reply_digest};
 use super::upstream::Upstream;
-use crate::sync::SyncTransport;
+use crate::sync::{REQUEST_TIMEOUT, SyncTransport};
 use gerdt_consensus::{MAX_PEER_MESSAGE_BYTES, PeerMessage};
 use gerdt_types::{PublicKey, ValidatorInfo, api::UNMETERED_BYTES, encode};
 use std::sync::Arc;
@@ -23,16 +23,26 @@ impl HttpTransport {
         Self { upstream, sender, receiver }
     }
 
-    fn start_requests(&self, is_recipient: impl Fn(&PublicKey) -> bool, bytes: &[u8]) {
+    /// Asks `peer` for a part of the state, or else every validator for its offers.
+    fn start_requests(&self, peer: Option<&PublicKey>, bytes: &[u8]) {
         let verifier = self.upstream.node.get_consensus().get_finality_verifier();
         let members = verifier.get_validators().0.iter();
-        for member in members.filter(|member| is_recipient(&member.operator_key)) {
+        for member in members.filter(|member| peer.is_none_or(|key| *key == member.operator_key)) {
             let (upstream, sender) = (self.upstream.clone(), self.sender.clone());
             let (member, body) = (member.clone(), encode(&bytes));
+            let is_part = peer.is_some();
             tokio::spawn(async move {
-                fetch_reply(&upstream, member, body)
-                    .await
-                    .map(|reply| sender.try_send(reply).is_ok())
+                let request = fetch_reply(&upstream, member, body);
+                let reply = match is_part {
+                    // The sync client repeats a request that has waited for longer, or is cancelled.
+                    true => upstream
+                        .client
+                        .run_download(MAX_PEER_MESSAGE_BYTES, REQUEST_TIMEOUT, request)
+                        .await
+                        .ok()?,
+                    false => request.await,
+                };
+                sender.try_send(reply?).ok()
             });
         }
     }
@@ -54,11 +64,11 @@ async fn fetch_reply(
 
 impl SyncTransport for HttpTransport {
     fn send_request(&self, peer: &PublicKey, bytes: Vec<u8>) {
-        self.start_requests(|key| key == peer, &bytes);
+        self.start_requests(Some(peer), &bytes);
     }
 
     fn broadcast_request(&self, bytes: Vec<u8>) {
-        self.start_requests(|_| true, &bytes);
+        self.start_requests(None, &bytes);
     }
 
     async fn receive_reply(&mut self) -> PeerMessage {

@@ -23,12 +23,14 @@ const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) struct Upstream {
     pub node: Node,
     state: FollowerState,
-    client: Client,
+    pub client: Client,
     bootstrap_urls: Vec<String>,
     /// The file of the validator set changes, locked while they are extended.
     changes_path: Mutex<PathBuf>,
     /// The height that the first complete survey has found. Queries wait until it is executed.
     start_height: Mutex<Option<Height>>,
+    /// The URLs that have answered the latest survey.
+    pub surveyed_urls: Mutex<Vec<String>>,
 }
 
 impl Upstream {
@@ -45,7 +47,9 @@ impl Upstream {
         // Validators supply the changes again, so a missing or damaged file is no error.
         let changes = std::fs::read(&path).ok().and_then(|bytes| decode(&bytes).ok());
         let (changes_path, start_height) = (path.into(), Mutex::default());
-        let upstream = Self { node, state, client, bootstrap_urls, changes_path, start_height };
+        let surveyed_urls = Mutex::default();
+        let upstream =
+            Self { node, state, client, bootstrap_urls, changes_path, start_height, surveyed_urls };
         upstream.adopt_changes(changes.unwrap_or_default());
         Ok(upstream)
     }
@@ -143,14 +147,14 @@ impl Upstream {
         let requests = urls.iter().map(async |url| (url, self.fetch_certificate(url).await));
         let (mut requests, mut replied_urls) = (FuturesUnordered::from_iter(requests), Vec::new());
         let mut last_error = None;
-        loop {
+        let counts = loop {
             // A reply may have changed the set.
             let verifier = self.node.get_consensus().get_finality_verifier();
             let members = verifier.get_validators();
             let replied = members.0.iter().filter(|member| replied_urls.contains(&&member.rpc_url));
             let counts = (replied.count(), members.get_quorum_count());
             if counts.0 >= counts.1 {
-                return counts;
+                break counts;
             }
             match timeout_at(deadline, requests.next()).await {
                 Ok(Some((url, Ok(())))) => replied_urls.push(url),
@@ -163,10 +167,12 @@ impl Upstream {
                         last_error,
                         "too few validators reply"
                     );
-                    return counts;
+                    break counts;
                 }
             }
-        }
+        };
+        *self.surveyed_urls.lock() = replied_urls.into_iter().cloned().collect();
+        counts
     }
 
     async fn fetch_certificate(&self, url: &str) -> anyhow::Result<()> {

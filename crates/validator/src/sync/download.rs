@@ -18,7 +18,7 @@ const MAX_SLOTS_PER_PEER: usize = 7;
 const DUPLICATE_REQUEST_DELAY: Duration = Duration::from_secs(1);
 /// After this time without a reply to it or an earlier one, a request is considered lost and frees
 /// its slot. A later reply still counts.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const BYTES_PER_MEGABYTE: u64 = 1_000_000;
 
 /// What the bytes of a part must match.

@@ -20,6 +20,7 @@ mod offers;
 mod retention;
 mod server;
 
+pub(crate) use download::REQUEST_TIMEOUT;
 pub use message::{Offer, PartId, SyncReply};
 pub(crate) use retention::RetainedStates;
 pub(crate) use server::SyncServer;

@@ -1,69 +1,107 @@
 //! Gets an independent watcher's claims and extensions onto the ledger (T3, T4).
 
+use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 
-use gerdt_client::{Client, Signer};
-use gerdt_types::api::MAX_RESEND_INTERVAL_MS;
-use gerdt_types::{Action, Height, JobId, Trace, TraceReference, Transaction};
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use gerdt_client::{Challenge, ChallengeQueue, Client, QueuedChallenge, Signer};
+use gerdt_types::{Action, Height, JobId};
+use tokio::sync::{Mutex, watch};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::{requests::send_actions, view::CHALLENGE_ATTEMPT};
+use super::job::WatchedJob;
+use crate::requests::sign_idempotent_action;
 
-const RESEND_INTERVAL: Duration = Duration::from_millis(MAX_RESEND_INTERVAL_MS * 5 / 6);
+/// The least time between two requests for receipts to one validator.
+const RECEIPT_INTERVAL: Duration = Duration::from_millis(50);
+const RECEIPT_RETRY_DELAY: Duration = Duration::from_millis(2500);
 
-/// Sends the claim to every validator at the pace that T3 requires, until the task is aborted.
-/// `deadline_height` follows the job's window.
-pub(super) async fn repeat_claim(
+pub(super) struct Challenger {
     client: Client,
     signer: Arc<Signer>,
-    job: JobId,
-    trace: Trace,
-    deadline_height: watch::Receiver<Option<Height>>,
-) {
-    let action = Action::Claim { job, trace: TraceReference::Full(trace.into()), shards: None };
-    let chain_id = client.get_chain_id();
-    let claim = Transaction::sign(&chain_id, &signer.key, signer.principal, None, action.clone());
-    let mut was_in_time = None;
-    loop {
-        let send = async {
-            send_actions(&client, &signer, vec![action.clone()], CHALLENGE_ATTEMPT).await;
-            if was_in_time != Some(true)
-                && let Some(height) = client.fetch_receipt_height(&claim).await
-            {
-                let deadline_height = *deadline_height.borrow();
-                let is_in_time = Some(height) <= deadline_height;
-                match was_in_time.replace(is_in_time) {
-                    _ if is_in_time => tracing::info!(
-                        %job, height, "a quorum of validators has saved the challenge"
-                    ),
-                    None => tracing::warn!(
-                        %job, height, deadline_height,
-                        "the challenge is past the window's deadline, and may be dropped"
-                    ),
-                    Some(_) => {}
-                }
-            }
-        };
-        let _ = tokio::join!(timeout(RESEND_INTERVAL, send), sleep(RESEND_INTERVAL));
+    queue: ChallengeQueue,
+    /// Held while the receipts of one claim are read.
+    receipt_lock: Arc<Mutex<()>>,
+}
+
+/// The transactions on one job that the queue repeats.
+#[derive(Default)]
+pub(super) struct JobChallenges {
+    /// With the task that logs its receipts.
+    pub claim: Option<(Arc<QueuedChallenge>, AbortOnDropHandle<()>)>,
+    /// With the deadline that it extends.
+    pub extension: Option<(Height, QueuedChallenge)>,
+}
+
+impl JobChallenges {
+    /// Whether a quorum of validators has admitted one, so that the window waits for it (T4).
+    pub fn has_quorum(&self) -> bool {
+        self.claim.as_ref().is_some_and(|(claim, _)| claim.has_quorum())
+            || self.extension.as_ref().is_some_and(|(_, extension)| extension.has_quorum())
     }
 }
 
-/// Sends the latest `extensions` to every validator at the pace that T3 requires.
-pub(super) async fn repeat_extensions(
+impl Challenger {
+    pub fn start(client: Client, signer: Arc<Signer>) -> Self {
+        let queue = ChallengeQueue::start(client.clone());
+        Self { client, signer, queue, receipt_lock: Arc::default() }
+    }
+
+    /// Queues `actions`, each of which claims or extends one of `jobs`.
+    pub fn queue_actions(
+        &self,
+        jobs: &mut BTreeMap<JobId, WatchedJob>,
+        actions: Vec<(JobId, Action)>,
+    ) {
+        let create_challenge = |(id, action)| {
+            let transaction = sign_idempotent_action(&self.client, &self.signer, action);
+            (id, Challenge { transaction, limit: jobs[&id].spec.fields.limit, is_durable: true })
+        };
+        let (ids, challenges): (Vec<_>, _) = actions.into_iter().map(create_challenge).unzip();
+        for (id, handle) in ids.into_iter().zip(self.queue.push_challenges(challenges)) {
+            let progress = &mut jobs.get_mut(&id).expect("it has been indexed above").progress;
+            if let Action::ExtendWindow { deadline_height, .. } =
+                handle.get_transaction().body.action
+            {
+                progress.challenges.extension = Some((deadline_height, handle));
+                continue;
+            }
+            let (claim, deadline_height) = (Arc::new(handle), progress.deadline_height.subscribe());
+            let (client, lock) = (self.client.clone(), self.receipt_lock.clone());
+            let task = tokio::spawn(log_receipts(client, lock, id, claim.clone(), deadline_height));
+            progress.challenges.claim = Some((claim, AbortOnDropHandle::new(task)));
+        }
+    }
+}
+
+/// Logs whether the signed receipts of `claim` are in time. `deadline_height` follows the job's window.
+async fn log_receipts(
     client: Client,
-    signer: Arc<Signer>,
-    mut extensions: watch::Receiver<Vec<Action>>,
+    lock: Arc<Mutex<()>>,
+    job: JobId,
+    claim: Arc<QueuedChallenge>,
+    deadline_height: watch::Receiver<Option<Height>>,
 ) {
+    let mut was_late = false;
     loop {
-        let (actions, end_time) =
-            (extensions.borrow_and_update().clone(), Instant::now() + RESEND_INTERVAL);
-        if !actions.is_empty() {
-            _ = timeout_at(end_time, send_actions(&client, &signer, actions, CHALLENGE_ATTEMPT))
-                .await;
+        let guard = lock.lock().await;
+        sleep(RECEIPT_INTERVAL).await;
+        if !claim.has_quorum() {
+            continue;
         }
-        if let Ok(Err(_)) = timeout_at(end_time, extensions.changed()).await {
-            return;
+        let height = client.fetch_receipt_height(claim.get_transaction()).await;
+        drop(guard);
+        let deadline_height = *deadline_height.borrow();
+        match height {
+            Some(height) if Some(height) <= deadline_height => {
+                return tracing::info!(%job, height, "a quorum of validators has saved the challenge");
+            }
+            Some(height) if !std::mem::replace(&mut was_late, true) => tracing::warn!(
+                %job, height, deadline_height,
+                "the challenge is past the window's deadline, and may be dropped"
+            ),
+            _ => {}
         }
+        sleep(RECEIPT_RETRY_DELAY).await;
     }
 }

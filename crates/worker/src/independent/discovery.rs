@@ -7,7 +7,9 @@ use gerdt_client::{Client, ClientError, Verified, decode_rows};
 use gerdt_types::tables::{
     BatchNames, Batches, DeclaredRates, JobHeaders, JobSpecs, Jobs, ProgramCaps, Table,
 };
-use gerdt_types::{Batch, BatchNumber, JobId, JobSpec, KeyRange, ProgramRates, Row, Trace};
+use gerdt_types::{
+    Batch, BatchNumber, JobId, JobSpec, KeyRange, ProgramRates, Row, Trace, normalize_id,
+};
 use gerdt_vm::MachineVersion;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc::UnboundedSender, watch};
@@ -28,6 +30,7 @@ type JobRange = (BatchNumber, Range<u32>);
 struct SavedState {
     traces: BTreeMap<JobId, Trace>,
     verdicts: BTreeMap<BatchNumber, BTreeMap<u32, Verdict>>,
+    marks: BTreeMap<BatchNumber, BTreeMap<u32, bool>>,
 }
 
 /// The result of one poll.
@@ -78,11 +81,13 @@ impl ReadProgress {
 impl JobFinder {
     pub fn new(
         client: Client,
-        selection: JobSelection,
+        mut selection: JobSelection,
         traces: TraceStore,
         writer: TraceWriter,
         resume_state: Option<ResumeState>,
     ) -> Self {
+        selection.beneficiaries =
+            selection.beneficiaries.iter().map(|id| normalize_id(id)).collect();
         let (saved_jobs, verdict_batches) = (traces.list_jobs(), traces.list_verdict_batches());
         Self {
             client,
@@ -97,16 +102,30 @@ impl JobFinder {
     }
 
     /// Sends the result of the first poll and of each that finds something, and publishes the jobs
-    /// whose windows close soon. It returns only an error.
+    /// whose windows close soon and whether the client is connected. It returns only an error.
     pub async fn run_polls(
         self,
         sender: UnboundedSender<Discovery>,
         closing_jobs: watch::Sender<BTreeSet<JobId>>,
+        is_connected: watch::Sender<bool>,
     ) -> Result<Infallible, ClientError> {
         tokio::select! {
+            result = self.poll_connection(is_connected) => result,
             result = self.poll_batches(&sender) => result,
             result = self.poll_windows(&sender, closing_jobs) => result,
             result = self.poll_heights() => result,
+        }
+    }
+
+    async fn poll_connection(
+        &self,
+        is_connected: watch::Sender<bool>,
+    ) -> Result<Infallible, ClientError> {
+        let mut polls = create_poll_interval(&self.client);
+        loop {
+            polls.tick().await;
+            is_connected
+                .send_replace(skip_outage(self.client.validate_connection().await)?.is_some());
         }
     }
 
@@ -303,8 +322,9 @@ impl JobFinder {
             return Ok(Vec::new());
         }
         let beneficiaries = &self.selection.beneficiaries;
-        let is_selected =
-            |spec: &JobSpec| beneficiaries.is_empty() || beneficiaries.contains(&spec.beneficiary);
+        let is_selected = |spec: &JobSpec| {
+            beneficiaries.is_empty() || beneficiaries.contains(&normalize_id(&spec.beneficiary))
+        };
         // A batch can declare rates for many more programs than its selected jobs use.
         let selected_specs = specs.iter().filter(|(_, spec)| is_selected(&spec.fields));
         let rate_keys =
@@ -340,10 +360,21 @@ impl JobFinder {
                     .verdicts
                     .get_mut(&id.batch)
                     .and_then(|verdicts| verdicts.remove(&id.index));
+                let marks = saved.marks.get(&id.batch);
+                let is_marked_uncovered =
+                    marks.and_then(|marks| marks.get(&id.index)) == Some(&true);
                 let progress = JobProgress::default();
                 jobs.push((
                     id,
-                    WatchedJob { spec, window_blocks, check_ms, trace, saved_verdict, progress },
+                    WatchedJob {
+                        spec,
+                        window_blocks,
+                        check_ms,
+                        trace,
+                        saved_verdict,
+                        is_marked_uncovered,
+                        progress,
+                    },
                 ));
             } else if self.saved_jobs.contains(&id) {
                 self.writer.delete_trace(id);
@@ -361,8 +392,13 @@ impl JobFinder {
         let task = tokio::task::spawn_blocking(move || {
             let traces =
                 jobs.iter().filter_map(|(id, spec)| Some((*id, store.load_trace(*id, spec)?)));
-            let verdicts = numbers.into_iter().map(|number| (number, store.load_verdicts(number)));
-            SavedState { traces: traces.collect(), verdicts: verdicts.collect() }
+            let verdicts = numbers.iter().map(|&number| (number, store.load_verdicts(number)));
+            let marks = numbers.iter().map(|&number| (number, store.load_marks(number)));
+            SavedState {
+                traces: traces.collect(),
+                verdicts: verdicts.collect(),
+                marks: marks.collect(),
+            }
         });
         task.await.expect("the task that loads saved traces panicked")
     }

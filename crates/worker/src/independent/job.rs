@@ -4,8 +4,8 @@ use gerdt_client::Signer;
 use gerdt_types::limits::MAX_EXTENSION_COUNT;
 use gerdt_types::{Claim, Evidence, Height, Job, JobId, Trace, get_encoded_length};
 use tokio::sync::watch;
-use tokio_util::task::AbortOnDropHandle;
 
+use super::challenges::JobChallenges;
 use super::executions::{ExecutionGuard, PartialSpec};
 use super::trace_writer::WriteStatus;
 use super::{Verdict, reserves::Exposure};
@@ -19,6 +19,8 @@ pub(super) struct WatchedJob {
     pub trace: Option<Trace>,
     /// What an earlier process has found, if the job had settled by then.
     pub saved_verdict: Option<Verdict>,
+    /// Whether the job was last reported as uncovered, by this process or an earlier one.
+    pub is_marked_uncovered: bool,
     pub progress: JobProgress,
 }
 
@@ -42,8 +44,7 @@ pub(super) struct JobProgress {
     /// Whether the next poll must read the job, because its reserve may be spent.
     pub is_spending: bool,
     pub is_covered: bool,
-    /// Repeats this watcher's claim.
-    pub claim_sender: Option<AbortOnDropHandle<()>>,
+    pub challenges: JobChallenges,
 }
 
 /// How a job's claims compare with this watcher's trace.

@@ -4,7 +4,7 @@
 //! is. A job is *covered* while that price is reserved for it. Only the job itself spends or
 //! releases its reserve. `journal/watcher-reserves.md` compares the alternatives.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::{MAX_EXTENSION_COUNT, MAX_FEE_MULTIPLIER};
@@ -12,6 +12,10 @@ use gerdt_types::{Account, Amount, JobId, compute_extension_price};
 
 /// An upper bound on the size of an extension, and on that of a claim without its trace.
 const TRANSACTION_BASE_BYTES: u64 = 256;
+
+/// Limits the traces of the claims that are not yet on the ledger to half of a mempool lane. Further
+/// lies keep the reserves of their extensions, so that a backlog of large traces closes no window.
+const MAX_PENDING_TRACE_BYTES: u64 = 16 << 20;
 
 /// What a job without this watcher's claim can still cost.
 #[derive(Clone, Copy, Debug)]
@@ -35,7 +39,7 @@ pub(super) struct Exposure {
 pub(super) enum Purpose {
     /// The extensions until the job has had this many.
     Extensions(u8),
-    /// A claim, and the extensions up to this count, of which one may have been sent before it. It
+    /// A claim, and the extensions up to this count, of which one may be sent before or beside it. It
     /// stays reserved if the lie falls first, because the claim may still be included.
     Bond(u8),
 }
@@ -111,12 +115,18 @@ impl Allocation<'_> {
         }
     }
 
+    fn has_bond(&self, job: &Exposure) -> bool {
+        self.reserves.get(&job.id).is_some_and(|(purpose, _)| purpose.is_bond())
+    }
+
     fn create_bond_purpose(&self, job: &Exposure) -> Purpose {
         match self.reserves.get(&job.id) {
             Some(&(Purpose::Extensions(count), _)) => {
                 Purpose::Bond(count.min(job.extension_count + 1))
             }
-            Some(&(purpose, _)) => purpose,
+            Some((Purpose::Bond(_), _)) => {
+                Purpose::Bond(MAX_EXTENSION_COUNT.min(job.extension_count + 1))
+            }
             None => Purpose::Bond(0),
         }
     }
@@ -147,7 +157,8 @@ fn get_total_index(purpose: Purpose) -> usize {
 /// 1. Each job keeps its reserve, unless the balance has fallen for another reason.
 /// 2. A lie is covered from any unreserved balance. If that is too little, it buys one extension.
 /// 3. Any other job that has a core is covered, up to half of the funds for all extensions.
-/// 4. A bond replaces a lie's extensions, up to half of the funds for all bonds.
+/// 4. A bond replaces a lie's extensions, the largest first, up to half of the funds for all bonds
+///    and up to [`MAX_PENDING_TRACE_BYTES`].
 ///
 /// The reserves of other jobs in `old_reserves` stay if `has_unread_jobs`.
 pub(super) fn update_reserves(
@@ -182,9 +193,16 @@ pub(super) fn update_reserves(
     for job in jobs.iter().filter(|job| job.has_core) {
         allocation.try_cover(job, ALL_EXTENSIONS, half_funds);
     }
-    for job in lies.filter(|job| job.trace_bytes.is_some()) {
+    let mut claims = Vec::from_iter(lies.filter_map(|job| Some((job, job.trace_bytes?))));
+    claims.sort_by_key(|(job, _)| (!allocation.has_bond(job), Reverse(job.bond)));
+    let mut pending_bytes = 0;
+    for (job, trace_bytes) in claims {
+        if pending_bytes >= MAX_PENDING_TRACE_BYTES && !allocation.has_bond(job) {
+            break;
+        }
         let purpose = allocation.create_bond_purpose(job);
         allocation.try_reserve(job, purpose, balance, half_funds.saturating_sub(bonded.0));
+        pending_bytes += if allocation.has_bond(job) { trace_bytes } else { 0 };
     }
     allocation.reserves
 }

@@ -6,12 +6,12 @@ use std::{cmp::Reverse, path::PathBuf, sync::Arc};
 use gerdt_client::{Client, ClientError, Signer, decode_rows};
 use gerdt_types::limits::MAX_QUERY_RANGE_COUNT;
 use gerdt_types::tables::{Accounts, Claims, Table};
-use gerdt_types::{Account, AccountId, Action, Amount, Claim, Height, JobId, Parameters};
-use tokio::sync::watch;
-use tokio_util::task::AbortOnDropHandle;
+use gerdt_types::{
+    Account, AccountId, Action, Amount, Claim, Height, JobId, Parameters, TraceReference,
+};
 
-use super::challenges::{repeat_claim, repeat_extensions};
-use super::job::WatchedJob;
+use super::challenges::Challenger;
+use super::job::{JobProgress, WatchedJob};
 use super::reserves::{
     Exposure, Funds, Purpose, Reserves, has_full_reserve, is_covered, update_reserves,
 };
@@ -28,25 +28,22 @@ pub(super) struct Spender {
     reserve_file: StateFile,
     /// At the previous poll.
     balance: Amount,
-    extensions: watch::Sender<Vec<Action>>,
-    _extension_sender: AbortOnDropHandle<()>,
+    challenger: Challenger,
 }
 
 impl Spender {
     pub fn start(client: Client, signer: Signer, core_count: usize, reserve_path: PathBuf) -> Self {
-        let (signer, extensions) = (Arc::new(signer), watch::Sender::default());
-        let sender = repeat_extensions(client.clone(), signer.clone(), extensions.subscribe());
+        let signer = Arc::new(signer);
         let (reserve_file, reserves) = StateFile::open(reserve_path);
         Self {
             base_window_blocks: client.get_genesis().parameters.base_window_blocks,
+            challenger: Challenger::start(client.clone(), signer.clone()),
             client,
             signer,
             core_count,
             reserves: reserves.unwrap_or_default(),
             reserve_file,
             balance: Amount::ZERO,
-            extensions,
-            _extension_sender: AbortOnDropHandle::new(tokio::spawn(sender)),
         }
     }
 
@@ -60,7 +57,7 @@ impl Spender {
     ) -> Result<(Arc<BTreeMap<JobId, UncoveredJob>>, Amount), ClientError> {
         let account_id = self.signer.get_account();
         let changed_jobs = jobs.iter().filter(|(_, job)| {
-            job.progress.claim_sender.is_some()
+            job.progress.challenges.claim.is_some()
                 || (job.trace.is_some() && job.has_unchecked_claim())
         });
         let ids = Vec::from_iter(changed_jobs.map(|(&id, _)| id));
@@ -81,9 +78,11 @@ impl Spender {
         self.spend_reserves(jobs, height);
 
         let uncovered_jobs = exposures.iter().filter_map(|exposure| {
-            let &Exposure { id, has_core, has_lie, .. } = exposure;
+            let &Exposure { id, has_core, has_lie, is_late, .. } = exposure;
             let job = jobs.get_mut(&id)?;
-            job.progress.is_covered = is_covered(&self.reserves, exposure, job.progress.is_covered);
+            let is_delivered = !is_late || job.progress.challenges.has_quorum();
+            job.progress.is_covered =
+                is_delivered && is_covered(&self.reserves, exposure, job.progress.is_covered);
             let shortage = match (has_full_reserve(&self.reserves, id), has_core) {
                 _ if job.progress.is_covered => return None,
                 (true, _) => Shortage::Time,
@@ -98,35 +97,44 @@ impl Spender {
     }
 
     fn spend_reserves(&self, jobs: &mut BTreeMap<JobId, WatchedJob>, height: Height) {
-        let mut extensions = Vec::new();
-        for (&id, job) in jobs {
+        let (mut actions, mut extension_count) = (Vec::new(), 0);
+        for (&id, job) in jobs.iter_mut() {
             let purpose = self.reserves.get(&id).map(|&(purpose, _)| purpose);
             let due_height = job.find_due_deadline(height, self.base_window_blocks);
-            let progress = &mut job.progress;
-            let extension_count = progress.record.as_ref().map_or(0, |job| job.extension_count);
-            let due_height = due_height.filter(|_| {
-                matches!(purpose, Some(Purpose::Extensions(end_count)) if extension_count < end_count)
-            });
-            let create_extension =
-                |deadline_height| Action::ExtendWindow { job: id, deadline_height };
-            extensions.extend(due_height.map(create_extension));
+            let JobProgress { record, comparison, challenges, is_spending, .. } = &mut job.progress;
             let has_bond = purpose.is_some_and(Purpose::is_bond);
-            progress.is_spending = has_bond || due_height.is_some();
-            match job.trace.as_ref().filter(|_| has_bond && progress.comparison.has_lie) {
-                None => progress.claim_sender = None,
-                Some(trace) if progress.claim_sender.is_none() => {
-                    let (client, signer) = (self.client.clone(), self.signer.clone());
-                    let deadline_height = progress.deadline_height.subscribe();
-                    let sender = repeat_claim(client, signer, id, trace.clone(), deadline_height);
-                    progress.claim_sender = Some(AbortOnDropHandle::new(tokio::spawn(sender)));
+            // The extension beside a bond is for a claim that the link has not carried in time.
+            let is_claim_delayed =
+                challenges.claim.as_ref().is_some_and(|(claim, _)| !claim.has_quorum())
+                    && due_height <= Some(height + 2 * self.base_window_blocks / 3);
+            let end_count = match purpose {
+                Some(Purpose::Extensions(end_count)) => end_count,
+                Some(Purpose::Bond(end_count)) if is_claim_delayed => end_count,
+                _ => 0,
+            };
+            let due_height = due_height
+                .filter(|_| record.as_ref().is_some_and(|job| job.extension_count < end_count));
+            *is_spending = has_bond || due_height.is_some();
+            challenges
+                .extension
+                .take_if(|(deadline_height, _)| Some(*deadline_height) != due_height);
+            if let (Some(deadline_height), None) = (due_height, &challenges.extension) {
+                actions.push((id, Action::ExtendWindow { job: id, deadline_height }));
+                extension_count += 1;
+            }
+            match job.trace.as_ref().filter(|_| has_bond && comparison.has_lie) {
+                None => challenges.claim = None,
+                Some(trace) if challenges.claim.is_none() => {
+                    let trace = TraceReference::Full(trace.clone().into());
+                    actions.push((id, Action::Claim { job: id, trace, shards: None }));
                 }
                 Some(_) => {}
             }
         }
-        if *self.extensions.borrow() != extensions {
-            tracing::info!(job_count = extensions.len(), "extending windows");
-            self.extensions.send_replace(extensions);
+        if extension_count > 0 {
+            tracing::info!(job_count = extension_count, "extending windows");
         }
+        self.challenger.queue_actions(jobs, actions);
     }
 
     /// Returns the exposures of `jobs` by rank.

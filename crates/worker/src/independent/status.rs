@@ -32,7 +32,8 @@ pub struct Coverage {
 pub enum Shortage {
     Cores,
     Funds,
-    /// The job has its reserve, but got it with less than half of `base_window_blocks` left.
+    /// The job has its reserve. But with half of `base_window_blocks` left it had none, or no quorum
+    /// had admitted the transaction that it needs.
     Time,
 }
 
@@ -50,12 +51,15 @@ pub struct UncoveredJob {
 /// The state of a watcher after a poll.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct WatchStatus {
-    /// Whether the latest poll has failed. The watcher then protects no job, and the rest is outdated.
+    /// Whether the latest poll has failed or is overdue, or its state may be that of a validator which
+    /// is cut off. The watcher then protects no job, and the rest is outdated.
     pub is_disconnected: bool,
     pub coverage: Coverage,
     pub uncovered_jobs: Arc<BTreeMap<JobId, UncoveredJob>>,
     /// The jobs that were uncovered when they settled, whatever their outcome.
     pub settled_uncovered_count: usize,
+    /// The selected jobs that were aborted. `coverage` omits them.
+    pub aborted_count: usize,
     /// The balance plus bonds that cover every unsettled job.
     pub needed_funds: Amount,
 }

@@ -86,6 +86,10 @@ impl TraceWriter {
         self.send_operation(Operation::SaveVerdict(job, verdict));
     }
 
+    pub fn save_mark(&self, job: JobId, is_uncovered: bool) {
+        self.push_operation(move |store| store.save_mark(job, is_uncovered));
+    }
+
     /// Waits for all earlier operations.
     pub async fn flush_queue(&self) {
         let (sender, receiver) = oneshot::channel();

@@ -1,5 +1,5 @@
 //! What an independent watcher keeps across a restart: the traces of unsettled jobs, one file each,
-//! and the verdicts on settled ones, one file per batch.
+//! and the verdicts on settled ones and the changes of coverage, one file per batch.
 //!
 //! A missing or damaged trace costs only its execution, and a lost verdict counts as missed, so
 //! nothing is synced.
@@ -17,10 +17,12 @@ use super::Verdict;
 /// Versions the files. Each holds a checksum and a trace.
 const FORMAT_TAG: &str = "saved trace v2";
 const DIRECTORY_NAME: &str = "traces";
-/// Each line of its files holds a job's index and one of [`VERDICT_NAMES`].
+/// Each line of its files holds a job's index and one of [`VERDICT_NAMES`] or [`MARK_NAMES`].
 const VERDICT_DIRECTORY_NAME: &str = "verdicts";
 const VERDICT_NAMES: [(Verdict, &str); 2] =
     [(Verdict::Confirmed, "confirmed"), (Verdict::Contradicted, "contradicted")];
+/// By whether the job is uncovered. A job's last mark counts.
+const MARK_NAMES: [&str; 2] = ["covered", "uncovered"];
 
 #[derive(Clone)]
 pub(super) struct TraceStore {
@@ -60,20 +62,42 @@ impl TraceStore {
 
     /// Saves the `verdict` on a settled job, and only then deletes its trace.
     pub fn replace_trace(&self, job: JobId, verdict: Verdict) -> std::io::Result<()> {
-        // The leading line break ends a line that a full disk has truncated.
-        let line = format!("\n{} {}", job.index, VERDICT_NAMES[verdict as usize].1);
-        let path = self.get_verdict_path(job.batch);
-        fs::File::options().append(true).create(true).open(path)?.write_all(line.as_bytes())?;
+        self.append_line(job, VERDICT_NAMES[verdict as usize].1)?;
         self.delete_trace(job);
         Ok(())
     }
 
+    pub fn save_mark(&self, job: JobId, is_uncovered: bool) {
+        if let Err(error) = self.append_line(job, MARK_NAMES[usize::from(is_uncovered)]) {
+            tracing::warn!(%job, %error, "cannot save a job's coverage in data_dir");
+        }
+    }
+
+    fn append_line(&self, job: JobId, name: &str) -> std::io::Result<()> {
+        // The leading line break ends a line that a full disk has truncated.
+        let (line, path) = (format!("\n{} {name}", job.index), self.get_verdict_path(job.batch));
+        fs::File::options().append(true).create(true).open(path)?.write_all(line.as_bytes())
+    }
+
     /// Returns the verdicts on the jobs of `batch`, by index.
     pub fn load_verdicts(&self, batch: BatchNumber) -> BTreeMap<u32, Verdict> {
+        self.load_lines(batch, |name| Some(VERDICT_NAMES.iter().find(|row| row.1 == name)?.0))
+    }
+
+    /// Returns whether each marked job of `batch` is uncovered, by index.
+    pub fn load_marks(&self, batch: BatchNumber) -> BTreeMap<u32, bool> {
+        self.load_lines(batch, |name| MARK_NAMES.contains(&name).then(|| name == MARK_NAMES[1]))
+    }
+
+    fn load_lines<T>(
+        &self,
+        batch: BatchNumber,
+        parse_name: impl Fn(&str) -> Option<T>,
+    ) -> BTreeMap<u32, T> {
         let bytes = fs::read(self.get_verdict_path(batch)).unwrap_or_default();
         let parse_line = |line: &str| {
             let (index, name) = line.split_once(' ')?;
-            Some((index.parse().ok()?, VERDICT_NAMES.iter().find(|row| row.1 == name)?.0))
+            Some((index.parse().ok()?, parse_name(name)?))
         };
         String::from_utf8_lossy(&bytes).lines().filter_map(parse_line).collect()
     }

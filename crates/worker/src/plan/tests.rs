@@ -282,7 +282,7 @@ fn result_is_kept_until_another_claim_has_its_trace() {
 
 #[test]
 fn only_a_challenge_exceeds_the_limit_on_active_sends() {
-    let challenge = create_claim_plan(TraceReference::Full(create_trace()), 1);
+    let challenge = create_claim_plan(TraceReference::Full(create_trace()), CHALLENGE_ATTEMPT);
     for (leading_trace, expected) in
         [(None, WorkerPlan::Wait(WaitReason::Inclusion)), (Some(Hash([9; 32])), challenge)]
     {

@@ -7,6 +7,7 @@ mod mock;
 mod archive;
 mod authorization;
 mod decoys;
+mod delivery;
 mod downloads;
 mod inputs;
 mod leases;
@@ -258,10 +259,19 @@ impl Fixture {
         batch_ids: &[&str],
         config: WorkerConfig,
     ) -> RunningWatcher {
+        self.start_watcher_of(SELECTED_BENEFICIARY, batch_ids, config).await
+    }
+
+    async fn start_watcher_of(
+        &self,
+        beneficiary: &str,
+        batch_ids: &[&str],
+        config: WorkerConfig,
+    ) -> RunningWatcher {
         let selection = JobSelection {
             owner: create_signer(OWNER).get_account(),
             batch_ids: batch_ids.iter().map(|id| id.to_string()).collect(),
-            beneficiaries: [SELECTED_BENEFICIARY.into()].into(),
+            beneficiaries: [beneficiary.into()].into(),
         };
         let (sender, status) = watch::channel(None);
         let on_change = move |status: &WatchStatus| _ = sender.send_replace(Some(status.clone()));
@@ -290,6 +300,18 @@ async fn new_batches_are_read_in_one_request_and_only_once() {
     watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
     // A slow reply makes the client repeat its request to each other validator.
     assert!(request_count.load(Ordering::Relaxed) <= VALIDATOR_COUNT, "{request_count:?}");
+}
+
+#[tokio::test]
+async fn a_beneficiary_is_selected_in_every_spelling_that_looks_the_same() {
+    let fixture = Fixture::start().await;
+    let spellings = ["12345", "0012345", "12345.0", "123450"];
+    let specs =
+        (0..).zip(spellings).map(|(index, reference)| fixture.create_spec(index, reference));
+    fixture.apply_actions(OWNER, create_batch_actions(0, &Vec::from_iter(specs)));
+    let mut watcher = fixture.start_watcher_of("012345", &[], fixture.create_config(1)).await;
+    let coverage = watcher.wait_for_coverage(|coverage| coverage.backlog_count == 0).await;
+    assert_eq!(coverage, Coverage { checked_count: 3, ..Coverage::default() });
 }
 
 #[tokio::test]

@@ -120,6 +120,29 @@ fn a_withdrawal_uncovers_the_latest_jobs_and_an_unread_job_keeps_its_reserve() {
     );
 }
 
+#[test]
+fn lies_beyond_the_pending_trace_limit_keep_their_extensions_and_the_largest_bonds_go_first() {
+    const TRACE_BYTES: u64 = 32 << 10;
+    let create_large_lie = |index| Exposure {
+        trace_bytes: Some(TRACE_BYTES),
+        ..create_lie(index, 1_000_000 + u64::from(index), 10_000)
+    };
+    let (mut jobs, funds) =
+        (Vec::from_iter((0..40_000).map(create_large_lie)), create_funds(1 << 50, 0));
+    let mut reserves = Reserves::new();
+    for claimed_count in [0, 100, 512, 0] {
+        jobs.truncate(jobs.len() - claimed_count);
+        reserves = update_reserves(reserves, &jobs, false, &funds);
+        let first_bond_index = (jobs.len() as u64 - MAX_PENDING_TRACE_BYTES / TRACE_BYTES) as u32;
+        for (index, purpose) in list_purposes(&reserves) {
+            assert_eq!(
+                purpose,
+                if index < first_bond_index { ALL_EXTENSIONS } else { Purpose::Bond(1) }
+            );
+        }
+    }
+}
+
 /// The polls from a claim or an extension to the deadline. A transaction takes at most three.
 const WINDOW_POLL_COUNT: u32 = 6;
 const POLL_COUNT: u32 = 400;

@@ -1,0 +1,26 @@
+# One queue of challenges for each validator
+
+**Problem.** A watcher's requests grew with the lies, until [its polls starved](bugs/claim-resends-starve-watch.md).
+With the largest traces, 40,000 claims are 1.3 GB for each validator, and blocks carry at most 1 MiB each. So no transport puts them all into one window of 60 s.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A task for each lie (0.6.0) | 20,000 lies: the target became final, 7,023 MiB |
+| Cancel each request at its timeout | Not built. The requests still grow with the lies, and HTTP/2 closes a connection after many resets |
+| Challenges inside the [upload budget](transfer-budget.md) | Not built. A frozen validator looks like a slow link for 6 s, so 33 of them could hold the budget for a whole window |
+| A queue for each validator, with four requests of 40 KiB | The same lies, on the same four cores: the target was challenged after 6 s, 730 MiB |
+
+## Choice
+
+The queue. A frozen validator holds only its own four requests, and 40 KiB need none of a validator's memory for large bodies.
+
+- Unadmitted transactions go first, then extensions, then the largest limits.
+- `pending` means saved on disk, so that validator gets repetitions at up to 20 s. They never stop, because f validators can lie and one can lose its disk.
+  A verifier's claim is only in memory, so it keeps the interval of 2.5 s.
+- A bond replaces a lie's extensions only while under 16 MiB of traces are pending, which is half of a mempool lane. The other lies keep their whole reserves.
+- A claim without 2f+1 admissions gets an extension with two thirds of the window left. With half left, the job is reported as uncovered.
+- Signed receipts only feed a log line, but the API's reference promises it. They are read for one claim at a time.
+
+**Wrong guess.** The timeout of a request first doubled up to 20 s. In virtual time, a claim then had no quorum 12 s after a partition had healed. It stops at 10 s.

@@ -1,0 +1,40 @@
+# One transfer budget for each direction
+
+**Problem.** Each transfer had its own timeouts and hedges. It blamed slowness on a validator and added a request, so a slow link collapsed:
+for [a watcher](bugs/slowed-link-starves-watcher.md), [the archive](bugs/slow-link-never-reads-archive.md), [an upload](bugs/slow-uplink-fails-large-dataset.md)
+and [a follower](bugs/slow-link-never-syncs-follower.md). [The reference](../docs/reference/client.md#transfer-budgets) has today's rules.
+
+## Options that were rejected on paper
+
+- **Two seconds of goodput, in requested bytes.** A result's 34 shards on distant connections of 300 kB/s each would exceed it, although the link is idle. Each cancellation
+  then lowers the goodput, down to two requests. So a request counts for at most 384 KiB: while each gets 64 KiB/s, a poll gets that too.
+- **Pausing requests.** Socket buffers hold a whole shard, so only a cancellation frees the link.
+- **Any silent request leaves the budget.** Behind a long queue on the link every new request is silent. Only a later request, or an idle link, is evidence.
+- **Deleting the limit of eight timeout periods.** A Byzantine source could then hold a follower for 8 MiB at 4 KiB/s. It stays.
+
+## Measurements
+
+In virtual time, with a round trip of 40 ms and equal shares of the link (`transfer_budget/tests.rs`). A slow validator sends 5 kB/s on each connection.
+
+| Case, with 100 validators of which 33 are slow | Rule | Result |
+|---|---|---|
+| 64 packs on a fast link | A request lags only in the sample in which another overtakes it | 28 s: the fast requests had ended, so the rest looked like a full link |
+| | It lags for 3 s | 4.1 s, and 1.1 s without slow validators |
+| 24 archive pages at 400 kB/s, which need 63 s | Probes up to 16 s apart | 211 s for one order of the validators |
+| | Up to 4 s apart | 67 s, with 2% more bytes. Seven seeds stay under twice the least time |
+| 12 packs uploaded at 300 kbit/s: the first and the last quorum | Oldest shards first | 627 s and 2,195 s. The command fails after 240 s without one |
+| | Lagging holders last | 612 s and 2,144 s: most had no upload that showed it |
+| | Shards whose packs have a quorum last | 138 s and 1,638 s |
+| | An overtaken upload lags after 3 s, not 6 s | 138 s and 1,651 s; with four validators the first took 100 s instead of 126 s |
+| | The fastest holders first, and ranks renewed every 3 s | 138 s and 1,426 s |
+
+With 4 and 100 validators at 400 kB/s and 50 kB/s, downloads move under 1.1 times their payload, and a poll of 8 KiB takes about 1 s at most.
+
+## What it replaced, and what it costs
+
+The download window, the hedge counts of each download and the timeout factor of each holder are gone.
+Queries keep their own hedging, because a poll must not wait, and submissions keep their window.
+
+- A new client starts with 4 MiB, so a first burst of large downloads can take another round trip or half a second.
+- On a full uplink, the slowest third of the holders get their shards last, and may have to repair them.
+- Not measured: a link with a long queue or with loss, and result uploads of a whole night on many machines.
