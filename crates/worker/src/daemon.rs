@@ -145,7 +145,8 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
         let late_count = view.tasks.values().filter(is_late).count() as u32;
         if let Some(capacity) = view.capacity.as_ref().filter(|_| late_count > 0) {
             let kept_count = gerdt_types::count_kept_cores(late_count, capacity.core_count);
-            runtime.pool.change_background_ranks(create_late_rank_map(view.height, kept_count));
+            let map_rank = create_late_rank_map(view.height, view.lending_blocks, kept_count);
+            runtime.pool.change_background_ranks(map_rank);
         }
     }
 

@@ -85,16 +85,18 @@ pub(crate) fn get_lease_rank(task: &Task, spec: &JobSpec) -> Option<[u64; 3]> {
     Some([assigned_height, late_height, u64::MAX - spec.expected_steps])
 }
 
-/// Returns the map of ranks that moves the executions whose leases are late at `height`, except the
-/// first `kept_count`, behind those that are on time (L4).
+/// Returns the map of ranks that moves the executions whose leases are late or older than `lending_blocks`
+/// at `height`, except the first `kept_count`, behind the others (L4).
 pub(crate) fn create_late_rank_map(
     height: Height,
+    lending_blocks: u64,
     mut kept_count: u32,
 ) -> impl FnMut([u64; 3]) -> [u64; 3] {
     const LATE_RANK: u64 = u64::MAX - 1;
     move |rank| {
         let ([LATE_RANK, assigned_height, late_height] | [assigned_height, late_height, _]) = rank;
-        if !(assigned_height..height).contains(&late_height) {
+        let lending_height = late_height.min(assigned_height.saturating_add(lending_blocks));
+        if !(assigned_height..height).contains(&lending_height) {
             rank
         } else if kept_count > 0 {
             kept_count -= 1;
@@ -173,9 +175,18 @@ mod tests {
     #[test]
     fn only_the_late_executions_beyond_the_kept_ones_follow_those_on_time() {
         let ranks = [[1, 8, 5], [2, 9, 5], [3, 10, 5], [4, 0, 0]];
-        let [kept, lent, on_time, other] = ranks.map(create_late_rank_map(10, 1));
+        let [kept, lent, on_time, other] = ranks.map(create_late_rank_map(10, 100, 1));
         assert!(kept < on_time && on_time < lent && lent < [u64::MAX; 3]);
         assert_eq!([on_time, other], ranks[2..]);
-        assert!(create_late_rank_map(10, 1)(lent) < on_time);
+        assert!(create_late_rank_map(10, 100, 1)(lent) < on_time);
+    }
+
+    #[test]
+    fn an_execution_that_is_older_than_lending_blocks_follows_a_later_one_although_it_is_on_time() {
+        let ranks = [[1, 5000, 5], [100, 150, 5]];
+        for (height, expected) in [(101, true), (102, false)] {
+            let [long, short] = ranks.map(create_late_rank_map(height, 100, 0));
+            assert_eq!(long < short, expected, "height {height}");
+        }
     }
 }

@@ -43,6 +43,8 @@ pub(crate) struct View {
     pub block_interval: Duration,
     /// The interval at which a worker with a lease can register for free.
     pub renewal_blocks: u64,
+    /// The age from which a lease lends its core although it is on time (L4).
+    pub lending_blocks: u64,
     pub now: Instant,
     pub is_draining: bool,
     /// When a drain ends even if tasks are left.
@@ -103,6 +105,7 @@ impl View {
             capacity,
             block_interval: Duration::from_millis(parameters.block_interval_ms),
             renewal_blocks: parameters.compute_renewal_blocks(),
+            lending_blocks: parameters.compute_lending_blocks(),
             now: Instant::now(),
             is_draining: false,
             drain_deadline: None,
@@ -212,10 +215,11 @@ impl View {
         self.find_overdue_height(state).is_some_and(|height| height <= self.height)
     }
 
-    /// Whether the lease of `state` is late while owners compete, and so yields to the others (L4).
+    /// Whether the lease of `state` is late or long while jobs compete, and so yields to the others (L4).
     pub fn lends_core(&self, state: &TaskState) -> bool {
         self.worker.as_ref().is_some_and(|worker| worker.is_shared)
-            && matches!(state.task, Task::Execute { late_height, .. } if late_height < self.height)
+            && matches!(state.task, Task::Execute { assigned_height, late_height, .. }
+                if late_height.min(assigned_height + self.lending_blocks) < self.height)
     }
 
     /// Whether an executor's lease needs the whole core. With a quarter of it until the lease is overdue,
