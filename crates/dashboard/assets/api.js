@@ -13,7 +13,10 @@ export async function fetchJson(path, signal, parameters = {}) {
     Object.entries(parameters).filter(([, value]) => value !== undefined),
   );
   const signals = [signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)];
-  const response = await fetch(`api/${path}?${query}`, { signal: AbortSignal.any(signals) });
+  const response = await fetch(`api/${path}?${query}`, {
+    signal: AbortSignal.any(signals),
+    headers: { "gerdt-accept-preliminary": "1" },
+  });
   if (response.ok) return response.json();
   if (response.status === 400) throw createAddressError("its filter, page or account is unknown");
   throw Object.assign(new Error(await response.text()), { status: response.status });

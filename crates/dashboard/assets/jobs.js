@@ -23,12 +23,23 @@ function createPaymentBadge({ payment }) {
   return createBadge(payment, formatLabel(payment));
 }
 
-function describePaymentSource({ payment, payment_source, bank_status }) {
+/** Returns the parts of the payout, unless its state has all of it. */
+function describeAmounts({ payout, payment, payment_amounts }) {
+  const parts = Object.entries(payment_amounts);
+  if (payout === null || (parts.length === 1 && payment_amounts[payment] === payout)) return [];
+  const labels = { payable: "due", overpaid: "recoverable" };
+  return parts.map(
+    ([state, amount]) => `${formatAmount(amount)} ${labels[state] ?? formatLabel(state)}`,
+  );
+}
+
+function describePaymentSource(row) {
+  const { payment, payment_source, bank_status } = row;
   // The other batch of these states has decided the payment, and may have paid nothing.
   const prefixes = { exported: "run", held: "by", superseded: "by", ambiguous: "see" };
   const source = payment_source && `${prefixes[payment] ?? "paid in"} ${payment_source}`;
   const answer = bank_status !== "unanswered" && BANK_LABELS[bank_status];
-  return [source, answer].filter(Boolean).join(" · ");
+  return [...describeAmounts(row), source, answer].filter(Boolean).join(" · ");
 }
 
 /** The heading of the payouts sorts them: descending, then ascending, then no longer. */
@@ -139,9 +150,10 @@ export function renderAbsentJob(route, { hidden_count }) {
   setChildren("job", createElement("p", { class: "muted" }, ...content));
 }
 
-function createTransferItem({ run_id, amount, bank_status, bank_reason }, currency) {
+function createTransferItem({ run_id, amount, kept_amount, bank_status, bank_reason }, currency) {
+  const kept = kept_amount === null ? "" : `, of which ${formatAmount(kept_amount)} is kept`;
   const reason = bank_reason === null ? "" : ` (${bank_reason})`;
-  const badge = createBadge(bank_status, BANK_LABELS[bank_status] + reason);
+  const badge = createBadge(bank_status, BANK_LABELS[bank_status] + reason + kept);
   return createElement("div", {}, `${formatAmount(amount)} ${currency} in run ${run_id} `, badge);
 }
 

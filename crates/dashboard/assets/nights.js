@@ -23,12 +23,16 @@ function getDurationS({ created_s, finished_s }) {
 }
 
 function describeState({ state, finished_s, cutoff_s, late, failed_count, unverified }) {
+  if (state === "running" && cutoff_s !== null && Date.now() / 1000 > cutoff_s) {
+    return createBadge("error", "cut-off missed");
+  }
   if (state !== "settled") return createBadge(state === "running" ? state : "warning", state);
   if (finished_s === null) return createBadge("", state);
-  const className = failed_count + unverified.count > 0 ? "warning" : "ok";
+  // This view reads no payments, so only the batch's page can be green.
+  const className = failed_count + unverified.count > 0 ? "warning" : "";
   const isLate = late.count > 0;
   const margin = `${formatDuration(Math.abs(cutoff_s - finished_s))} ${isLate ? "after" : "before"}`;
-  const badge = isLate ? createBadge("error", "settled late") : createBadge(className, state);
+  const badge = createBadge(...(isLate ? ["error", "settled late"] : [className, "jobs settled"]));
   return [badge, createMutedText(`${margin} the cut-off`)];
 }
 

@@ -111,8 +111,9 @@ function renderPayments(route, { payments, runs }, formatValue) {
       createElement("span", { class: "number" }, formatCount(count)),
       createElement("span", { class: "number" }, formatValue(value)),
     );
+  const formatState = (state) => formatLabel(state) + (state === "unsettled" ? " (limits)" : "");
   const rows = PAYMENT_STATES.filter((state) => payments[state]).map((payment) =>
-    createRow({ payment }, payment, formatLabel(payment), payments[payment]),
+    createRow({ payment }, payment, formatState(payment), payments[payment]),
   );
   const runRows = runs.flatMap(({ run_id: run, state, total, answers }) => {
     const label = `run ${run}${state === "recorded" ? "" : ` · ${formatLabel(state)}`}`;

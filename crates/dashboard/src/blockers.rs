@@ -105,6 +105,13 @@ impl BlockerSource<'_> {
             let blocker = self.create_blocker(Party::Approvers, &problem, action);
             blockers.push(Blocker { amount: Some(run.total.value), ..blocker });
         }
+        blockers.extend(self.overview.runs.iter().filter_map(|run| {
+            self.create_task(
+                Some(&run.conflicts),
+                "payment(s) of one run have answers that contradict each other.",
+                "Ask the bank, and declare each as unpaid, reinstated or partly paid with `gerdt payment reconcile`.",
+            )
+        }));
         blockers
     }
 
@@ -179,12 +186,13 @@ impl BlockerSource<'_> {
 
     /// Names the owner's other tasks, which keep no further job from being paid.
     pub fn list_tasks(&self) -> Vec<Blocker> {
-        let Overview { payments, totals, runs, unsettled_count, .. } = self.overview;
+        let Overview { payments, totals, unsettled_count, .. } = self.overview;
         let mut refused = Total::default();
         for view in self.snapshot.iter_jobs().filter(|view| view.payment == PaymentState::Payable) {
-            let status = view.payment_row.and_then(|row| row.bank_status);
-            if matches!(status, Some(BankStatus::Rejected | BankStatus::Returned)) {
-                refused.add_job(view.get_payment_amount());
+            if let Some(row) = view.payment_row
+                && matches!(row.bank_status, Some(BankStatus::Rejected | BankStatus::Returned))
+            {
+                refused.add_job(row.due);
             }
         }
         let tasks = [
@@ -206,7 +214,17 @@ impl BlockerSource<'_> {
             (
                 payments.get(&PaymentState::Held),
                 "job(s) are held.",
-                "To pay them, run `gerdt payment release`.",
+                match self.snapshot.get_batch().is_aborted() {
+                    true => {
+                        "The abort holds them. Only if they are right, run `gerdt payment release --all-finished`."
+                    }
+                    false => "To pay them, run `gerdt payment release`.",
+                },
+            ),
+            (
+                payments.get(&PaymentState::OverLimit),
+                "job(s) exceed their policy's aggregate limit. The amount stays unpaid.",
+                "Check the limits with `gerdt policy show`.",
             ),
             (
                 payments.get(&PaymentState::Overpaid),
@@ -214,12 +232,8 @@ impl BlockerSource<'_> {
                 "Recover the difference from their beneficiaries.",
             ),
         ];
-        let conflicts = runs.iter().map(|run| {
-            let problem = "payment(s) of one run have answers that contradict each other.";
-            (Some(&run.conflicts), problem, "Ask the bank whether it has paid them.")
-        });
-        let tasks = tasks.into_iter().chain(conflicts);
         tasks
+            .into_iter()
             .filter_map(|(total, problem, action)| self.create_task(total, problem, action))
             .collect()
     }

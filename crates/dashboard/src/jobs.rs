@@ -3,7 +3,7 @@
 use crate::{
     error::ApiError,
     search::SearchText,
-    snapshot::{BatchSnapshot, DisplayStatus, JobView},
+    snapshot::{BatchSnapshot, DisplayStatus, JobView, create_pending_error},
 };
 use axum::http::StatusCode;
 use gerdt_client::PaymentState;
@@ -11,7 +11,10 @@ use gerdt_payments::BankStatus;
 use gerdt_types::{Amount, Height, Job, JobSpec, JobStatus, validate_range};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use std::{cmp::Reverse, collections::HashSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashSet},
+};
 
 const DEFAULT_PAGE_SIZE: u64 = 100;
 const MAX_PAGE_SIZE: u64 = 10_000;
@@ -81,6 +84,9 @@ pub struct JobRow {
     payment: PaymentState,
     /// The run of an exported job, or the other batch that is the reason for `payment`.
     payment_source: Option<String>,
+    /// The parts of the payout by state: those that `payment list` has as instructed, due, over the
+    /// limit or recoverable, or else the payout.
+    payment_amounts: BTreeMap<PaymentState, Amount>,
     /// The bank's answer to the job's latest payment.
     bank_status: Option<BankStatus>,
 }
@@ -117,6 +123,7 @@ impl JobRow {
             description: describe_job(view.job, snapshot),
             payment: view.payment,
             payment_source: view.get_payment_source().cloned(),
+            payment_amounts: view.list_payment_amounts().collect(),
             bank_status: view.payment_row.and_then(|row| row.bank_status),
         }
     }
@@ -142,7 +149,13 @@ impl JobQuery {
             .map_err(|error| ApiError(StatusCode::BAD_REQUEST, error.to_string()))
     }
 
-    pub fn select_page(&self, snapshot: &BatchSnapshot) -> JobPage {
+    pub fn select_page(&self, snapshot: &BatchSnapshot) -> Result<JobPage, ApiError> {
+        let selects_payments = self.run.is_some()
+            || self.bank.is_some()
+            || self.payment.is_some_and(|state| state != PaymentState::Unexported);
+        if selects_payments && snapshot.payments.is_none() {
+            return Err(create_pending_error());
+        }
         let search = SearchText::new(self.search.as_deref().unwrap_or_default());
         let (order, paid_indexes) =
             (self.sort.unwrap_or(JobOrder::Urgency), self.list_paid_indexes(snapshot));
@@ -164,21 +177,22 @@ impl JobQuery {
         let page = sort_page(&mut keys, page_index * page_size, page_size).iter();
         let rows = page.map(|key| JobRow::new(&snapshot.get_job(key.2), snapshot)).collect();
         let height = snapshot.records.height;
-        JobPage { height, match_count, hidden_count, page_index, page_count, rows }
+        Ok(JobPage { height, match_count, hidden_count, page_index, page_count, rows })
     }
 
     /// Returns the jobs that `run` and `bank` select, unless both are absent.
     fn list_paid_indexes(&self, snapshot: &BatchSnapshot) -> Option<HashSet<u32>> {
         let runs = (snapshot.get_runs().iter())
             .filter(|run| self.run.as_ref().is_none_or(|id| *id == run.summary.run_id));
-        let transfers = (runs.flat_map(|run| &run.transfers))
-            .filter(|row| self.bank.is_none_or(|status| status == row.bank_status));
+        let transfers = (runs.flat_map(|run| &run.transfers)).filter(|row| {
+            self.bank.is_none_or(|status| row.list_amounts().any(|part| part.0 == status))
+        });
         (self.run.is_some() || self.bank.is_some())
             .then(|| transfers.map(|row| row.job_index).collect())
     }
 
     fn matches_job(&self, view: &JobView) -> bool {
-        self.payment.is_none_or(|state| state == view.payment)
+        self.payment.is_none_or(|state| view.list_payment_amounts().any(|row| row.0 == state))
             && match self.filter.unwrap_or(JobFilter::All) {
                 JobFilter::All => true,
                 JobFilter::Blocking => view.is_blocking(),

@@ -44,6 +44,7 @@ pub struct Overview {
     /// By status. The values are payouts for `final` and `unverified`, and otherwise limits.
     #[schemars(with = "BTreeMap<String, Total>")]
     pub totals: BTreeMap<DisplayStatus, Total>,
+    /// By state. A job counts in each state that has a part of its payout, and an unsettled one with its limit.
     pub payments: BTreeMap<PaymentState, Total>,
     /// Oldest first.
     pub runs: Vec<RunSummary>,
@@ -102,7 +103,9 @@ impl Overview {
                 _ => limit,
             };
             self.totals.entry(status).or_default().add_job(value);
-            self.payments.entry(view.payment).or_default().add_job(view.get_payment_amount());
+            for (state, amount) in view.list_payment_amounts() {
+                self.payments.entry(state).or_default().add_job(amount);
+            }
             self.blocking_count += usize::from(view.is_blocking());
             self.fraud_count += usize::from(view.job.eliminated_claim_count > 0);
             self.settled_count += usize::from(view.job.settlement.is_some());

@@ -11,7 +11,7 @@ use crate::{
     network::NetworkView,
     overview::Overview,
     search::{NameCache, SearchQuery, SearchResult},
-    snapshot::{BatchSnapshot, SnapshotCache},
+    snapshot::{BatchSnapshot, SnapshotCache, create_pending_error},
     summary::{BatchSummary, SummaryCache},
 };
 use aide::{
@@ -22,7 +22,7 @@ use aide::{
 use axum::{
     Json, Router,
     extract::{Path, Query, State},
-    http::StatusCode,
+    http::HeaderMap,
     routing::get,
 };
 use gerdt_client::{BatchRow, Client, Payment, Verified};
@@ -33,6 +33,8 @@ use std::sync::Arc;
 use tokio::sync::watch;
 
 const PAYMENT_PAGE_SIZE: usize = 10_000;
+/// The page sends this, because it marks the jobs whose payments are not read yet.
+const PRELIMINARY_HEADER: &str = "gerdt-accept-preliminary";
 
 pub struct Dashboard {
     pub client: Client,
@@ -164,8 +166,14 @@ impl Dashboard {
         add_asset_routes(router.route("/api/openapi.json", get(Json(Arc::new(document)))))
     }
 
-    async fn fetch_snapshot(&self, batch: BatchNumber) -> Result<Arc<BatchSnapshot>, ApiError> {
-        self.snapshots.fetch_snapshot(&self.client, batch).await
+    async fn fetch_snapshot(
+        &self,
+        batch: BatchNumber,
+        headers: &HeaderMap,
+    ) -> Result<Arc<BatchSnapshot>, ApiError> {
+        self.snapshots
+            .fetch_snapshot(&self.client, batch, headers.contains_key(PRELIMINARY_HEADER))
+            .await
     }
 
     fn get_network(&self) -> NetworkView {
@@ -186,8 +194,12 @@ async fn list_batches(dashboard: SharedDashboard) -> ApiResult<BatchList> {
     Ok(Json(BatchList { height, owner, account, currency, batches: batches.collect() }))
 }
 
-async fn get_batch(dashboard: SharedDashboard, path: Path<BatchPath>) -> ApiResult<Overview> {
-    let snapshot = dashboard.fetch_snapshot(path.batch).await?;
+async fn get_batch(
+    dashboard: SharedDashboard,
+    path: Path<BatchPath>,
+    headers: HeaderMap,
+) -> ApiResult<Overview> {
+    let snapshot = dashboard.fetch_snapshot(path.batch, &headers).await?;
     Ok(Json(Overview::new(&snapshot, &dashboard.get_network(), dashboard.options.cutoff)))
 }
 
@@ -200,13 +212,18 @@ async fn list_jobs(
     dashboard: SharedDashboard,
     path: Path<BatchPath>,
     query: Query<JobQuery>,
+    headers: HeaderMap,
 ) -> ApiResult<JobPage> {
     query.validate_page_size()?;
-    Ok(Json(query.select_page(&*dashboard.fetch_snapshot(path.batch).await?)))
+    Ok(Json(query.select_page(&*dashboard.fetch_snapshot(path.batch, &headers).await?)?))
 }
 
-async fn get_job(dashboard: SharedDashboard, path: Path<JobPath>) -> ApiResult<JobPanel> {
-    let snapshot = dashboard.fetch_snapshot(path.batch).await?;
+async fn get_job(
+    dashboard: SharedDashboard,
+    path: Path<JobPath>,
+    headers: HeaderMap,
+) -> ApiResult<JobPanel> {
+    let snapshot = dashboard.fetch_snapshot(path.batch, &headers).await?;
     let id = JobId { batch: path.batch, index: path.index };
     Ok(Json(JobPanel::fetch(&dashboard.client, &snapshot, id).await?))
 }
@@ -216,12 +233,8 @@ async fn list_payments(
     path: Path<BatchPath>,
     query: Query<PaymentQuery>,
 ) -> ApiResult<PaymentPage> {
-    let snapshot = dashboard.fetch_snapshot(path.batch).await?;
-    let rows = &(snapshot.payments.as_ref())
-        .ok_or_else(|| {
-            ApiError(StatusCode::SERVICE_UNAVAILABLE, "the payment log is still being read".into())
-        })?
-        .rows;
+    let snapshot = dashboard.fetch_snapshot(path.batch, &HeaderMap::new()).await?;
+    let rows = &snapshot.payments.as_ref().ok_or_else(create_pending_error)?.rows;
     let jobs = &snapshot.records.jobs;
     let start = jobs.partition_point(|(id, _)| id.index < query.start);
     Ok(Json(PaymentPage {

@@ -25,7 +25,9 @@ pub struct Transfer {
     #[serde(skip)]
     pub job_index: u32,
     amount: Amount,
-    pub bank_status: BankStatus,
+    bank_status: BankStatus,
+    /// Present if the owner has declared that the beneficiary has only this part of it.
+    kept_amount: Option<Amount>,
     /// The bank's reason code.
     bank_reason: Option<String>,
 }
@@ -33,6 +35,14 @@ pub struct Transfer {
 pub struct RunView {
     pub summary: RunSummary,
     pub transfers: Vec<Transfer>,
+}
+
+impl Transfer {
+    /// Returns its parts by the bank's answer. What the beneficiary has not kept is returned.
+    pub fn list_amounts(&self) -> impl Iterator<Item = (BankStatus, Amount)> {
+        let returned = self.kept_amount.map(|kept| (BankStatus::Returned, self.amount - kept));
+        [(self.bank_status, self.kept_amount.unwrap_or(self.amount))].into_iter().chain(returned)
+    }
 }
 
 impl RunView {
@@ -44,12 +54,18 @@ impl RunView {
         for (payment, state) in run.payments.iter().zip(run.list_bank_states()) {
             let &RunPayment { job_index, amount, .. } = payment;
             summary.total.add_job(amount);
-            summary.answers.entry(state.status).or_default().add_job(amount);
             if state.has_conflict {
                 summary.conflicts.add_job(amount);
             }
             let bank_reason = state.reason.map(str::to_owned);
-            transfers.push(Transfer { job_index, amount, bank_status: state.status, bank_reason });
+            let kept_amount = Some(state.compute_instructed(amount))
+                .filter(|&kept| state.status == BankStatus::Paid && kept < amount);
+            let transfer =
+                Transfer { job_index, amount, bank_status: state.status, kept_amount, bank_reason };
+            for (status, amount) in transfer.list_amounts() {
+                summary.answers.entry(status).or_default().add_job(amount);
+            }
+            transfers.push(transfer);
         }
         Self { summary, transfers }
     }

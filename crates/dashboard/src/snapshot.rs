@@ -1,6 +1,7 @@
 //! The jobs and payments of recently viewed batches, shared by all browsers.
 
 use crate::{error::ApiError, records::BatchRecords, runs::RunView};
+use axum::http::StatusCode;
 use gerdt_client::{Client, ClientError, Payment, PaymentState, SubmissionState, WaitReason};
 use gerdt_payments::{EventHistory, JobFacts, JobOutcome};
 use gerdt_types::{Amount, Batch, BatchNumber, Job, JobSpec, JobStatus, tables::ExecutionCounts};
@@ -17,7 +18,7 @@ use tokio::{
 };
 
 const MAX_AGE: Duration = Duration::from_secs(2);
-/// After a lookup has run this long, requests get the snapshot without its result.
+/// After a lookup has run this long, the page gets the snapshot without its result.
 const MAX_LOOKUP_WAIT: Duration = Duration::from_secs(8);
 /// After a refresh has run this long, requests get the previous snapshot, unless that is older than
 /// [`MAX_FALLBACK_AGE`]. A large batch takes seconds, which would delay every click.
@@ -71,7 +72,8 @@ struct SnapshotSlot {
     read_lock: Arc<Mutex<()>>,
     /// The time is the end of its read.
     complete: watch::Sender<Option<(Instant, Arc<BatchSnapshot>)>>,
-    /// The snapshot whose lookup has exceeded [`MAX_LOOKUP_WAIT`].
+    /// The snapshot whose lookup has exceeded [`MAX_LOOKUP_WAIT`]. It stays until a newer one
+    /// replaces it, so that no height falls.
     preliminary: watch::Sender<Option<Arc<BatchSnapshot>>>,
 }
 
@@ -119,14 +121,21 @@ impl<'a> JobView<'a> {
         }
     }
 
-    /// Returns the payout, or for a correction the difference that is paid, due or recoverable.
-    pub fn get_payment_amount(&self) -> Amount {
-        self.payment_row.map_or(self.job.get_payout(), |row| match row.state {
-            PaymentState::Exported => row.instructed,
-            PaymentState::Payable => row.due,
-            PaymentState::Overpaid => row.recoverable,
-            _ => row.payout,
-        })
+    /// Returns the job's state with its amount, and each other state whose column of `payment list` is
+    /// not zero. A state without a column has the payout, or the limit while the job is unsettled.
+    pub fn list_payment_amounts(&self) -> impl Iterator<Item = (PaymentState, Amount)> {
+        let columns = self.payment_row.into_iter().flat_map(|row| {
+            [
+                (PaymentState::Exported, row.instructed),
+                (PaymentState::Payable, row.due),
+                (PaymentState::OverLimit, row.over_limit),
+                (PaymentState::Overpaid, row.recoverable),
+            ]
+        });
+        let (state, own_column) = (self.payment, columns.clone().find(|row| row.0 == self.payment));
+        let payout = if self.job.has_ended() { self.get_payout() } else { self.spec.limit };
+        let others = columns.filter(move |row| row.0 != state && row.1 > Amount::ZERO);
+        [own_column.unwrap_or((state, payout))].into_iter().chain(others)
     }
 }
 
@@ -269,6 +278,10 @@ async fn are_other_batches_current(
     Ok(true)
 }
 
+pub fn create_pending_error() -> ApiError {
+    ApiError(StatusCode::SERVICE_UNAVAILABLE, "the payment log is still being read".into())
+}
+
 fn create_facts(view: JobView) -> JobFacts {
     JobFacts::new(view.index, view.spec, Some(view.job))
 }
@@ -300,9 +313,9 @@ impl SnapshotSlot {
                     lookup.await
                 }
             };
-            self.preliminary.send_replace(None);
             let snapshot = Arc::new(BatchSnapshot { payments: Some(result?), ..snapshot.clone() });
             self.complete.send_replace(Some((Instant::now(), snapshot.clone())));
+            self.preliminary.send_replace(None);
             Ok(snapshot)
         });
         task.await.expect("the read of a snapshot does not panic")
@@ -310,10 +323,12 @@ impl SnapshotSlot {
 }
 
 impl SnapshotCache {
+    /// Unless the caller `accepts_preliminary` snapshots, the result has its payments.
     pub async fn fetch_snapshot(
         &self,
         client: &Client,
         number: BatchNumber,
+        accepts_preliminary: bool,
     ) -> Result<Arc<BatchSnapshot>, ApiError> {
         let slot = self.select_slot(number).await;
         let mut receiver = slot.preliminary.subscribe();
@@ -323,9 +338,13 @@ impl SnapshotCache {
             slot.get_recent_snapshot(MAX_FALLBACK_AGE)
         };
         tokio::select! {
-            Some(snapshot) = fallback => Ok(snapshot),
+            biased;
             result = slot.clone().refresh_snapshot(client.clone(), number) => result,
-            Some(snapshot) = preliminary => Ok(snapshot),
+            Some(snapshot) = preliminary => match accepts_preliminary {
+                true => Ok(snapshot),
+                false => slot.get_recent_snapshot(MAX_FALLBACK_AGE).ok_or_else(create_pending_error),
+            },
+            Some(snapshot) = fallback => Ok(snapshot),
         }
     }
 

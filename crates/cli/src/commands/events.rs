@@ -1,9 +1,10 @@
 //! `gerdt events`.
 
 use crate::context::Context;
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use gerdt_client::{Client, ClientConfig, files::get_parent_directory};
 use gerdt_dashboard::events::{Detector, Event, EventLog, Webhook, parse_cursor};
+use gerdt_settlement::Cutoff;
 use gerdt_types::AccountId;
 use reqwest::Url;
 use std::{
@@ -14,7 +15,7 @@ use std::{
 #[derive(clap::Args)]
 pub struct EventArguments {
     /// The daily payment cut-off, in UTC. A batch is due at the first one after its submission
-    #[arg(long, value_name = "HH:MM", default_value = "06:00")]
+    #[arg(long, value_name = "HH:MM", default_value = "06:00", value_parser = parse_daily_cutoff)]
     pub cutoff: jiff::civil::Time,
     /// The file that keeps the events [default: events-CHAIN-OWNER.jsonl, beside the height file]
     #[arg(long, value_name = "FILE")]
@@ -37,6 +38,13 @@ pub struct Arguments {
     webhook_secret_file: Option<PathBuf>,
     #[command(flatten)]
     events: EventArguments,
+}
+
+fn parse_daily_cutoff(text: &str) -> Result<jiff::civil::Time> {
+    match text.parse() {
+        Ok(Cutoff::TimeOfDay(time)) => Ok(time),
+        _ => bail!("expected a time of day in UTC, without a date or zone, such as 06:00"),
+    }
 }
 
 fn parse_url(text: &str) -> Result<Url> {

@@ -34,12 +34,17 @@ pub struct Detector {
     pub(crate) cutoff: Time,
     pub(crate) log: EventLog,
     pub(crate) network: watch::Sender<NetworkView>,
+    /// The log's latest height at the start, which may be above that of a new height file.
+    start_height: Height,
 }
 
 impl Detector {
     /// Starts to poll the network. `cutoff` is the daily payment cut-off in UTC.
     pub async fn new(client: Client, owner: AccountId, cutoff: Time, log: EventLog) -> Self {
-        Self { network: network::start_polling(client.clone()).await, client, owner, cutoff, log }
+        // The next use of the log reports its error.
+        let start_height = log.read_quorum_height().await.unwrap_or_default();
+        let network = network::start_polling(client.clone()).await;
+        Self { network, client, owner, cutoff, log, start_height }
     }
 
     /// Logs what has happened since any process last did.
@@ -83,7 +88,8 @@ impl Detector {
     async fn detect_quorum_change(&self) -> Result<(), ApiError> {
         let NetworkView { has_quorum, is_reachable, height, .. } = *self.network.borrow();
         // A process that has had no reply yet knows the height of the previous one.
-        let height = if has_quorum { height } else { self.client.get_height() };
+        let height =
+            if has_quorum { height } else { self.client.get_height().max(self.start_height) };
         let row = QuorumData { height, is_reachable };
         let (name, kind) = match has_quorum {
             true => ("restored", EventKind::QuorumRestored(row)),

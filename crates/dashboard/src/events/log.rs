@@ -6,18 +6,21 @@ use gerdt_types::{AccountId, ChainId, Hash, Height, hash_value};
 use parking_lot::Mutex;
 use std::{
     collections::HashSet,
-    fs::File,
+    fs::{self, File, TryLockError},
     io::{self, BufRead, BufReader, Seek, SeekFrom, Write},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 /// The most events that one read returns.
 const MAX_READ_COUNT: usize = 1000;
 /// How often a reader looks for the events of other processes.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A process holds the lock for one read or sync, unless it is paused.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
 pub struct EventLog {
@@ -34,11 +37,33 @@ struct LogState {
     open_file: Option<File>,
     length_bytes: u64,
     events: Vec<Event>,
+    /// Without the suffix that names the source, which releases up to 0.6.0 did not write.
     ids: HashSet<String>,
     /// Commits to the ids so far, in order.
     digest: Option<Hash>,
     /// Whether the latest event about the quorum is its loss, and its height.
     quorum: (bool, Height),
+}
+
+/// A receiver may get the events of several chains and owners, and compares only their ids.
+fn format_id_suffix(source: &str) -> String {
+    format!("-{:.16}", hash_value("event source", &source).to_string())
+}
+
+fn acquire_lock(file: &File) -> io::Result<()> {
+    let start = Instant::now();
+    loop {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) if start.elapsed() < LOCK_TIMEOUT => {
+                std::thread::sleep(LOCK_RETRY_INTERVAL);
+            }
+            Err(TryLockError::WouldBlock) => {
+                let reason = "another process holds its lock; resume or end that process";
+                return Err(io::Error::new(io::ErrorKind::TimedOut, reason));
+            }
+            result => return Ok(result?),
+        }
+    }
 }
 
 impl LogState {
@@ -50,7 +75,8 @@ impl LogState {
             EventKind::QuorumRestored(row) => self.quorum = (false, row.height),
             _ => {}
         }
-        self.ids.insert(event.id.clone());
+        let suffix = format_id_suffix(&event.source);
+        self.ids.insert(event.id.strip_suffix(&suffix).unwrap_or(&event.id).to_owned());
         self.events.push(event);
     }
 
@@ -127,9 +153,9 @@ impl EventLog {
     ) -> Result<T, FileError> {
         let log = self.clone();
         let task = tokio::task::spawn_blocking(move || {
-            let mut state = log.state.lock();
             let file = File::options().read(true).append(true).create(true).open(&log.path)?;
-            file.lock()?;
+            acquire_lock(&file)?;
+            let mut state = log.state.lock();
             let result =
                 state.read_lines(&file, &log.source).and_then(|()| use_log(&log, &state, &file));
             file.unlock()?;
@@ -140,12 +166,47 @@ impl EventLog {
         result.map_err(|error| FileError::new(&self.path, error))
     }
 
+    /// Calls `read_state` with every line read. It takes the file's lock only if the file has changed,
+    /// so that an idle process can be paused without stopping the others.
+    async fn read_state<T: Send + 'static>(
+        &self,
+        read_state: impl FnOnce(&LogState) -> T + Send + 'static,
+    ) -> Result<T, FileError> {
+        let log = self.clone();
+        let task = tokio::task::spawn_blocking(move || {
+            let version = fs::metadata(&log.path).map(|row| (row.ino(), row.len()));
+            let state = log.state.lock();
+            match version.is_ok_and(|version| version == (state.inode, state.length_bytes)) {
+                true => Ok(read_state(&state)),
+                false => Err(read_state),
+            }
+        });
+        match task.await.map_err(|error| FileError::new(&self.path, error))? {
+            Ok(output) => Ok(output),
+            Err(read_state) => self.lock_file(move |_, state, _| Ok(read_state(state))).await,
+        }
+    }
+
+    /// Returns the height of the latest event about the quorum.
+    pub(super) async fn read_quorum_height(&self) -> Result<Height, FileError> {
+        self.read_state(|state| state.quorum.1).await
+    }
+
     /// Saves those of `events` that are new, in order.
-    pub(super) async fn append_events(&self, events: Vec<Event>) -> Result<(), FileError> {
+    pub(super) async fn append_events(&self, mut events: Vec<Event>) -> Result<(), FileError> {
+        let select_new = move |state: &LogState| {
+            events.retain(|event| state.is_new(event));
+            events
+        };
+        let events = self.read_state(select_new).await?;
+        if events.is_empty() {
+            return Ok(());
+        }
         self.lock_file(move |log, state, mut file| {
             let mut lines = Vec::new();
             for mut event in events.into_iter().filter(|event| state.is_new(event)) {
                 event.source.clone_from(&log.source);
+                event.id += &format_id_suffix(&log.source);
                 serde_json::to_writer(&mut lines, &event)?;
                 lines.push(b'\n');
             }
@@ -164,18 +225,18 @@ impl EventLog {
         &self,
         mut items: Vec<(String, T)>,
     ) -> Result<Vec<(String, T)>, FileError> {
-        self.lock_file(move |_, state, _| {
+        self.read_state(move |state| {
             items.retain(|(id, _)| !state.ids.contains(id));
-            Ok(items)
+            items
         })
         .await
     }
 
     /// Returns the next events after `cursor`. Without a cursor of this log they are its first ones.
     pub async fn read_events(&self, cursor: Option<String>) -> Result<Vec<Event>, FileError> {
-        self.lock_file(move |_, state, _| {
+        self.read_state(move |state| {
             let position = cursor.map_or(0, |cursor| state.find_position(&cursor));
-            Ok(state.events[position..].iter().take(MAX_READ_COUNT).cloned().collect())
+            state.events[position..].iter().take(MAX_READ_COUNT).cloned().collect()
         })
         .await
     }
@@ -197,7 +258,6 @@ mod tests {
     use super::*;
     use crate::events::event::{FraudData, QuorumData};
     use gerdt_types::{Amount, PublicKey};
-    use std::fs;
 
     fn open_log(directory: &Path) -> EventLog {
         EventLog::new(None, directory, Hash([1; 32]), PublicKey([2; 32]))
@@ -215,7 +275,42 @@ mod tests {
 
     async fn list_ids(log: &EventLog, cursor: Option<&str>) -> String {
         let events = log.read_events(cursor.map(str::to_owned)).await.unwrap();
-        Vec::from_iter(events.into_iter().map(|event| event.id)).join(" ")
+        Vec::from_iter(events.into_iter().map(|event| event.id))
+            .join(" ")
+            .replace(&format_id_suffix(&log.source), "")
+    }
+
+    #[tokio::test]
+    async fn ids_differ_between_chains_and_those_of_an_earlier_release_stay() {
+        let directory = tempfile::tempdir().unwrap();
+        let log = open_log(directory.path());
+        let other_log = EventLog::new(None, directory.path(), Hash([3; 32]), PublicKey([2; 32]));
+        let mut old_event = create_events(&[0]).remove(0);
+        old_event.source.clone_from(&log.source);
+        fs::write(&log.path, serde_json::to_string(&old_event).unwrap() + "\n").unwrap();
+        let mut ids = Vec::new();
+        for log in [log, other_log] {
+            log.append_events(create_events(&[0, 1])).await.unwrap();
+            ids.extend(log.read_events(None).await.unwrap().into_iter().map(|event| event.id));
+        }
+        assert!(
+            ids[0] == "0" && ids.len() == 4 && HashSet::<_>::from_iter(&ids).len() == 4,
+            "{ids:?}"
+        );
+    }
+
+    #[tokio::test]
+    async fn a_held_lock_stops_no_read_of_an_unchanged_log_and_is_named_by_a_write() {
+        let directory = tempfile::tempdir().unwrap();
+        let log = open_log(directory.path());
+        log.append_events(create_events(&[0])).await.unwrap();
+        log.read_events(None).await.unwrap();
+        let file = File::open(&log.path).unwrap();
+        file.lock().unwrap();
+        log.append_events(create_events(&[0])).await.unwrap();
+        assert_eq!(list_ids(&log, None).await, "0");
+        let error = log.append_events(create_events(&[1])).await.unwrap_err().to_string();
+        assert!(error.contains("holds its lock") && error.contains(".jsonl"), "{error}");
     }
 
     #[tokio::test]

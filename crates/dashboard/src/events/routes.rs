@@ -57,5 +57,7 @@ pub async fn stream_events(
             events.into_iter().map(|row| sse::Event::default().id(&row.cursor).json_data(&row));
         Ok::<_, axum::Error>(Some((stream::iter(frames), (log, cursor))))
     });
-    Ok(Sse::new(pages.try_flatten()).keep_alive(KeepAlive::default()).into_response())
+    let stream = Sse::new(pages.try_flatten()).keep_alive(KeepAlive::default());
+    // Without this header nginx holds events back until its buffer is full.
+    Ok(([("x-accel-buffering", "no")], stream).into_response())
 }

@@ -7,6 +7,7 @@ use axum::{
     body::Bytes,
     http::{HeaderMap, StatusCode},
 };
+use gerdt_client::{ClientConfig, files};
 use gerdt_devnet::DevnetOptions;
 use gerdt_testkit::adversary::WorkerBehavior;
 use gerdt_types::Parameters;
@@ -128,10 +129,11 @@ async fn a_late_batch_and_an_outage_reach_the_command_and_the_stream() {
     follower.kill().await.unwrap();
 
     network.devnet.start_nodes(|node| is_stopped(&node.name)).unwrap();
-    let (_server, url) = start_dashboard(&network, &cutoff).await;
+    let (mut server, url) = start_dashboard(&network, &cutoff).await;
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let request = http.get(format!("{url}api/events/stream")).header("Last-Event-ID", &cursor);
     let (mut reply, mut text) = (request.send().await.unwrap(), String::new());
+    assert_eq!(reply.headers()["x-accel-buffering"], "no");
     while !(text.contains("quorum.restored")
         && text.contains("cutoff.missed")
         && text.ends_with("\n\n"))
@@ -145,4 +147,35 @@ async fn a_late_batch_and_an_outage_reach_the_command_and_the_stream() {
     assert!(listed.as_array().unwrap().starts_with(&streamed), "{text}");
     assert_eq!([text.matches("at_risk").count(), text.matches("cutoff.missed").count()], [0, 1]);
     assert!(text.contains("quorum.lost"), "{text}");
+
+    // A process that has only the log, and no height, also logs an outage.
+    server.kill().await.unwrap();
+    network.devnet.kill_nodes(|_| true).unwrap();
+    let read_log = || {
+        let paths = fs::read_dir(network.get_file_path("")).unwrap().map(|row| row.unwrap().path());
+        let logs = paths.filter(|path| path.extension().is_some_and(|name| name == "jsonl"));
+        logs.map(|path| fs::read_to_string(path).unwrap()).collect::<String>()
+    };
+    let config: ClientConfig = files::load_config(&network.get_file_path("client.toml")).unwrap();
+    let config = ClientConfig { height_file: Some("new.height".into()), ..config };
+    files::write_config(&network.get_file_path("client.toml"), &config).unwrap();
+    let _follower =
+        network.create_command("events --follow").stdout(Stdio::null()).spawn().unwrap();
+    wait_until("the log ends with the outage", async || {
+        let log = read_log();
+        log.rfind("quorum.lost") > log.rfind("quorum.restored")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_daily_cutoff_with_a_zone_or_a_date_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    for command in ["events", "dashboard"] {
+        for cutoff in ["06:00+01:00", "2027-03-01T06:00+01:00", "2027-03-01T06:00"] {
+            let arguments = format!("{command} --cutoff {cutoff}");
+            let error = crate::support::run_failing_command(directory.path(), &arguments).await;
+            assert!(error.contains("without a date or zone"), "{error}");
+        }
+    }
 }

@@ -4,7 +4,7 @@ use super::{create_dashboard_command, spawn_dashboard};
 use crate::support::{TestNetwork, wait_until};
 use axum::{
     body::Bytes,
-    http::{HeaderMap, Uri},
+    http::{HeaderMap, StatusCode, Uri},
 };
 use gerdt_client::{ClientConfig, files};
 use gerdt_devnet::DevnetOptions;
@@ -14,7 +14,7 @@ use gerdt_types::{
     tables::{PaidKeys, Table},
 };
 use serde_json::Value;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::{sync::Arc, time::Duration};
 use tokio::{net::TcpListener, time::sleep};
 
@@ -23,7 +23,7 @@ const QUERY_DELAY: Duration = Duration::from_millis(200);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Writes `proxied.toml`, and returns the number of queries for [`PaidKeys`].
-async fn start_proxy(network: &TestNetwork, blocks_lookups: bool) -> Arc<AtomicUsize> {
+async fn start_proxy(network: &TestNetwork, blocks_lookups: Arc<AtomicBool>) -> Arc<AtomicUsize> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let config = ClientConfig {
         validator_urls: vec![format!("http://{}", listener.local_addr().unwrap())],
@@ -41,14 +41,14 @@ async fn start_proxy(network: &TestNetwork, blocks_lookups: bool) -> Arc<AtomicU
                 let ranges = decode::<Query>(&body).unwrap().ranges;
                 let is_lookup = ranges.iter().any(|range| range.start.starts_with(&prefix));
                 counter.fetch_add(is_lookup.into(), SeqCst);
-                if is_lookup && blocks_lookups {
+                if is_lookup && blocks_lookups.load(SeqCst) {
                     std::future::pending::<()>().await;
                 }
             }
             sleep(QUERY_DELAY).await;
-            let reply =
-                http.post(format!("{url}{uri}")).headers(headers).body(body).send().await.unwrap();
-            (reply.status(), reply.bytes().await.unwrap())
+            let reply = http.post(format!("{url}{uri}")).headers(headers).body(body).send().await;
+            let reply = reply.map_err(|_| StatusCode::BAD_GATEWAY)?;
+            Ok::<_, StatusCode>((reply.status(), reply.bytes().await.unwrap_or_default()))
         });
     tokio::spawn(axum::serve(listener, routes).into_future());
     lookup_count
@@ -71,20 +71,64 @@ async fn start_proxied_dashboard(network: &TestNetwork) -> (tokio::process::Chil
 #[tokio::test]
 async fn a_pending_lookup_shows_its_jobs_as_unexported() {
     let network = start_settled_batch().await;
-    start_proxy(&network, true).await;
+    start_proxy(&network, Arc::new(true.into())).await;
     let (_server, url) = start_proxied_dashboard(&network).await;
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
-    let reply = http.get(format!("{url}api/batches/0")).send().await.unwrap();
+    let send_page_request = |path| {
+        http.get(format!("{url}api/batches/0{path}")).header("gerdt-accept-preliminary", "1").send()
+    };
+    let reply = send_page_request("").await.unwrap();
     let overview: Value = reply.error_for_status().unwrap().json().await.unwrap();
     assert_ne!(overview["payments"]["unexported"], Value::Null);
     assert_eq!(overview["payments"]["payable"], Value::Null);
     assert_eq!(overview["projection"]["verdict"], "checking");
+    for path in ["/jobs?bank=rejected", "/jobs?run=morning", "/jobs?payment=held", "/payments"] {
+        assert_eq!(send_page_request(path).await.unwrap().status(), 503, "{path}");
+    }
+    for path in ["", "/jobs", "/jobs/0"] {
+        let reply = http.get(format!("{url}api/batches/0{path}")).send().await.unwrap();
+        assert_eq!(reply.status(), 503, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn no_height_falls_when_a_slow_lookup_fails() {
+    let network = start_settled_batch().await;
+    let blocks_lookups = Arc::new(AtomicBool::new(false));
+    start_proxy(&network, blocks_lookups.clone()).await;
+    let (_server, url) = start_proxied_dashboard(&network).await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let mut heights = [Vec::new(), Vec::new()];
+    // Returns the verdict that the page gets.
+    let mut poll_overview = async || {
+        let mut verdict = Value::Null;
+        for (header, heights) in ["other", "gerdt-accept-preliminary"].iter().zip(&mut heights) {
+            let reply = http.get(format!("{url}api/batches/0")).header(*header, "1").send().await;
+            if let Ok(mut overview) = reply.unwrap().json::<Value>().await {
+                heights.push(overview["height"].as_u64().unwrap());
+                assert!(heights.is_sorted(), "{header}: {heights:?}");
+                verdict = overview["projection"]["verdict"].take();
+            }
+        }
+        verdict
+    };
+    wait_until("the batch is read", async || poll_overview().await == "awaits_export").await;
+    blocks_lookups.store(true, SeqCst);
+    network.run_command("payment hold night job-0").await;
+    wait_until("the lookup is slow", async || poll_overview().await == "checking").await;
+    let mut network = network;
+    network.devnet.kill_nodes(|_| true).unwrap();
+    // The lookup fails within this time, and the last complete snapshot is then still recent.
+    for _ in 0..30 {
+        poll_overview().await;
+        sleep(Duration::from_millis(500)).await;
+    }
 }
 
 #[tokio::test]
 async fn a_snapshot_outlasts_its_request_and_its_lookup_is_reused() {
     let network = start_settled_batch().await;
-    let lookup_count = start_proxy(&network, false).await;
+    let lookup_count = start_proxy(&network, Arc::default()).await;
     let (_server, url) = start_proxied_dashboard(&network).await;
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let create_request = || http.get(format!("{url}api/batches/0"));

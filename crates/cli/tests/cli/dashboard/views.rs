@@ -227,3 +227,92 @@ async fn cached_payments_and_events_follow_settlements_and_the_abort_of_a_settle
         assert_eq!(events.matches(expected).count(), 1, "{events}");
     }
 }
+
+/// Returns a network whose batch `night` has cut, corrected, partly paid and conflicting payments.
+async fn start_irregular_night() -> TestNetwork {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    let settle_jobs = async |batch_id: &str, limits: &[(&str, &str, &str)], options: &str| {
+        let rows =
+            limits.iter().map(|(id, limit, policy)| format!("{id},acme,{limit},100000,{policy}\n"));
+        let header = "job_id,beneficiary,limit,steps,policy_id,period,aggregate_limit\n";
+        fs::write(network.get_file_path("jobs.csv"), header.to_owned() + &String::from_iter(rows))
+            .unwrap();
+        network.run_command(&format!("batch submit jobs.csv --batch-id {batch_id}{options}")).await;
+        network.run_command(&format!("batch wait {batch_id}")).await;
+    };
+    let policy = "P,2027,0.25";
+    let jobs = [
+        ("a", "0.20", policy),
+        ("b", "0.20", policy),
+        ("c", "0.20", policy),
+        ("d", "0.30", ",,"),
+        ("e", "0.40", ",,"),
+    ];
+    settle_jobs("night", &jobs, "").await;
+    network.run_command("payment export night --run-id first --output first.csv").await;
+    settle_jobs("fixed", &[("d", "0.35", ",,"), ("e", "0.10", ",,")], " --corrects night").await;
+    let text = fs::read_to_string(network.get_file_path("first.csv")).unwrap();
+    let ids = Vec::from_iter(text.lines().skip(1).map(|line| line.split(',').nth(5).unwrap()));
+    let replies = format!(
+        "payment_id,status,booking_date,kept_amount\n{0},partly_paid,2026-03-01,0.15\n\
+         {1},paid,2026-03-01,\n{1},returned,2026-03-01,\n",
+        ids[0], ids[1]
+    );
+    fs::write(network.get_file_path("replies.csv"), replies).unwrap();
+    network.run_failing_command("payment reconcile replies.csv").await;
+    network
+}
+
+#[tokio::test]
+async fn each_total_and_row_has_the_amounts_of_the_commands() {
+    let network = start_irregular_night().await;
+    let (_server, url) = start_dashboard(&network, &format_cutoff(7200)).await;
+    let columns = [
+        ("exported", "instructed"),
+        ("payable", "due"),
+        ("over_limit", "over_limit"),
+        ("overpaid", "recoverable"),
+    ];
+    let get_amount =
+        |value: &Value| if value.is_null() { Amount::ZERO } else { parse_amount(value) };
+    let mut sums = [Amount::ZERO; 4];
+    for (number, batch_id) in ["night", "fixed"].into_iter().enumerate() {
+        let expected: Vec<Value> = network.run_json(&format!("payment list {batch_id}")).await;
+        let overview = fetch_json(&url, &format!("batches/{number}")).await;
+        let page = fetch_json(&url, &format!("batches/{number}/jobs?sort=index")).await;
+        for ((state, column), sum) in columns.into_iter().zip(&mut sums) {
+            let amounts = Vec::from_iter(expected.iter().map(|row| parse_amount(&row[column])));
+            let rows = page["rows"].as_array().unwrap().iter();
+            assert_eq!(
+                Vec::from_iter(rows.map(|row| get_amount(&row["payment_amounts"][state]))),
+                amounts
+            );
+            let total = amounts.into_iter().sum();
+            assert_eq!(
+                get_amount(&overview["payments"][state]["value"]),
+                total,
+                "{state} of {batch_id}"
+            );
+            *sum += total;
+        }
+    }
+    assert!(!sums.contains(&Amount::ZERO), "{sums:?}");
+    let statement: Value = network.run_json("policy show acme").await;
+    let overview = fetch_json(&url, "batches/0").await;
+    for status in ["paid", "returned"] {
+        assert_eq!(overview["runs"][0]["answers"][status]["value"], statement[status]);
+    }
+    assert_eq!(overview["projection"]["verdict"], "blocked");
+    assert!(overview["blockers"].to_string().contains("gerdt payment reconcile"), "{overview}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue dashboard-omits-corrections")]
+async fn a_corrected_job_names_its_correction() {
+    let network = start_irregular_night().await;
+    let (_server, url) = start_dashboard(&network, &format_cutoff(7200)).await;
+    let panel = fetch_json(&url, "batches/0/jobs/3").await;
+    assert_eq!(panel["row"]["job_id"], "d");
+    assert!(panel.to_string().contains("fixed"), "known issue dashboard-omits-corrections");
+}

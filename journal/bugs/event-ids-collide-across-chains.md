@@ -1,0 +1,11 @@
+# Event ids were equal on different chains
+
+**Found by** a model that tested the clients.
+
+**Symptom.** A receiver that had seen a test network dropped the settlement of a new chain's first batch.
+
+**Cause.** An id had only the batch's number, and a webhook is deduplicated by its id alone.
+
+**Fix.** A new event's id ends with a hash of its chain and owner. Logged events keep their ids and are not logged again. A lost log of 0.6.0 is rebuilt with new ids.
+
+**Test.** `ids_differ_between_chains_and_those_of_an_earlier_release_stay`.
