@@ -9,7 +9,7 @@ mod uploads;
 use crate::{Client, progress::ByteCounter};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -116,6 +116,13 @@ impl TransferBudget {
         })))
     }
 
+    async fn run_samples(&self) -> Infallible {
+        loop {
+            let end_time = self.0.lock().update_sample();
+            sleep_until(end_time).await;
+        }
+    }
+
     /// Queues a request for at most `size_bytes`. Those with the earliest `operation_start` run first.
     pub fn request_permit(&self, operation_start: Instant, size_bytes: usize) -> TransferPermit {
         let (sender, status) = watch::channel(TransferStatus::Waiting);
@@ -152,7 +159,12 @@ impl TransferPermit {
     }
 
     pub async fn wait_for_start(&mut self) {
-        _ = self.status.wait_for(|status| *status != TransferStatus::Waiting).await;
+        // The holders of the budget may be futures that nothing polls until this request has ended.
+        tokio::select! {
+            biased;
+            _ = self.status.wait_for(|status| *status != TransferStatus::Waiting) => {}
+            never = self.budget.run_samples() => match never {},
+        }
     }
 
     /// Runs `request` once the budget allows it, and measures its replies.
@@ -161,17 +173,11 @@ impl TransferPermit {
         request: impl Future<Output = T>,
     ) -> Result<T, BudgetExceeded> {
         self.wait_for_start().await;
-        let take_samples = async {
-            loop {
-                let end_time = self.budget.0.lock().update_sample();
-                sleep_until(end_time).await;
-            }
-        };
         tokio::select! {
             biased;
             output = self.counter.count_bytes(request) => Ok(output),
             _ = self.status.wait_for(|status| *status == TransferStatus::Cancelled) => Err(BudgetExceeded),
-            never = take_samples => never,
+            never = self.budget.run_samples() => match never {},
         }
     }
 }

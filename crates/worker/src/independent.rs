@@ -199,7 +199,9 @@ impl Watcher {
             let batches = self.unread_batches.as_ref();
             if is_disconnected {
                 self.jobs.values_mut().for_each(|job| job.progress.is_covered = false);
-            } else if self.jobs.is_empty() && batches.is_some_and(|batches| batches.is_complete) {
+            }
+            if is_read && self.jobs.is_empty() && batches.is_some_and(|batches| batches.is_complete)
+            {
                 self.traces.flush_queue().await;
                 return Ok(status);
             }

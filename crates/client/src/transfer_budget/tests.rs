@@ -12,7 +12,7 @@ use gerdt_types::storage::{
 };
 use gerdt_types::{Hash, PublicKey, decode, encode};
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const ITEM_BYTES: usize = 1 << 20;
 const POLL_BYTES: usize = 8 << 10;
@@ -262,4 +262,15 @@ async fn uploads_on_a_link_whose_rate_falls_end_with_little_overhead() {
             }
         }
     }
+}
+
+/// The consumer of a buffered stream can await another download between two items.
+#[tokio::test(start_paused = true)]
+async fn downloads_that_are_not_polled_do_not_block_another() {
+    let fixture = Fixture::start(4, ITEM_BYTES);
+    let downloads = (0..64).map(|_| fixture.download_item(Operation::Pack));
+    let mut downloads = stream::FuturesUnordered::from_iter(downloads);
+    assert!(timeout(Duration::from_millis(10), downloads.next()).await.is_err());
+    let item = timeout(Duration::from_secs(60), fixture.download_item(Operation::Chunk)).await;
+    assert!(item.is_ok_and(|item| item.is_some()));
 }
