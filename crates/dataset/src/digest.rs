@@ -6,6 +6,8 @@ use gerdt_types::Genesis;
 use gerdt_vm::SharedData;
 use sha2::{Digest, Sha256};
 
+use crate::keys::KeyDetector;
+
 /// The name of a provider's list of digests.
 pub const LISTING_NAME: &str = "SHA256SUMS";
 /// Maximum size of such a list.
@@ -34,6 +36,8 @@ pub enum DigestError {
          file, pass --data-sha256, or waive the check with --no-data-digest (Python: data_sha256, no_data_digest)"
     )]
     Missing,
+    #[error("the data file holds a secret key, and it would be public for good; remove the key")]
+    SecretKey,
 }
 
 impl FromStr for Sha256Digest {
@@ -98,13 +102,20 @@ fn parse_line(line: &str) -> Option<(Sha256Digest, String)> {
 }
 
 /// Checks that `data` has the digest `expected`. The chain of `genesis` needs one unless it is a
-/// test network or the owner `waives_digest`.
+/// test network or the owner `waives_digest`, and accepts no file with a key.
 pub fn validate_digest(
     data: &SharedData,
     expected: Option<Sha256Digest>,
     waives_digest: bool,
     genesis: Option<&Genesis>,
 ) -> Result<(), DigestError> {
+    let mut key_detector = KeyDetector::default();
+    if genesis.is_some() {
+        key_detector.append_bytes(data.get_bytes());
+    }
+    if key_detector.has_key {
+        return Err(DigestError::SecretKey);
+    }
     let Some(expected) = expected else {
         let is_needed = !waives_digest && genesis.is_some_and(|genesis| !genesis.is_test_network);
         return if is_needed { Err(DigestError::Missing) } else { Ok(()) };

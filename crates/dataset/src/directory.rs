@@ -17,13 +17,8 @@ use rayon::prelude::{IntoParallelRefIterator, ParallelIterator};
 use sha2::{Digest, Sha256};
 use walkdir::WalkDir;
 
+use crate::keys::KeyDetector;
 use crate::{DigestError, LISTING_NAME, MAX_LISTING_BYTES, Sha256Digest, parse_listing};
-
-/// Every key file has one of these: Gerdt's two kinds, and PEM's.
-const KEY_MARKERS: [&str; 3] =
-    ["gerdt-secret-v1:", "gerdt-consensus-secret-v1:", " PRIVATE KEY-----"];
-/// A larger file is not searched for a key.
-const MAX_KEY_FILE_BYTES: u64 = 16 << 10;
 
 /// Why a directory is not a usable dataset.
 #[derive(Debug, thiserror::Error)]
@@ -252,12 +247,12 @@ fn hash_file(
     let mut file = File::open(path).map_err(create_read_error(path))?.take(size_bytes + 1);
     let (mut detector, mut hasher) = (TextDetector::default(), expected.map(|_| Sha256::new()));
     let (mut roots, mut chunk) = (Vec::new(), Vec::with_capacity(CHUNK_BYTES.min(size_bytes) as _));
-    let mut has_key = false;
+    let mut key_detector = KeyDetector::default();
     while (&mut file).take(CHUNK_BYTES).read_to_end(&mut chunk).map_err(create_read_error(path))?
         > 0
     {
         roots.push(compute_chunk_root(&chunk));
-        has_key |= size_bytes <= MAX_KEY_FILE_BYTES && contains_key(&chunk);
+        key_detector.append_bytes(&chunk);
         detector.append_bytes(&chunk);
         hasher.iter_mut().for_each(|hasher| hasher.update(&chunk));
         count_bytes(chunk.len() as u64);
@@ -271,12 +266,10 @@ fn hash_file(
             let reason = DigestError::Mismatch { expected, actual, length_bytes: size_bytes as _ };
             Err(DirectoryError::Digest { path: path.into(), reason })
         }
-        _ => Ok(FileContents { chunk_roots: roots, is_text: detector.is_whole_text(), has_key }),
+        _ => Ok(FileContents {
+            chunk_roots: roots,
+            is_text: detector.is_whole_text(),
+            has_key: key_detector.has_key,
+        }),
     }
-}
-
-/// Without its zero bytes, ASCII that an editor has saved as UTF-16 is found too.
-fn contains_key(bytes: &[u8]) -> bool {
-    let text = String::from_utf8_lossy(bytes).replace('\0', "");
-    KEY_MARKERS.iter().any(|marker| text.contains(marker))
 }

@@ -6,6 +6,7 @@ mod directory;
 mod excerpt;
 mod extraction;
 mod index;
+mod keys;
 mod pack;
 
 pub use cache::DiskCache;

@@ -195,9 +195,21 @@ async fn validators_replay_a_job_whose_dataset_was_unavailable_at_first() {
     network.devnet.start_network().await.unwrap();
     let dataset = write_terrain(&network.get_file_path("terrain"));
     let key_path = network.get_file_path("terrain/tiles/notes");
-    fs::copy(network.get_file_path("nodes/validator-0/node.key"), &key_path).unwrap();
-    let message = network.run_failing_command("dataset upload terrain").await;
-    assert!(message.contains("tiles/notes\" holds a secret key"), "{message}");
+    let key = fs::read(network.get_file_path("nodes/validator-0/node.key")).unwrap();
+    // The second key straddles two chunks.
+    for padding_bytes in [0, (1 << 20) - 5] {
+        fs::write(&key_path, [vec![b'\n'; padding_bytes], key.clone()].concat()).unwrap();
+        let message = network.run_failing_command("dataset upload terrain").await;
+        assert!(message.contains("tiles/notes\" holds a secret key"), "{message}");
+    }
+    fs::write(network.get_file_path("key.csv"), "job_id,beneficiary,limit,step_limit\na,b,1,9\n")
+        .unwrap();
+    fs::write(network.get_file_path("key.elf"), include_bytes!("../../../../guests/elf/flood.elf"))
+        .unwrap();
+    let command =
+        "batch submit key.csv --batch-id key --program key.elf --data terrain/tiles/notes";
+    let message = network.run_failing_command(command).await;
+    assert!(message.contains("the data file holds a secret key"), "{message}");
     fs::remove_file(key_path).unwrap();
     network.run_command("dataset upload terrain").await;
 
