@@ -9,7 +9,9 @@ use gerdt_jobs_file::JobList;
 use gerdt_types::JobSpec;
 use gerdt_vm::{
     AbsentBytes, DATA_PATH, Declarations, ElfError, FETCH_STEPS, InitialMemory, Instruction,
-    JobFiles, MAX_DATA_BYTES, Machine, Program, Status, Trap, Violation, decode_instruction,
+    JobFiles, MAX_DATA_BYTES, Machine, Program, Status, Trap, Violation,
+    dataset::ManifestError,
+    decode_instruction,
     layout::{DATA_BASE, DATA_LENGTH_ADDRESS, PROGRAM_BASE},
     read_standard_error,
 };
@@ -60,6 +62,12 @@ pub enum SampleError {
         message.as_ref().map_or(String::new(), |message| format!(" ({})", message.escape_debug()))
     )]
     Undeclared { job_id: String, violation: Violation, message: Option<String> },
+    #[error(
+        "the dataset has {0:?}, which is declared as an output; remove the file of the earlier run from --data"
+    )]
+    StaleOutput(String),
+    #[error("cannot read the dataset: {0}")]
+    Manifest(#[from] ManifestError),
     #[error("cannot execute a sample of the jobs: {0}")]
     Engine(#[from] EngineError),
 }
@@ -116,6 +124,7 @@ pub fn validate_sample(
     let model = &list.programs[0];
     let program = Arc::new(Program::from_elf(model)?);
     let (declarations, _) = Declarations::decode_model(model).map_err(ElfError::from)?;
+    validate_outputs(&declarations, files)?;
     let data_bytes = files.get_data_commitment().map_or(0, |data| data.length_bytes);
     let sample = Sample { program, files, data_bytes, declarations, allows_failures };
     let mut observations: Vec<_> =
@@ -159,6 +168,15 @@ pub fn validate_sample(
         }
         _ => Ok(()),
     }
+}
+
+/// Refuses a dataset that has a declared output. A job that writes it would fail, and any other could pay from it.
+fn validate_outputs(declarations: &Declarations, files: &JobFiles) -> Result<(), SampleError> {
+    let paths = &declarations.output_paths;
+    let Some(dataset) = files.dataset.as_ref().filter(|_| !paths.is_empty()) else { return Ok(()) };
+    let manifest = dataset.read_manifest()?;
+    let stale_path = paths.iter().find(|path| manifest.find_entry(path).is_some());
+    stale_path.map_or(Ok(()), |path| Err(SampleError::StaleOutput(path.clone())))
 }
 
 impl Sample<'_> {

@@ -250,3 +250,26 @@ fn the_sample_names_the_file_of_a_dataset_on_which_a_job_fails() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn a_dataset_that_has_a_declared_output_is_refused() {
+    let validate_dataset = |path: &str| {
+        let [output_paths, optional_paths] = [(); 2].map(|()| ["depths.asc".into()].into());
+        let declarations = Declarations {
+            output_paths,
+            optional_paths,
+            default_payout: Some(0),
+            ..Declarations::default()
+        };
+        let model = declarations.encode_model(&build_extended_elf(&exit_program(0), &[]));
+        let dataset = Dataset::from_files([(path, "1\n")]).unwrap();
+        let files = JobFiles { data: None, dataset: Some(dataset.into()) };
+        let program =
+            ProgramOptions::new(model, None).unwrap().with_dataset(files.get_dataset_root());
+        let text = "job_id,beneficiary,limit,step_limit,input\na,b,9,1e10,1";
+        validate_sample(&read_jobs(text.as_bytes(), Some(program)).unwrap(), &files, true)
+    };
+    validate_dataset("terrain/depths.asc").unwrap();
+    let error = validate_dataset("depths.asc").unwrap_err();
+    assert!(matches!(&error, SampleError::StaleOutput(path) if path == "depths.asc"), "{error}");
+}
