@@ -85,10 +85,12 @@ long open_file(int directory, const char *path, int flags, unsigned mode) {
     /* The C library then creates a named file and removes it. */
     if (flags & __O_TMPFILE)
         return -EOPNOTSUPP;
-    long error = flags & O_CREAT && *path && path[get_length(path) - 1] == '/' ? -EISDIR : resolve_path(directory, path, &lookup);
+    long error = resolve_path(directory, path, &lookup);
+    if (flags & O_CREAT && *path && path[get_length(path) - 1] == '/')
+        return file->kind != ABSENT ? -EISDIR : error ?: prepare_creation(&lookup, false) ?: -EISDIR;
     if (error)
         return error;
-    bool is_new = file->kind == ABSENT || (file->kind == PAYOUT && !has_payout_file);
+    bool is_new = file->kind == ABSENT;
     if (is_new && !(flags & O_CREAT))
         return report_absent_path(&lookup);
     if (!is_new && flags & O_CREAT && flags & O_EXCL)
@@ -97,17 +99,22 @@ long open_file(int directory, const char *path, int flags, unsigned mode) {
         return -ENOTDIR;
     if (file->kind == DIRECTORY && flags & (O_ACCMODE | O_CREAT | O_TRUNC))
         return -EISDIR;
-    if (file->kind == ABSENT) {
-        if ((error = prepare_creation(&lookup)))
+    if (is_new && is_equal(lookup.name, PAYOUT_NAME)) {
+        *file = (struct file){.kind = PAYOUT};
+        has_payout_file = true;
+        resize_file(file, 0);
+    } else if (is_new) {
+        if ((error = prepare_creation(&lookup, true)))
             return error;
         /* Without truncation, the program can tell whether the file existed. mkstemp() only needs an unused name. */
         if (flags & O_EXCL ? mode != (S_IRUSR | S_IWUSR) : !(flags & O_TRUNC))
             validate_absence(&lookup);
-        *file = (struct file){SCRATCH_FILE, .node = create_node(lookup.name, false)};
+        *file = (struct file){SCRATCH_FILE, .node = create_node(lookup.name, false, mode)};
+        update_parent_time(lookup.name);
+        advance_time(&file->node->modification_time);
         /* Fortran opens an input like this, unless the program says that it must exist. */
         file->node->has_been_written = (flags & O_ACCMODE) == O_WRONLY || flags & O_EXCL || is_declared(OPTIONAL_PATH, lookup.name);
     }
-    has_payout_file |= file->kind == PAYOUT;
     if (flags & O_TRUNC)
         resize_file(file, 0);
     return create_open_file(*file, flags);
@@ -126,8 +133,14 @@ long close_file(unsigned descriptor) {
 void close_all_files(void) {
     for (unsigned descriptor = 0; descriptor < MAX_DESCRIPTOR_COUNT; descriptor++)
         close_file(descriptor);
-    for (struct node *node = first_node; node; node = node->next)
-        node->is_mapped = false;
+    release_mappings(0, UINT32_MAX);
+}
+
+/* The payout has one buffer, so a descriptor cannot keep a file that is removed or replaced. */
+void validate_closed_payout(void) {
+    for (unsigned descriptor = 0; descriptor < MAX_DESCRIPTOR_COUNT; descriptor++)
+        if (descriptors[descriptor] && descriptors[descriptor]->file.kind == PAYOUT)
+            fail_on_file(READ_ONLY_FILE, 0, "a job cannot remove or replace the open file ", PAYOUT_NAME);
 }
 
 long duplicate_descriptor(unsigned descriptor, unsigned first_candidate) {
@@ -168,6 +181,8 @@ long control_device(unsigned descriptor, unsigned request, int *argument) {
     if (request == FIONREAD && is_seekable(&open_file->file) && open_file->file.kind != DIRECTORY) {
         if (open_file->file.kind == STANDARD_INPUT && !GERDT_INPUT->input_length)
             fail_read(&open_file->file, 0);
+        /* This is how readsome() and in_avail() of C++ meet the end. */
+        validate_read(descriptor, 1, NULL);
         *argument = get_size(&open_file->file) - open_file->offset;
         return 0;
     }
@@ -227,6 +242,9 @@ long read_file(unsigned descriptor, void *buffer, size_t byte_count, size_t *off
     if (file->kind == PAYOUT && byte_count && is_payout_discarded)
         fail_on_file(UNKNOWN_FILE, 0, "a routine cannot read the model's ", "payout_minor_units");
     byte_count = *offset < length ? get_minimum(byte_count, length - *offset) : 0;
+    /* These bytes of the log are not stored. The machine traps with the limit's name. */
+    if (file->kind == STANDARD_OUTPUT && byte_count && *offset + byte_count > GERDT_MAX_RESULT_BYTES)
+        exit_machine(0);
     if (file->kind == DATASET_FILE)
         read_dataset(buffer, file->dataset_offset + *offset, byte_count);
     else if (file->kind == SCRATCH_FILE)
@@ -260,8 +278,8 @@ long write_file(unsigned descriptor, const void *buffer, size_t byte_count, size
     resize_file(file, *offset > length ? *offset : length);
     if (file->kind == SCRATCH_FILE)
         transfer_node_bytes(file->node, start, (void *)buffer, byte_count, true);
-    else
-        copy_bytes(get_content(file->kind).bytes + start, buffer, byte_count);
+    else if (start < GERDT_MAX_RESULT_BYTES)
+        copy_bytes(get_content(file->kind).bytes + start, buffer, get_minimum(byte_count, GERDT_MAX_RESULT_BYTES - start));
     return byte_count;
 }
 
@@ -277,15 +295,41 @@ long truncate_file(unsigned descriptor, size_t length) {
     return 0;
 }
 
+long change_file_mode(const struct file *file, unsigned mode) {
+    if (is_immutable(file))
+        fail_on_data(READ_ONLY_FILE, 0, file);
+    if (has_node(file))
+        file->node->permissions = mode & 07777;
+    return 0;
+}
+
+long change_descriptor_mode(unsigned descriptor, unsigned mode) {
+    struct open_file *open_file = get_open_file(descriptor);
+    return open_file ? change_file_mode(&open_file->file, mode) : -EBADF;
+}
+
+/* A listed directory may have no node yet, and none is ever renamed. So this is FNV-1a of its name. */
+uint64_t get_directory_inode(const char *name) {
+    uint64_t hash = 0xcbf29ce484222325;
+    while (*name)
+        hash = (hash ^ (uint8_t)*name++) * 0x100000001b3;
+    return hash << 8 | (DIRECTORY + 1);
+}
+
 /* Fortran refuses to open two files that have the same. */
 uint64_t get_inode(const struct file *file) {
-    return (uint64_t)(has_node(file) && file->node ? file->node->serial_number : file->entry_index) << 8 | (file->kind + 1);
+    if (file->kind == DIRECTORY)
+        return get_directory_inode(file->node->name);
+    return (uint64_t)(has_node(file) ? file->node->serial_number : file->entry_index) << 8 | (file->kind + 1);
 }
 
 long describe_file(const struct file *file, struct stat *status) {
     zero_bytes(status, sizeof *status);
     status->st_ino = get_inode(file);
-    status->st_mode = file->kind == DIRECTORY ? S_IFDIR | 0777 : (is_seekable(file) ? S_IFREG : S_IFCHR) | 0666;
+    status->st_mode = file->kind == DIRECTORY ? S_IFDIR : is_seekable(file) ? S_IFREG : S_IFCHR;
+    status->st_mode |= has_node(file) ? file->node->permissions : is_seekable(file) ? 0666 & ~FILE_MODE_MASK : 0666;
+    status->st_mtime = has_node(file) ? file->node->modification_time : file->kind == PAYOUT ? payout_modification_time : 0;
+    status->st_atime = status->st_ctime = status->st_mtime;
     status->st_nlink = !has_node(file) || !file->node->is_removed;
     status->st_size = get_size(file);
     status->st_blksize = PAGE_BYTES;
@@ -300,6 +344,33 @@ long describe_descriptor(unsigned descriptor, struct stat *status) {
 
 bool has_exact_end(unsigned descriptor) { return descriptors[descriptor]->file.has_exact_end; }
 
+static bool has_mapped_scratch_file;
+
+void record_mapping(unsigned descriptor, uintptr_t start, uintptr_t end) {
+    if (descriptors[descriptor]->file.kind != SCRATCH_FILE)
+        return;
+    struct node *node = descriptors[descriptor]->file.node;
+    node->mapping_start = node->mapping_end ? get_minimum(node->mapping_start, start) : start;
+    node->mapping_end = node->mapping_end > end ? node->mapping_end : end;
+    has_mapped_scratch_file = true;
+}
+
+static void release_mapping(struct node *node, uintptr_t start, uintptr_t end) {
+    if (start <= node->mapping_start && node->mapping_end <= end)
+        node->mapping_end = 0;
+}
+
+/* Lets the files change again whose mappings all lie in start..end. Only a descriptor leads to a removed one. */
+void release_mappings(uintptr_t start, uintptr_t end) {
+    if (!has_mapped_scratch_file)
+        return;
+    for (struct node *node = first_node; node; node = node->next)
+        release_mapping(node, start, end);
+    for (unsigned descriptor = 0; descriptor < MAX_DESCRIPTOR_COUNT; descriptor++)
+        if (descriptors[descriptor] && has_node(&descriptors[descriptor]->file))
+            release_mapping(descriptors[descriptor]->file.node, start, end);
+}
+
 /* On Linux, an access past the file's last page raises SIGBUS. The machine traps there too, but only in the data file's
  * own region. So a mapping that is copied, or that leaves the region, must end within the last page. */
 const uint8_t *prepare_mapping(unsigned descriptor, size_t offset, size_t byte_count, bool is_writable) {
@@ -312,8 +383,6 @@ const uint8_t *prepare_mapping(unsigned descriptor, size_t offset, size_t byte_c
     size_t length = get_size(file), page_end = (length + PAGE_BYTES - 1) & -PAGE_BYTES;
     if (end > page_end && (is_writable || file->kind != DATA || end > GERDT_MAX_DATA_BYTES))
         fail_read(file, page_end);
-    if (file->kind == SCRATCH_FILE)
-        file->node->is_mapped = true;
     if (is_writable || (file->kind != DATA && file->kind != STANDARD_INPUT))
         return NULL;
     return get_content(file->kind).bytes + offset;

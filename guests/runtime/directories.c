@@ -4,8 +4,10 @@
 #include <asm/stat.h>
 #include <linux/fs.h>
 
-/* An open directory's offset counts . and .., then the dataset's entries, and from this on the nodes' serial numbers. */
-#define FIRST_ENTRY_OFFSET 2
+/* An open directory's offset counts ., .., the data file and the payout, then the dataset's entries, and then the nodes'
+ * serial numbers. */
+#define DATA_OFFSET 2
+#define FIRST_ENTRY_OFFSET 4
 #define FIRST_NODE_OFFSET (1l << 33)
 #define DIRECTORY_TYPE 4
 #define REGULAR_TYPE 8
@@ -20,15 +22,15 @@ struct linux_dirent64 {
 struct child {
     /* Null if the offset has no child. */
     const char *name;
-    struct file file;
+    bool is_directory;
+    uint64_t inode;
     size_t next_offset;
     char path[MAX_PATH_BYTES + 2];
 };
 
-/* Returns the part of `path` below `directory`, or NULL. */
-static const char *strip_directory(const char *path, const struct node *directory) {
-    const char *remainder = strip_prefix(path, directory->name);
-    return !*directory->name ? remainder : remainder && *remainder == '/' ? remainder + 1 : NULL;
+static void set_child_file(struct child *child, struct file file) {
+    child->is_directory = file.kind == DIRECTORY;
+    child->inode = child->is_directory ? get_directory_inode(child->path) : get_inode(&file);
 }
 
 static const char *find_slash(const char *name) {
@@ -48,7 +50,6 @@ static void find_dataset_child(const struct node *directory, size_t index, struc
     if (!name)
         return;
     child->name = *name ? name : NULL;
-    child->file = (struct file){slash ? DIRECTORY : DATASET_FILE, .entry_index = index};
     child->next_offset = FIRST_ENTRY_OFFSET + index + 1;
     if (slash) {
         /* This digit follows the slash in ASCII, so the search skips the subdirectory. */
@@ -57,17 +58,32 @@ static void find_dataset_child(const struct node *directory, size_t index, struc
         child->next_offset += end > index ? end - index - 1 : 0;
         *slash = 0;
     }
+    if (is_equal(child->path, PAYOUT_NAME))
+        child->name = NULL;
+    if (child->name && !slash)
+        validate_dataset_path(child->path);
+    set_child_file(child, (struct file){slash ? DIRECTORY : DATASET_FILE, .entry_index = index});
 }
 
 /* Returns false at the end of the directory. */
 static bool find_child(struct node *directory, size_t offset, struct child *child) {
     child->name = NULL;
-    if (offset < FIRST_ENTRY_OFFSET) {
+    child->next_offset = offset + 1;
+    if (offset < DATA_OFFSET) {
         child->name = offset ? ".." : ".";
-        child->file = (struct file){DIRECTORY, .node = directory};
         copy_text(child->path, directory->name);
-        copy_text(child->path + get_length(child->path), *child->path ? "/" : "");
-        child->next_offset = offset ? FIRST_ENTRY_OFFSET + find_first_entry(child->path) : 1;
+        if (offset)
+            remove_last_component(child->path);
+        set_child_file(child, (struct file){.kind = DIRECTORY});
+    } else if (offset < FIRST_ENTRY_OFFSET && !*directory->name) {
+        copy_text(child->path, offset == DATA_OFFSET ? DATA_NAME : PAYOUT_NAME);
+        struct file file = find_file(child->path);
+        child->name = file.kind == DATA || file.kind == PAYOUT ? child->path : NULL;
+        set_child_file(child, file);
+    } else if (offset < FIRST_ENTRY_OFFSET) {
+        copy_text(child->path, directory->name);
+        copy_text(child->path + get_length(child->path), "/");
+        child->next_offset = FIRST_ENTRY_OFFSET + find_first_entry(child->path);
     } else if (offset < FIRST_NODE_OFFSET) {
         find_dataset_child(directory, offset - FIRST_ENTRY_OFFSET, child);
     } else {
@@ -79,7 +95,8 @@ static bool find_child(struct node *directory, size_t offset, struct child *chil
         if (!node)
             return false;
         child->name = name;
-        child->file = (struct file){node->is_directory ? DIRECTORY : SCRATCH_FILE, .node = node};
+        copy_text(child->path, node->name);
+        set_child_file(child, (struct file){node->is_directory ? DIRECTORY : SCRATCH_FILE, .node = node});
         child->next_offset = FIRST_NODE_OFFSET + node->serial_number + 1;
     }
     return true;
@@ -91,6 +108,7 @@ long list_directory(unsigned descriptor, void *buffer, unsigned capacity_bytes) 
         return open_file ? -ENOTDIR : -EBADF;
     if (open_file->file.node->is_removed)
         return -ENOENT;
+    remove_unused_temporary_directory();
     size_t used_bytes = 0;
     for (struct child child; find_child(open_file->file.node, open_file->offset, &child); open_file->offset = child.next_offset) {
         if (!child.name)
@@ -99,22 +117,25 @@ long list_directory(unsigned descriptor, void *buffer, unsigned capacity_bytes) 
         if (used_bytes + record_bytes > capacity_bytes)
             return used_bytes ? (long)used_bytes : -EINVAL;
         struct linux_dirent64 *record = buffer + used_bytes;
-        record->inode = get_inode(&child.file);
+        record->inode = child.inode;
         record->next_offset = child.next_offset;
         record->record_bytes = record_bytes;
-        record->type = child.file.kind == DIRECTORY ? DIRECTORY_TYPE : REGULAR_TYPE;
+        record->type = child.is_directory ? DIRECTORY_TYPE : REGULAR_TYPE;
         copy_text(record->name, child.name);
         used_bytes += record_bytes;
     }
     return used_bytes;
 }
 
-long create_directory(int directory, const char *path) {
+/* mkdir -p starts with the deepest directory, so an absent parent needs no declaration. */
+long create_directory(int directory, const char *path, unsigned mode) {
     struct lookup lookup;
     long error = resolve_path(directory, path, &lookup);
-    if (!(error = lookup.file.kind != ABSENT ? -EEXIST : error ?: prepare_creation(&lookup)))
-        create_node(lookup.name, true);
-    return error;
+    if ((error = lookup.file.kind != ABSENT ? -EEXIST : error ?: prepare_creation(&lookup, false)))
+        return error;
+    update_parent_time(lookup.name);
+    advance_time(&create_node(lookup.name, true, mode)->modification_time);
+    return 0;
 }
 
 static struct node *get_changeable_node(const struct lookup *lookup) {
@@ -128,16 +149,31 @@ static struct node *get_changeable_node(const struct lookup *lookup) {
 long remove_path(int directory, const char *path, int flags) {
     struct lookup lookup;
     long error = flags & ~AT_REMOVEDIR ? -EINVAL : resolve_path(directory, path, &lookup);
-    if (error || lookup.file.kind == ABSENT || (lookup.file.kind == PAYOUT && !has_payout_file))
+    if (error || lookup.file.kind == ABSENT)
         return error ?: get_absence_error(&lookup);
     if ((lookup.file.kind == DIRECTORY) != (flags == AT_REMOVEDIR))
         return flags ? -ENOTDIR : -EISDIR;
-    struct node *removed_node = get_changeable_node(&lookup);
-    for (struct node *node = first_node; node; node = node->next)
-        if (strip_directory(node->name, removed_node))
-            return -ENOTEMPTY;
-    remove_node(removed_node);
+    if (lookup.file.kind == PAYOUT) {
+        validate_closed_payout();
+        has_payout_file = false;
+    } else if (has_children(get_changeable_node(&lookup))) {
+        return -ENOTEMPTY;
+    } else {
+        remove_node(lookup.file.node);
+    }
+    update_parent_time(lookup.name);
     return 0;
+}
+
+/* Renames the scratch file `node` to the payout. */
+static void replace_payout(struct node *node) {
+    validate_closed_payout();
+    if (node->open_count)
+        fail_on_file(UNSUPPORTED_ARGUMENTS, __NR_renameat2, "a job must close this file before it becomes the payout: ", node->name);
+    has_payout_file = true;
+    resize_content(PAYOUT, node->length);
+    transfer_node_bytes(node, 0, get_content(PAYOUT).bytes, node->length, false);
+    remove_node(node);
 }
 
 long rename_path(int source_directory, const char *source_path, int directory, const char *path, unsigned flags) {
@@ -148,15 +184,24 @@ long rename_path(int source_directory, const char *source_path, int directory, c
     struct node *node = get_changeable_node(&source);
     if (node->is_directory || flags & ~RENAME_NOREPLACE)
         fail_job(UNSUPPORTED_ARGUMENTS, __NR_renameat2);
+    bool is_payout = is_equal(target.name, PAYOUT_NAME);
+    if (target.file.kind == ABSENT && !is_payout && (error = prepare_creation(&target, true)))
+        return error;
     if (path[get_length(path) - 1] == '/')
         error = -ENOTDIR;
     else if (target.file.kind == ABSENT)
-        error = prepare_creation(&target);
+        error = 0;
     else if (flags || target.file.kind == DIRECTORY)
         error = flags ? -EEXIST : strip_directory(node->name, target.file.node) ? -ENOTEMPTY : -EISDIR;
-    else if (get_changeable_node(&target) != node)
+    else if (!is_payout && get_changeable_node(&target) != node)
         remove_node(target.file.node);
-    if (!error)
+    if (error)
+        return error;
+    if (is_payout)
+        replace_payout(node);
+    else
         copy_text(node->name, target.name);
-    return error;
+    update_parent_time(source.name);
+    update_parent_time(target.name);
+    return 0;
 }

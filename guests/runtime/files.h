@@ -11,6 +11,8 @@
 #define MAX_PATH_BYTES 1024
 #define POINTERS_PER_PAGE (PAGE_BYTES / sizeof(uint32_t))
 #define MAX_FILE_BYTES (1ul << 30)
+#define DATA_NAME "data"
+#define PAYOUT_NAME "payout_minor_units"
 #define ABSENT_PATH_MESSAGE "a job has no file named "
 
 /* The first three equal their descriptors. */
@@ -21,8 +23,14 @@ struct node {
     /* In the order of creation. */
     struct node *next;
     size_t length;
+    uint64_t modification_time;
     uint32_t serial_number, open_count;
-    bool is_directory, is_in_dataset, is_removed, is_mapped, has_been_written;
+    /* Every mapping of the file lies between these addresses. The end is zero if there is none. */
+    uint32_t mapping_start, mapping_end;
+    uint16_t permissions;
+    bool is_directory, is_in_dataset, is_removed, has_been_written;
+    /* Whether this is the /tmp that the runtime has created. */
+    bool is_implicit;
     char name[MAX_PATH_BYTES + 1];
     /* Each is zero, or the address of a page with the addresses of the file's pages. */
     uint32_t tables[MAX_FILE_BYTES / PAGE_BYTES / POINTERS_PER_PAGE];
@@ -52,7 +60,7 @@ struct file {
 /* A resolved path. */
 struct lookup {
     struct file file;
-    /* Whether the path is absent on a Linux machine too, or may well be. */
+    /* Whether the path may be absent without a declaration. Only an absent one can be a probe. */
     bool is_probe;
     /* Relative to the root, which is the empty name. There is space for one more slash. */
     char name[MAX_PATH_BYTES + 2];
@@ -76,6 +84,7 @@ void resize_content(enum file_kind kind, size_t length);
 void write_standard_error(const void *buffer, size_t byte_count);
 _Noreturn void fail_on_file(enum failure_reason reason, uint32_t detail, const char *message, const char *name);
 extern bool has_payout_file, is_payout_discarded;
+extern uint64_t payout_modification_time;
 
 /* dataset.c */
 void read_dataset(void *buffer, uint64_t offset, size_t byte_count);
@@ -87,18 +96,28 @@ struct file find_dataset_file(char *name);
 /* scratch.c */
 extern struct node *first_node;
 struct node *find_node(const char *name);
-struct node *create_node(const char *name, bool is_directory);
+struct node *create_node(const char *name, bool is_directory, unsigned mode);
+void advance_time(uint64_t *time);
+const char *strip_directory(const char *path, const struct node *directory);
+bool has_children(const struct node *directory);
 void remove_node(struct node *node);
 void release_node(struct node *node);
 void resize_node(struct node *node, size_t length);
 void transfer_node_bytes(struct node *node, size_t offset, void *buffer, size_t byte_count, bool is_write);
 
+/* outputs.c */
+void validate_dataset_path(const char *name);
+
 /* paths.c */
+struct file find_file(char *name);
+void remove_last_component(char *name);
+void remove_unused_temporary_directory(void);
+void update_parent_time(const char *name);
 long resolve_path(int directory, const char *path, struct lookup *lookup);
 long get_absence_error(const struct lookup *lookup);
 void validate_absence(const struct lookup *lookup);
 long report_absent_path(const struct lookup *lookup);
-long prepare_creation(struct lookup *lookup);
+long prepare_creation(struct lookup *lookup, bool reports_absent_parent);
 
 /* descriptors.c */
 struct open_file {
@@ -108,6 +127,9 @@ struct open_file {
     struct file file;
 };
 struct open_file *get_open_file(unsigned descriptor);
+void validate_closed_payout(void);
+long change_file_mode(const struct file *file, unsigned mode);
+uint64_t get_directory_inode(const char *name);
 uint64_t get_inode(const struct file *file);
 long describe_file(const struct file *file, struct stat *status);
 

@@ -27,6 +27,8 @@ static uintptr_t heap_start, program_break;
 /* One bit per page: whether it is allocated and shared or a copy of a file, so that Linux would not zero it. */
 static uint8_t backed_pages[MAX_PAGE_COUNT / 8];
 static bool has_backed_pages;
+/* Whether the program may have changed such a page. */
+static bool has_writable_backed_pages;
 /* Ascending addresses. */
 static uint32_t slabs[MAX_PAGE_COUNT * PAGE_BYTES / SLAB_BYTES];
 static size_t slab_count;
@@ -98,6 +100,17 @@ static void free_pages(uintptr_t start, uintptr_t end) {
     free_ranges[index] = range;
 }
 
+/* Like free_pages(), but skips the slabs. One may lie in a range that the program has unmapped before. */
+static void free_program_pages(uintptr_t start, uintptr_t end) {
+    for (size_t index = 0; index < slab_count && slabs[index] < end; index++) {
+        if (slabs[index] + SLAB_BYTES > start) {
+            free_pages(start, slabs[index]);
+            start = slabs[index] + SLAB_BYTES;
+        }
+    }
+    free_pages(start, end);
+}
+
 /* Allocates and zeroes start..end, which is a prefix or a suffix of the free range at `index`. */
 static void allocate_pages(size_t index, uintptr_t start, uintptr_t end) {
     struct range *range = &free_ranges[index];
@@ -130,9 +143,8 @@ void initialize_heap(uintptr_t image_end, size_t replaced_bytes) {
         zero_bytes((void *)replaced_bytes, start - replaced_bytes);
     unused_range.start = clamp_address(start, unused_range.start, unused_range.end);
     free_range_count = 0;
-    for (size_t index = 0; index < slab_count; start = slabs[index++] + SLAB_BYTES)
-        free_pages(start, slabs[index]);
-    free_pages(start, GERDT_INPUT->ram_end);
+    has_writable_backed_pages = false;
+    free_program_pages(start, GERDT_INPUT->ram_end);
 }
 
 /* A refusal returns the old break, as on Linux. The C library then calls mmap(), which succeeds or fails the job. */
@@ -145,7 +157,7 @@ long set_break(uintptr_t address) {
             return program_break;
         allocate_pages(0, old_end, new_end);
     }
-    free_pages(new_end, old_end);
+    free_program_pages(new_end, old_end);
     return program_break = address;
 }
 
@@ -198,8 +210,10 @@ long map_memory(size_t byte_count, int protection, int flags, int descriptor, si
     void *pages = map_zero_pages(byte_count);
     if (is_file || is_shared)
         mark_backed_pages((uintptr_t)pages, (uintptr_t)pages + byte_count, true);
+    has_writable_backed_pages |= (is_file || is_shared) && is_writable;
     if (!is_file)
         return (long)pages;
+    record_mapping(descriptor, (uintptr_t)pages, (uintptr_t)pages + align_to_page(byte_count));
     size_t copied_bytes = read_file(descriptor, pages, align_to_page(byte_count), &offset);
     return (long)pages + create_bound((uintptr_t)pages + (has_exact_end(descriptor) ? copied_bytes : align_to_page(byte_count)));
 }
@@ -207,19 +221,29 @@ long map_memory(size_t byte_count, int protection, int flags, int descriptor, si
 long unmap_memory(uintptr_t address, size_t byte_count) {
     if (address % PAGE_BYTES || byte_count == 0 || (address | byte_count) >> 47)
         return -EINVAL;
-    free_pages(address, align_to_page(address + byte_count));
+    free_program_pages(address, align_to_page(address + byte_count));
+    release_mappings(address, align_to_page(address + byte_count));
     return 0;
 }
 
-/* Whether every page of start..end is in the heap, allocated, private and anonymous. */
-static bool is_anonymous(uintptr_t start, uintptr_t end) {
+/* The machine has no page protection. */
+long protect_memory(uintptr_t address, int protection) {
+    has_writable_backed_pages |= has_backed_pages && protection & PROT_WRITE;
+    return address % PAGE_BYTES ? -EINVAL : 0;
+}
+
+/* Whether the program has allocated every page of start..end in the heap, and each one's bit equals `is_backed`. */
+static bool is_allocated(uintptr_t start, uintptr_t end, bool is_backed) {
     if (start < heap_start || end > GERDT_INPUT->ram_end)
         return false;
     for (size_t index = 0; index < free_range_count; index++)
         if (free_ranges[index].start < end && start < free_ranges[index].end)
             return false;
+    for (size_t index = 0; index < slab_count; index++)
+        if (slabs[index] < end && start < slabs[index] + SLAB_BYTES)
+            return false;
     for (size_t page = start / PAGE_BYTES; page < end / PAGE_BYTES; page++)
-        if (backed_pages[page / 8] >> page % 8 & 1)
+        if ((backed_pages[page / 8] >> page % 8 & 1) != is_backed)
             return false;
     return true;
 }
@@ -233,7 +257,9 @@ long advise_memory(uintptr_t address, size_t byte_count, int advice) {
         /* A read-only mapping of a file keeps its bytes. */
         if (byte_count == 0 || (address >= (uintptr_t)GERDT_INPUT && end <= STACK_BASE))
             return 0;
-        if (!is_anonymous(address, end))
+        if (!has_writable_backed_pages && is_allocated(address, end, true))
+            return 0;
+        if (!is_allocated(address, end, false))
             break;
         zero_bytes((void *)address, end - address);
         return 0;

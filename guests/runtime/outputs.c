@@ -12,6 +12,9 @@ struct header {
 static void *extend_result(size_t byte_count) {
     size_t start = GERDT_OUTPUT->result_length;
     resize_content(STANDARD_OUTPUT, start + ((byte_count + BLOCK_BYTES - 1) & -BLOCK_BYTES));
+    /* The machine traps with the limit's name. */
+    if (GERDT_OUTPUT->result_length > GERDT_MAX_RESULT_BYTES)
+        exit_machine(0);
     return GERDT_OUTPUT->bytes + start;
 }
 
@@ -39,12 +42,23 @@ static void *append_member(const char *name, char type, size_t size_bytes) {
     return extend_result(size_bytes);
 }
 
+static _Noreturn void fail_on_stale_output(const char *name) { fail_on_file(STALE_OUTPUT, 0, "the dataset has the output ", name); }
+
+/* The routine would take the dataset's file `name` for the model's output, although an earlier run may have left it. */
+void validate_dataset_path(const char *name) {
+    if (is_routine() && is_declared(OUTPUT_PATH, name))
+        fail_on_stale_output(name);
+}
+
 static void validate_output(const char *pattern) {
     for (struct node *node = first_node; node; node = node->next)
         if (!node->is_directory && matches_pattern(pattern, node->name))
             return;
     if (!is_declared(OPTIONAL_PATH, pattern))
         fail_on_file(ABSENT_OUTPUT, 0, "the job has written no file named ", pattern);
+    char name[MAX_PATH_BYTES + 2];
+    if (get_length(pattern) <= MAX_PATH_BYTES && (copy_text(name, pattern), find_dataset_file(name).kind == DATASET_FILE))
+        fail_on_stale_output(name);
 }
 
 void archive_outputs(void) {

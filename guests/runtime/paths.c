@@ -4,19 +4,25 @@
 
 #include <asm/stat.h>
 
+#define AMBIGUOUS_PATH_MESSAGE "both Linux and the job have a file named "
+
 /* NULL for the root. */
 static struct node *working_directory;
 
 static struct file wrap_node(struct node *node) { return (struct file){node->is_directory ? DIRECTORY : SCRATCH_FILE, .node = node}; }
 
-/* Finds a scratch file, a file of the dataset, or a directory. */
-static struct file find_file(char *name) {
+/* Finds a directory or a regular file. The payout hides a dataset's file of its name, which a native run leaves. */
+struct file find_file(char *name) {
+    if (is_equal(name, PAYOUT_NAME))
+        return (struct file){.kind = has_payout_file ? PAYOUT : ABSENT};
+    if (is_equal(name, DATA_NAME) && !GERDT_INPUT->has_dataset && GERDT_INPUT->data_length)
+        return (struct file){DATA, .has_exact_end = !is_declared(READ_TO_END_PATH, name)};
     struct node *node = find_node(name);
     if (node)
         return wrap_node(node);
     struct file file = *name ? find_dataset_file(name) : (struct file){.kind = DIRECTORY};
     if (file.kind == DIRECTORY)
-        (file.node = create_node(name, true))->is_in_dataset = true;
+        (file.node = create_node(name, true, 0777))->is_in_dataset = true;
     return file;
 }
 
@@ -26,41 +32,81 @@ static struct file follow_descriptor(unsigned descriptor) {
     return open_file ? open_file->file : (struct file){.kind = ABSENT};
 }
 
-/* Returns whether the name of `lookup` is reserved, and then sets its file. */
-static bool find_special_file(struct lookup *lookup) {
-    static const char *const names[] = {"dev/stdin", "dev/stdout", "dev/stderr", "data", "payout_minor_units", "dev/null"};
-    const char *name = lookup->name, *digits;
-    for (enum file_kind kind = 0; kind <= NULL_DEVICE; kind++) {
-        if (!is_equal(name, names[kind]) || (kind == DATA && (GERDT_INPUT->has_dataset || !GERDT_INPUT->data_length)))
-            continue;
-        bool has_exact_end = kind == DATA && !is_declared(READ_TO_END_PATH, name);
-        lookup->file = kind <= STANDARD_ERROR ? follow_descriptor(kind) : (struct file){kind, .has_exact_end = has_exact_end};
-        return true;
-    }
+/* Returns whether the absolute path `name` is a device or a descriptor, and then sets `file`. */
+static bool find_device(const char *name, struct file *file) {
+    static const char *const stream_names[] = {"dev/stdin", "dev/stdout", "dev/stderr"};
+    for (unsigned descriptor = 0; descriptor <= STANDARD_ERROR; descriptor++)
+        if (is_equal(name, stream_names[descriptor]))
+            return *file = follow_descriptor(descriptor), true;
+    if (is_equal(name, "dev/null"))
+        return *file = (struct file){.kind = NULL_DEVICE}, true;
     /* freopen(NULL, ...) opens the first of these. */
-    if (!((digits = strip_prefix(name, "proc/self/fd/")) || (digits = strip_prefix(name, "dev/fd/"))))
+    const char *digits = strip_prefix(name, "proc/self/fd/") ?: strip_prefix(name, "dev/fd/");
+    if (!digits)
         return false;
     unsigned descriptor = 0;
     while (*digits >= '0' && *digits <= '9' && descriptor < MAX_DESCRIPTOR_COUNT)
         descriptor = descriptor * 10 + *digits++ - '0';
-    lookup->file = follow_descriptor(*digits ? MAX_DESCRIPTOR_COUNT : descriptor);
+    *file = follow_descriptor(*digits ? MAX_DESCRIPTOR_COUNT : descriptor);
     return true;
 }
 
-static void remove_last_component(char *name) {
+/* Whether the absent, absolute path `name` is one that language runtimes probe, and for which they have defaults.
+ * If the job has a directory proc or sys, any other path in it is a missing input. */
+static bool is_system_path(const char *name) {
+    static const char *const patterns[] = {"etc/localtime", "proc/cpuinfo", "proc/meminfo", "proc/self", "proc/stat",
+                                           "proc/sys", "sys/devices", "sys/fs", "sys/kernel"};
+    for (size_t index = 0; index < sizeof patterns / sizeof *patterns; index++)
+        if (matches_pattern(patterns[index], name))
+            return true;
+    char directory[sizeof "proc/"];
+    copy_text(directory, strip_prefix(name, "proc/") ? "proc" : strip_prefix(name, "sys/") ? "sys" : "");
+    return *directory && find_file(directory).kind == ABSENT;
+}
+
+static bool may_have_implicit_directory;
+
+static void create_temporary_directory(void) {
+    char name[sizeof "tmp/"] = "tmp";
+    enum file_kind kind = find_file(name).kind;
+    if (kind == ABSENT)
+        may_have_implicit_directory = create_node(name, true, 0777)->is_implicit = true;
+    else if (kind != DIRECTORY)
+        fail_on_file(UNSUPPORTED_ARGUMENTS, __NR_openat, AMBIGUOUS_PATH_MESSAGE, "/tmp");
+}
+
+/* On Linux, /tmp is not in the working directory. So a relative path or a listing sees it only while it is in use. */
+void remove_unused_temporary_directory(void) {
+    struct node *node = may_have_implicit_directory ? find_node("tmp") : NULL;
+    may_have_implicit_directory = node && node->is_implicit;
+    if (may_have_implicit_directory && !node->open_count && !has_children(node))
+        remove_node(node);
+}
+
+void remove_last_component(char *name) {
     size_t length = get_length(name);
     while (length && name[--length] != '/') {}
     name[length] = 0;
 }
 
-/* Appends the components of `path` to `name`. It stops early, and returns false, if .. follows no directory. */
-static bool append_path(char *name, const char *path) {
+void update_parent_time(const char *name) {
+    char parent_name[MAX_PATH_BYTES + 2];
+    copy_text(parent_name, name);
+    remove_last_component(parent_name);
+    struct node *parent = find_node(parent_name);
+    if (parent)
+        advance_time(&parent->modification_time);
+}
+
+/* Appends the components of `path` to `name`. It stops early, and returns false, if .. follows no directory.
+ * The root is its own parent only at the end of the path, if `allows_root_parent` is set: ../x must not open x. */
+static bool append_path(char *name, const char *path, bool allows_root_parent) {
     for (size_t length; *path; path += length + (path[length] == '/')) {
         for (length = 0; path[length] && path[length] != '/';)
             length++;
         size_t start = get_length(name);
         if (length == 2 && strip_prefix(path, "..")) {
-            if (!*name)
+            if (!*name && !(allows_root_parent && (is_equal(path, "..") || is_equal(path, "../"))))
                 fail_on_file(UNKNOWN_FILE, 0, ABSENT_PATH_MESSAGE, path);
             if (find_file(name).kind != DIRECTORY)
                 return false;
@@ -77,8 +123,7 @@ static bool append_path(char *name, const char *path) {
     return true;
 }
 
-/* Returns zero, also for an absent file, or a negative error number. */
-long resolve_path(int directory, const char *path, struct lookup *lookup) {
+static long look_up_path(int directory, const char *path, struct lookup *lookup, bool allows_root_parent) {
     struct node *start = *path == '/' ? NULL : working_directory;
     lookup->file.kind = ABSENT;
     if (!*path)
@@ -92,19 +137,29 @@ long resolve_path(int directory, const char *path, struct lookup *lookup) {
     if (start && start->is_removed)
         return -ENOENT;
     copy_text(lookup->name, start ? start->name : "");
-    /* Language runtimes probe these, and have defaults. */
-    lookup->is_probe = strip_prefix(path, "/proc/") || strip_prefix(path, "/sys/") || strip_prefix(path, "/etc/localtime");
-    char temporary_name[sizeof "tmp/"] = "tmp";
-    if ((strip_prefix(path, "/tmp/") || is_equal(path, "/tmp")) && find_file(temporary_name).kind == ABSENT)
-        create_node(temporary_name, true);
-    if (!append_path(lookup->name, path))
-        return find_file(lookup->name).kind == ABSENT ? report_absent_path(lookup) : -ENOTDIR;
-    if (find_special_file(lookup))
-        lookup->is_probe = true;
-    else
-        lookup->file = lookup->is_probe ? (struct file){.kind = ABSENT} : find_file(lookup->name);
+    if (*path != '/')
+        remove_unused_temporary_directory();
+    else if (strip_prefix(path, "/tmp/") || is_equal(path, "/tmp"))
+        create_temporary_directory();
+    bool is_complete = append_path(lookup->name, path, allows_root_parent);
+    struct file file = find_file(lookup->name);
+    lookup->is_probe = file.kind == ABSENT && (is_equal(lookup->name, PAYOUT_NAME) || (*path == '/' && is_system_path(lookup->name)));
+    if (!is_complete)
+        return file.kind == ABSENT ? report_absent_path(lookup) : -ENOTDIR;
+    if (file.kind == DATASET_FILE)
+        validate_dataset_path(lookup->name);
+    lookup->file = file;
+    if (*path == '/' && find_device(lookup->name, &lookup->file)) {
+        /* The program may have built the path from its working directory. */
+        if (file.kind != ABSENT)
+            fail_on_file(UNSUPPORTED_ARGUMENTS, __NR_openat, AMBIGUOUS_PATH_MESSAGE, path);
+        lookup->is_probe = lookup->file.kind == ABSENT;
+    }
     return lookup->file.kind < DIRECTORY && path[get_length(path) - 1] == '/' ? -ENOTDIR : 0;
 }
+
+/* Returns zero, also for an absent file, or a negative error number. */
+long resolve_path(int directory, const char *path, struct lookup *lookup) { return look_up_path(directory, path, lookup, false); }
 
 /* A job whose dataset holds an output that is declared by its exact path fails, so that path is never a forgotten input.
  * A pattern or a directory proves nothing: it can match an input besides the outputs. */
@@ -117,7 +172,7 @@ static bool is_named_output(const char *name) {
 void validate_absence(const struct lookup *lookup) {
     if (lookup->is_probe || is_declared(OPTIONAL_PATH, lookup->name) || is_named_output(lookup->name))
         return;
-    bool is_data = is_equal(lookup->name, "data") && !GERDT_INPUT->has_dataset;
+    bool is_data = is_equal(lookup->name, DATA_NAME) && !GERDT_INPUT->has_dataset;
     fail_on_file(is_data ? MISSING_DATA_FILE : UNKNOWN_FILE, 0, ABSENT_PATH_MESSAGE, lookup->name);
 }
 
@@ -126,8 +181,8 @@ long get_absence_error(const struct lookup *lookup) {
     struct lookup parent = *lookup;
     do
         remove_last_component(parent.name);
-    while (!lookup->is_probe && (parent.file = find_file(parent.name)).kind == ABSENT);
-    return lookup->is_probe || parent.file.kind == DIRECTORY ? -ENOENT : -ENOTDIR;
+    while ((parent.file = find_file(parent.name)).kind == ABSENT);
+    return parent.file.kind == DIRECTORY ? -ENOENT : -ENOTDIR;
 }
 
 long report_absent_path(const struct lookup *lookup) {
@@ -136,21 +191,26 @@ long report_absent_path(const struct lookup *lookup) {
 }
 
 /* Returns zero if the absent path of `lookup` can be created. */
-long prepare_creation(struct lookup *lookup) {
-    if (lookup->is_probe)
-        fail_on_file(READ_ONLY_FILE, 0, "a job cannot create ", lookup->name);
+long prepare_creation(struct lookup *lookup, bool reports_absent_parent) {
     struct lookup parent = *lookup;
     remove_last_component(parent.name);
     enum file_kind kind = find_file(parent.name).kind;
+    if (kind == ABSENT && !reports_absent_parent)
+        return get_absence_error(&parent);
+    if (lookup->is_probe)
+        fail_on_file(READ_ONLY_FILE, 0, "a job cannot create ", lookup->name);
     return kind == DIRECTORY ? 0 : kind == ABSENT ? report_absent_path(&parent) : -ENOTDIR;
 }
 
 long describe_path(int directory, const char *path, struct stat *status) {
     struct lookup lookup;
-    long error = resolve_path(directory, path, &lookup);
-    if (error || (lookup.file.kind == PAYOUT && !has_payout_file))
-        return error ?: -ENOENT;
-    return lookup.file.kind == ABSENT ? report_absent_path(&lookup) : describe_file(&lookup.file, status);
+    return look_up_path(directory, path, &lookup, true)
+               ?: lookup.file.kind == ABSENT ? report_absent_path(&lookup) : describe_file(&lookup.file, status);
+}
+
+long change_path_mode(int directory, const char *path, unsigned mode) {
+    struct lookup lookup;
+    return resolve_path(directory, path, &lookup) ?: lookup.file.kind == ABSENT ? report_absent_path(&lookup) : change_file_mode(&lookup.file, mode);
 }
 
 static long enter_directory(struct file file) {

@@ -18,6 +18,7 @@
 #define INITIAL_STACK_BYTES (52ul << 10)
 #define MAX_DESCRIPTOR_COUNT 1024
 #define PROCESS_ID 1
+#define FILE_MODE_MASK 022
 
 /* crates/vm/src/runtime.rs describes each reason. */
 enum failure_reason {
@@ -35,6 +36,8 @@ enum failure_reason {
     MISSING_PAYOUT,
     END_OF_FILE,
     ABSENT_OUTPUT = 17,
+    NESTED_PAYOUT,
+    STALE_OUTPUT,
 };
 
 /* The payout until the program sets one. gerdt.h sets no other negative value than GERDT_INVALID_PAYOUT. */
@@ -64,6 +67,7 @@ static inline uintptr_t remove_bound(uintptr_t pointer) { return pointer >> 32 &
 
 /* start.c */
 _Noreturn void finish_process(int exit_code);
+bool is_routine(void);
 
 /* text.c: returns the declaration of `kind` that follows `previous`, or the first. */
 const char *find_declaration(enum declaration_kind kind, const char *previous);
@@ -83,6 +87,7 @@ void free_file_page(void *page);
 long set_break(uintptr_t address);
 long map_memory(size_t byte_count, int protection, int flags, int descriptor, size_t offset);
 long unmap_memory(uintptr_t address, size_t byte_count);
+long protect_memory(uintptr_t address, int protection);
 long advise_memory(uintptr_t address, size_t byte_count, int advice);
 
 /* descriptors.c */
@@ -105,9 +110,13 @@ long describe_descriptor(unsigned descriptor, struct stat *status);
 /* Returns the bytes of a file that needs no copy, or else NULL. */
 const uint8_t *prepare_mapping(unsigned descriptor, size_t offset, size_t byte_count, bool is_writable);
 bool has_exact_end(unsigned descriptor);
+void record_mapping(unsigned descriptor, uintptr_t start, uintptr_t end);
+void release_mappings(uintptr_t start, uintptr_t end);
+long change_descriptor_mode(unsigned descriptor, unsigned mode);
 void divert_standard_output(void);
 
 /* paths.c */
+long change_path_mode(int directory, const char *path, unsigned mode);
 long describe_path(int directory, const char *path, struct stat *status);
 long change_directory(const char *path);
 long change_to_descriptor(unsigned descriptor);
@@ -116,7 +125,7 @@ long get_working_directory(char *buffer, size_t capacity_bytes);
 
 /* directories.c */
 long list_directory(unsigned descriptor, void *buffer, unsigned capacity_bytes);
-long create_directory(int directory, const char *path);
+long create_directory(int directory, const char *path, unsigned mode);
 long remove_path(int directory, const char *path, int flags);
 long rename_path(int source_directory, const char *source_path, int directory, const char *path, unsigned flags);
 

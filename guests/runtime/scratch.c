@@ -6,6 +6,26 @@ _Static_assert(sizeof(struct node) <= PAGE_BYTES);
 struct node *first_node;
 static uint32_t node_count;
 
+/* Makes `*time` later than every other time, in seconds. The dataset's files and the clock have the time 0. */
+void advance_time(uint64_t *time) {
+    static uint64_t latest_time;
+    if (!*time || *time < latest_time)
+        *time = ++latest_time;
+}
+
+/* Returns the part of `path` below `directory`, or NULL. */
+const char *strip_directory(const char *path, const struct node *directory) {
+    const char *remainder = strip_prefix(path, directory->name);
+    return !*directory->name ? remainder : remainder && *remainder == '/' ? remainder + 1 : NULL;
+}
+
+bool has_children(const struct node *directory) {
+    struct node *node = first_node;
+    while (node && !strip_directory(node->name, directory))
+        node = node->next;
+    return node;
+}
+
 struct node *find_node(const char *name) {
     struct node *node = first_node;
     while (node && !is_equal(node->name, name))
@@ -21,10 +41,11 @@ static struct node **find_link(const struct node *node) {
     return link;
 }
 
-struct node *create_node(const char *name, bool is_directory) {
+struct node *create_node(const char *name, bool is_directory, unsigned mode) {
     struct node *node = allocate_file_page();
     node->serial_number = ++node_count;
     node->is_directory = is_directory;
+    node->permissions = mode & (is_directory ? 01777 : 07777) & ~FILE_MODE_MASK;
     copy_text(node->name, name);
     return *find_link(NULL) = node;
 }
@@ -40,7 +61,7 @@ void remove_node(struct node *node) {
 void release_node(struct node *node) {
     if (--node->open_count || !node->is_removed)
         return;
-    node->is_mapped = false;
+    node->mapping_end = 0;
     resize_node(node, 0);
     free_file_page(node);
 }
@@ -67,7 +88,7 @@ static void free_pointer(uint32_t *pointer) {
 /* Bytes past a file's end are always zero. Every write calls this first. */
 void resize_node(struct node *node, size_t length) {
     /* A mapping is a copy, which Linux would keep up to date. */
-    if (node->is_mapped)
+    if (node->mapping_end)
         fail_job(UNSUPPORTED_ARGUMENTS, __NR_mmap);
     if (length > MAX_FILE_BYTES)
         fail_on_file(UNSUPPORTED_ARGUMENTS, __NR_write, "this file exceeds 1 GiB: ", node->name);
@@ -83,6 +104,7 @@ void resize_node(struct node *node, size_t length) {
         zero_bytes(last_page + length % PAGE_BYTES, PAGE_BYTES - length % PAGE_BYTES);
     node->length = length;
     node->has_been_written = true;
+    advance_time(&node->modification_time);
 }
 
 /* The bytes must lie within the file's length. */

@@ -20,6 +20,8 @@ struct initial_registers {
 /* The memory that the routine's image has replaced, or zero while the model runs. */
 static size_t replaced_bytes;
 
+bool is_routine(void) { return replaced_bytes; }
+
 /* Copies `text` below `*top`, and returns its address. */
 static uintptr_t push_text(char **top, const char *text) {
     copy_text(*top -= get_length(text) + 1, text);
@@ -71,6 +73,7 @@ void finish_process(int exit_code) {
         close_all_files();
         reset_working_directory();
         __asm__ volatile("csrw 3, zero");
+        /* This also clears the stack. */
         call_machine(START_ROUTINE_CALL, 0);
     }
     if (exit_code == 0) {

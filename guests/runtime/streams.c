@@ -12,6 +12,9 @@ static uint64_t payout_length;
 bool has_payout_file;
 /* Whether the routine has not yet written the file, which was emptied at its start. */
 bool is_payout_discarded;
+uint64_t payout_modification_time;
+/* The running program has written the files whose time is later. */
+static uint64_t start_time;
 
 void write_standard_error(const void *buffer, size_t byte_count) {
     for (size_t index = 0; index < byte_count; index++)
@@ -39,18 +42,21 @@ struct content get_content(enum file_kind kind) {
     }
 }
 
-/* Bytes past a file's end are always zero. */
+/* Bytes past a file's end are always zero. If output files replace standard output in the result, it is a log of any
+ * length, of which only the start is stored. */
 void resize_content(enum file_kind kind, size_t length) {
     struct content content = get_content(kind);
-    if (length < content.length)
-        zero_bytes(content.bytes + length, content.length - length);
+    size_t stored_bytes = get_minimum(content.length, GERDT_MAX_RESULT_BYTES);
+    if (length < stored_bytes)
+        zero_bytes(content.bytes + length, stored_bytes - length);
     if (kind == STANDARD_OUTPUT) {
         GERDT_OUTPUT->result_length = length;
         /* The machine traps with the limit's name. */
-        if (length > GERDT_MAX_RESULT_BYTES)
+        if (length > GERDT_MAX_RESULT_BYTES && !find_declaration(OUTPUT_PATH, NULL))
             exit_machine(0);
     } else if (kind == PAYOUT) {
         is_payout_discarded = false;
+        advance_time(&payout_modification_time);
         if ((payout_length = length) > MAX_PAYOUT_BYTES)
             fail_job(PAYOUT_NOT_A_NUMBER, 0);
     }
@@ -61,6 +67,15 @@ void reset_payout(void) {
     GERDT_OUTPUT->payout = NO_PAYOUT;
     resize_content(PAYOUT, 0);
     is_payout_discarded = has_payout_file;
+    start_time = 0;
+    advance_time(&start_time);
+}
+
+/* A program that has changed its directory probably means such a file as its payout. */
+static void validate_no_nested_payout(void) {
+    for (struct node *node = first_node; node; node = node->next)
+        if (!node->is_directory && node->modification_time > start_time && matches_pattern("*/" PAYOUT_NAME, node->name))
+            fail_on_file(NESTED_PAYOUT, 0, "the job has written ", node->name);
 }
 
 /* The payout file overrides gerdt_set_payout(), and either overrides the default. */
@@ -69,6 +84,8 @@ void finish_payout(void) {
         if (get_length(payout_text) < payout_length)
             fail_job(PAYOUT_NOT_A_NUMBER, 0);
         GERDT_OUTPUT->payout = parse_payout(payout_text);
+    } else {
+        validate_no_nested_payout();
     }
     if (GERDT_OUTPUT->payout == NO_PAYOUT && (GERDT_OUTPUT->payout = DECLARATIONS->default_payout) == NO_PAYOUT)
         fail_job(MISSING_PAYOUT, 0);

@@ -7,6 +7,7 @@
 #include <linux/futex.h>
 #include <linux/poll.h>
 #include <linux/resource.h>
+#include <linux/stat.h>
 #include <linux/sysinfo.h>
 #include <linux/times.h>
 #include <linux/uio.h>
@@ -53,7 +54,7 @@ static long return_zeros(long output, size_t byte_count) {
 
 static long transfer_vectors(bool is_write, unsigned descriptor, const struct iovec *vectors, size_t vector_count) {
     long total_bytes = is_write ? write_file(descriptor, NULL, 0, NULL) : read_file(descriptor, NULL, 0, NULL);
-    if (total_bytes < 0)
+    if (total_bytes < 0 && total_bytes != -EISDIR)
         return total_bytes;
     if (vector_count > UIO_MAXIOV)
         return -EINVAL;
@@ -61,6 +62,8 @@ static long transfer_vectors(bool is_write, unsigned descriptor, const struct io
     for (size_t index = 0; index < vector_count; index++)
         if ((long)vectors[index].iov_len < 0 || (long)(requested_bytes += vectors[index].iov_len) < 0)
             return -EINVAL;
+    if (requested_bytes == 0 || total_bytes < 0)
+        return requested_bytes ? total_bytes : 0;
     if (!is_write)
         validate_read(descriptor, requested_bytes, NULL);
     for (; vector_count--; vectors++) {
@@ -107,6 +110,22 @@ static long describe_kernel(struct new_utsname *kernel) {
     return 0;
 }
 
+/* The job's user is root, who may execute a file only if somebody may. */
+static long test_access(int directory, const char *path, int mode) {
+    struct stat status;
+    long error = mode & ~ALL_ACCESS ? -EINVAL : describe_path(directory, path, &status);
+    return error ?: mode & EXECUTE_ACCESS && !S_ISDIR(status.st_mode) && !(status.st_mode & 0111) ? -EACCES : 0;
+}
+
+static long truncate_path(const char *path, long length) {
+    long descriptor = length < 0 ? -EINVAL : open_file(AT_FDCWD, path, O_WRONLY, 0);
+    if (descriptor < 0)
+        return descriptor;
+    long result = truncate_file(descriptor, length);
+    close_file(descriptor);
+    return result;
+}
+
 long handle_system_call(long number, const long *arguments) {
     long first = arguments[0], second = arguments[1], third = arguments[2];
     size_t offset = arguments[3];
@@ -133,20 +152,20 @@ long handle_system_call(long number, const long *arguments) {
         return !*(const char *)second && arguments[3] & AT_EMPTY_PATH
                    ? describe_descriptor(first, (struct stat *)third)
                    : describe_path(first, (const char *)second, (struct stat *)third);
-    case __NR_faccessat:
-        if ((int)third & ~ALL_ACCESS)
-            return -EINVAL;
-        return describe_path(first, (const char *)second, &status) ?: third & EXECUTE_ACCESS ? -EACCES : 0;
+    case __NR_faccessat: return test_access(first, (const char *)second, third);
+    case __NR_fchmod: return change_descriptor_mode(first, second);
+    case __NR_fchmodat: return change_path_mode(first, (const char *)second, third);
+    case __NR_truncate: return truncate_path((const char *)first, second);
     case __NR_readlinkat: return describe_path(first, (const char *)second, &status) ?: -EINVAL;
     case __NR_ppoll: return poll_files((struct pollfd *)first, second);
     case __NR_getcwd: return get_working_directory((char *)first, second);
     case __NR_chdir: return change_directory((const char *)first);
     case __NR_fchdir: return change_to_descriptor(first);
     case __NR_getdents64: return list_directory(first, (void *)second, third);
-    case __NR_mkdirat: return create_directory(first, (const char *)second);
+    case __NR_mkdirat: return create_directory(first, (const char *)second, third);
     case __NR_unlinkat: return remove_path(first, (const char *)second, third);
     case __NR_renameat2: return rename_path(first, (const char *)second, third, (const char *)arguments[3], arguments[4]);
-    case __NR_umask: return 022;
+    case __NR_umask: return FILE_MODE_MASK;
     case __NR_ioctl: return control_device(first, second, (int *)third);
     case __NR_flock:
     case __NR_fsync:
@@ -160,7 +179,7 @@ long handle_system_call(long number, const long *arguments) {
     /* realloc() then allocates and copies. */
     case __NR_mremap: return -ENOMEM;
     case __NR_madvise: return advise_memory(remove_bound(first), second, third);
-    case __NR_mprotect: return first % PAGE_BYTES ? -EINVAL : 0;
+    case __NR_mprotect: return protect_memory(first, third);
 
     case __NR_clock_gettime:
     case __NR_clock_getres: return return_zeros(second, TIME_BYTES);
@@ -202,6 +221,8 @@ long handle_system_call(long number, const long *arguments) {
     case __NR_getegid: return 0;
 
     /* Libraries probe for these, and fall back on the calls above. */
+    case __NR_copy_file_range:
+    case __NR_sendfile:
     case __NR_statx:
     case __NR_faccessat2:
     case __NR_rseq:

@@ -26,6 +26,11 @@ else
     # allocation and hoisting constants out of loops would use more registers than x86-64 has.
     options+=(-mno-strict-align -mtune=thead-c906 -fno-schedule-insns -fno-move-loop-invariants)
 fi
+# Compilers would classify a number by ordering it, which fails the job for a NaN. fpclassify tests for a NaN first.
+options+=('-D__builtin_isfinite(...)=__builtin_fpclassify(0, 0, 1, 1, 1, (__VA_ARGS__))'
+    '-D__builtin_isnormal(...)=__builtin_fpclassify(0, 0, 1, 0, 0, (__VA_ARGS__))'
+    '-D__builtin_isinf(...)=__builtin_fpclassify(0, 1, 0, 0, 0, (__VA_ARGS__))'
+    '-D__builtin_isinf_sign(...)=(__extension__({ __typeof__(__VA_ARGS__) __gerdt_value = (__VA_ARGS__); __builtin_isinf(__gerdt_value) ? __builtin_signbit(__gerdt_value) ? -1 : 1 : 0; }))')
 if [ "$compiler" != clang ] && ! command -v "${command[0]}" >/dev/null; then
     echo "error: ${command[0]} is not installed; run: sudo apt-get install $compiler-riscv64-linux-gnu" >&2
     exit 1
@@ -36,18 +41,26 @@ done
 
 object_directory=$(mktemp -d)
 trap 'rm -r "$object_directory"' EXIT
-sources=("$sdk_directory"/{memory,bits,float_traps,signed_char}.c)
-link_options=(-static -s -Xlinker --gc-sections "-Wl,--wrap=localeconv")
+sources=("$sdk_directory"/{memory,bits,float_traps,signed_char,stream_modes}.c)
+link_options=(-static -s -Xlinker --gc-sections "-Wl,--wrap="{localeconv,_IO_file_fopen,fdopen})
 if [[ "$compiler $*" =~ ^g\+\+|-lstdc\+\+ ]]; then
     bash "$sdk_directory/wrap_chars.sh" >"$object_directory/char_wrappers.s"
     sources+=("$object_directory/char_wrappers.s")
-    mapfile -t wrap_options < <(sed -n 's/^__wrap_\(.*\):$/-Wl,--wrap=\1/p' "$object_directory/char_wrappers.s")
-    link_options+=("${wrap_options[@]}" "-Wl,--defsym=_ZNKSt5ctypeIwE8do_widenEc=gerdt_widen_char"
+    # With --wrap, a wrapper could call the model's own instantiation of its function, which expects a signed char.
+    sed -n 's/^\(_Z.*\):$/\1 __real_\1/p' "$object_directory/char_wrappers.s" >"$object_directory/renamed_symbols"
+    riscv64-linux-gnu-objcopy --redefine-syms="$object_directory/renamed_symbols" \
+        "$(riscv64-linux-gnu-gcc -print-file-name=libstdc++.a)" "$object_directory/libstdc++.a"
+    link_options+=(-L "$object_directory" "-Wl,--defsym=_ZNKSt5ctypeIwE8do_widenEc=gerdt_widen_char"
         "-Wl,--defsym=_ZNKSt5ctypeIcE"{8do_widenEc,9do_narrowEcc}"=gerdt_copy_char"
         "-Wl,--defsym=_ZNKSt5ctypeIcE10do_to"{upperEc=gerdt_convert_to_upper,lowerEc=gerdt_convert_to_lower})
 fi
 # libgfortran calls these through weak references once OpenMP has linked any part of the thread library.
-if [ "$compiler" = gfortran ]; then link_options+=("-Wl,-u,pthread_"{mutex_{init,destroy,trylock},cond_{init,destroy,wait,broadcast}}); fi
+# Any driver may link it, also through a response file.
+link_options+=("-Wl,-u,pthread_"{mutex_{init,destroy,trylock},cond_{init,destroy,wait,broadcast}})
+if [[ "$compiler $*" =~ ^gfortran|-l\ ?gfortran|libgfortran\.a ]]; then
+    riscv64-linux-gnu-gfortran -O2 -fno-pie -ffunction-sections -c "$sdk_directory/direct_access.f90" -o "$object_directory/direct_access.o"
+    link_options+=("-Wl,--wrap=_gfortran_st_read")
+fi
 
 # The SDK's sources are compiled apart, so that the model's language and options do not apply to them.
 # g++ would compile them as C++, even with -x c.

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Prints the linker's wrappers of the compiled functions of libstdc++ that depend on the upper bits of a char.
+# Prints wrappers of the compiled functions of libstdc++ that depend on the upper bits of a char.
 # The ABI extends a char to 64 bits by its type, which is signed in the model and unsigned in the library.
+# Each wrapper has its function's name, and calls it as __real_NAME. A model's own definition may replace it.
 set -euo pipefail
 library=$(riscv64-linux-gnu-gcc -print-file-name=libstdc++.a)
 ios='St9basic_iosI[cw]St11char_traitsI[cw]EE'
@@ -22,7 +23,7 @@ riscv64-linux-gnu-nm --quiet --defined-only --format=just-symbols "$library" | g
             returns_char=1
         fi
         [ -n "$register$returns_char" ] || continue
-        printf '%s\n' ".section .text.__wrap_$symbol,\"ax\"; .align 1; .globl __wrap_$symbol" "__wrap_$symbol:"
+        printf '%s\n' ".section .text.wrapper$symbol,\"ax\"; .align 1; .weak $symbol" "$symbol:"
         echo ".cfi_startproc; ${register:+andi $register, $register, 255}"
         if [ -n "$returns_char" ]; then
             echo "addi sp, sp, -16; sd ra, 8(sp); .cfi_def_cfa_offset 16; .cfi_offset ra, -8; call __real_$symbol"

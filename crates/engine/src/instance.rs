@@ -299,7 +299,7 @@ impl Memory for RoutineStart<'_> {
         unreachable!("the step that starts the routine stores nothing")
     }
 
-    fn replace_image(&mut self, _: &RoutineImage) -> Result<(), StepError> {
+    fn replace_image(&mut self, _: &RoutineImage, _: bool) -> Result<(), StepError> {
         Ok(())
     }
 }

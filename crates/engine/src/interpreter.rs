@@ -9,7 +9,7 @@ use gerdt_vm::StepError;
 use gerdt_vm::float::{FloatOperation, Format, NAN_BOX, Rounding};
 use gerdt_vm::instruction::register::F0;
 use gerdt_vm::instruction::{Condition, FloatInstruction, Operation, Register};
-use gerdt_vm::{Cpu, Instruction, Memory, Status, execute_steps, raises_invalid_flag};
+use gerdt_vm::{Cpu, Instruction, Memory, Status, execute_steps};
 
 use crate::host_float::{compute_ordinary_float, execute_float};
 use crate::listing::{Listing, get_target_index};
@@ -201,11 +201,10 @@ fn execute_extension(
             checks_nans,
         ),
         Instruction::Csr(instruction) => {
+            let (version, operand) = (cpu.get_version(), read_register(instruction.rs1));
             let fcsr = &mut cpu.get_extension().fcsr;
-            let mut next_fcsr = *fcsr;
-            let value = instruction.update_fcsr(&mut next_fcsr, read_register(instruction.rs1));
-            (!checks_nans || !raises_invalid_flag(*fcsr, next_fcsr)).then(|| *fcsr = next_fcsr)?;
-            Some(value)
+            (!checks_nans || !instruction.needs_nan_declaration(version, *fcsr, operand))
+                .then(|| instruction.update_fcsr(fcsr, operand))
         }
         Instruction::Atomic { operation, byte_count, rs1, rs2, .. } => {
             operation.execute_access(byte_count, [rs1, rs2].map(read_register), cpu, memory).ok()

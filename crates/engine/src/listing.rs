@@ -1,6 +1,7 @@
 //! A program's code as a sequence of instructions, so that the engines need not know their lengths.
 
-use gerdt_vm::{Instruction, Program};
+use gerdt_vm::instruction::CsrOperation;
+use gerdt_vm::{Instruction, MachineVersion, Program};
 
 /// Bounds a program's memory and loading time. Linkers put constants after the instructions.
 const MAX_LISTED_BYTES: u64 = 8 << 20;
@@ -20,6 +21,9 @@ pub(crate) struct Listing {
     pub checks_divisions: bool,
     /// See [`Program::checks_nans`].
     pub checks_nans: bool,
+    /// Whether any CSR instruction traps that sets the clear invalid flag. Otherwise only a
+    /// [`CsrOperation::CheckedSet`] can trap.
+    pub checks_flag_writes: bool,
 }
 
 impl Listing {
@@ -31,6 +35,7 @@ impl Listing {
             indices: Vec::new(),
             checks_divisions: program.checks_divisions(),
             checks_nans: program.checks_nans(),
+            checks_flag_writes: program.checks_nans() && version < MachineVersion::V5,
         };
         let mut pc = version.get_code_start();
         let fetch_encoding = |pc| {
@@ -46,6 +51,13 @@ impl Listing {
                 && version.is_stack_allocation(operation, rd, pc + length, fetch_encoding)
             {
                 instruction = Instruction::AdjustStack { operation, rd, rs1, rs2 };
+            }
+            if let Instruction::Csr(csr) = &mut instruction
+                && csr.operation == CsrOperation::Set
+                && listing.checks_nans
+                && !listing.checks_flag_writes
+            {
+                csr.operation = CsrOperation::CheckedSet;
             }
             listing
                 .indices

@@ -5,9 +5,9 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 
 use gerdt_vm::dataset::ChunkError;
-use gerdt_vm::layout::{DATA_BASE, INPUT_BASE, LEAF_BYTES, PAGE_BYTES, PARAMETERS_BASE};
+use gerdt_vm::layout::{DATA_BASE, INPUT_BASE, LEAF_BYTES, PAGE_BYTES, PARAMETERS_BASE, v2};
 use gerdt_vm::merkle::{
-    Leaf, LeafTree, NodeCache, PAGE_LEVEL, Page, ZERO_PAGE, get_level, hash_pages,
+    Leaf, LeafTree, NodeCache, PAGE_LEVEL, Page, ZERO_PAGE, get_level, get_zero_hash, hash_pages,
 };
 use gerdt_vm::{
     DatasetReader, Hash, InitialMemory, Memory, MemoryTree, Program, RoutineImage, split_access,
@@ -156,6 +156,14 @@ impl GuestMemory {
         }
         self.initial = initial;
         self.nodes.reset_first_subtree(image.get_level(), &self.initial);
+        if self.initial.get_cpu().get_version().clears_routine_stack() {
+            for index in v2::STACK_BASE / PAGE_BYTES..v2::RESULT_BASE / PAGE_BYTES {
+                if self.get_node(PAGE_LEVEL, index) != get_zero_hash(PAGE_LEVEL) {
+                    self.write_bytes(index * PAGE_BYTES, &ZERO_PAGE);
+                }
+            }
+            self.update_tree();
+        }
         Ok(())
     }
 

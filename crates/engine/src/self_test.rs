@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use gerdt_types::{Hash, hash_value};
+use gerdt_vm::MachineVersion;
 
 use crate::workloads::{Kernel, Workload};
 use crate::{
     Cancellation, Engine, EngineError, Execution, JobDefinition, LoadedProgram, SnapshotCache,
 };
 
-/// The digest of the correct traces.
+/// The digest of the correct traces, on machine version 4.
 const EXPECTED_DIGEST: &str = "419d9c877ddba14e2a21d5cb79e6c3aaa62e5851d4523b653e3962c0b2f19697";
 
 /// Runs known jobs on `engine` and compares their traces with the recorded ones.
@@ -22,7 +23,8 @@ pub fn run_self_test(engine: Engine) -> Result<(), EngineError> {
     for kernel in Kernel::ALL {
         let config = Workload { kernel, steps: 160_000, seed: 1, result_bytes: 5_000 }
             .create_machine_config();
-        let program = LoadedProgram::load(kernel.get_elf(), engine)?;
+        let program =
+            LoadedProgram::load_for_version(kernel.get_elf(), MachineVersion::V4, engine)?;
         let job = JobDefinition { program, config, data: None, stride: 140_001, dataset: None };
         traces.push(
             Execution::new(job, cache.clone())?.compute_trace(&Cancellation::default())?.trace,

@@ -98,7 +98,7 @@ impl Instruction {
             }
             Self::Csr(instruction) => {
                 let suffix = if instruction.immediate == 0 { "" } else { "i" };
-                format!("csrr{}{suffix}", ["w", "s", "c"][instruction.operation as usize])
+                format!("csrr{}{suffix}", ["w", "s", "c", "s"][instruction.operation as usize])
             }
             Self::Load { byte_count, is_signed, .. } => {
                 format!("l{}{}", get_width_suffix(byte_count), if is_signed { "" } else { "u" })

@@ -156,8 +156,8 @@ impl<F: FnMut(u64)> Memory for ObservedMemory<'_, F> {
         self.memory.load_dataset_leaf(slot, offset)
     }
 
-    fn replace_image(&mut self, image: &RoutineImage) -> Result<(), StepError> {
-        self.memory.replace_image(image)
+    fn replace_image(&mut self, image: &RoutineImage, clears_stack: bool) -> Result<(), StepError> {
+        self.memory.replace_image(image, clears_stack)
     }
 
     fn fetch_parcel(&mut self, address: u64) -> u32 {

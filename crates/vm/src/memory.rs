@@ -1,8 +1,8 @@
 //! The reference machine's memory: copy-on-write pages over an [`InitialMemory`], rehashed incrementally.
 
 use crate::dataset::ChunkError;
-use crate::layout::{ADDRESS_SPACE_BYTES, PAGE_BYTES};
-use crate::merkle::{Leaf, MemoryTree, NodeCache, Page};
+use crate::layout::{ADDRESS_SPACE_BYTES, PAGE_BYTES, v2};
+use crate::merkle::{Leaf, MemoryTree, NodeCache, Page, ZERO_PAGE};
 use crate::step::split_access;
 use crate::{DatasetReader, Hash, InitialMemory, Memory, RoutineImage, StepError};
 
@@ -110,7 +110,7 @@ impl Memory for PagedMemory {
         self.dataset.load_leaf(slot, offset)
     }
 
-    fn replace_image(&mut self, image: &RoutineImage) -> Result<(), StepError> {
+    fn replace_image(&mut self, image: &RoutineImage, clears_stack: bool) -> Result<(), StepError> {
         self.update_hashes();
         self.initial = self.initial.enter_routine().ok_or(StepError::RoutineStart)?;
         for index in 0..(image.size_bytes / PAGE_BYTES) as usize {
@@ -119,6 +119,11 @@ impl Memory for PagedMemory {
             }
         }
         self.nodes.reset_first_subtree(image.get_level(), &self.initial);
+        for index in v2::STACK_BASE / PAGE_BYTES..v2::RESULT_BASE / PAGE_BYTES {
+            if clears_stack && *self.get_page(index) != ZERO_PAGE {
+                self.write_bytes(index * PAGE_BYTES, &ZERO_PAGE);
+            }
+        }
         Ok(())
     }
 

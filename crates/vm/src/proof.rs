@@ -8,8 +8,10 @@ use serde::{Deserialize, Serialize};
 use crate::Hash;
 use crate::RoutineImage;
 use crate::dataset::ChunkError;
-use crate::layout::{ADDRESS_SPACE_BYTES, LEAF_BYTES, v4};
-use crate::merkle::{Leaf, LeafTree, ROOT_LEVEL, hash_leaf, hash_with_sibling};
+use crate::layout::{ADDRESS_SPACE_BYTES, LEAF_BYTES, v2, v4};
+use crate::merkle::{
+    Leaf, LeafTree, ROOT_LEVEL, get_level, get_zero_hash, hash_leaf, hash_with_sibling,
+};
 use crate::step::{Memory, StepError, split_access};
 
 /// A leaf and its Merkle path.
@@ -122,8 +124,18 @@ impl<F: FnMut(u64) -> LeafProof> Memory for PartialMemory<F> {
     }
 
     /// This is the last access of its step, so the proofs need no update.
-    fn replace_image(&mut self, image: &RoutineImage) -> Result<(), StepError> {
-        let siblings = self.get_proof(v4::ROUTINE_ADDRESS / LEAF_BYTES).siblings;
+    fn replace_image(&mut self, image: &RoutineImage, clears_stack: bool) -> Result<(), StepError> {
+        let mut siblings = self.get_proof(v4::ROUTINE_ADDRESS / LEAF_BYTES).siblings;
+        if clears_stack {
+            // The image lies in the lower half of the memory, and the stack is a subtree of the upper half.
+            let (index, upper_level) = (v2::STACK_BASE / LEAF_BYTES, ROOT_LEVEL as usize - 1);
+            let stack_level = get_level(v2::RESULT_BASE - v2::STACK_BASE);
+            let stack_siblings = self.get_proof(index).siblings;
+            siblings[upper_level] = (stack_level as usize..upper_level)
+                .fold(get_zero_hash(stack_level), |node, level| {
+                    hash_with_sibling(index >> level, &node, &stack_siblings[level])
+                });
+        }
         let ancestors = siblings[image.get_level() as usize..].iter();
         self.root =
             ancestors.fold(image.root, |node, sibling| hash_with_sibling(0, &node, sibling));

@@ -2,6 +2,7 @@
 //!
 //! It is an `ecall` of the runtime with `a7` = [`START_ROUTINE_CALL`]. One step replaces the subtree at
 //! address 0 that holds either program's image by the routine's. The memory above it stays, with the job's files.
+//! From version 5, that step also zeroes the stack, which would take the runtime two million steps.
 
 use crate::instruction::register::A7;
 use crate::layout::{MAX_IMAGE_END, PROGRAM_BASE, v4, v5};
@@ -41,6 +42,13 @@ impl RoutineImage {
     }
 }
 
+impl MachineVersion {
+    /// Whether the step that starts the routine zeroes the stack.
+    pub fn clears_routine_stack(self) -> bool {
+        self >= Self::V5
+    }
+}
+
 impl Cpu {
     /// Whether the payout routine has replaced the model.
     pub fn runs_routine(&self) -> bool {
@@ -62,7 +70,7 @@ impl Cpu {
 /// Takes the step that starts the routine, and returns the next pc. An error changes nothing.
 pub(crate) fn start_routine(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, Stop> {
     let image = RoutineImage::load(memory).ok_or(Status::Trapped(Trap::UnsupportedSyscall))?;
-    memory.replace_image(&image)?;
+    memory.replace_image(&image, cpu.get_version().clears_routine_stack())?;
     cpu.enter_routine(&image);
     Ok(if cpu.get_version() == MachineVersion::V4 { v4::ENTRY } else { v5::ENTRY })
 }

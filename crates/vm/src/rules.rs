@@ -2,9 +2,9 @@
 //!
 //! `journal/machine-4.md` has the alternatives.
 
-use crate::Violation;
 use crate::float::{FloatOperation, flag};
-use crate::instruction::{FloatInstruction, Operation};
+use crate::instruction::{CsrInstruction, CsrOperation, FloatInstruction, Operation};
+use crate::{MachineVersion, Violation};
 
 impl Operation {
     /// Whether this is a quotient or a remainder.
@@ -66,8 +66,25 @@ impl FloatInstruction {
     }
 }
 
-/// Whether a CSR instruction that changes `fcsr` from `before` to `after` reports an invalid operation.
-/// The software for 128-bit numbers does so instead of executing one.
+impl CsrInstruction {
+    /// Whether it reports an invalid operation, as the software for 128-bit numbers does instead of executing one.
+    ///
+    /// That software sets the flag with `csrs`, and libraries restore it with a write. From version 5 the old
+    /// `fcsr` does not matter, because a harmless conversion may have set the flag.
+    #[inline(always)]
+    pub fn needs_nan_declaration(&self, version: MachineVersion, fcsr: u8, rs1_value: u64) -> bool {
+        let before = match self.operation {
+            _ if version < MachineVersion::V5 => fcsr,
+            CsrOperation::Set | CsrOperation::CheckedSet => 0,
+            CsrOperation::Write | CsrOperation::Clear => return false,
+        };
+        let mut after = before;
+        self.update_fcsr(&mut after, rs1_value);
+        raises_invalid_flag(before, after)
+    }
+}
+
+/// Whether a change of `fcsr` from `before` to `after` sets the invalid flag.
 #[inline(always)]
 pub fn raises_invalid_flag(before: u8, after: u8) -> bool {
     after & !before & flag::INVALID != 0

@@ -23,8 +23,10 @@ const DIVISION_OVERFLOW: u64 = 14;
 const NAN: u64 = 15;
 const END_OF_MAPPING: u64 = 16;
 const ABSENT_OUTPUT: u64 = 17;
+const NESTED_PAYOUT: u64 = 18;
+const STALE_OUTPUT: u64 = 19;
 
-/// A broken rule of machine version 4. Its message names the declaration that lifts the rule, if any.
+/// A broken rule of machine version 4 or later. Its message names the declaration that lifts the rule, if any.
 ///
 /// It is a [`Trap::Runtime`] even if the step function raises it, so that outcomes keep their encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,6 +55,15 @@ pub enum Violation {
         "the job has not written a declared output file; if that is right for some jobs, also declare it with --optional-path"
     )]
     AbsentOutput,
+    #[error(
+        "the job writes payout_minor_units only in a subdirectory; write it in the initial working directory"
+    )]
+    NestedPayout,
+    #[error(
+        "the dataset has a file that is declared as an output, perhaps from an earlier run; remove it, \
+         or narrow --output-file if it is an input"
+    )]
+    StaleOutput,
     #[error("integer division by zero")]
     DivisionByZero,
     #[error("integer division of the smallest number by -1")]
@@ -75,6 +86,8 @@ impl Violation {
             DIVISION_OVERFLOW => Self::DivisionOverflow,
             NAN => Self::Nan,
             ABSENT_OUTPUT => Self::AbsentOutput,
+            NESTED_PAYOUT => Self::NestedPayout,
+            STALE_OUTPUT => Self::StaleOutput,
             END_OF_MAPPING => Self::EndOfMapping,
             _ => return None,
         })
@@ -90,6 +103,8 @@ impl Violation {
             Self::DivisionOverflow => DIVISION_OVERFLOW << 32,
             Self::Nan => NAN << 32,
             Self::AbsentOutput => ABSENT_OUTPUT << 32,
+            Self::NestedPayout => NESTED_PAYOUT << 32,
+            Self::StaleOutput => STALE_OUTPUT << 32,
             Self::EndOfMapping => END_OF_MAPPING << 32,
         })
     }

@@ -15,7 +15,6 @@ use crate::instruction::{
 use crate::layout::{DATA_BASE, INPUT_BASE, MAX_DATA_BYTES, PAGE_BYTES, PROGRAM_BASE, v2, v4};
 use crate::merkle::Leaf;
 use crate::routine::{RoutineImage, start_routine};
-use crate::rules::raises_invalid_flag;
 use crate::{AbsentBytes, BOUNDED_FLAG, Cpu, Extension, MachineVersion, Status, Trap, Violation};
 
 /// The value of `a7` with which `ecall` exits, as on Linux.
@@ -49,8 +48,12 @@ pub trait Memory {
         DatasetReader::default().load_leaf(slot, offset)
     }
 
-    /// Replaces the start of the memory by the payout routine's `image`.
-    fn replace_image(&mut self, _image: &RoutineImage) -> Result<(), StepError> {
+    /// Replaces the start of the memory by the payout routine's `image`, and the stack by zeros if `clears_stack`.
+    fn replace_image(
+        &mut self,
+        _image: &RoutineImage,
+        _clears_stack: bool,
+    ) -> Result<(), StepError> {
         Err(StepError::RoutineStart)
     }
 }
@@ -211,12 +214,11 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
         }
         Instruction::Csr(instruction) => {
             let operand = cpu.get_register(instruction.rs1);
-            let mut fcsr = cpu.get_extension().fcsr;
-            let value = instruction.update_fcsr(&mut fcsr, operand);
-            if raises_invalid_flag(cpu.get_extension().fcsr, fcsr) {
+            let fcsr = &mut cpu.get_extension().fcsr;
+            if instruction.needs_nan_declaration(version, *fcsr, operand) {
                 validate_nan_declaration(version, memory)?;
             }
-            cpu.get_extension().fcsr = fcsr;
+            let value = instruction.update_fcsr(fcsr, operand);
             cpu.set_register(instruction.rd, value);
         }
         Instruction::Fence => {}
@@ -399,7 +401,7 @@ impl CsrInstruction {
         let previous = *fcsr;
         *fcsr = match self.operation {
             CsrOperation::Write => previous & !mask | bits,
-            CsrOperation::Set => previous | bits,
+            CsrOperation::Set | CsrOperation::CheckedSet => previous | bits,
             CsrOperation::Clear => previous & !bits,
         };
         ((previous & mask) >> mask.trailing_zeros()).into()

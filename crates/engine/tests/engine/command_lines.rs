@@ -79,7 +79,7 @@ fn create_lenient_declarations(pattern: &str) -> Declarations {
     Declarations { optional_paths, read_to_end_paths, ..Declarations::default() }
 }
 
-fn write_executable(elf: &[u8]) -> tempfile::TempPath {
+pub fn write_executable(elf: &[u8]) -> tempfile::TempPath {
     let program = tempfile::NamedTempFile::new().unwrap().into_temp_path();
     fs::write(&program, elf).unwrap();
     fs::set_permissions(&program, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();

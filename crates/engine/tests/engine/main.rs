@@ -29,6 +29,8 @@ mod games;
 mod generator;
 mod guests;
 mod host_state;
+mod idioms;
+mod linux_equivalence;
 mod model_rules;
 mod sdk;
 mod stack_frames;

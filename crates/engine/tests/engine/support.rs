@@ -2,7 +2,7 @@
 
 use gerdt_engine::workloads::Workload;
 use gerdt_engine::*;
-use gerdt_vm::Machine;
+use gerdt_vm::{Machine, MachineVersion};
 
 pub const FLOOD_ELF: &[u8] = include_bytes!("../../../../guests/elf/flood.elf");
 /// The same model for machine version 1.
@@ -24,7 +24,15 @@ pub fn create_execution(job: &JobDefinition) -> Execution {
 }
 
 pub fn create_reference(elf: &[u8], job: &JobDefinition) -> Machine {
-    let program = gerdt_vm::Program::from_elf(elf).unwrap();
+    create_reference_for_version(elf, MachineVersion::LATEST, job)
+}
+
+pub fn create_reference_for_version(
+    elf: &[u8],
+    version: MachineVersion,
+    job: &JobDefinition,
+) -> Machine {
+    let program = gerdt_vm::Program::load_for_version(elf, version).unwrap();
     let (data, dataset) = (job.data.clone(), job.dataset.clone());
     gerdt_vm::InitialMemory::new(program.into(), &job.config, data, dataset).unwrap().into()
 }
@@ -42,7 +50,15 @@ pub fn assert_no_rejection(job: &JobDefinition) {
 /// Loads `elf`. Three in four programs skip the baseline tier, which a short run would never leave.
 /// One in eight resolves a bounded pointer at every access.
 pub fn load_program(elf: &[u8], engine: Engine) -> std::sync::Arc<LoadedProgram> {
-    let program = LoadedProgram::load(elf, engine).unwrap();
+    load_program_for_version(elf, MachineVersion::LATEST, engine)
+}
+
+pub fn load_program_for_version(
+    elf: &[u8],
+    version: MachineVersion,
+    engine: Engine,
+) -> std::sync::Arc<LoadedProgram> {
+    let program = LoadedProgram::load_for_version(elf, version, engine).unwrap();
     let checksum = elf.iter().fold(0, |checksum, byte| checksum ^ byte);
     program.translate_eagerly(checksum % 4 != 0);
     if checksum / 4 % 8 == 0 {

@@ -1,5 +1,6 @@
 //! Both engines against the reference on the arithmetic that fails a job in machine version 4.
 
+use gerdt_engine::Engine;
 use gerdt_fuzz::riscv::{convert_to_float_access, encode_csr, generate_operands, list_float_words};
 use gerdt_vm::assembler::*;
 use gerdt_vm::float::{NAN_BOX, Rounding};
@@ -9,7 +10,7 @@ use rand::RngExt;
 use crate::differential::{compare_at_random_steps, compute_output, create_jobs, for_each_seed};
 use crate::generator::floats::{TABLE_BYTES, advance_cursor, build_loop};
 use crate::generator::valid::generate_valid_program;
-use crate::support::create_reference;
+use crate::support::{create_reference_for_version, load_program_for_version};
 
 const RECORD_COUNT: usize = TABLE_BYTES as usize / 32;
 /// The loop reads the table's last record only after this many bytes, by when it is translated.
@@ -17,6 +18,15 @@ const FIRST_PASSES_BYTES: u64 = 1 << 19;
 
 /// Runs `body` on the operands in `a1` to `a3`, which are `valid` ones and finally `last`. Returns the status.
 fn compare_engines(body: &[u32], valid: impl Iterator<Item = [u64; 3]>, last: [u64; 3]) -> Status {
+    compare_engines_on_version(MachineVersion::LATEST, body, valid, last)
+}
+
+fn compare_engines_on_version(
+    version: MachineVersion,
+    body: &[u32],
+    valid: impl Iterator<Item = [u64; 3]>,
+    last: [u64; 3],
+) -> Status {
     let loads = [ld(A1, A4, 0), ld(A2, A4, 8), ld(A3, A4, 16)];
     // No branch may precede the last record, because an unseen edge would leave translated code.
     let skip_last_record = [
@@ -36,8 +46,11 @@ fn compare_engines(body: &[u32], valid: impl Iterator<Item = [u64; 3]>, last: [u
         records.flat_map(|[left, right, addend]| [left, right, addend, 0]),
     );
     let elf = Declarations::decode_model(&model).unwrap().1;
-    let jobs = create_jobs(elf, 600_000);
-    let mut reference = create_reference(elf, &jobs[0]);
+    let mut jobs = create_jobs(elf, 600_000);
+    for (job, engine) in jobs.iter_mut().zip([Engine::default(), Engine::Interpreter]) {
+        job.program = load_program_for_version(elf, version, engine);
+    }
+    let mut reference = create_reference_for_version(elf, version, &jobs[0]);
     reference.run_until(u64::MAX);
     assert!(reference.get_cpu().step_count > FIRST_PASSES_BYTES / 32 * 15, "{body:x?}");
     for job in jobs {
@@ -165,11 +178,24 @@ fn a_late_quiet_nan_in_arithmetic_agrees() {
 
 #[test]
 fn raising_the_invalid_flag_agrees_after_translation() {
-    for funct3 in [1, 2] {
-        let valid = (0..).map(|index| [index / 300, 0, 0]);
-        let status =
-            compare_engines(&[encode_csr(funct3, A0, 1, A1), add(S2, S2, A0)], valid, [0x10, 0, 0]);
-        assert_eq!(status, Status::Trapped(Violation::Nan.to_trap()));
+    use MachineVersion::{V4, V5};
+    let (write, set, restore) =
+        (encode_csr(1, A0, 1, A1), encode_csr(2, A0, 1, A1), encode_csr(1, ZERO, 1, A2));
+    for (version, body, is_trap) in [
+        (V4, &[write][..], true),
+        (V4, &[set], true),
+        (V5, &[write], false),
+        (V5, &[set], true),
+        // The flag is set already.
+        (V5, &[restore, set], true),
+        (V5, &[restore, set, restore], true),
+    ] {
+        let valid = (0..).map(|index| [index / 300, 0x10, 0]);
+        let body = [body, &[add(S2, S2, A0)]].concat();
+        let status = compare_engines_on_version(version, &body, valid, [0x10, 0x10, 0]);
+        let expected =
+            if is_trap { Status::Trapped(Violation::Nan.to_trap()) } else { Status::StepLimit };
+        assert_eq!(status, expected, "{version:?} {body:x?}");
     }
 }
 

@@ -51,6 +51,8 @@ pub enum CsrOperation {
     Write,
     Set,
     Clear,
+    /// A `Set` that traps if it names the invalid flag. No encoding has it: an engine substitutes it.
+    CheckedSet,
 }
 
 /// A CSR instruction. Its operand is `rs1 | immediate`, of which at most one is not zero.

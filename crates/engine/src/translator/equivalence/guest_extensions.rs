@@ -2,6 +2,7 @@
 
 use gerdt_vm::Program;
 use gerdt_vm::float::FloatOperation;
+use gerdt_vm::float::flag;
 use gerdt_vm::instruction::{
     AtomicOperation, Condition, Csr, CsrInstruction, CsrOperation, FloatInstruction, Operation,
 };
@@ -10,6 +11,7 @@ use super::effects::Effects;
 use super::float_terms::{FloatTerm, count_bits};
 use super::terms::{Atom, Bit, Gate, Terms, Word, ZERO, invert_bit};
 use super::{Proof, require};
+use crate::translator::float::environment::TRAP_REQUEST_SHIFT;
 
 /// Returns the value of `rd`.
 pub fn execute_float(
@@ -65,6 +67,12 @@ pub fn execute_csr(
         let value = match operation {
             CsrOperation::Write => operand,
             CsrOperation::Set => terms.apply_or(flags, operand),
+            CsrOperation::CheckedSet => {
+                let invalid = terms.apply_constant(Operation::And, operand, flag::INVALID.into());
+                let request = terms.apply_constant(Operation::Sll, invalid, TRAP_REQUEST_SHIFT);
+                let operand = terms.apply_or(operand, request);
+                terms.apply_or(flags, operand)
+            }
             CsrOperation::Clear => {
                 let kept_mask = terms.apply_constant(Operation::Xor, operand, mask);
                 terms.apply_gate(Gate::And, flags, kept_mask)

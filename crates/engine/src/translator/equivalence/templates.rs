@@ -13,7 +13,8 @@ use super::host::{Host, HostCode, UNDEFINED, convert_register, find_frame_locati
 use super::terms::{Atom, Terms, Word};
 use super::{Proof, require};
 use crate::translator::float::environment::{
-    MAX_FLAGS, READ_FLAGS_CALL, WRITE_FLAGS_CALL, get_class_table, get_routine_address,
+    MAX_FLAGS, READ_FLAGS_CALL, TRAP_REQUEST, WRITE_FLAGS_CALL, get_class_table,
+    get_routine_address,
 };
 use crate::translator::frame::{
     CALL_OPERANDS, CALL_SELECTOR, FLAGS, FrameWord, RESERVATION, ROUNDING,
@@ -133,7 +134,8 @@ pub fn execute_template(
             matcher.host.effects.read_flags(terms)
         }
         TemplateKind::WriteFlags => {
-            require(terms.get_mask(previous?) <= MAX_FLAGS, "the host writes invalid flags")?;
+            let mask = terms.get_mask(previous?) & !TRAP_REQUEST;
+            require(mask <= MAX_FLAGS, "the host writes invalid flags")?;
             matcher.expect(M::Cmp, &[Whole(result), Field(FLAGS)])?;
             matcher.match_guard(
                 M::Jne,

@@ -26,6 +26,11 @@ use crate::translator::x86::{Location, has_upper_registers};
 pub const MAX_FLAGS: u64 = Csr::Fflags.get_mask() as u64;
 /// These accesses take longer than the signal that may follow them.
 const INVALID_CACHE: u64 = MAX_FLAGS + 256;
+/// A `CsrOperation::CheckedSet` also writes its operand's invalid flag this many bits higher. That value never
+/// equals [`FLAGS`], so it always reaches the routine, which traps.
+pub const TRAP_REQUEST_SHIFT: u64 = 5;
+pub const TRAP_REQUEST: u64 = (flag::INVALID as u64) << TRAP_REQUEST_SHIFT;
+const _: () = assert!(TRAP_REQUEST > INVALID_CACHE);
 /// The routine's selectors other than the indices of instructions.
 pub const READ_FLAGS_CALL: i32 = -1;
 pub const WRITE_FLAGS_CALL: i32 = -2;
@@ -209,7 +214,8 @@ unsafe extern "sysv64" fn execute_call(base_pointer: *mut u64) {
     match *get_field(CALL_SELECTOR) as i32 {
         READ_FLAGS_CALL => *get_field(CALL_OPERANDS[0]) = flags.into(),
         WRITE_FLAGS_CALL => {
-            has_trapped |= listing.checks_nans && raises_invalid_flag(flags, operands[0] as u8);
+            has_trapped |= operands[0] & TRAP_REQUEST != 0
+                || listing.checks_flag_writes && raises_invalid_flag(flags, operands[0] as u8);
             flags = operands[0] as u8;
             // A program that clears flags is about to raise them again.
             if *get_field(FLAGS) <= MAX_FLAGS {

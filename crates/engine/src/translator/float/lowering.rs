@@ -1,11 +1,12 @@
 //! Converts floating-point and CSR instructions to the intermediate representation.
 
 use gerdt_vm::Instruction;
-use gerdt_vm::float::{FloatOperation, Format, IntegerType, NAN_BOX};
+use gerdt_vm::float::{FloatOperation, Format, IntegerType, NAN_BOX, flag};
 use gerdt_vm::instruction::{
     Condition, Csr, CsrInstruction, CsrOperation, FloatInstruction, Operation,
 };
 
+use super::environment::TRAP_REQUEST_SHIFT;
 use super::forms::{FloatForm, has_canonical_result};
 use crate::translator::ir::{Comparison, ComparisonKind, Expression, Sum, Value};
 use crate::translator::simplifier::Builder;
@@ -302,6 +303,13 @@ impl Builder {
             let value = match operation {
                 CsrOperation::Write => operand,
                 CsrOperation::Set => self.add_operation(Operation::Or, [flags, operand], None),
+                CsrOperation::CheckedSet => {
+                    let invalid =
+                        self.apply_constant(Operation::And, operand, flag::INVALID.into());
+                    let request = self.apply_constant(Operation::Sll, invalid, TRAP_REQUEST_SHIFT);
+                    let operand = self.add_operation(Operation::Or, [operand, request], None);
+                    self.add_operation(Operation::Or, [flags, operand], None)
+                }
                 CsrOperation::Clear => {
                     let kept_mask =
                         self.apply_constant(Operation::Xor, operand, Csr::Fflags.get_mask().into());

@@ -1,0 +1,251 @@
+//! The usual ways in which C, C++ and Fortran use files and numbers give qemu-user's answer, or fail on a truncated file.
+
+use std::fs::{self, File};
+use std::process::Command;
+use std::sync::{Arc, LazyLock};
+
+use gerdt_engine::JobOutput;
+use gerdt_vm::dataset::Dataset;
+use gerdt_vm::{
+    AbsentBytes, Declarations, JobFiles, MachineVersion, SharedData, Status, Trap, Violation,
+};
+
+use crate::command_lines::write_executable;
+use crate::guests::{build_file, compile_guest};
+use crate::linux_equivalence::run_job;
+use crate::sdk::run_model;
+
+const IDIOM_SOURCES: [&str; 4] =
+    ["-fopenmp", "-w", "tests/file_idioms.cpp", "tests/file_idioms.f90"];
+/// The C++ driver links Fortran and OpenMP, as CMake has it do.
+static MODEL: LazyLock<Vec<u8>> =
+    LazyLock::new(|| compile_guest("gerdt-c++", &[&IDIOM_SOURCES[..], &["-lgfortran"]].concat()));
+
+const READING_IDIOMS: &str = "fread mapped_fread mapped_fdopen mapped_freopen read mmap stream_read \
+    stream_get readsome stream direct direct_reversed direct_formatted direct_scratch";
+
+fn create_data() -> Vec<u8> {
+    1.5f32.to_le_bytes().repeat(3000)
+}
+
+/// Returns `bytes` as the data file, and as the file `data` of a dataset.
+fn list_job_files(bytes: &[u8]) -> [JobFiles; 2] {
+    let dataset = Some(Dataset::from_files([("data", bytes)]).unwrap().into());
+    [
+        Some(Arc::new(SharedData::new(bytes.into()).unwrap())).into(),
+        JobFiles { data: None, dataset },
+    ]
+}
+
+fn run_declared_job(
+    elf: &[u8],
+    declarations: Declarations,
+    input: &str,
+    files: JobFiles,
+) -> JobOutput {
+    let model = Declarations { default_payout: Some(0), ..declarations }.encode_model(elf);
+    run_job(&model, MachineVersion::V5, input, files)
+}
+
+fn get_text(elf: &[u8], input: &str, files: JobFiles) -> Result<String, Status> {
+    let output = run_declared_job(elf, Declarations::default(), input, files);
+    let status = output.cpu.status;
+    (status == Status::Halted).then(|| String::from_utf8(output.result).unwrap()).ok_or(status)
+}
+
+fn run_under_qemu(elf: &[u8], input: &str) -> String {
+    let (directory, program) = (tempfile::tempdir().unwrap(), write_executable(elf));
+    fs::write(directory.path().join("data"), create_data()).unwrap();
+    fs::write(directory.path().join("input"), input).unwrap();
+    let mut qemu = Command::new("qemu-riscv64");
+    qemu.arg(&program).stdin(File::open(directory.path().join("input")).unwrap());
+    let output = qemu.current_dir(&directory).output().unwrap();
+    assert!(output.status.success(), "{input}: {output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn has_met_end(result: &Result<String, Status>) -> bool {
+    let Err(Status::Trapped(trap)) = *result else { return false };
+    // libgfortran stops the program with this code.
+    trap == Trap::ExitCode(2)
+        || AbsentBytes::from_trap(trap).is_some()
+        || matches!(
+            Violation::from_trap(trap),
+            Some(Violation::EndOfFile { .. } | Violation::EndOfMapping)
+        )
+}
+
+#[test]
+#[ignore = "needs g++ and gfortran for riscv64-linux-gnu, and qemu-riscv64"]
+fn every_idiom_reads_a_whole_file_and_fails_on_a_truncated_one() {
+    for idiom in READING_IDIOMS.split(' ') {
+        assert_eq!(run_under_qemu(&MODEL, idiom), "4500", "{idiom}");
+        for files in list_job_files(&create_data()) {
+            assert_eq!(get_text(&MODEL, idiom, files).as_deref(), Ok("4500"), "{idiom}");
+        }
+        for length in [1, 4096, 8192, 10_000, 11_999] {
+            for files in list_job_files(&create_data()[..length]) {
+                let actual = get_text(&MODEL, idiom, files);
+                assert!(has_met_end(&actual), "{idiom} of {length} bytes: {actual:?}");
+            }
+        }
+    }
+}
+
+/// Only the SDK's wrappers show the machine that these libraries meet the end.
+#[test]
+#[ignore = "needs g++ and gfortran for riscv64-linux-gnu"]
+#[should_panic(expected = "known issue stock-libraries-hide-truncation")]
+fn a_build_without_the_sdk_fails_on_a_truncated_file() {
+    let mut compiler = Command::new("riscv64-linux-gnu-gfortran");
+    let options = ["-static", "-fno-openmp", "-lstdc++", "-o"];
+    let elf = build_file(compiler.args(IDIOM_SOURCES).args(options));
+    let actual = ["direct", "mapped_fread"].map(|idiom| {
+        let [whole, truncated] = [12_000, 10_000].map(|length| {
+            let [files, _] = list_job_files(&create_data()[..length]);
+            get_text(&elf, idiom, files)
+        });
+        assert_eq!(whole.as_deref(), Ok("4500"));
+        has_met_end(&truncated)
+    });
+    assert_eq!(actual, [true; 2], "known issue stock-libraries-hide-truncation");
+}
+
+#[test]
+#[ignore = "needs g++ and gfortran for riscv64-linux-gnu, and qemu-riscv64"]
+fn a_model_finds_and_copies_files_as_under_qemu() {
+    for idiom in ["glob", "copy_file"] {
+        for files in list_job_files(&create_data()) {
+            let optional_paths = ["second".into()].into();
+            let declarations = Declarations { optional_paths, ..Declarations::default() };
+            let output = run_declared_job(&MODEL, declarations, idiom, files);
+            assert_eq!(output.cpu.status, Status::Halted, "{idiom}");
+            assert_eq!(output.result, run_under_qemu(&MODEL, idiom).as_bytes(), "{idiom}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs g++ and gfortran for riscv64-linux-gnu"]
+fn only_a_log_that_is_the_result_has_its_limit() {
+    let [files, _] = list_job_files(&create_data());
+    let actual = get_text(&MODEL, "long_log", files.clone());
+    assert_eq!(actual, Err(Status::Trapped(Trap::ResultTooLarge)));
+    let declarations =
+        Declarations { output_paths: ["out".into()].into(), ..Declarations::default() };
+    let output = run_declared_job(&MODEL, declarations, "long_log", files);
+    assert_eq!((output.cpu.status, output.result.len()), (Status::Halted, 4 * 512));
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn no_output_of_an_earlier_run_reaches_the_routine() {
+    let [elf, routine] = ["-DMODEL", "-DROUTINE"]
+        .map(|name| compile_guest("gerdt-cc", &[name, "tests/scripted_calls.c"]));
+    let run_script = |output_path: &str, operations: [&str; 2]| {
+        let [output_paths, optional_paths, read_to_end_paths] =
+            [(); 3].map(|()| [output_path.into()].into());
+        let payout_routine = Some(routine.clone());
+        let declarations = Declarations {
+            output_paths,
+            optional_paths,
+            read_to_end_paths,
+            payout_routine,
+            ..Declarations::default()
+        };
+        let dataset =
+            Some(Dataset::from_files([("out/old.asc", "1\n"), ("table", "1\n")]).unwrap().into());
+        let script = String::from_iter(
+            [operations[0], "then .", operations[1]].map(|line| format!("{line} . 0 1 1\n")),
+        );
+        run_declared_job(&elf, declarations, &script, JobFiles { data: None, dataset }).cpu.status
+    };
+    let stale = Status::Trapped(Violation::StaleOutput.to_trap());
+    assert_eq!(run_script("out/old.asc", ["stat .", "stat ."]), stale);
+    for pattern in ["out", "*.asc"] {
+        assert_eq!(
+            run_script(pattern, ["read_file out/old.asc", "read_file table"]),
+            Status::Halted
+        );
+        for operation in ["read_file out/old.asc", "stat out/old.asc", "list out"] {
+            assert_eq!(run_script(pattern, ["stat .", operation]), stale, "{pattern} {operation}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs g++-riscv64-linux-gnu"]
+fn a_model_classifies_a_nan_without_a_declaration() {
+    for compiler in ["gerdt-cc", "gerdt-c++"] {
+        for option in ["-O0", "-O3"] {
+            let elf = compile_guest(
+                compiler,
+                &[option, "-Wall", "-Wpedantic", "-Werror", "tests/classification.c"],
+            );
+            for (input, classes) in
+                [("nan", "0001 "), ("-inf", "0100 "), ("0", "1000 "), ("-2", "1010 ")]
+            {
+                assert_eq!(
+                    run_model(&elf, input),
+                    Ok(classes.repeat(3)),
+                    "{compiler} {option} {input}"
+                );
+            }
+        }
+    }
+}
+
+/// The optimizer of clang joins the tests to a comparison that orders the number.
+#[test]
+#[ignore = "needs clang and gcc-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue classified-nan-fails-job")]
+fn a_build_of_clang_classifies_a_nan_without_a_declaration() {
+    let elf = compile_guest("gerdt-clang", &["tests/classification.c"]);
+    assert_eq!(run_model(&elf, "-2"), Ok("1010 ".repeat(3)));
+    assert_eq!(
+        run_model(&elf, "nan"),
+        Ok("0001 ".repeat(3)),
+        "known issue classified-nan-fails-job"
+    );
+}
+
+/// libgfortran is compiled with gcc's own `isfinite`, which orders the number.
+#[test]
+#[ignore = "needs g++ and gfortran for riscv64-linux-gnu"]
+#[should_panic(expected = "known issue classified-nan-fails-job")]
+fn a_fortran_model_prints_a_nan_without_a_declaration() {
+    let [number, nan] = [1.5, f32::NAN].map(|value| {
+        let [files, _] = list_job_files(&value.to_le_bytes().repeat(3000));
+        get_text(&MODEL, "print", files)
+    });
+    assert_eq!(number.as_deref(), Ok("0"));
+    assert_eq!(nan, number, "known issue classified-nan-fails-job");
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu and qemu-riscv64"]
+fn a_saturating_conversion_changes_no_rule_for_128_bit_numbers() {
+    let elf = compile_guest("gerdt-cc", &["tests/invalid_flag.c"]);
+    for missing_value in ["-9999", "-3.4e38"] {
+        let [valid, invalid] = ["2", "-2"].map(|level| format!("{missing_value} {level}"));
+        assert_eq!(get_text(&elf, &valid, JobFiles::default()), Ok(run_under_qemu(&elf, &valid)));
+        let actual = get_text(&elf, &invalid, JobFiles::default());
+        assert_eq!(actual, Err(Status::Trapped(Violation::Nan.to_trap())), "{invalid}");
+        let declarations = Declarations { handles_nans: true, ..Declarations::default() };
+        let output = run_declared_job(&elf, declarations, &invalid, JobFiles::default());
+        assert_eq!(output.result, run_under_qemu(&elf, &invalid).as_bytes());
+    }
+}
+
+#[test]
+#[ignore = "needs g++-riscv64-linux-gnu"]
+fn files_of_two_cpp_standards_agree_on_a_char_above_127() {
+    let objects = ["-std=c++20", "-std=c++17"].map(|standard| {
+        write_executable(&compile_guest(
+            "gerdt-c++",
+            &["-Os", standard, "-c", "tests/mixed_standards.cpp"],
+        ))
+    });
+    let elf = compile_guest("gerdt-c++", &objects.each_ref().map(|path| path.to_str().unwrap()));
+    assert_eq!(run_model(&elf, "").as_deref(), Ok("1 1"));
+}
