@@ -29,7 +29,8 @@ The owner submits those jobs again with another verifier, or buys a replay in th
 - **A void first claim counts too.** The report named a void challenge, but the same lie became final if the verifier had led and the liar had challenged it, or had claimed after the removal.
   So the rule compares each removed claim with the leading trace at the deadline, and stores no flag at the removal.
 - **The replay waits for the deadline.** A second key decides the job for nothing, and usually within minutes.
-- **The batch is not marked as aborted.** That would hold all its other payouts for a release.
+- **The batch is not marked as aborted.** That would hold all its other payouts for a release. An export counts such a job as unresolved, like a failed one.
+  At first it reported the night as complete.
 - **The executor gets its fee,** or an owner with its own verifier would have a night executed for one bond.
 
 ## What the checkers found

@@ -93,7 +93,7 @@ pub struct Payment {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OpenReason {
-    /// It has failed or is superseded, and no retry or correction has paid its key.
+    /// It has failed, is superseded or is aborted by the ledger, and no retry or correction has paid its key.
     Unresolved,
     /// The bank's answers about a payment of its key contradict each other.
     Conflict,
@@ -416,6 +416,12 @@ impl<'a> Judge<'a> {
                 Some(OpenReason::Conflict)
             }
             Failed | Superseded if !key.is_closed(attempt) => Some(OpenReason::Unresolved),
+            // The ledger has aborted it (W5), and its owner has withdrawn nothing.
+            PaymentState::Aborted
+                if !self.history.batches[&attempt.batch].is_aborted && !key.is_closed(attempt) =>
+            {
+                Some(OpenReason::Unresolved)
+            }
             Exported if is_replaced && !key.is_closed(attempt) => Some(OpenReason::Unresolved),
             _ if over_limit > Amount::ZERO && has_raised_limit => Some(OpenReason::RaisedLimit),
             _ => None,

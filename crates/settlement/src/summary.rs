@@ -187,7 +187,10 @@ impl ExportSummary {
                 self.inherited_hold_count,
                 "held through another batch (`payment release --all-inherited`)",
             ),
-            (self.unresolved_count, "failed or superseded, and not paid by a retry or correction"),
+            (
+                self.unresolved_count,
+                "failed, aborted or superseded, and not paid by a retry or correction",
+            ),
             (self.differing_job_ids.len(), "held, because this machine computes another outcome"),
             (self.unapproved_count, "in another run that lacks approvals"),
             (
