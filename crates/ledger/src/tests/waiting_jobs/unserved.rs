@@ -79,3 +79,15 @@ fn a_long_queue_that_advances_opens_no_job() {
         assert!(fleet.chain.list_rows::<RankWaits>(&()).is_empty());
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue unfunded-job-waits-beside-large-fleet")]
+fn an_unfunded_job_opens_quickly_beside_any_number_of_busy_executors() {
+    let mut fleet = Fleet::new(&[2_000_000]);
+    fleet.chain.is_audited = false;
+    for _ in 0..=DEEP_SEARCH_LENGTH {
+        start_busy_executor(&mut fleet, ACCOUNTS[0]);
+    }
+    let block_count = count_closed_blocks(fleet, 10_000_000, 0).unwrap();
+    assert!(block_count <= ABSENT_WAIT_BLOCKS, "known issue unfunded-job-waits-beside-large-fleet");
+}
