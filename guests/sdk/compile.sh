@@ -27,10 +27,10 @@ else
     options+=(-mno-strict-align -mtune=thead-c906 -fno-schedule-insns -fno-move-loop-invariants)
 fi
 # Compilers would classify a number by ordering it, which fails the job for a NaN. fpclassify tests for a NaN first.
-options+=('-D__builtin_isfinite(...)=__builtin_fpclassify(0, 0, 1, 1, 1, (__VA_ARGS__))'
-    '-D__builtin_isnormal(...)=__builtin_fpclassify(0, 0, 1, 0, 0, (__VA_ARGS__))'
-    '-D__builtin_isinf(...)=__builtin_fpclassify(0, 1, 0, 0, 0, (__VA_ARGS__))'
-    '-D__builtin_isinf_sign(...)=(__extension__({ __typeof__(__VA_ARGS__) __gerdt_value = (__VA_ARGS__); __builtin_isinf(__gerdt_value) ? __builtin_signbit(__gerdt_value) ? -1 : 1 : 0; }))')
+options+=('-D__builtin_isfinite(number)=__builtin_fpclassify(0, 0, 1, 1, 1, (number))'
+    '-D__builtin_isnormal(number)=__builtin_fpclassify(0, 0, 1, 0, 0, (number))'
+    '-D__builtin_isinf(number)=__builtin_fpclassify(0, 1, 0, 0, 0, (number))'
+    '-D__builtin_isinf_sign(number)=(__extension__({ __typeof__(number) __gerdt_value = (number); __builtin_isinf(__gerdt_value) ? __builtin_signbit(__gerdt_value) ? -1 : 1 : 0; }))')
 if [ "$compiler" != clang ] && ! command -v "${command[0]}" >/dev/null; then
     echo "error: ${command[0]} is not installed; run: sudo apt-get install $compiler-riscv64-linux-gnu" >&2
     exit 1

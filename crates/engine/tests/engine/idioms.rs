@@ -195,6 +195,21 @@ fn a_model_classifies_a_nan_without_a_declaration() {
     }
 }
 
+/// The SDK's macros reach every preprocessor, of which some have no variadic macros.
+#[test]
+#[ignore = "needs clang, and g++ and gfortran for riscv64-linux-gnu"]
+fn the_sdk_compiles_old_standards_and_preprocessed_fortran() {
+    for (compiler, option, source) in [
+        ("gerdt-cc", "-std=c89", "tests/classification.c"),
+        ("gerdt-clang", "-std=c89", "tests/classification.c"),
+        ("gerdt-c++", "-std=c++98", "tests/classification.c"),
+        ("gerdt-fortran", "-cpp", "examples/gauge.f90"),
+    ] {
+        let options = [option, "-D_ISOC99_SOURCE", "-pedantic-errors", "-c", source];
+        assert!(compile_guest(compiler, &options).starts_with(b"\x7fELF"), "{compiler}");
+    }
+}
+
 /// The optimizer of clang joins the tests to a comparison that orders the number.
 #[test]
 #[ignore = "needs clang and gcc-riscv64-linux-gnu"]
