@@ -23,4 +23,15 @@ The queue. A frozen validator holds only its own four requests, and 40 KiB need 
 - A claim without 2f+1 admissions gets an extension with two thirds of the window left. With half left, the job is reported as uncovered.
 - Signed receipts only feed a log line, but the API's reference promises it. They are read for one claim at a time.
 
+## Storms
+
+One lying executor and one watcher with two threads each, production windows, on loopback and a saturated machine. Each run ended once every lie was challenged.
+
+| Lies | Validators | All challenged after | Final by then | Final on a lie | Named as uncovered | Watcher's memory |
+|---|---|---|---|---|---|---|
+| 40,000 with tiny traces | 31 | 325 s | 17,366 | 0 | 0 | 1,374 MiB |
+| 4,000 with traces of 27 kB | 4 | 196 s | 1,190 | 0 | 18, for one report | 466 MiB |
+
+The watcher's executions set the pace in both, so it extended most windows first, and probably never reached the limit on pending traces.
+
 **Wrong guess.** The timeout of a request first doubled up to 20 s. In virtual time, a claim then had no quorum 12 s after a partition had healed. It stops at 10 s.
