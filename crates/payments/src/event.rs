@@ -68,7 +68,8 @@ pub fn validate_repeated_ids(
     is_original_complete: bool,
 ) -> Result<(), PaymentError> {
     let new_jobs = Vec::from_iter(jobs.iter().filter(|job| !original_ids.contains(&job.job_id)));
-    let has_every_id = jobs.len() - new_jobs.len() == original_ids.len();
+    let id_count = original_ids.iter().filter(|id| !is_placeholder_id(id)).count();
+    let has_every_id = jobs.len() - new_jobs.len() == id_count;
     match new_jobs.first() {
         Some(job) if is_original_complete || !has_every_id => Err(PaymentError::ForeignJobs {
             job_count: new_jobs.len(),
@@ -77,6 +78,18 @@ pub fn validate_repeated_ids(
         }),
         _ => Ok(()),
     }
+}
+
+/// Clients before protocol version 6 filled the gaps of a batch that they cancelled with jobs named
+/// `cancelled-DIGEST-INDEX`, which are in no file. The migration keeps those that are unsettled.
+fn is_placeholder_id(id: &str) -> bool {
+    const DIGEST_LENGTH: usize = 16;
+    let parts = id.strip_prefix("cancelled-").and_then(|rest| rest.split_once('-'));
+    parts.is_some_and(|(digest, index)| {
+        digest.len() == DIGEST_LENGTH
+            && u64::from_str_radix(digest, 16).is_ok()
+            && index.parse::<u32>().is_ok()
+    })
 }
 
 pub fn has_event_name(batches: &EventBatches) -> bool {

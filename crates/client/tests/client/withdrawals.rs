@@ -1,6 +1,11 @@
 //! A cancelled or aborted batch is never reported as saved.
 
-use crate::{batches::create_request, exchange::Exchange, funds::create_empty_batch, mock::*};
+use crate::{
+    batches::create_request,
+    exchange::{Exchange, create_retry},
+    funds::create_empty_batch,
+    mock::*,
+};
 use gerdt_client::{BatchError, BatchRequest, Client};
 use gerdt_types::*;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -39,6 +44,26 @@ async fn a_cancelled_batch_cannot_be_submitted_again() {
         client.cancel_batch(&create_signer(0), 0).await.unwrap();
         assert_withdrawn(&client, &request, "cancelled").await;
     }
+}
+
+/// The migration keeps the placeholders that are unsettled.
+#[tokio::test]
+async fn a_batch_with_placeholders_accepts_its_own_jobs_as_a_retry() {
+    let (network, request) = (Network::start().await, create_request(2));
+    let (client, owner) = (network.create_client(), create_signer(0));
+    create_partial_batch(&client, &request, &[1]).await;
+    let placeholder = JobSpec {
+        name: "cancelled-0123456789abcdef-0".into(),
+        beneficiary: "none".into(),
+        limit: Amount::ZERO,
+        expected_steps: 1,
+        step_limit: 1,
+        ..request.jobs[0].clone()
+    };
+    let addition = Action::AddJobs { batch: 0, first_index: 0, jobs: vec![placeholder] };
+    client.submit_action(&owner, addition).await.unwrap();
+    let retry = BatchRequest { name: "retry".into(), event: create_retry("night"), ..request };
+    client.submit_batch(&owner, &retry, drop).await.unwrap();
 }
 
 #[tokio::test]
