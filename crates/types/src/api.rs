@@ -8,7 +8,7 @@ use crate::{certificate::FinalityProof, proof::RangeProof};
 use std::collections::BTreeMap;
 
 pub use crate::component_states::ComponentStates;
-pub use crate::credential::{CREDENTIAL_HEADER, Credential};
+pub use crate::credential::{CREDENTIAL_HEADER, Credential, UNAUTHORIZED_KEY_TEXT};
 
 /// The header by which a client asks that the end of its stream cancel its request.
 pub const CANCEL_HEADER: &str = "gerdt-cancel-on-close";

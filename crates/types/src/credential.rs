@@ -6,6 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The optional header that holds a [`Credential`].
 pub const CREDENTIAL_HEADER: &str = "gerdt-credential";
+/// Occurs in the reply with status 403 to a credential whose signer is not a key of its account.
+pub const UNAUTHORIZED_KEY_TEXT: &str = "has not authorized the key";
 
 /// Selects whose share of a validator a request uses. It authorizes no transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

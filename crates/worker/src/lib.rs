@@ -31,7 +31,7 @@ pub use game::{GameChannel, play_game};
 pub use independent::{
     Coverage, JobSelection, Shortage, UncoveredJob, WatchStatus, run_independent_watcher,
 };
-pub use requests::{RETRY_DELAY, skip_outage};
+pub use requests::{RETRY_DELAY, skip_outage, validate_credential};
 pub use runtime::WorkerRuntime;
 pub use supply::supply_state;
 pub use task::{HonestHooks, TaskContext, TaskOutput, WorkerHooks, perform_task};

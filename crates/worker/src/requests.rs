@@ -7,7 +7,7 @@ use gerdt_client::{
     is_obsolete_refusal,
 };
 use gerdt_types::{
-    Action, Height, JobId, JobSpec, Refusal, Registration, Transaction,
+    AccountId, Action, Height, JobId, JobSpec, PublicKey, Refusal, Registration, Transaction,
     tables::{JobSpecs, WorkerStates},
 };
 
@@ -24,6 +24,18 @@ pub fn skip_outage<T>(result: Result<T, ClientError>) -> Result<Option<T>, Clien
             Ok(None)
         }
         result => result.map(Some),
+    }
+}
+
+/// Fails if the outage that `client` has met is the validators' refusal of the revoked key `signer`.
+pub async fn validate_credential(
+    client: &Client,
+    account: AccountId,
+    signer: PublicKey,
+) -> Result<(), WorkerError> {
+    match client.is_credential_revoked().await {
+        true => Err(WorkerError::Unauthorized(Refusal::UnauthorizedWorker { account, signer })),
+        false => Ok(()),
     }
 }
 

@@ -7,7 +7,7 @@ use gerdt_client::files;
 use gerdt_types::tables::{Accounts, Authorizations};
 use gerdt_types::{AccountId, Amount, JobId, Refusal, escape_text};
 use gerdt_worker::{Coverage, JobSelection, RETRY_DELAY, Shortage, UncoveredJob, WatchStatus};
-use gerdt_worker::{run_independent_watcher, skip_outage};
+use gerdt_worker::{run_independent_watcher, skip_outage, validate_credential};
 use serde::Serialize;
 use std::io::{self, Write};
 use tokio::sync::{oneshot, watch};
@@ -63,6 +63,7 @@ impl Arguments {
             reader.client.validate_with_refresh(|| self.validate_accounts(&reader)).await
         {
             skip_outage::<()>(Err(error.downcast()?))?;
+            validate_credential(&reader.client, reader.account, reader.signer).await?;
             tokio::time::sleep(RETRY_DELAY).await;
         }
         let (status_sender, status_receiver) = watch::channel(WatchStatus::default());

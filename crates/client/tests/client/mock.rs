@@ -36,6 +36,9 @@ pub enum Fault {
     /// Answers queries, and holds each submission without a reply.
     #[allow(dead_code, reason = "the worker's tests use it")]
     HoldSubmissions,
+    /// Serves no public reads, and knows that the client's key is revoked.
+    #[allow(dead_code, reason = "the worker's tests use it")]
+    RevokedKey,
 }
 
 pub struct Chain {
@@ -220,10 +223,15 @@ async fn apply_fault((chain, index): &Server) -> Result<Fault, StatusCode> {
     }
 }
 
-async fn handle_query(State(server): State<Server>, body: Bytes) -> Result<Vec<u8>, StatusCode> {
+async fn handle_query(
+    State(server): State<Server>,
+    body: Bytes,
+) -> axum::response::Result<Vec<u8>> {
     let (chain, query) = (&server.0, decode::<Query>(&body).unwrap());
-    if let Fault::Forge(forge_reply) = apply_fault(&server).await? {
-        return Ok(forge_reply(&chain.lock(), &query));
+    match apply_fault(&server).await? {
+        Fault::Forge(forge_reply) => return Ok(forge_reply(&chain.lock(), &query)),
+        Fault::RevokedKey => return Err((StatusCode::FORBIDDEN, UNAUTHORIZED_KEY_TEXT).into()),
+        _ => {}
     }
     let deadline = Instant::now() + Duration::from_millis(query.wait_ms.into());
     while chain.lock().get_height() < query.min_height && Instant::now() < deadline {

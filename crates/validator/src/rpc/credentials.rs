@@ -2,13 +2,16 @@
 
 use super::identity::{Holder, Identity};
 use gerdt_store::Snapshot;
-use gerdt_types::api::Credential;
-use gerdt_types::tables::{Accounts, Authorizations, KeyPolicies};
+use gerdt_types::api::{Credential, UNAUTHORIZED_KEY_TEXT};
+use gerdt_types::tables::{Accounts, Authorizations, BatchNames, Batches, KeyPolicies};
 use gerdt_types::{AccountId, Amount, ChainId, Genesis, Hash, Height};
 use gerdt_types::{PublicKey, StorageError, TableRead};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::HashSet, sync::Arc, time::Duration};
+
+/// The batches whose escrow counts. It bounds the reads for one request of an account without funds.
+const MAX_ESCROW_BATCH_COUNT: usize = 256;
 
 /// The `[api]` table of a validator's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,9 +38,11 @@ pub(super) enum CredentialError {
     Invalid,
     #[error("the credential's URL is neither this validator's rpc_url nor in its api.other_urls")]
     OtherAudience,
-    #[error("the account {account} has not authorized the key {signer}")]
+    #[error("the account {account} {UNAUTHORIZED_KEY_TEXT} {signer}")]
     UnauthorizedKey { account: AccountId, signer: PublicKey },
-    #[error("the account's balance, bonds and paid fees total {total}; min_bond is {min_bond}")]
+    #[error(
+        "the account's balance, bonds, escrow and paid fees total {total}; min_bond is {min_bond}"
+    )]
     InsufficientFunds { total: Amount, min_bond: Amount },
     #[error(transparent)]
     Storage(#[from] StorageError),
@@ -95,7 +100,13 @@ impl CredentialVerifier {
         // Keys are free, so an account must hold, or have paid as fees, enough for a challenge.
         let record = state.get_row::<Accounts>(&account)?.unwrap_or_default();
         let (funds, min_bond) = (record.balance + record.bonded, rules.min_bond);
-        let total = Amount(funds.0.saturating_add(record.fees_paid.0));
+        let mut total = Amount(funds.0.saturating_add(record.fees_paid.0));
+        if total < min_bond {
+            for (_, number) in state.scan_rows::<BatchNames>(&account, MAX_ESCROW_BATCH_COUNT)? {
+                let escrow = state.get_row::<Batches>(&number)?.map_or(0, |batch| batch.escrow.0);
+                total.0 = total.0.saturating_add(escrow);
+            }
+        }
         if total < min_bond {
             return Err(CredentialError::InsufficientFunds { total, min_bond });
         }

@@ -7,7 +7,8 @@ use gerdt_types::tables::{Authorizations, Enrolments, Table, VerifierBonds};
 use gerdt_types::{KeyRefusal, KeyRole, Refusal};
 
 use super::create_poll_interval;
-use crate::{WorkerError, requests::skip_outage};
+use crate::WorkerError;
+use crate::requests::{skip_outage, validate_credential};
 
 /// Returns only an error.
 pub(super) async fn poll_authorization(
@@ -18,7 +19,10 @@ pub(super) async fn poll_authorization(
     loop {
         polls.tick().await;
         match client.validate_with_refresh(|| validate_authorization(&client, &signer)).await {
-            Err(WorkerError::Client(error)) => _ = skip_outage::<()>(Err(error))?,
+            Err(WorkerError::Client(error)) => {
+                skip_outage::<()>(Err(error))?;
+                validate_credential(&client, signer.get_account(), signer.get_public_key()).await?;
+            }
             result => result?,
         }
     }

@@ -39,6 +39,16 @@ async fn a_watcher_stops_when_its_worker_key_is_revoked() {
 }
 
 #[tokio::test]
+async fn a_watcher_stops_when_a_quorum_refuses_the_reads_of_its_revoked_key() {
+    let fixture = Fixture::start().await;
+    fixture.network.chain.lock().faults[..2].fill(Fault::RevokedKey);
+    assert!(!fixture.network.create_client().is_credential_revoked().await);
+    let refuse_reads = || fixture.network.set_all_faults(Fault::RevokedKey);
+    let refusal = run_until_revoked(&fixture, WATCHER, refuse_reads).await;
+    assert!(matches!(refusal, Refusal::UnauthorizedWorker { .. }), "{refusal}");
+}
+
+#[tokio::test]
 async fn a_watcher_stops_when_its_account_key_is_replaced() {
     let fixture = Fixture::start().await;
     let [current, policy] = [WATCHER, PRINCIPAL]

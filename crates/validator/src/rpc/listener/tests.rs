@@ -522,3 +522,41 @@ fn the_listener_ends_without_a_panic_if_a_shutdown_has_cancelled_a_connection() 
         timeout(IDLE_TIMEOUT, server).await.unwrap();
     });
 }
+
+#[test]
+fn an_owner_whose_funds_are_in_escrow_keeps_its_credential() {
+    use gerdt_types::tables::{BatchNames, Batches};
+    use gerdt_types::{Batch, BatchSpec, Hash};
+    let owner = create_key(UNDERFUNDED_ACCOUNT).get_public_key();
+    for escrow in [Amount(0), Amount(1)] {
+        let spec = BatchSpec {
+            name: "night".into(),
+            machine_version: gerdt_vm::MACHINE_VERSION,
+            job_count: 1,
+            total_limit: Amount(1),
+            jobs_digest: Hash([0; 32]),
+            verifiers: Vec::new(),
+        };
+        let batch = Batch {
+            owner,
+            spec,
+            created_height: 1,
+            added_count: 0,
+            settled_count: 0,
+            escrow,
+            total_payout: Amount(0),
+            end_index: 1,
+            termination: None,
+            allows_late_close: false,
+        };
+        let rows = [
+            (BatchNames::encode_key(&(owner, Hash([1; 32]))), Some(encode(&0u32))),
+            (Batches::encode_key(&0), Some(encode(&batch))),
+        ];
+        let store = create_store();
+        store.commit(1, &rows.into_iter().collect(), &Changes::new()).unwrap();
+        let credential = sign_credential(UNDERFUNDED_ACCOUNT).unwrap();
+        let identity = create_verifier(store.into(), false).resolve_identity(&credential);
+        assert_eq!(identity.is_ok(), escrow == Amount(1));
+    }
+}
