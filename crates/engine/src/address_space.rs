@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
+use std::sync::Arc;
 
 use gerdt_vm::layout::{DATA_BASE, MAX_DATA_BYTES, PAGE_BYTES};
 use gerdt_vm::merkle::Page;
@@ -21,19 +22,26 @@ pub(crate) const RESERVED_BYTES: u64 = MIRROR_DISTANCE + DATA_BASE + MAX_DATA_BY
 /// A copy of a data file that any number of address spaces can map.
 #[derive(Debug)]
 pub(crate) struct DataFile {
-    file: File,
+    file: Arc<File>,
     pub commitment: DataCommitment,
 }
 
 impl DataFile {
-    pub fn new(data: &SharedData) -> io::Result<Self> {
+    pub fn open(data: &SharedData) -> io::Result<Self> {
+        Ok(Self {
+            file: data.open_host_file(Self::create_file)?,
+            commitment: data.get_commitment(),
+        })
+    }
+
+    fn create_file(bytes: &[u8]) -> io::Result<File> {
         #[cfg(target_os = "linux")]
         let mut file =
             File::from(rustix::fs::memfd_create("gerdt-data", rustix::fs::MemfdFlags::CLOEXEC)?);
         #[cfg(not(target_os = "linux"))]
         let mut file = tempfile::tempfile()?;
-        file.write_all(data.get_bytes())?;
-        Ok(Self { file, commitment: data.get_commitment() })
+        file.write_all(bytes)?;
+        Ok(file)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Chooses how much of a game's later rounds a dissection (D2) prepares.
 //!
 //! Reaching an interval can cost far more than dissecting it: in a flood, each round that needs
-//! a machine runs nearly the whole job again. These limits affect only speed.
+//! a machine runs nearly the whole job again. These limits affect only speed and memory.
 
 use gerdt_types::Interval;
 
@@ -10,6 +10,8 @@ pub(crate) const MAX_PARTIAL_SNAPSHOT_STEPS: u64 = 1 << 13;
 /// Hashes within this many steps are computed together, from an undo log.
 pub(crate) const MAX_LOGGED_STEPS: u64 = MAX_PARTIAL_SNAPSHOT_STEPS * MAX_LOGGED_PART_COUNT as u64;
 const MAX_LOGGED_PART_COUNT: u32 = 256;
+/// The steps of one undo log if a step can copy a leaf of a dataset, which takes 32 times a word's entries.
+pub(crate) const MAX_LOGGED_DATASET_STEPS: u64 = MAX_LOGGED_STEPS / 32;
 /// The limit for longer intervals, where each hash can cost the whole memory.
 const MAX_PART_COUNT: u32 = 16;
 

@@ -15,7 +15,9 @@ use parking_lot::Mutex;
 #[cfg(feature = "forgery")]
 use crate::Alteration;
 use crate::cancellation::PriorityInheritanceMutex;
-use crate::dissection::{MAX_LOGGED_STEPS, MAX_PARTIAL_SNAPSHOT_STEPS, list_nested_steps};
+use crate::dissection::{
+    MAX_LOGGED_DATASET_STEPS, MAX_LOGGED_STEPS, MAX_PARTIAL_SNAPSHOT_STEPS, list_nested_steps,
+};
 use crate::instance::Instance;
 use crate::progress::{ProgressStore, read_progress, write_progress};
 use crate::snapshot::CHUNK_BYTES;
@@ -356,7 +358,13 @@ impl Run {
         let (mut instance, mut hashes) =
             (self.seek_step(instance, first, cancellation)?, Vec::new());
         if steps.is_sorted() && (1..=MAX_LOGGED_STEPS).contains(&(last - first)) {
-            hashes = instance.compute_logged_hashes(steps, cancellation)?;
+            let has_dataset = self.job.dataset.is_some();
+            let log_steps = if has_dataset { MAX_LOGGED_DATASET_STEPS } else { u64::MAX };
+            let get_log_index = |step: &u64| (step - first) / log_steps;
+            for steps in steps.chunk_by(|left, right| get_log_index(left) == get_log_index(right)) {
+                instance = self.seek_step(Some(instance), steps[0], cancellation)?;
+                hashes.extend(instance.compute_logged_hashes(steps, cancellation)?);
+            }
         } else {
             // More large snapshots per game would let the cache hold those of fewer games.
             let is_small =

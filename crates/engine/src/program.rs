@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::{fmt, io};
 
-use gerdt_vm::{MachineVersion, Program, ProgramCommitment, SharedData};
-use parking_lot::Mutex;
+use gerdt_vm::{MachineVersion, Program, ProgramCommitment, SharedData, layout::PAGE_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::EngineError;
@@ -12,6 +11,9 @@ use crate::address_space::DataFile;
 use crate::interpreter::Interpreter;
 use crate::listing::Listing;
 use crate::translator::Translator;
+
+/// The size of the listing's, the interpreter's and the translator's tables, as measured.
+const BYTES_PER_INSTRUCTION: u64 = 64;
 
 /// How instructions are executed. Every engine computes the same states.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,8 +41,6 @@ pub struct LoadedProgram {
     pub(crate) interpreter: Interpreter,
     pub(crate) translator: Option<Translator>,
     pub(crate) routine: Option<Arc<Self>>,
-    /// The file of the latest job that had one. All jobs of a batch share it.
-    data_file: Mutex<Option<Arc<DataFile>>>,
 }
 
 impl fmt::Debug for LoadedProgram {
@@ -74,14 +74,18 @@ impl LoadedProgram {
         let translator = (engine == Engine::Translator)
             .then(|| Translator::new(image.clone(), listing))
             .transpose()?;
-        Ok(Arc::new(Self { image, interpreter, translator, routine, data_file: Mutex::default() }))
+        Ok(Arc::new(Self { image, interpreter, translator, routine }))
     }
 
     pub(crate) fn open_data_file(&self, data: &SharedData) -> io::Result<Arc<DataFile>> {
-        match &mut *self.data_file.lock() {
-            Some(file) if file.commitment == data.get_commitment() => Ok(file.clone()),
-            slot => Ok(slot.insert(DataFile::new(data)?.into()).clone()),
-        }
+        DataFile::open(data).map(Arc::new)
+    }
+
+    /// Returns the approximate memory of the program and its routine, without translations.
+    pub fn estimate_size_bytes(&self) -> u64 {
+        self.interpreter.listing.instructions.len() as u64 * BYTES_PER_INSTRUCTION
+            + 2 * self.image.get_pages().count() as u64 * PAGE_BYTES
+            + self.routine.as_ref().map_or(0, |routine| routine.estimate_size_bytes())
     }
 
     /// Translates sooner than that pays, so that even a short test reaches all of the translator's passes.

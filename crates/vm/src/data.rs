@@ -1,6 +1,7 @@
 //! The read-only data file that the jobs of a batch share.
 
-use std::{fmt, sync::Arc};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::{fmt, fs::File, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -58,6 +59,8 @@ pub struct SharedData {
     padded_bytes: Vec<u8>,
     length_bytes: u64,
     nodes: NodeCache,
+    /// The copy that an engine maps into its guests. It is freed with this value.
+    host_file: Mutex<Option<Arc<File>>>,
 }
 
 impl SharedData {
@@ -69,7 +72,7 @@ impl SharedData {
         }
         let padded_bytes = pad_to_pages(bytes);
         let nodes = NodeCache::from_bytes(DATA_BASE, &padded_bytes);
-        Ok(Self { padded_bytes, length_bytes, nodes })
+        Ok(Self { padded_bytes, length_bytes, nodes, host_file: Mutex::default() })
     }
 
     /// Returns the value by which a job names this file.
@@ -83,6 +86,26 @@ impl SharedData {
     /// Returns the file's content.
     pub fn get_bytes(&self) -> &[u8] {
         &self.padded_bytes[..self.length_bytes as usize]
+    }
+
+    /// Returns the host's file with this content, which `create_file` creates unless one is open.
+    pub fn open_host_file(
+        &self,
+        create_file: impl FnOnce(&[u8]) -> io::Result<File>,
+    ) -> io::Result<Arc<File>> {
+        match &mut *self.lock_host_file() {
+            Some(file) => Ok(file.clone()),
+            slot => Ok(slot.insert(create_file(self.get_bytes())?.into()).clone()),
+        }
+    }
+
+    /// Frees the host's file once no guest maps it.
+    pub fn close_host_file(&self) {
+        *self.lock_host_file() = None;
+    }
+
+    fn lock_host_file(&self) -> MutexGuard<'_, Option<Arc<File>>> {
+        self.host_file.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

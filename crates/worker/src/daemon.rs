@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::{AbortHandle, BoxFuture, OptionFuture, abortable};
+use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use gerdt_client::{Challenge, ChallengeQueue, QueuedChallenge};
 use gerdt_client::{ClientError, RangeWatch, Signer, Verified, decode_rows};
@@ -19,7 +19,7 @@ use crate::requests::{
     skip_outage,
 };
 use crate::results::store_result;
-use crate::task::create_late_rank_map;
+use crate::task::{create_late_rank_map, get_lease_rank};
 use crate::view::{
     CHALLENGE_ATTEMPT, IDLE_TICK_INTERVAL, Progress, SendRecord, TICK_INTERVAL, TaskId, TaskState,
     View,
@@ -145,8 +145,9 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
         let late_count = view.tasks.values().filter(is_late).count() as u32;
         if let Some(capacity) = view.capacity.as_ref().filter(|_| late_count > 0) {
             let kept_count = gerdt_types::count_kept_cores(late_count, capacity.core_count);
-            let map_rank = create_late_rank_map(view.height, view.lending_blocks, kept_count);
-            runtime.pool.change_background_ranks(map_rank);
+            runtime.change_lease_ranks(|| {
+                create_late_rank_map(view.height, view.lending_blocks, kept_count)
+            });
         }
     }
 
@@ -322,7 +323,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
     }
 }
 
-/// Retries a task until it succeeds, so that one failing job does not stop the others.
+/// Answers a task, under a permit if it is a lease that loads data.
 pub(crate) async fn run_task(
     runtime: &Arc<WorkerRuntime>,
     signer: &Arc<Signer>,
@@ -331,13 +332,25 @@ pub(crate) async fn run_task(
     spec: Arc<JobSpec>,
     task: Task,
 ) -> TaskOutput {
-    // The semaphore is fair, so it preserves the order of the leases.
     // Leases that share an open dataset need no permit, or one owner's would exclude another's (L4).
     let loads_data =
         spec.data.is_some() || spec.dataset.is_some_and(|root| !runtime.has_dataset(root));
-    let is_data_lease = matches!(task, Task::Execute { .. }) && loads_data;
-    let _permit =
-        OptionFuture::from(is_data_lease.then(|| runtime.data_lease_permits.acquire())).await;
+    let run_attempts = || retry_task(runtime, signer, hooks, job, &spec, &task);
+    match get_lease_rank(&task, &spec).filter(|_| loads_data) {
+        Some(rank) => runtime.data_lease_permits.run_with_permit(rank, run_attempts).await,
+        None => run_attempts().await,
+    }
+}
+
+/// Retries a task until it succeeds, so that one failing job does not stop the others.
+async fn retry_task(
+    runtime: &Arc<WorkerRuntime>,
+    signer: &Arc<Signer>,
+    hooks: &impl WorkerHooks,
+    job: JobId,
+    spec: &Arc<JobSpec>,
+    task: &Task,
+) -> TaskOutput {
     let _dataset = spec.dataset.map(|root| runtime.get_dataset_cell(root));
     loop {
         let (runtime, signer) = (runtime.clone(), signer.clone());

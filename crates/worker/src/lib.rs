@@ -14,6 +14,7 @@ mod error;
 mod file_thread;
 mod game;
 mod independent;
+mod lease_permits;
 mod plan;
 mod progress;
 mod requests;

@@ -13,23 +13,25 @@ use gerdt_types::{BatchNumber, Hash, JobId, JobSpec};
 use gerdt_vm::{DataCommitment, MachineVersion, SharedData, dataset::Dataset};
 use lru::LruCache;
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::OnceCell;
 
 use crate::cpu_time::CpuMeter;
 use crate::downloads::{DownloadCache, JobFile};
 use crate::file_thread::FileThread;
 use crate::game::GameResources;
+use crate::lease_permits::LeasePermits;
 use crate::progress::ProgressDirectory;
 use crate::supply::SupplyPermits;
 use crate::{WorkerError, results::ResultBuffer, sweep::Sweep};
 
-const MAX_CACHED_PROGRAM_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+/// Further programs stay in memory only while a task uses them.
+const MAX_CACHED_PROGRAM_COUNT: usize = 8;
+/// Of the loaded programs that no task uses.
+const MAX_UNUSED_PROGRAM_BYTES: u64 = 192 << 20;
 /// Further data files stay in memory only while a task uses them.
 const MAX_CACHED_DATA_FILE_COUNT: usize = 2;
 /// Likewise. Each has its index and up to 32 MiB of chunks.
 const MAX_CACHED_DATASET_COUNT: usize = 4;
-/// The leases that may have loaded their data file: a running one and the next.
-const DATA_LEASES_PER_THREAD: usize = 2;
 /// A job's snapshots outlive its claim, so that a later challenge finds them.
 const MAX_CACHED_EXECUTION_COUNT: NonZeroUsize = NonZeroUsize::new(128).unwrap();
 /// A job of more steps keeps its snapshots between disputes, because running it again takes long.
@@ -40,6 +42,15 @@ const LOAD_PRIORITY: Priority = Priority::Immediate([0; 3]);
 /// Concurrent tasks share the loading of each value.
 type SharedCache<K, V> = Mutex<LruCache<K, Arc<OnceCell<V>>>>;
 
+/// Yields the entries that no task uses, most recent first.
+fn list_unused_entries<K: std::hash::Hash + Eq, V>(
+    cache: &LruCache<K, Arc<OnceCell<Arc<V>>>>,
+) -> impl DoubleEndedIterator<Item = (&K, &Arc<OnceCell<Arc<V>>>)> {
+    cache.iter().filter(|(_, cell)| {
+        Arc::strong_count(cell) == 1 && cell.get().is_none_or(|value| Arc::strong_count(value) == 1)
+    })
+}
+
 /// Returns the cell of `key`, and evicts the oldest unused values beyond `max_count`. Evicting one
 /// that is in use would free nothing, and the next task would load a second copy.
 fn get_cell_and_evict_unused<K: std::hash::Hash + Eq + Copy, V>(
@@ -49,10 +60,8 @@ fn get_cell_and_evict_unused<K: std::hash::Hash + Eq + Copy, V>(
 ) -> Arc<OnceCell<Arc<V>>> {
     let mut cache = cache.lock();
     let cell = cache.get_or_insert(key, Arc::default).clone();
-    let unused_entries = cache.iter().rev().filter(|(_, cell)| {
-        Arc::strong_count(cell) == 1 && cell.get().is_none_or(|value| Arc::strong_count(value) == 1)
-    });
-    let excess_entries = unused_entries.take(cache.len().saturating_sub(max_count));
+    let excess_count = cache.len().saturating_sub(max_count);
+    let excess_entries = list_unused_entries(&cache).rev().take(excess_count);
     for key in Vec::from_iter(excess_entries.map(|(key, _)| *key)) {
         cache.pop(&key);
     }
@@ -69,7 +78,7 @@ pub struct WorkerRuntime {
     pub(crate) cpu_meter: CpuMeter,
     pub(crate) supply_permits: SupplyPermits,
     pub(crate) state_file_thread: Arc<FileThread>,
-    pub(crate) data_lease_permits: Semaphore,
+    pub(crate) data_lease_permits: LeasePermits,
     pub(crate) sweep: Sweep,
     pub(crate) games: GameResources,
     engine: Engine,
@@ -110,12 +119,12 @@ impl WorkerRuntime {
             load_pool: ComputePool::new(thread_count),
             supply_permits: SupplyPermits::new(),
             state_file_thread: FileThread::new().into(),
-            data_lease_permits: Semaphore::new(DATA_LEASES_PER_THREAD * thread_count.get()),
+            data_lease_permits: LeasePermits::new(thread_count.get()),
             sweep: Sweep::default(),
             games: GameResources::default(),
             engine,
             snapshots: SnapshotCache::new(snapshot_cache_bytes).into(),
-            programs: LruCache::new(MAX_CACHED_PROGRAM_COUNT).into(),
+            programs: LruCache::unbounded().into(),
             machine_versions: LruCache::new(MAX_CACHED_EXECUTION_COUNT).into(),
             executions: LruCache::new(MAX_CACHED_EXECUTION_COUNT).into(),
             data_files: LruCache::unbounded().into(),
@@ -158,6 +167,15 @@ impl WorkerRuntime {
         Ok(Execution::with_cache(definition, cache)?)
     }
 
+    /// Reorders the leases, for cores and for permits alike, by a map from `create_map`.
+    pub(crate) fn change_lease_ranks<M: FnMut([u64; 3]) -> [u64; 3]>(
+        &self,
+        create_map: impl Fn() -> M,
+    ) {
+        self.pool.change_background_ranks(create_map());
+        self.data_lease_permits.change_ranks(create_map());
+    }
+
     /// Frees the snapshots of a short `job` whose disputes have ended, so that the next dispute
     /// reuses their memory instead of filling the cache.
     pub(crate) fn release_snapshots(&self, job: JobId, spec: &JobSpec) {
@@ -175,6 +193,10 @@ impl WorkerRuntime {
     ) -> Result<Arc<SharedData>, WorkerError> {
         let cell =
             get_cell_and_evict_unused(&self.data_files, commitment, MAX_CACHED_DATA_FILE_COUNT);
+        // Copying a file again is far faster than downloading it again.
+        list_unused_entries(&self.data_files.lock())
+            .filter_map(|(_, cell)| cell.get())
+            .for_each(|data| data.close_host_file());
         let initialize_cell = || async {
             let bytes = JobFile::Data(commitment).fetch_bytes(&self.client, downloads).await?;
             let load = self.load_pool.run_work(LOAD_PRIORITY, move |_| {
@@ -217,6 +239,18 @@ impl WorkerRuntime {
         cell.get_or_try_init(initialize_cell).await.copied()
     }
 
+    /// Keeps the most recent unused programs that fit [`MAX_UNUSED_PROGRAM_BYTES`].
+    fn evict_large_programs(&self) {
+        let (mut programs, mut free_bytes) = (self.programs.lock(), MAX_UNUSED_PROGRAM_BYTES);
+        let excess_entries = list_unused_entries(&programs).filter(|(_, cell)| {
+            let size_bytes = cell.get().map_or(0, |program| program.estimate_size_bytes());
+            free_bytes.checked_sub(size_bytes).map(|rest_bytes| free_bytes = rest_bytes).is_none()
+        });
+        for key in Vec::from_iter(excess_entries.map(|(key, _)| *key)) {
+            programs.pop(&key);
+        }
+    }
+
     /// Downloads and translates a program once, however many tasks wait for it.
     async fn load_program(
         &self,
@@ -224,7 +258,9 @@ impl WorkerRuntime {
         version: MachineVersion,
         downloads: Option<&DownloadCache>,
     ) -> Result<Arc<LoadedProgram>, WorkerError> {
-        let cell = self.programs.lock().get_or_insert((program, version), Arc::default).clone();
+        let cell =
+            get_cell_and_evict_unused(&self.programs, (program, version), MAX_CACHED_PROGRAM_COUNT);
+        self.evict_large_programs();
         let initialize_cell = || async {
             let elf = JobFile::Program(program).fetch_bytes(&self.client, downloads).await?;
             let engine = self.engine;

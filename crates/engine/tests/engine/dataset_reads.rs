@@ -194,3 +194,29 @@ fn a_read_into_read_only_memory_traps() {
         assert_eq!(compute_output(job).cpu.status, Status::Trapped(Trap::StoreFault));
     }
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_dissection_of_reads_in_nearly_every_step_needs_little_memory() {
+    let read_peak_mib = || {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let mut words = status.split_whitespace().skip_while(|word| *word != "VmHWM:");
+        words.nth(1).unwrap().parse::<u64>().unwrap() >> 10
+    };
+    let (elf, [mut job, _], _) = create_readers(read_leaves(RAM_BASE, 0, 4096).repeat(600));
+    job.config.memory_bytes = 8 << 20;
+    let interval = Interval { start: FETCH_STEPS, end: FETCH_STEPS + (1 << 21) };
+    let start_mib = read_peak_mib();
+    let hashes = create_execution(&job).compute_dissection(interval, 16, &Cancellation::default());
+    let growth_mib = read_peak_mib() - start_mib;
+    assert!(growth_mib < 512, "the dissection took {growth_mib} MiB");
+
+    let mut reference = create_reference(&elf, &job);
+    for (step, actual) in interval.get_interior_steps(16).into_iter().zip(hashes.unwrap()) {
+        reference.run_until(step);
+        assert_eq!(
+            (reference.get_cpu().status, actual),
+            (Status::Running, reference.compute_hash())
+        );
+    }
+}

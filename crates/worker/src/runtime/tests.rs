@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::{FutureExt, future::join_all};
 use gerdt_client::ClientOptions;
 use gerdt_consensus::simulation::create_genesis;
 use gerdt_engine::workloads::Workload;
@@ -104,6 +104,111 @@ async fn only_two_leases_per_thread_load_their_data_files() {
     }));
     assert!((&mut leases).now_or_never().is_none());
     assert_eq!(Vec::from_iter(runtime.executions.lock().iter().map(|(job, _)| job.index)), [1, 0]);
+}
+
+#[tokio::test]
+async fn late_leases_with_data_files_yield_one_permit_to_the_leases_that_are_on_time() {
+    let (runtime, _listener) = create_runtime();
+    let files = Vec::from_iter((0..4).map(|index| insert_data(&runtime, index)));
+    let start_lease = |index: u32, steps, assigned_height, late_height| {
+        let data = Some(files[index as usize].get_commitment());
+        let mut lease = create_lease(assigned_height);
+        if let Task::Execute { late_height: height, .. } = &mut lease {
+            *height = late_height;
+        }
+        run_job(&runtime, index, JobSpec { data, ..create_spec(steps) }, lease)
+    };
+    let mut late_leases = join_all([0, 1].map(|index| start_lease(index, ENDLESS_STEPS, 5, 8)));
+    let mut short_leases = join_all([2, 3].map(|index| start_lease(index, 1000, 9, 20)));
+    assert!((&mut late_leases).now_or_never().is_none());
+    assert!((&mut short_leases).now_or_never().is_none());
+
+    runtime.change_lease_ranks(|| crate::task::create_late_rank_map(10, 100, 0));
+    assert!((&mut late_leases).now_or_never().is_none());
+    // The test, the cache and a loaded execution each have a reference.
+    let is_loaded = |index: usize| Arc::strong_count(&files[index]) > 2;
+    assert_eq!([0, 1].map(is_loaded), [true, false]);
+    tokio::select! {
+        _ = &mut late_leases => unreachable!(),
+        _ = short_leases => {}
+        () = tokio::time::sleep(Duration::from_secs(60)) => panic!("the leases got no permit"),
+    }
+    assert!(late_leases.now_or_never().is_none());
+    assert_eq!(runtime.executions.lock().iter().next().unwrap().0.index, 1);
+}
+
+/// Loads the program `index` from `elf` unless the cache has it, as a download would.
+async fn load_program(runtime: &WorkerRuntime, index: u8, elf: &[u8]) -> Arc<LoadedProgram> {
+    let key = (Hash([index; 32]), MachineVersion::V1);
+    let create_cell = || Arc::new(LoadedProgram::load(elf, runtime.engine).unwrap().into());
+    runtime.programs.lock().get_or_insert(key, create_cell);
+    runtime.load_program(key.0, key.1, None).await.unwrap()
+}
+
+#[tokio::test]
+async fn the_tasks_of_more_than_eight_programs_share_one_copy_of_each() {
+    let (runtime, _listener) = create_runtime();
+    let mut programs = Vec::new();
+    for index in (0..12).chain(0..12) {
+        programs.push(load_program(&runtime, index, Workload::default().get_elf()).await);
+    }
+    assert!(programs.iter().zip(&programs[12..]).all(|(first, second)| Arc::ptr_eq(first, second)));
+}
+
+/// Returns a program of 3 MiB that takes about 100 MiB when it is loaded.
+fn build_large_program() -> Vec<u8> {
+    const TWO_COMPRESSED_NOPS: u32 = 0x0001_0001;
+    gerdt_vm::assembler::build_extended_elf(&vec![TWO_COMPRESSED_NOPS; 3 << 18], &[])
+}
+
+#[tokio::test]
+async fn unused_programs_are_evicted_by_size() {
+    let ((runtime, _listener), elf) = (create_runtime(), build_large_program());
+    let mut programs = Vec::new();
+    for index in 0..4 {
+        programs.push(Arc::downgrade(&load_program(&runtime, index, &elf).await));
+    }
+    assert_eq!(Vec::from_iter(programs.iter().map(|program| program.strong_count())), [0, 0, 1, 1]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue waiting-leases-hold-programs")]
+async fn waiting_leases_do_not_keep_their_large_programs_in_memory() {
+    let ((runtime, _listener), elf) = (create_runtime(), build_large_program());
+    let mut leases =
+        vec![run_job(&runtime, 9, create_spec(ENDLESS_STEPS), create_lease(4)).boxed_local()];
+    assert!((&mut leases[0]).now_or_never().is_none());
+    for index in 0..4 {
+        load_program(&runtime, index, &elf).await;
+        let spec = JobSpec { program: Hash([index; 32]), ..create_spec(1000) };
+        let mut lease = run_job(&runtime, index.into(), spec, create_lease(5)).boxed_local();
+        assert!((&mut lease).now_or_never().is_none());
+        leases.push(lease);
+    }
+    let programs = runtime.programs.lock();
+    let used_count = programs.len() - list_unused_entries(&programs).count();
+    assert!(used_count <= 2, "known issue waiting-leases-hold-programs: {used_count} are in use");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn only_the_latest_data_file_keeps_its_host_file_whatever_the_programs() {
+    const FILE_BYTES: usize = 12_345;
+    let (runtime, _listener) = create_runtime();
+    for index in 0..4 {
+        load_program(&runtime, index, Workload::default().get_elf()).await;
+        let data = Arc::new(SharedData::new(vec![index; FILE_BYTES]).unwrap());
+        let commitment = data.get_commitment();
+        runtime.data_files.lock().put(commitment, Arc::new(data.into()));
+        let spec =
+            JobSpec { program: Hash([index; 32]), data: Some(commitment), ..create_spec(1000) };
+        let execution =
+            runtime.load_execution(JobId { batch: 0, index: index.into() }, &spec).await;
+        execution.unwrap().compute_hashes(&[1], &Default::default()).unwrap();
+    }
+    let paths = std::fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().path());
+    let files = paths.filter_map(|path| std::fs::metadata(path).ok());
+    assert_eq!(files.filter(|file| file.len() == FILE_BYTES as u64).count(), 1);
 }
 
 #[tokio::test]
