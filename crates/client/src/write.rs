@@ -366,7 +366,7 @@ struct PendingWrite<'a> {
     record_ranges: Vec<KeyRange>,
     /// The answers to the latest send.
     delivery: Delivery,
-    /// The height since which enough validators have called the transaction a duplicate.
+    /// The height since which enough validators have given a refusal that awaits certification.
     duplicate_height: Option<Height>,
     outcome: &'a mut Option<WriteOutcome>,
 }
@@ -402,13 +402,17 @@ impl PendingWrite<'_> {
                 >= min_count.min(url_count)
         });
         let refusal = candidates.max_by_key(count_copies)?;
-        // A payment action that follows another sequence number has lost a race, or met a validator that is behind.
-        let is_duplicate = matches!(
-            refusal,
-            Refusal::Duplicate | Refusal::AlreadyRefused { .. } | Refusal::Payment(_)
-        );
-        // Either another transaction did the same, or this one's receipt is not certified yet.
-        if is_duplicate
+        // Mempools judge on a later state than the certified one, from which the caller explains a refusal.
+        let awaits_certification = match refusal {
+            // Either another transaction did the same, or this one's receipt is not certified yet.
+            Refusal::Duplicate | Refusal::AlreadyRefused { .. } => true,
+            // It follows another sequence number, so it has lost a race, or met a validator that is behind.
+            Refusal::Payment(_) => true,
+            // The number of validators has changed.
+            Refusal::OutOfRange { field, .. } => field == "shard_count",
+            _ => false,
+        };
+        if awaits_certification
             && height < *self.duplicate_height.get_or_insert(height) + CERTIFICATION_BLOCKS
         {
             return None;

@@ -3,10 +3,10 @@
 use super::{TransferError, compute_shard_commitment};
 use crate::Client;
 use gerdt_dataset::{ChunkSummary, PackEntry, compute_pack_root, encode_pack, plan_packs};
-use gerdt_types::data::{DataEncoding, DataName};
+use gerdt_types::data::{DataEncoding, DataName, MAX_INDEX_BYTES};
 use gerdt_types::storage::EncodingSubject;
 use gerdt_types::tables::{DataEncodings, DataFiles, DataIndexes, Encodings, RecentDatasets};
-use gerdt_types::{AccountId, Hash};
+use gerdt_types::{AccountId, Hash, get_encoded_length};
 use gerdt_vm::SharedData;
 use gerdt_vm::dataset::{
     CHUNK_BYTES, ChunkError, ChunkTree, Dataset, compute_chunk_root, get_zero_chunk_root,
@@ -21,6 +21,12 @@ pub(super) struct NewPack {
     pub chunks: Vec<ChunkSummary>,
     pub encoding: DataEncoding,
     pub is_registered: bool,
+}
+
+/// A stored pack, and the chunks that an upload takes from it.
+struct ReusedPack {
+    entry: PackEntry,
+    used_chunks: Vec<(u32, ChunkSummary)>,
 }
 
 /// What [`Client::upload_planned_data`] sends.
@@ -51,6 +57,56 @@ pub(super) fn read_pack(
 ) -> Result<(Vec<u8>, Vec<ChunkSummary>), ChunkError> {
     let chunks = indexes.iter().map(|&index| dataset.load_chunk(index));
     Ok(encode_pack(chunks.collect::<Result<Vec<_>, _>>()?.iter().map(|chunk| &**chunk)))
+}
+
+/// Packs and encodes `chunks`. Blocking.
+fn create_packs(
+    dataset: &Dataset,
+    chunks: Vec<(u32, ChunkSummary)>,
+    shard_count: u16,
+) -> Result<Vec<NewPack>, ChunkError> {
+    let create_pack = |chunk_indexes: Vec<u32>| {
+        let (bytes, chunks) = read_pack(dataset, &chunk_indexes)?;
+        let encoding = DataEncoding {
+            indexed_name: None,
+            content_root: compute_pack_root(&chunks),
+            size_bytes: bytes.len() as u64,
+            shards: compute_shard_commitment(&bytes, shard_count),
+        };
+        Ok(NewPack { chunk_indexes, chunks, encoding, is_registered: false })
+    };
+    // A forked process inherits the global pool without its threads.
+    let pool = rayon::ThreadPoolBuilder::new().build();
+    pool.expect("the operating system refused a pool thread")
+        .install(|| plan_packs(chunks).into_par_iter().map(create_pack).collect())
+}
+
+/// Returns those of `packs` with which the index of `root_count` chunks fits [`MAX_INDEX_BYTES`], and adds
+/// the used chunks of the others to `new_chunks`. An index lists a pack's unused chunks too.
+fn repack_sparse_packs(
+    mut packs: Vec<ReusedPack>,
+    new_chunks: &mut Vec<(u32, ChunkSummary)>,
+    root_count: usize,
+) -> Vec<PackEntry> {
+    let Some(first) = packs.first() else { return Vec::new() };
+    // At worst, each new chunk has its own pack. The largest dataset fits even then.
+    let chunks = first.entry.chunks[..1].to_vec();
+    let chunk_bytes = get_encoded_length(&PackEntry { chunks, ..first.entry });
+    let compute_saved_bytes = |pack: &ReusedPack| {
+        get_encoded_length(&pack.entry).saturating_sub(pack.used_chunks.len() * chunk_bytes)
+    };
+    let mut index_bytes = 8
+        + root_count * size_of::<Hash>()
+        + new_chunks.len() * chunk_bytes
+        + packs.iter().map(|pack| get_encoded_length(&pack.entry)).sum::<usize>();
+    packs.sort_by_cached_key(compute_saved_bytes);
+    while let Some(pack) = packs.pop_if(|_| index_bytes as u64 > MAX_INDEX_BYTES) {
+        index_bytes -= compute_saved_bytes(&pack);
+        new_chunks.extend(pack.used_chunks);
+    }
+    new_chunks.sort_by_key(|chunk| chunk.0);
+    packs.sort_by_key(|pack| pack.entry.number);
+    packs.into_iter().map(|pack| pack.entry).collect()
 }
 
 /// Runs `work` on a thread that may block.
@@ -123,22 +179,12 @@ impl Client {
                 );
             }
         }
-        let stored_packs = self.take_stored_chunks(owner, &mut chunks).await?;
+        let reused_packs = self.take_stored_chunks(owner, &mut chunks).await?;
+        let root_count = dataset.get_tree().list_chunk_roots().len();
+        let stored_packs = repack_sparse_packs(reused_packs, &mut chunks, root_count);
         let (source, shard_count) = (dataset.clone(), self.fetch_holder_count().await?);
-        let create_pack = move |chunk_indexes: Vec<u32>| {
-            let (bytes, chunks) = read_pack(&source, &chunk_indexes)?;
-            let encoding = DataEncoding {
-                indexed_name: None,
-                content_root: compute_pack_root(&chunks),
-                size_bytes: bytes.len() as u64,
-                shards: compute_shard_commitment(&bytes, shard_count),
-            };
-            Ok::<_, ChunkError>(NewPack { chunk_indexes, chunks, encoding, is_registered: false })
-        };
-        let mut new_packs: Vec<NewPack> = run_blocking(move || {
-            plan_packs(chunks).into_par_iter().map(create_pack).collect::<Result<_, _>>()
-        })
-        .await?;
+        let mut new_packs =
+            run_blocking(move || create_packs(&source, chunks, shard_count)).await?;
         let ids = Vec::from_iter(new_packs.iter().map(|pack| pack.encoding.compute_id()));
         let numbers = self.get_rows::<DataEncodings>(&ids).await?.value;
         for (pack, number) in new_packs.iter_mut().zip(numbers) {
@@ -152,7 +198,7 @@ impl Client {
         &self,
         owner: AccountId,
         chunks: &mut Vec<(u32, ChunkSummary)>,
-    ) -> Result<Vec<PackEntry>, TransferError> {
+    ) -> Result<Vec<ReusedPack>, TransferError> {
         let numbers = self.get_row::<RecentDatasets>(&owner).await?.value.unwrap_or_default();
         let (rows, mut packs) =
             (self.get_rows::<Encodings>(&numbers).await?.value, BTreeMap::new());
@@ -164,13 +210,71 @@ impl Client {
                 Err(TransferError::Download(error)) if error.is_final() => continue,
                 index => index?,
             };
-            let mut take_chunk = |root: &Hash| {
-                let pack = index.find_pack(root)?;
-                packs.entry(pack.number).or_insert_with(|| pack.clone());
-                Some(())
-            };
-            chunks.retain(|chunk| take_chunk(&chunk.1.root).is_none());
+            chunks.retain(|chunk| {
+                let Some(entry) = index.find_pack(&chunk.1.root) else { return true };
+                let create_pack = || ReusedPack { entry: entry.clone(), used_chunks: Vec::new() };
+                packs.entry(entry.number).or_insert_with(create_pack).used_chunks.push(*chunk);
+                false
+            });
         }
         Ok(packs.into_values().collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gerdt_vm::dataset::{Chunk, ChunkSource, MAX_CHUNK_COUNT};
+    use parking_lot::Mutex;
+    use std::thread::{self, ThreadId};
+
+    const SUMMARY: ChunkSummary = ChunkSummary { root: Hash([1; 32]), size_bytes: 1 };
+
+    #[test]
+    fn sparse_packs_are_uploaded_again_only_if_the_index_would_exceed_its_limit() {
+        let (shards, root_count) = (compute_shard_commitment(&[1], 4), MAX_CHUNK_COUNT);
+        for (used_count, expects_uploads) in [(64, false), (32, false), (16, true), (4, true)] {
+            let packs = (0..root_count / used_count).map(|number| ReusedPack {
+                entry: PackEntry { number: number.into(), shards, chunks: vec![SUMMARY; 64] },
+                used_chunks: (0..used_count)
+                    .map(|index| (number * used_count + index, SUMMARY))
+                    .collect(),
+            });
+            let mut new_chunks = Vec::new();
+            let mut entries =
+                repack_sparse_packs(packs.collect(), &mut new_chunks, root_count as usize);
+            assert_eq!(!new_chunks.is_empty(), expects_uploads, "used_count {used_count}");
+            assert_eq!(entries.len() as u32 * used_count + new_chunks.len() as u32, root_count);
+            let create_entry = |_| PackEntry { number: 0, shards, chunks: vec![SUMMARY] };
+            entries.extend(new_chunks.iter().map(create_entry));
+            let index_bytes =
+                get_encoded_length(&(vec![SUMMARY.root; root_count as usize], entries));
+            assert!(
+                index_bytes as u64 <= MAX_INDEX_BYTES,
+                "used_count {used_count}: {index_bytes}"
+            );
+        }
+    }
+
+    struct RecordingSource(Arc<Mutex<Vec<ThreadId>>>);
+
+    impl ChunkSource for RecordingSource {
+        fn read_chunk(&self, index: u32, _: &Hash) -> Result<Chunk, String> {
+            self.0.lock().push(thread::current().id());
+            Ok(Chunk::new(vec![index as u8 + 1]).unwrap())
+        }
+    }
+
+    #[test]
+    fn packing_does_not_use_the_global_pool_which_a_forked_process_lacks() {
+        let roots = Vec::from_iter((1..=200).map(|byte| compute_chunk_root(&[byte])));
+        let chunks =
+            (0..).zip(roots.iter().map(|&root| ChunkSummary { root, size_bytes: 1 })).collect();
+        let thread_ids = Arc::<Mutex<_>>::default();
+        let source = Box::new(RecordingSource(Arc::clone(&thread_ids)));
+        let dataset = Dataset::new(ChunkTree::new(roots).unwrap(), source);
+        assert!(create_packs(&dataset, chunks, 4).unwrap().len() > 1);
+        let global_ids = rayon::broadcast(|_| thread::current().id());
+        assert_eq!(thread_ids.lock().iter().filter(|id| !global_ids.contains(id)).count(), 200);
     }
 }

@@ -204,3 +204,17 @@ async fn a_validator_without_memory_for_large_bodies_receives_small_ones() {
     let deliveries = client.send_transactions(&vec![transaction; 1000], 0).await;
     assert!(deliveries.iter().all(|delivery| delivery.pending_count == 1));
 }
+
+#[tokio::test]
+async fn a_refused_shard_count_is_reported_only_once_the_validator_change_can_be_read() {
+    let network = Network::start().await;
+    let refusal = Refusal::OutOfRange { field: "shard_count".into(), value: 4, min: 5, max: 5 };
+    network.set_all_faults(Fault::Censor(Admission::Refused(refusal.clone())));
+    network.chain.lock().is_stopped = true;
+    let (client, signer) = (network.create_client(), create_signer(0));
+    let mut write = std::pin::pin!(client.submit_action(&signer, TRANSFER));
+    assert!(timeout(Duration::from_secs(2), &mut write).await.is_err());
+
+    network.chain.lock().is_stopped = false;
+    assert_eq!(run_with_timeout(write).await.unwrap_err().get_refusal(), Some(&refusal));
+}

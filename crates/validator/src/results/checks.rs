@@ -9,7 +9,8 @@ use futures::TryStreamExt;
 use gerdt_client::DownloadError;
 use gerdt_store::Snapshot;
 use gerdt_types::storage::{EncodingNumber, ShardCommitment, get_group_bit, list_group_members};
-use gerdt_types::{Action, StorageError, TableRead, tables::EncodingChecks};
+use gerdt_types::tables::{EncodingChecks, Encodings};
+use gerdt_types::{Action, StorageError, TableRead, data::FIRST_DATA_NUMBER};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc};
 use tokio::time::sleep;
@@ -18,8 +19,10 @@ use tokio::time::sleep;
 const TIER_DELAY_BLOCKS: u64 = 32;
 /// The blocks after which a failed download is repeated.
 const RETRY_BLOCKS: u64 = 32;
-/// The checks of one pass. The next pass sends their verdicts.
+/// The checks of results in one pass, and likewise of data. The next pass sends their verdicts.
 const MAX_PASS_COUNT: usize = 256;
+/// The seconds that those checks may take at `repair_mib_per_s`. An upload waits for a few passes.
+const MAX_PASS_S: u64 = 4;
 
 #[derive(Clone, Copy)]
 enum Attempt {
@@ -31,12 +34,37 @@ enum Attempt {
 #[derive(Default)]
 pub struct CheckPlanner {
     attempts: BTreeMap<EncodingNumber, Attempt>,
+    /// Bounds the results of one pass, and likewise its data.
+    max_pass_bytes: Option<u64>,
 }
 
 /// Returns 0 for the f+1 holders that check the group first, 1 for the next f+1, and so on.
 fn compute_tier(position: HolderPosition, group_index: u64) -> u64 {
     let tier_size = ShardCommitment::compute_required_count(position.holder_count as u16) as u64;
     (position.index as u64 + group_index * tier_size) % position.holder_count as u64 / tier_size
+}
+
+/// Returns, in ascending order, the first results and the first data of `due_numbers` that fit one pass.
+/// Data have their own share, because they follow every result and a submission waits for them.
+fn select_checks(
+    due_numbers: impl Iterator<Item = EncodingNumber> + Clone,
+    max_bytes: u64,
+    get_size: impl Fn(EncodingNumber) -> Result<u64, StorageError>,
+) -> Result<Vec<EncodingNumber>, StorageError> {
+    let mut numbers = Vec::new();
+    for is_data in [false, true] {
+        let share = due_numbers.clone().filter(|&number| (number >= FIRST_DATA_NUMBER) == is_data);
+        let mut size_bytes = 0;
+        for number in share.take(MAX_PASS_COUNT) {
+            numbers.push(number);
+            size_bytes += get_size(number)?;
+            if size_bytes >= max_bytes {
+                break;
+            }
+        }
+    }
+    numbers.sort_unstable();
+    Ok(numbers)
 }
 
 impl CheckPlanner {
@@ -74,8 +102,10 @@ impl CheckPlanner {
         }
         // In a backlog every tier is due. Each validator's own share comes first, and failures last.
         due_checks.sort_unstable();
-        let mut numbers = Vec::from_iter(due_checks.iter().take(MAX_PASS_COUNT).map(|row| row.2));
-        numbers.sort_unstable();
+        let get_size =
+            |number| Ok(state.get_row::<Encodings>(&number)?.map_or(0, |row| row.result_bytes));
+        let max_bytes = self.max_pass_bytes.unwrap_or(u64::MAX);
+        let numbers = select_checks(due_checks.iter().map(|row| row.2), max_bytes, get_size)?;
         let failure = Attempt::Failure { retry_height: state.get_height() + RETRY_BLOCKS };
         self.attempts.extend(numbers.iter().map(|&number| (number, failure)));
         Ok(numbers)
@@ -88,7 +118,9 @@ impl CheckPlanner {
 }
 
 pub(super) async fn run_checks(service: &Arc<Service>) -> anyhow::Result<Infallible> {
-    let planner = Arc::new(Mutex::new(CheckPlanner::default()));
+    let max_pass_bytes =
+        Some((MAX_PASS_S * u64::from(service.config.repair_mib_per_s.get())) << 20);
+    let planner = Arc::new(Mutex::new(CheckPlanner { max_pass_bytes, ..Default::default() }));
     loop {
         let state = service.node.get_executed_state();
         let is_caught_up = service.node.get_consensus().is_caught_up();
@@ -120,6 +152,15 @@ pub(super) async fn run_checks(service: &Arc<Service>) -> anyhow::Result<Infalli
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_backlog_of_results_neither_excludes_data_from_a_pass_nor_lengthens_it() {
+        for (size_bytes, expected_count) in [(1, 256), (100, 10), (5000, 1)] {
+            let due_numbers = (0..10_000).chain([FIRST_DATA_NUMBER]);
+            let actual = select_checks(due_numbers, 1000, |_| Ok(size_bytes)).unwrap();
+            assert_eq!(actual, Vec::from_iter((0..expected_count).chain([FIRST_DATA_NUMBER])));
+        }
+    }
 
     #[test]
     fn f_plus_one_holders_check_a_group_first_and_all_share_that_work() {
