@@ -31,6 +31,7 @@ impl ConsensusHandle {
             status.voting,
             VotingState::Voting
                 | VotingState::Following
+                | VotingState::AwaitingBlocks
                 | VotingState::Recovering
                 | VotingState::Stalled
                 | VotingState::Lagging

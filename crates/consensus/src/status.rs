@@ -77,6 +77,8 @@ pub enum VotingState {
     Voting,
     /// The node is a follower, and has executed the blocks that a quorum has reported.
     Following,
+    /// The node is a follower, and a quorum replies but reports no new block.
+    AwaitingBlocks,
 }
 
 impl fmt::Display for VotingState {
@@ -105,6 +107,9 @@ impl fmt::Display for VotingState {
             Self::DiskTimeout => write!(formatter, "not voting: a write to its disk has timed out"),
             Self::Voting => write!(formatter, "voting"),
             Self::Following => write!(formatter, "following"),
+            Self::AwaitingBlocks => {
+                write!(formatter, "not following: the validators reply, but finalize no block")
+            }
         }
     }
 }

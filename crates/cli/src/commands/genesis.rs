@@ -11,7 +11,7 @@ use gerdt_types::{
     AccountId, Amount, AmountFormat, ChainId, Genesis, Hash, PROTOCOL_VERSION, Parameters,
     ValidatorInfo, ValidatorSet, hash_program,
 };
-use gerdt_vm::MAX_ELF_BYTES;
+use gerdt_vm::{DATA_PATH, Declarations, MAX_ELF_BYTES};
 use serde_json::{Map, Value, json};
 use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf};
 
@@ -45,7 +45,7 @@ pub struct CreateArguments {
     parameters: Vec<String>,
     /// A program's file or hash, and the rate that its windows may assume; repeatable
     #[arg(long = "cap", value_name = "PROGRAM=STEPS_PER_SECOND", value_parser = parse_cap)]
-    caps: Vec<(Hash, u64)>,
+    caps: Vec<BTreeMap<Hash, u64>>,
     /// Allow adversarial nodes and fewer than 4 validators
     #[arg(long)]
     test_network: bool,
@@ -96,7 +96,7 @@ impl CreateArguments {
         }
         let genesis = Genesis {
             protocol_version: PROTOCOL_VERSION,
-            program_caps: self.caps.into_iter().collect(),
+            program_caps: self.caps.into_iter().flatten().collect(),
             chain_name: self.chain_name,
             is_test_network: self.test_network,
             currency: self.currency,
@@ -154,10 +154,17 @@ fn add_balance(balances: &mut BTreeMap<AccountId, Amount>, text: &str) -> Result
     Ok(())
 }
 
-fn parse_cap(text: &str) -> Result<(Hash, u64)> {
+/// A file stands for two programs, because a submission with a text data file adds a declaration.
+fn parse_cap(text: &str) -> Result<BTreeMap<Hash, u64>> {
     let (program, rate) = text.rsplit_once('=').context("expected PROGRAM=STEPS_PER_SECOND")?;
-    let hash_file = |_| read_file(program.as_ref(), MAX_ELF_BYTES).map(|elf| hash_program(&elf));
-    Ok((program.parse().or_else(hash_file)?, parse_rate(rate)?))
+    let rate = parse_rate(rate)?;
+    if let Ok(hash) = program.parse() {
+        return Ok([(hash, rate)].into());
+    }
+    let elf = read_file(program.as_ref(), MAX_ELF_BYTES)?;
+    let declarations =
+        Declarations { read_to_end_paths: [DATA_PATH.into()].into(), ..Default::default() };
+    Ok([&elf, &declarations.encode_model(&elf)].map(|model| (hash_program(model), rate)).into())
 }
 
 pub fn list_parameters(parameters: &impl serde::Serialize) -> Result<Map<String, Value>> {
@@ -236,4 +243,22 @@ fn print_summary(context: &Context, genesis: &Genesis) -> Result<()> {
             writeln!(stdout, "parameter   {name} = {value} (default {})", defaults[name])
         })
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cap_of_a_file_applies_to_its_model_with_any_data_file() {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../guests/elf/flood.elf");
+        let (elf, caps) =
+            (std::fs::read(path).unwrap(), parse_cap(&format!("{path}=2e9")).unwrap());
+        for bytes in ["site 1\n", "site 1"] {
+            let data = gerdt_vm::SharedData::new(bytes.into()).unwrap();
+            let model =
+                gerdt_sample::build_model(&elf, Declarations::default(), Some(&data)).unwrap();
+            assert_eq!(caps.get(&hash_program(&model)), Some(&2_000_000_000), "{bytes:?}");
+        }
+    }
 }

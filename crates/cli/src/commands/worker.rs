@@ -2,12 +2,17 @@
 
 use super::enrolment::{create_missing_key, enrol_worker, load_enroller};
 use super::worker_metrics::start_worker_metrics;
-use crate::{allocator::start_background_purging, context::Context, process::exit_on_signal_while};
+use crate::process::{exit_on_signal, exit_on_signal_while};
+use crate::{allocator::start_background_purging, context::Context};
 use anyhow::Result;
 use gerdt_client::files::{load_config, load_genesis};
-use gerdt_types::Role;
-use gerdt_worker::{HonestHooks, WorkerConfig, run_worker};
+use gerdt_types::{Refusal, Role};
+use gerdt_worker::{HonestHooks, WorkerConfig, WorkerError, run_worker};
 use std::sync::{Arc, atomic::AtomicBool};
+use std::time::Duration;
+
+/// A barred worker is the only source of `GerdtBondSlashed`. This covers a poll and two scrapes.
+const FINAL_METRICS_TIME: Duration = Duration::from_secs(40);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -41,11 +46,31 @@ impl Command {
             enrol_worker(&config, enroller, is_new_key).await?;
         }
         start_background_purging()?;
+        let has_metrics = config.metrics_address.is_some();
+        let result = self.run_daemon(config, role, &exits_on_signal).await;
+        if let Err(error) = &result
+            && let Some(WorkerError::RegistrationRefused(Refusal::KeyBarred(_))) =
+                error.downcast_ref()
+            && has_metrics
+        {
+            tracing::error!(%error, "serving the slash in the metrics for {FINAL_METRICS_TIME:?}, and then exiting");
+            exit_on_signal(1)?;
+            tokio::time::sleep(FINAL_METRICS_TIME).await;
+        }
+        result
+    }
+
+    async fn run_daemon(
+        self,
+        config: WorkerConfig,
+        role: Role,
+        exits_on_signal: &AtomicBool,
+    ) -> Result<()> {
         #[cfg(feature = "adversaries")]
         if let Self::Run { behavior: Some(json), .. } = self {
-            return super::adversary::run_worker(config, role, &json, &exits_on_signal).await;
+            return super::adversary::run_worker(config, role, &json, exits_on_signal).await;
         }
-        Ok(run_worker(config, role, HonestHooks, &exits_on_signal).await?)
+        Ok(run_worker(config, role, HonestHooks, exits_on_signal).await?)
     }
 }
 

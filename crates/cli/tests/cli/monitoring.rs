@@ -202,3 +202,26 @@ async fn metrics_show_the_quorum_of_a_chain_that_is_migrating() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_barred_watcher_serves_its_slash_before_it_exits() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let mut network = TestNetwork::create(options).await;
+    let mut ports = gerdt_devnet::PortAllocator::default();
+    let address = format!("127.0.0.1:{}", ports.allocate_port().unwrap());
+    let config_path = network.devnet.get_node("watcher-0").unwrap().get_config_path();
+    let config = std::fs::read_to_string(&config_path).unwrap();
+    std::fs::write(config_path, format!("metrics_address = '{address}'\n{config}")).unwrap();
+    let liar = gerdt_testkit::adversary::WorkerBehavior::create_liar(1);
+    network.devnet.set_behavior("watcher-0", &liar).unwrap();
+    network.devnet.start_network().await.unwrap();
+    network.submit_jobs("night", 1, 2_000_000).await;
+    let url = format!("http://{address}/metrics");
+    let has_slash = async || {
+        let metrics = scrape_metrics(&url).await;
+        let mut values =
+            metrics.lines().filter_map(|line| line.strip_prefix("gerdt_worker_slashed_cents "));
+        values.any(|value| value != "0")
+    };
+    wait_until("the metrics show the slash", has_slash).await;
+}

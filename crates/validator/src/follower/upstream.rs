@@ -19,6 +19,28 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds how long a validator can withhold blocks unnoticed.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
+/// Without a new final block for this long, plus [`HALT_BLOCKS`], the chain counts as halted.
+const HALT_TIMEOUT: Duration = Duration::from_secs(10);
+const HALT_BLOCKS: u32 = 10;
+
+/// Returns a follower's state after a survey. Validators without a quorum still reply from their
+/// last state, so only a new block proves that the chain runs.
+fn compute_state(
+    previous: &VotingState,
+    reply_count: usize,
+    quorum_count: usize,
+    is_halted: bool,
+) -> VotingState {
+    use VotingState::{AwaitingBlocks, AwaitingQuorum, CatchingUp, Disconnected, Following};
+    let has_served = matches!(previous, Following | AwaitingBlocks | Disconnected { .. });
+    match (reply_count >= quorum_count, has_served) {
+        (true, true) if is_halted => AwaitingBlocks,
+        (true, true) => Following,
+        (true, false) => CatchingUp,
+        (false, true) => Disconnected { connected_count: reply_count, quorum_count },
+        (false, false) => AwaitingQuorum { reply_count, quorum_count },
+    }
+}
 
 pub(super) struct Upstream {
     pub node: Node,
@@ -122,10 +144,17 @@ impl Upstream {
     /// Keeps the node's status current.
     pub async fn run_surveys(&self) -> Infallible {
         let survey_loop = async {
+            let interval_ms = self.client.get_genesis().parameters.block_interval_ms;
+            let halt_timeout = HALT_TIMEOUT + Duration::from_millis(interval_ms) * HALT_BLOCKS;
+            let (mut final_height, mut block_time) = (0, Instant::now());
             loop {
                 let next_start = Instant::now() + SURVEY_INTERVAL;
                 let (reply_count, quorum_count) = self.survey_validators().await;
-                self.record_survey(reply_count, quorum_count);
+                let height = self.node.get_consensus().get_status().finalized_height;
+                if height > final_height {
+                    (final_height, block_time) = (height, Instant::now());
+                }
+                self.record_survey(reply_count, quorum_count, block_time.elapsed() > halt_timeout);
                 sleep_until(next_start).await;
             }
         };
@@ -196,18 +225,11 @@ impl Upstream {
         }
     }
 
-    fn record_survey(&self, reply_count: usize, quorum_count: usize) {
+    fn record_survey(&self, reply_count: usize, quorum_count: usize, is_halted: bool) {
         let mut start_height = self.start_height.lock();
         self.state.update_status(|status| {
-            use VotingState::{AwaitingQuorum, CatchingUp, Disconnected, Following};
-            let has_served = matches!(status.voting, Following | Disconnected { .. });
-            status.voting = match (reply_count >= quorum_count, has_served) {
-                (true, true) => Following,
-                (true, false) => CatchingUp,
-                (false, true) => Disconnected { connected_count: reply_count, quorum_count },
-                (false, false) => AwaitingQuorum { reply_count, quorum_count },
-            };
-            if status.voting == CatchingUp {
+            status.voting = compute_state(&status.voting, reply_count, quorum_count, is_halted);
+            if status.voting == VotingState::CatchingUp {
                 start_height.get_or_insert(status.finalized_height);
             }
         });
@@ -239,5 +261,17 @@ impl Upstream {
             }
         });
         height
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replies_without_new_blocks_end_the_readiness_until_the_next_block() {
+        let halted = compute_state(&VotingState::Following, 3, 3, true);
+        assert_eq!(halted, VotingState::AwaitingBlocks);
+        assert_eq!(compute_state(&halted, 3, 3, false), VotingState::Following);
     }
 }
