@@ -43,6 +43,9 @@ def encode_json(request: object) -> str:
 
     def encode_value(value: Any) -> Any:
         if isinstance(value, time):
+            # `isoformat` omits a zone whose offset depends on the date.
+            if value.tzinfo is not None:
+                raise InvalidInputError(f"invalid cutoff {value}: a time zone needs a datetime")
             return value.isoformat("seconds")
         return value.isoformat() if isinstance(value, date) else os.fspath(value)
 
@@ -62,6 +65,7 @@ def create_summary(summary: dict[str, Any]) -> ExportSummary:
 def flatten_models(summary: dict[str, Any]) -> None:
     for model in summary["models"]:
         model |= {"data": model["data"] and model["data"]["root"], "dataset": model.get("dataset")}
+        model.setdefault("declarations", [])
 
 
 class Client:

@@ -1,7 +1,7 @@
 """The values that the client returns. Amounts are in currency units, hashes are hexadecimal."""
 
 from collections.abc import Callable
-from dataclasses import dataclass, is_dataclass
+from dataclasses import dataclass, field, is_dataclass
 from decimal import Decimal
 from functools import cache
 from typing import Any, Literal, TypeVar, cast, get_args, get_origin
@@ -333,6 +333,7 @@ class ExportSummary:
     differing_job_ids: list[str]
     unapproved_count: int
     conflict_count: int
+    rejected_message_ids: list[str]
 
 
 @dataclass(frozen=True, slots=True)
@@ -360,12 +361,16 @@ class PaymentRun:
 
 @dataclass(frozen=True, slots=True)
 class Model:
-    """The hashes of a program and of its data file or dataset, and the number of their jobs."""
+    """The hashes of a program and of its data file or dataset, and the number of their jobs.
+
+    `declarations` has the options of the submission that are part of the program, such as `--env`.
+    """
 
     program: str
     data: str | None
     job_count: int
     dataset: str | None = None
+    declarations: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True, slots=True)
@@ -391,6 +396,7 @@ class PayoutReceipt:
     settled_height: int
     step_count: int
     result_root: str
+    declarations: list[str] | None
 
 
 @dataclass(frozen=True, slots=True)

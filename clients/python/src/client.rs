@@ -11,8 +11,8 @@ use gerdt_jobs_file::{
 use gerdt_payments::PayerStatement;
 use gerdt_sample::{build_migrated_model, build_model, choose_rates, validate_sample};
 use gerdt_settlement::{
-    SettleRequest, Submission, export_payments, fetch_file_options, reconcile_payments,
-    settle_batch, vote_on_run, wait_for_validators,
+    SettleEvent, SettleRequest, Submission, export_payments, fetch_file_options,
+    reconcile_payments, settle_batch, vote_on_run, wait_for_validators,
 };
 use gerdt_types::{AmountFormat, BatchNumber, Genesis};
 use gerdt_vm::{DATA_PATH, Declarations, JobFiles, SharedData};
@@ -356,12 +356,21 @@ impl NativeClient {
     ) -> PyResult<String> {
         let (context, request) =
             (self.context.clone(), decode_argument::<SettleRequest>(request_json)?);
-        self.runtime.run_future(py, async move {
+        let (sender, warnings) = std::sync::mpsc::channel();
+        let send_warning = move |event: SettleEvent| {
+            if let SettleEvent::MissingAccounts(missing) = event {
+                let _ = sender.send(missing.to_string());
+            }
+        };
+        let future = async move {
             wait_for_validators(&context.client, request.cutoff, |_| {}).await?;
             let submission =
                 context.prepare_submission(request.export.batch_id.clone(), table).await?;
-            Ok(encode_json(&settle_batch(&context.client, &submission, &request, |_| {}).await?))
-        })
+            Ok(encode_json(
+                &settle_batch(&context.client, &submission, &request, send_warning).await?,
+            ))
+        };
+        self.runtime.run_with_warnings(py, future, &warnings)
     }
 
     fn vote_on_run(&self, py: Python<'_>, request_json: &str) -> PyResult<String> {

@@ -3,7 +3,7 @@
 use crate::client::encode_json;
 use crate::error::{ConfigError, Error, InvalidInputError, VerificationError};
 use crate::runtime::{Runtime, load_amount_format};
-use gerdt_client::files::{load_bank_details, load_genesis};
+use gerdt_client::files::{FileError, load_genesis};
 use gerdt_dataset::Directory;
 use gerdt_evidence::PaymentChecks;
 use gerdt_payments::PayerStatement;
@@ -34,9 +34,13 @@ pub fn verify_evidence(
         // An unreadable input is not a failed verification.
         bank_details_path
             .as_deref()
-            .map(load_bank_details)
+            .map(|path| evidence.load_bank_details(path))
             .transpose()
             .map_err(Error::new::<InvalidInputError>)?;
+        for path in &payment_paths {
+            let metadata = std::fs::metadata(path).map_err(|error| FileError::new(path, error));
+            metadata.map_err(Error::new::<InvalidInputError>)?;
+        }
         let checks =
             PaymentChecks { paths: payment_paths, bank_details_path, debtor, conversion: None };
         let reconciliation =
@@ -79,11 +83,12 @@ pub fn verify_receipt(
     let format = load_amount_format(&genesis_path).map_err(Error::new::<ConfigError>)?;
     Runtime::new(format)?.run_future(py, async move {
         let genesis = load_genesis(&genesis_path).map_err(Error::new::<ConfigError>)?;
-        let receipt = gerdt_evidence::verify_receipt(&receipt, &genesis)
+        let mut receipt = gerdt_evidence::verify_receipt(&receipt, &genesis)
             .map_err(Error::new::<VerificationError>)?;
         let ((program, routine), data) = (programs, compute_data_name(data)?);
         (receipt.validate_model(program.as_deref(), routine.as_deref(), data))
             .map_err(Error::new::<VerificationError>)?;
+        receipt.prove_declarations(program.as_deref(), routine.as_deref());
         Ok(encode_json(&receipt))
     })
 }

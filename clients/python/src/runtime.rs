@@ -59,6 +59,16 @@ impl Runtime {
         py: Python<'_>,
         future: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) -> PyResult<T> {
+        self.run_with_warnings(py, future, &mpsc::channel().1)
+    }
+
+    /// Like [`Self::run_future`]. It issues each of `warnings` while it waits.
+    pub fn run_with_warnings<T: Send + 'static>(
+        &self,
+        py: Python<'_>,
+        future: impl Future<Output = Result<T, Error>> + Send + 'static,
+        warnings: &mpsc::Receiver<String>,
+    ) -> PyResult<T> {
         let Some((runtime, pool)) = self.runtime.as_ref().filter(|_| !self.is_forked()) else {
             return Err(ConfigError::new_err(format!(
                 "this Client belongs to process {}; create a new one after a fork",
@@ -84,6 +94,13 @@ impl Runtime {
             // A shared reference to the receiver is not `Send`.
             let receiver = &mut receiver;
             let result = py.detach(move || receiver.recv_timeout(SIGNAL_CHECK_INTERVAL));
+            for text in warnings.try_iter() {
+                // Level 2 is the caller of the package's method. A filter may raise the warning.
+                let arguments = (text, py.None(), 2);
+                py.import("warnings")?
+                    .call_method1("warn", arguments)
+                    .inspect_err(|_| task.abort())?;
+            }
             if result == Err(RecvTimeoutError::Disconnected) {
                 let result = py.detach(|| runtime.block_on(task));
                 return Ok(result.unwrap_or_else(|error| resume_unwind(error.into_panic()))?);

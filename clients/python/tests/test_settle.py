@@ -2,6 +2,7 @@
 
 from datetime import UTC, datetime, time
 from pathlib import Path
+from zoneinfo import ZoneInfo
 
 import pytest
 from conftest import create_job, start_devnet
@@ -18,8 +19,9 @@ def create_jobs(prefix):
 
 def test_a_night_gives_each_payer_its_files_and_a_proven_statement(client, devnet, tmp_path):
     arguments = ("payers", create_jobs("payers"), tmp_path / "out.csv")
-    with pytest.raises(errors.InvalidInputError, match="invalid cutoff"):
-        client.settle_batch(*arguments, cutoff=time(6, tzinfo=UTC))
+    for zone in [UTC, ZoneInfo("Europe/Amsterdam")]:
+        with pytest.raises(errors.InvalidInputError, match="invalid cutoff"):
+            client.settle_batch(*arguments, cutoff=time(6, tzinfo=zone))
     night = client.settle_batch(
         *arguments,
         cutoff=datetime(2999, 1, 1, tzinfo=UTC),
@@ -42,12 +44,35 @@ def test_a_night_gives_each_payer_its_files_and_a_proven_statement(client, devne
         payment_paths=[file.path for file in night.export.files],
     )
     assert (evidence.reconciled_run_ids, evidence.statements) == (["settle"], statements)
+    with pytest.raises(errors.InvalidInputError, match="absent"):
+        verify_evidence(
+            Path(night.evidence_path).read_bytes(),
+            devnet.directory / "genesis.json",
+            payment_paths=[tmp_path / "absent"],
+        )
 
     assert client.settle_batch(*arguments).export.is_repeat
     arguments = (*arguments[:2], tmp_path / "again.csv")
     assert client.settle_batch(*arguments, run_id="again").outcome == "nothing_to_pay"
     with pytest.raises(errors.NeedsDecisionError):
         client.settle_batch("copy-of-payers", *arguments[1:])
+
+
+def test_missing_bank_details_give_a_warning(client, tmp_path):
+    details_path = tmp_path / "bank.csv"
+    details_path.write_text("beneficiary,name,iban\nother,A,DE89370400440532013000\n")
+    arguments = ("accounts", create_jobs("accounts"), tmp_path / "out.csv")
+    with (
+        pytest.warns(UserWarning, match="lack the beneficiaries of 6 job") as caught,
+        pytest.raises(errors.InvalidInputError),
+    ):
+        client.settle_batch(*arguments, bank_details_path=details_path)
+    assert caught[0].filename == __file__
+
+
+def test_an_absent_dataset_is_no_reason_to_retry(client, tmp_path):
+    with pytest.raises(errors.NotFoundError):
+        client.download_dataset("ab" * 32, tmp_path / "copy")
 
 
 def test_a_run_waits_for_its_approval_and_can_be_cancelled(tmp_path):

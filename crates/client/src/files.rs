@@ -1,5 +1,6 @@
 //! Genesis, configuration and key files, shared by every kind of node.
 
+use gerdt_payments::{BankDetails, DetailRules};
 use gerdt_types::{
     AmountFormat, Genesis, SecretKey, certificate::ConsensusKey, validate_protocol_version,
 };
@@ -93,10 +94,30 @@ pub fn write_genesis(path: &Path, genesis: &Genesis) -> Result<(), FileError> {
     fs::write(path, text + "\n").map_err(|error| FileError::new(path, error))
 }
 
-/// Reads the bank details at `path`.
-pub fn load_bank_details(path: &Path) -> Result<gerdt_payments::BankDetails, FileError> {
-    let file = fs::File::open(path).map_err(|error| FileError::new(path, error))?;
-    gerdt_payments::BankDetails::from_csv(file).map_err(|error| FileError::new(path, error))
+/// The content of a table of bank details. Its path may be a pipe, which can be read only once.
+pub struct BankDetailsFile {
+    path: PathBuf,
+    bytes: Vec<u8>,
+}
+
+impl BankDetailsFile {
+    /// The limit of every table.
+    const MAX_BYTES: u64 = 1 << 30;
+
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        Ok(Self { path: path.to_owned(), bytes: read_file(path, Self::MAX_BYTES)? })
+    }
+
+    /// Returns the new content, if the path is a regular file that has changed.
+    pub fn read_changed(&self) -> Result<Option<Self>, FileError> {
+        let file = self.path.is_file().then(|| Self::read(&self.path)).transpose()?;
+        Ok(file.filter(|file| file.bytes != self.bytes))
+    }
+
+    pub fn parse_details(&self, rules: DetailRules) -> Result<BankDetails, FileError> {
+        BankDetails::read_with_rules(&self.bytes[..], rules)
+            .map_err(|error| FileError::new(&self.path, error))
+    }
 }
 
 /// Reads an Ed25519 key written by [`write_key`].

@@ -5,6 +5,7 @@
 //! ran, so a bundle cannot choose what it proves. See `docs/guides/audit.md`.
 
 mod datasets;
+mod encoded_list;
 mod legacy;
 mod model;
 mod payment_files;
@@ -21,6 +22,7 @@ pub use receipt::{PayoutReceipt, export_receipt, is_receipt, verify_receipt};
 pub use records::{BatchEvidence, EvidenceSummary, JobEvidence, RunEvidence, RunSummary};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use encoded_list::EncodedList;
 use futures::FutureExt;
 use gerdt_client::{BatchError, Client, ClientError, TransferError};
 use gerdt_types::{
@@ -94,10 +96,10 @@ struct Bundle {
     owner: AccountId,
     /// The id of the batch, or the reference of the policy.
     subject: String,
-    validator_changes: Vec<FinalityProof>,
-    replies: Vec<QueryReply>,
+    validator_changes: EncodedList<FinalityProof>,
+    replies: EncodedList<QueryReply>,
     /// The data files and then the excerpts of the datasets, each in order of first use by a job.
-    data_files: Vec<Vec<u8>>,
+    data_files: EncodedList<Vec<u8>>,
 }
 
 /// Returns the bundle of the settled batch that `owner` submitted as `batch_id`.
@@ -155,15 +157,22 @@ pub fn verify_evidence(bytes: &[u8], genesis: &Genesis) -> Result<BatchEvidence,
         bundle.data_files.len(),
         commitments.len() + roots.len(),
     )?;
-    for (excerpt, root) in bundle.data_files[commitments.len()..].iter().zip(roots) {
-        evidence.add_dataset(root, excerpt)?;
-    }
-    for (bytes, commitment) in bundle.data_files.into_iter().zip(commitments) {
+    for (commitment, bytes) in commitments.into_iter().zip(&mut bundle.data_files) {
         let data = SharedData::new(bytes).ok().filter(|data| data.get_commitment() == commitment);
         let reason = format!("data file {} does not match its commitment", commitment.root);
         evidence
             .data_files
             .insert(commitment, data.ok_or(EvidenceError::Inconsistent(reason))?.into());
+    }
+    for (root, excerpt) in roots.into_iter().zip(bundle.data_files) {
+        evidence.add_dataset(root, &excerpt)?;
+    }
+    for model in &mut evidence.summary.models {
+        evidence
+            .programs
+            .get(&model.program)
+            .into_iter()
+            .for_each(|row| model.add_declarations(row));
     }
     Ok(evidence)
 }
@@ -192,13 +201,13 @@ fn get_body(bytes: &[u8], expected_version: u32) -> Result<&[u8], EvidenceError>
     if version == expected_version { Ok(body) } else { Err(create_subject_error(version)) }
 }
 
-fn decode_bundle(bytes: &[u8]) -> Result<(u32, Bundle, Vec<Vec<u8>>), EvidenceError> {
+fn decode_bundle(bytes: &[u8]) -> Result<(u32, Bundle, EncodedList<Vec<u8>>), EvidenceError> {
     let (version, body) = split_version(bytes)?;
     match version {
         FIRST_POLICY_FORMAT_VERSION..=POLICY_FORMAT_VERSION | RECEIPT_FORMAT_VERSION => {
             Err(create_subject_error(version))
         }
-        version @ 1..LOG_FORMAT_VERSION => Ok((version, decode(body)?, Vec::new())),
+        version @ 1..LOG_FORMAT_VERSION => Ok((version, decode(body)?, EncodedList::default())),
         LOG_FORMAT_VERSION..=FORMAT_VERSION => Ok(decode(&bytes[MAGIC.len()..])?),
         version => Err(EvidenceError::UnsupportedVersion(version)),
     }

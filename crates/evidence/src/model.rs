@@ -1,6 +1,6 @@
 //! The programs and data files that a batch ran.
 
-use gerdt_types::{Hash, JobSpec, data::DataName, hash_program};
+use gerdt_types::{Amount, Hash, JobSpec, data::DataName, hash_program};
 use gerdt_vm::{DataCommitment, Declarations};
 use serde::Serialize;
 use std::{collections::HashMap, fmt};
@@ -13,15 +13,18 @@ pub struct ModelSummary {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub dataset: Option<Hash>,
     pub job_count: usize,
+    /// The options of the submission that are part of the program, such as `--env "RATE=2"`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub declarations: Vec<String>,
 }
 
 /// A job ran another program or data file than the auditor's.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("job {job_id:?} ran with {actual}, but the given file is {expected}")]
 pub struct ModelMismatch {
-    job_id: String,
-    actual: String,
-    expected: String,
+    pub(crate) job_id: String,
+    pub(crate) actual: String,
+    pub(crate) expected: String,
 }
 
 impl ModelSummary {
@@ -30,20 +33,64 @@ impl ModelSummary {
         let (mut models, mut indexes) = (Vec::new(), HashMap::new());
         for &JobSpec { program, data, dataset, .. } in jobs {
             let index = *indexes.entry((program, data, dataset)).or_insert_with(|| {
-                models.push(Self { program, data, dataset, job_count: 0 });
+                models.push(Self {
+                    program,
+                    data,
+                    dataset,
+                    job_count: 0,
+                    declarations: Vec::new(),
+                });
                 models.len() - 1
             });
             models[index].job_count += 1;
         }
         models
     }
+
+    /// `model` is the content of `program`.
+    pub fn add_declarations(&mut self, model: &[u8]) {
+        self.declarations = list_options(model);
+    }
+}
+
+/// Returns the options of `batch submit` that `model` has besides its ELF file.
+pub(crate) fn list_options(model: &[u8]) -> Vec<String> {
+    let Declarations {
+        default_payout,
+        handles_nans,
+        optional_paths,
+        read_to_end_paths,
+        output_paths,
+        environment,
+        payout_routine,
+    } = Declarations::decode_model(model).unwrap_or_default().0;
+    let mut options =
+        Vec::from_iter(default_payout.map(|units| format!("--default-payout {}", Amount(units))));
+    options.extend(handles_nans.then(|| "--handles-nans".into()));
+    for (option, paths) in [
+        ("--optional-path", optional_paths),
+        ("--read-to-end", read_to_end_paths),
+        ("--output-file", output_paths),
+    ] {
+        options.extend(paths.iter().map(|path| format!("{option} {path:?}")));
+    }
+    options.extend(
+        environment.iter().map(|(name, value)| format!("--env {:?}", format!("{name}={value}"))),
+    );
+    options
+        .extend(payout_routine.iter().map(|elf| format!("--payout-routine {}", hash_program(elf))));
+    options
 }
 
 impl fmt::Display for ModelSummary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { program, data, dataset, job_count } = self;
+        let Self { program, data, dataset, job_count, declarations } = self;
         let data = data.map(DataName::File).or(dataset.map(DataName::Dataset));
-        write!(formatter, "{job_count} job(s) with program {program} and {}", format_data(data))
+        write!(formatter, "{job_count} job(s) with program {program} and {}", format_data(data))?;
+        match declarations.is_empty() {
+            true => Ok(()),
+            false => write!(formatter, ", submitted with {}", declarations.join(" ")),
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 //! A receipt opens three rows of one certified state: the batch's name, the job's specification and
 //! its settlement. It omits the batch's row, whose totals can reveal the other payouts.
 
-use crate::model::validate_job_model;
+use crate::model::{list_options, validate_job_model};
 use crate::records::validate_settlement;
 use crate::transcript::create_verifier;
 use crate::{EvidenceError, MAGIC, ModelMismatch, RECEIPT_FORMAT_VERSION, get_body};
@@ -57,11 +57,24 @@ pub struct PayoutReceipt {
     pub settled_height: Height,
     pub step_count: u64,
     pub result_root: Hash,
+    /// Like those of a [`crate::ModelSummary`]. Absent until [`Self::prove_declarations`] has the program.
+    pub declarations: Option<Vec<String>>,
     #[serde(skip)]
-    declarations: Declarations,
+    stated_declarations: Declarations,
 }
 
 impl PayoutReceipt {
+    /// Sets `declarations` if the given files make up the job's program.
+    pub fn prove_declarations(&mut self, elf: Option<&[u8]>, routine: Option<&[u8]>) {
+        let Some(elf) = elf else { return };
+        let payout_routine = routine.map(<[u8]>::to_vec);
+        let model =
+            Declarations { payout_routine, ..self.stated_declarations.clone() }.encode_model(elf);
+        let model =
+            [elf, &model].into_iter().find(|model| hash_program(model) == self.spec.program);
+        self.declarations = model.map(list_options);
+    }
+
     /// Like [`crate::BatchEvidence::validate_model`], but takes the bytes of the ELF files.
     pub fn validate_model(
         &self,
@@ -70,7 +83,7 @@ impl PayoutReceipt {
         data: Option<DataName>,
     ) -> Result<(), ModelMismatch> {
         let payout_routine = routine.map(<[u8]>::to_vec);
-        let declarations = Declarations { payout_routine, ..self.declarations.clone() };
+        let declarations = Declarations { payout_routine, ..self.stated_declarations.clone() };
         let routine_hash = routine.map(hash_program);
         let is_model =
             |elf: &&[u8]| hash_program(&declarations.encode_model(elf)) == self.spec.program;
@@ -198,6 +211,7 @@ pub fn verify_receipt(bytes: &[u8], genesis: &Genesis) -> Result<PayoutReceipt, 
         step_count: settlement.outcome.step_count,
         result_root: settlement.outcome.result_root,
         spec,
-        declarations,
+        declarations: None,
+        stated_declarations: declarations,
     })
 }

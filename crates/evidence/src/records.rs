@@ -8,9 +8,8 @@ use gerdt_payments::{
     FileTotals, Payment, PaymentExport, ProvenRun, RunOrigin, RunState, UnitConversion,
 };
 use gerdt_types::{
-    AccountId, Amount, AmountFormat, Batch, BatchNumber, ChainId, Genesis, Hash, Height, Job,
-    JobId, JobSpec, JobStatus, LIVE_ROW_VERSION, PayoutUnit, PublicKey, Settlement, hash_name,
-    hash_program,
+    AccountId, Amount, Batch, BatchNumber, ChainId, Genesis, Hash, Height, Job, JobId, JobSpec,
+    JobStatus, LIVE_ROW_VERSION, PayoutUnit, PublicKey, Settlement, hash_name, hash_program,
     tables::{
         ActiveProtocolVersion, BatchNames, Batches, Claims, DisputeEvents, ExecutionCounts,
         Migrations, ProgramChunks, Programs,
@@ -187,16 +186,17 @@ pub(crate) async fn read_records(
         batch.validate_runs().map_err(|error| EvidenceError::Inconsistent(error.to_string()))?;
     }
     let migrated_runs = legacy::read_migrated_runs(source, genesis, number).await?;
-    let (currency, format) = (genesis.currency.clone(), AmountFormat::get_current());
-    let conversion = UnitConversion { unit: None, currency, format };
+    let conversion = UnitConversion::create_identity(genesis);
     let (mut runs, mut run_summaries) = (Vec::new(), Vec::new());
     for run in &history.get_batch().runs {
         let exports = history.create_exports(run, &conversion).into_iter().zip(&run.accounts);
         let origin = migrated_runs.get(&run.sequence).copied().filter(|_| !run.is_cancelled());
         // Release 0.3.0 wrote its files without the unit that a later export has recorded.
         let is_unconverted = origin == Some(RunOrigin::Version3) && run.header.unit.is_some();
+        let released_ids = run.list_released_files(chain_id, number);
         let files = Vec::from_iter(exports.map(|(export, &accounts)| RunEvidence {
             run: ProvenRun {
+                is_released: released_ids.contains(&export.message_id),
                 export,
                 origin: origin.unwrap_or(RunOrigin::Log(accounts, run.get_state())),
             },

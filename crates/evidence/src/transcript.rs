@@ -1,6 +1,6 @@
 //! Range reads that are recorded from validators, or replayed from a bundle.
 
-use crate::{Bundle, EvidenceError, validate_equal};
+use crate::{Bundle, EvidenceError, encoded_list::EncodedList, validate_equal};
 use gerdt_client::{Client, RowSource, Verified};
 use gerdt_types::{
     AccountId, ChainId, Genesis, Hash, Height, KeyRange,
@@ -21,7 +21,7 @@ pub(crate) struct Recorder<'a> {
 /// Verifies the replies that a [`Recorder`] kept, in order.
 pub(crate) struct Replayer {
     verifier: FinalityVerifier,
-    replies: std::vec::IntoIter<QueryReply>,
+    replies: EncodedList<QueryReply>,
     min_height: Height,
     /// By hash, each with whether it has been read. The formats of earlier releases have none.
     archive_pages: Option<BTreeMap<Hash, (Vec<u8>, bool)>>,
@@ -32,7 +32,7 @@ pub(crate) struct Replayer {
 pub(crate) fn create_verifier(
     genesis: &Genesis,
     actual: ChainId,
-    changes: Vec<FinalityProof>,
+    changes: impl IntoIterator<Item = FinalityProof>,
 ) -> Result<FinalityVerifier, EvidenceError> {
     let expected = genesis.compute_chain_id();
     if actual != expected {
@@ -59,9 +59,9 @@ impl<'a> Recorder<'a> {
             chain_id: self.client.get_chain_id(),
             owner,
             subject: subject.to_owned(),
-            validator_changes: self.client.get_validator_changes(),
-            replies: self.replies,
-            data_files,
+            validator_changes: self.client.get_validator_changes().into_iter().collect(),
+            replies: self.replies.into_iter().collect(),
+            data_files: data_files.into_iter().collect(),
         };
         (bundle, self.archive_pages.into_values().collect())
     }
@@ -72,14 +72,20 @@ impl Replayer {
     pub fn new(
         genesis: &Genesis,
         bundle: &mut Bundle,
-        pages: Option<Vec<Vec<u8>>>,
+        pages: Option<EncodedList<Vec<u8>>>,
     ) -> Result<Self, EvidenceError> {
         let changes = std::mem::take(&mut bundle.validator_changes);
         let verifier = create_verifier(genesis, bundle.chain_id, changes)?;
-        let page_count = pages.as_ref().map_or(0, Vec::len);
+        let page_count = pages.as_ref().map_or(0, ExactSizeIterator::len);
+        // A reply or another page has the hash of each page. This bounds the memory of their index.
+        let page_bytes = pages.as_ref().map_or(0, EncodedList::get_byte_count);
+        if page_count > (bundle.replies.get_byte_count() + page_bytes) / size_of::<Hash>() {
+            let reason = format!("it is too short to refer to its {page_count} archive pages");
+            return Err(EvidenceError::Inconsistent(reason));
+        }
         let index_page = |bytes: Vec<u8>| (hash_page(&bytes), (bytes, false));
-        let archive_pages = pages.map(|pages| pages.into_iter().map(index_page).collect());
-        let replies = std::mem::take(&mut bundle.replies).into_iter();
+        let archive_pages = pages.map(|pages| pages.map(index_page).collect());
+        let replies = std::mem::take(&mut bundle.replies);
         Ok(Self { verifier, replies, min_height: 0, archive_pages, page_count })
     }
 

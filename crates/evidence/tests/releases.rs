@@ -37,6 +37,7 @@ fn a_bundle_has_the_summary_report_and_payments_that_its_release_printed() {
                 .unwrap()
                 .retain(|field, _| summary["runs"][index].get(field).is_some());
         }
+        assert_eq!(actual.as_object_mut().unwrap().remove("has_unproven_holds").unwrap(), false);
         for (field, value) in actual.as_object().unwrap() {
             assert_eq!(*value, summary[field], "{field} of {batch_id}");
         }

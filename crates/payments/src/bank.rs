@@ -5,7 +5,8 @@ use crate::{
     scheme::{MAX_NAME_LENGTH, convert_text},
 };
 use gerdt_jobs_file::{
-    ColumnDeclarations, Schema, TableError, TableRow, parse_name, read_table, validate_value,
+    ColumnDeclarations, Schema, TableError, TableRow, parse_name, read_recorded_table, read_table,
+    validate_value,
 };
 use gerdt_types::{is_unprintable, limits::MAX_NAME_BYTES, normalize_id, validate_csv_name};
 use std::{collections::HashMap, io::Read};
@@ -77,9 +78,24 @@ impl Address {
     }
 }
 
-/// Bank accounts by [`normalize_id`] of the beneficiary reference.
+/// How a table of bank details is read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DetailRules {
+    Current,
+    /// Those of release 0.6.0, which checked less of a table. Only a run's digests can confirm the result.
+    Recorded,
+    /// Those that wrote the files of migrated runs: no aliases of headings, no check for placeholders,
+    /// and references that match character for character.
+    Migrated,
+}
+
+/// Bank accounts by beneficiary reference.
 #[derive(Clone, Debug)]
-pub struct BankDetails(pub(crate) HashMap<String, BankAccount>);
+pub struct BankDetails {
+    /// By [`DetailRules::convert_reference`].
+    pub(crate) accounts: HashMap<String, BankAccount>,
+    pub(crate) rules: DetailRules,
+}
 
 /// The bank details lack a reference.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -89,22 +105,34 @@ pub struct MissingAccount(pub String);
 impl BankDetails {
     /// Reads the columns `beneficiary,name,iban` and optionally `bic` and an address.
     pub fn from_csv(input: impl Read) -> Result<Self, TableError> {
+        Self::read_with_rules(input, DetailRules::Current)
+    }
+
+    pub fn read_with_rules(input: impl Read, rules: DetailRules) -> Result<Self, TableError> {
         let mut accounts = HashMap::new();
-        read_table(input, &SCHEMA, |row| {
-            let reference = row.parse_required("beneficiary", parse_text)?;
-            match accounts.insert(normalize_id(&reference), parse_account(row)?) {
+        let add_row = |row: &TableRow| {
+            let reference = row.parse_required("beneficiary", |text| rules.parse_text(text))?;
+            match accounts.insert(rules.convert_reference(&reference), rules.parse_account(row)?) {
                 Some(_) => Err(row.create_cell_error(
                     "beneficiary",
                     format!("{reference:?}, or an id that looks the same, occurs twice"),
                 )),
                 None => Ok(()),
             }
-        })?;
-        Ok(Self(accounts))
+        };
+        match rules {
+            DetailRules::Current => read_table(input, &SCHEMA, add_row),
+            DetailRules::Recorded => read_recorded_table(input, &SCHEMA, add_row),
+            DetailRules::Migrated => {
+                read_recorded_table(input, &Schema { aliases: &[], ..SCHEMA }, add_row)
+            }
+        }?;
+        Ok(Self { accounts, rules })
     }
 
     pub fn get_account(&self, reference: &str) -> Result<&BankAccount, MissingAccount> {
-        self.0.get(&normalize_id(reference)).ok_or_else(|| MissingAccount(reference.to_owned()))
+        let account = self.accounts.get(&self.rules.convert_reference(reference));
+        account.ok_or_else(|| MissingAccount(reference.to_owned()))
     }
 }
 
@@ -114,39 +142,62 @@ impl From<MissingAccount> for std::io::Error {
     }
 }
 
-pub(crate) fn parse_account(row: &TableRow) -> Result<BankAccount, TableError> {
-    Ok(BankAccount {
-        name: row.parse_required("name", parse_text)?,
-        iban: row.parse_required("iban", str::parse)?,
-        bic: row.parse_optional("bic", parse_bic)?,
-        address: parse_address(row)?,
-    })
-}
-
-fn parse_text(text: &str) -> Result<String, Box<dyn std::error::Error>> {
-    validate_value(text)?;
-    if text.len() > MAX_TEXT_BYTES || text.contains(is_unprintable) {
-        return Err(
-            format!("expected at most {MAX_TEXT_BYTES} bytes without control characters").into()
-        );
+impl DetailRules {
+    fn convert_reference(self, reference: &str) -> String {
+        if self == Self::Migrated { reference.to_owned() } else { normalize_id(reference) }
     }
-    parse_name(text[..text.floor_char_boundary(MAX_NAME_BYTES)].trim_end())?;
-    validate_csv_name(text)?;
-    Ok(text.into())
-}
 
-fn parse_address(row: &TableRow) -> Result<Option<Address>, TableError> {
-    match (
-        row.parse_optional("address_street", parse_text)?,
-        row.parse_optional("address_postcode", parse_text)?,
-        row.parse_optional("address_town", parse_text)?,
-        row.parse_optional("address_country", parse_country)?,
-    ) {
-        (None, None, None, None) => Ok(None),
-        (street, postcode, Some(town), Some(country)) => {
-            Ok(Some(Address { street, postcode, town, country }))
+    pub(crate) fn parse_account(self, row: &TableRow) -> Result<BankAccount, TableError> {
+        Ok(BankAccount {
+            name: row.parse_required("name", |text| self.parse_text(text))?,
+            iban: row.parse_required("iban", str::parse)?,
+            bic: row.parse_optional("bic", |text| self.parse_bic(text))?,
+            address: self.parse_address(row)?,
+        })
+    }
+
+    fn parse_text(self, text: &str) -> Result<String, Box<dyn std::error::Error>> {
+        if self == Self::Current {
+            validate_value(text)?;
         }
-        _ => Err(row.create_row_error("an address needs address_town and address_country")),
+        if text.len() > MAX_TEXT_BYTES || text.contains(is_unprintable) {
+            let reason =
+                format!("expected at most {MAX_TEXT_BYTES} bytes without control characters");
+            return Err(reason.into());
+        }
+        parse_name(text[..text.floor_char_boundary(MAX_NAME_BYTES)].trim_end())?;
+        validate_csv_name(text)?;
+        Ok(text.into())
+    }
+
+    fn parse_address(self, row: &TableRow) -> Result<Option<Address>, TableError> {
+        let parse_text = |text: &str| self.parse_text(text);
+        match (
+            row.parse_optional("address_street", parse_text)?,
+            row.parse_optional("address_postcode", parse_text)?,
+            row.parse_optional("address_town", parse_text)?,
+            row.parse_optional("address_country", parse_country)?,
+        ) {
+            (None, None, None, None) => Ok(None),
+            (street, postcode, Some(town), Some(country)) => {
+                Ok(Some(Address { street, postcode, town, country }))
+            }
+            _ => Err(row.create_row_error("an address needs address_town and address_country")),
+        }
+    }
+
+    fn parse_bic(self, text: &str) -> Result<String, &'static str> {
+        const PLACEHOLDERS: [&str; 3] = ["NOTPROVIDED", "NOTAVAIL", "UNAVAILABLE"];
+        let (bic, is_current) = (text.to_ascii_uppercase(), self == Self::Current);
+        let is_valid = matches!(bic.len(), 8 | 11)
+            && bic.bytes().all(|byte| byte.is_ascii_alphanumeric())
+            && bic[4..6].bytes().all(|byte| byte.is_ascii_alphabetic())
+            && (!is_current || parse_country(&bic[4..6]).is_ok());
+        if is_current && PLACEHOLDERS.contains(&&*bic) {
+            return Err("it is a placeholder; leave the cell empty");
+        }
+        let reason = "expected 8 or 11 letters and digits, with a country code as the 5th and 6th";
+        is_valid.then_some(bic).ok_or(reason)
     }
 }
 
@@ -155,17 +206,4 @@ fn parse_country(text: &str) -> Result<String, &'static str> {
     // Banks use XK for Kosovo, which ISO 3166 has not assigned.
     let is_known = code == "XK" || code.parse::<iso_currency::Country>().is_ok();
     is_known.then_some(code).ok_or("expected an ISO 3166 code of two letters, such as GB")
-}
-
-fn parse_bic(text: &str) -> Result<String, &'static str> {
-    const PLACEHOLDERS: [&str; 3] = ["NOTPROVIDED", "NOTAVAIL", "UNAVAILABLE"];
-    let bic = text.to_ascii_uppercase();
-    let is_valid = matches!(bic.len(), 8 | 11)
-        && bic.bytes().all(|byte| byte.is_ascii_alphanumeric())
-        && parse_country(&bic[4..6]).is_ok();
-    if PLACEHOLDERS.contains(&&*bic) {
-        return Err("it is a placeholder; leave the cell empty");
-    }
-    let reason = "expected 8 or 11 letters and digits, with a country code as the 5th and 6th";
-    is_valid.then_some(bic).ok_or(reason)
 }

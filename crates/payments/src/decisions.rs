@@ -2,6 +2,7 @@
 
 use crate::{
     EventHistory, Payment, PaymentError, PaymentState, Question,
+    copies::CopyFinder,
     keys::{Attempt, Key, Role, collect_keys, sum_amounts},
 };
 use gerdt_types::{Amount, PaymentDecision};
@@ -61,6 +62,7 @@ impl EventHistory {
     ) -> Result<Vec<(PaymentDecision, Vec<u32>)>, PaymentError> {
         use PaymentDecision::*;
         let (batch, keys) = (self.get_batch(), collect_keys(self));
+        let copies = CopyFinder::new(self);
         let job_ids = match selection {
             JobSelection::Ids(job_ids) => BTreeSet::from_iter(job_ids),
             _ => BTreeSet::new(),
@@ -99,7 +101,7 @@ impl EventHistory {
             } || (!is_named && attempt.decision.allows_unverified);
             let allows_duplicate =
                 matches!(decision, ReleaseDuplicate | ReleaseUnverifiedDuplicate)
-                    && self.has_duplicate_question(key, attempt);
+                    && Self::has_duplicate_question(key, attempt, &copies);
             let recorded = match (allows_unverified, allows_duplicate) {
                 _ if decision == Hold => Hold,
                 (false, false) => Release,
@@ -117,14 +119,11 @@ impl EventHistory {
 
     /// Returns whether the release of `attempt` as a duplicate answers anything now. Otherwise it is
     /// recorded as a plain release, so that it answers no later question.
-    fn has_duplicate_question(&self, key: &Key, attempt: &Attempt) -> bool {
-        let job = attempt.job;
+    fn has_duplicate_question(key: &Key, attempt: &Attempt, copies: &CopyFinder) -> bool {
         attempt.role == Role::Extra
             || key.has_other_payee(attempt)
             || key.attempts.iter().any(|row| row.is_copy_of(attempt) && row.is_paid())
-            || [job.id_key, job.content_key].iter().any(|key| {
-                self.first_payers.get(key).is_some_and(|payer| !self.batches.contains_key(payer))
-            })
+            || copies.find_question(attempt.job).is_some()
     }
 
     /// Refuses a decision about one job that could not have its effect.

@@ -22,6 +22,12 @@ pub enum Question {
     )]
     RepeatedReading,
     #[error(
+        "has an id that the other batch has paid in another notation, such as 12345.000 for 12345, for the same \
+         event. If these are the same jobs, run `payment hold --all-ambiguous`, and submit any correction with \
+         the paid ids. To pay them in full as other jobs, run `payment release` with their ids and --duplicate"
+    )]
+    SimilarId,
+    #[error(
         "has another input, data file or payout there, for the same event. To let the newer batch decide, run \
          `payment declare` on it with --corrects and the older one. For a new event, declare another --event. \
          To leave this batch's unpaid, run `payment hold --all-ambiguous`"
@@ -57,12 +63,16 @@ pub enum Question {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PaymentError {
     #[error(
-        "{job_count} job(s) are ambiguous; batch {paid_in_batch:?} has {} {job_id:?}. That job {question}{}",
+        "{job_count} job(s) are ambiguous; batch {paid_in_batch:?} has {} {job_id:?}. That job {question}{}{}",
         match question {
             Question::UnknownVersion => "corrected",
             Question::ChangedBeneficiary | Question::ChangedReading => "a result for",
             Question::ChangedTerms => "a row for",
             _ => "paid",
+        },
+        match other_batch_ids.is_empty() {
+            true => String::new(),
+            false => format!(". The batches {other_batch_ids:?} have paid equal jobs too, and each needs an answer"),
         },
         next.as_ref().map(|error| format!(". A further {error}")).unwrap_or_default()
     )]
@@ -71,6 +81,8 @@ pub enum PaymentError {
         job_count: usize,
         job_id: String,
         paid_in_batch: String,
+        /// The further batches of which the jobs may be copies.
+        other_batch_ids: Vec<String>,
         question: Question,
         /// The same error for the jobs with another question.
         next: Option<Box<Self>>,

@@ -19,6 +19,8 @@ pub struct BatchHistory {
     /// A release up to 0.5.0 could have submitted it.
     pub has_old_machine: bool,
     pub declaration: Option<BatchEvent>,
+    /// That of its submission, unless the submission had none.
+    pub first_declaration: Option<BatchEvent>,
     /// The batches that the owner has stated to be other events than this one.
     pub distinct_batches: BTreeSet<BatchNumber>,
     /// Oldest first.
@@ -29,8 +31,8 @@ pub struct BatchHistory {
     pub execution_counts: HashMap<u32, u8>,
     /// An executor and each verifier.
     pub usual_execution_count: u8,
-    /// By index, the latest of `decision_log`.
-    decisions: HashMap<u32, JobDecision>,
+    /// The latest of `decision_log`, for the jobs from each index up to the next one.
+    decisions: BTreeMap<u32, JobDecision>,
     /// Oldest first, each with its ascending, disjoint ranges of indexes.
     decision_log: Vec<(JobDecision, Vec<Range<u32>>)>,
 }
@@ -73,11 +75,13 @@ pub struct EventHistory {
     /// The batch whose payments are in question.
     pub number: BatchNumber,
     pub batches: BTreeMap<BatchNumber, BatchHistory>,
-    /// By the keys of that batch's unpaid jobs, the batch that has paid one first, of any event.
+    /// By the id keys of that batch's unpaid jobs, the batch that has paid one first, of any event.
     pub first_payers: HashMap<PaidKey, BatchNumber>,
+    /// By their content keys, the batches that have paid one, and have not declared this event distinct.
+    pub content_payers: HashMap<PaidKey, Vec<BatchNumber>>,
     /// The ids of those batches.
     pub payer_names: HashMap<BatchNumber, String>,
-    /// Those of them whose event has no name, and that are newer than this event's first batch.
+    /// The first payers whose event has no name, and that are newer than this event's first batch.
     pub unnamed_payers: BTreeSet<BatchNumber>,
     /// By [`Self::list_policy_keys`], what the owner's runs of any event have instructed.
     pub policy_totals: HashMap<PaidKey, Amount>,
@@ -98,6 +102,7 @@ impl BatchHistory {
         for (sequence, height, entry) in entries {
             match entry {
                 PaymentEntry::Declaration { event, distinct_batches } => {
+                    history.first_declaration.get_or_insert_with(|| event.clone());
                     history.declaration = Some(event);
                     history.distinct_batches.extend(distinct_batches);
                 }
@@ -152,7 +157,11 @@ impl BatchHistory {
             merged.end = if is_joined { merged.end.max(next.end) } else { merged.end };
             is_joined
         });
-        self.decisions.extend(ranges.iter().cloned().flatten().map(|index| (index, decision)));
+        for range in &ranges {
+            let next_decision = self.get_indexed_decision(range.end);
+            self.decisions.extract_if(range.clone(), |_, _| true).for_each(drop);
+            self.decisions.extend([(range.start, decision), (range.end, next_decision)]);
+        }
         self.decision_log.push((decision, ranges));
     }
 
@@ -173,7 +182,11 @@ impl BatchHistory {
     }
 
     pub fn get_decision(&self, job: &JobFacts) -> JobDecision {
-        self.decisions.get(&job.index).copied().unwrap_or_default()
+        self.get_indexed_decision(job.index)
+    }
+
+    fn get_indexed_decision(&self, index: u32) -> JobDecision {
+        self.decisions.range(..=index).next_back().map(|row| *row.1).unwrap_or_default()
     }
 
     /// Returns the decision about `job` that was the latest before the entry `sequence`.

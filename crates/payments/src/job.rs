@@ -4,6 +4,7 @@ use gerdt_types::{
     Amount, Hash, Height, Job, JobSpec, JobStatus, PaidKey, PolicyLimit, Settlement, hash_value,
     normalize_id,
 };
+use gerdt_workloads::Workload;
 
 /// Ids that differ only in this many last characters are in one group.
 const ID_SUFFIX_LENGTH: usize = 5;
@@ -28,6 +29,10 @@ pub struct JobFacts {
     pub id_key: PaidKey,
     /// Equal for the same id, beneficiary and reading, even with a rebuilt program.
     pub content_key: PaidKey,
+    /// The `content_key` of the job with its beneficiary normalized.
+    pub normalized_content_key: PaidKey,
+    /// The `content_key` that releases up to 0.5.0 gave the same row of a built-in workload.
+    pub released_content_key: Option<PaidKey>,
     /// The key of the policy and period, and their aggregate limit.
     pub policy: Option<(PaidKey, Amount)>,
     pub outcome: JobOutcome,
@@ -77,6 +82,17 @@ impl JobFacts {
         };
         let suffix = normalized_id.char_indices().nth_back(ID_SUFFIX_LENGTH - 1);
         let id_prefix = &normalized_id[..suffix.map_or(0, |(offset, _)| offset)];
+        let content_group = hash_value("paid data", &(data, dataset));
+        let create_content_key = |beneficiary: &String, reading: Hash| {
+            let member = hash_value("paid content", &(&normalized_id, beneficiary, reading));
+            create_key(CONTENT_KIND, content_group, member)
+        };
+        let content_key = create_content_key(beneficiary, reading);
+        let payee = Some(normalize_id(beneficiary)).filter(|payee| payee != beneficiary);
+        let released_reading = Workload::from_job_spec(spec).map(|workload| {
+            let spec = workload.create_released_spec(String::new(), String::new(), *limit);
+            hash_value("reading", &(spec.input, spec.data))
+        });
         Self {
             index,
             job_id: name.clone(),
@@ -89,17 +105,22 @@ impl JobFacts {
                 hash_value("paid id prefix", &id_prefix),
                 hash_value("paid id", &normalized_id),
             ),
-            content_key: create_key(
-                CONTENT_KIND,
-                hash_value("paid data", &(data, dataset)),
-                hash_value("paid content", &(&normalized_id, beneficiary, reading)),
-            ),
+            content_key,
+            normalized_content_key: payee
+                .map_or(content_key, |payee| create_content_key(&payee, reading)),
+            released_content_key: released_reading
+                .map(|reading| create_content_key(beneficiary, reading)),
             policy: policy.as_deref().map(|row| (derive_policy_key(row), row.aggregate_limit)),
             normalized_id,
             outcome: job.map_or(JobOutcome::Unsettled, JobOutcome::new),
             settled_payout: job.map_or(Amount::ZERO, Job::get_payout),
             settled_height: job.map_or(0, get_settled_height),
         }
+    }
+
+    /// Returns the keys under which the index may have an equal job. Some may be the same.
+    pub fn list_lookup_keys(&self) -> impl Iterator<Item = PaidKey> {
+        [self.content_key, self.normalized_content_key].into_iter().chain(self.released_content_key)
     }
 
     pub fn set_progress(&mut self, job: &Job) {

@@ -5,6 +5,7 @@
 mod accounts;
 mod balance;
 mod bank;
+mod copies;
 mod decisions;
 mod error;
 mod event;
@@ -23,13 +24,14 @@ mod replies;
 mod review;
 mod run;
 mod scheme;
+mod similar_ids;
 mod split;
 mod statement;
 mod states;
 mod unit;
 mod validation;
 
-pub use bank::{Address, BankAccount, BankDetails, MissingAccount};
+pub use bank::{Address, BankAccount, BankDetails, DetailRules, MissingAccount};
 pub use decisions::{DecisionEffects, DuePayment, JobSelection};
 pub use error::{PaymentError, Question};
 pub use event::{EventBatches, has_event_name, list_lineage, validate_move, validate_repeated_ids};
@@ -47,9 +49,9 @@ pub use replies::{
 };
 pub use review::{IndexRows, RunFindings};
 pub use run::{PaymentExport, derive_message_id, derive_payment_id};
-pub use scheme::{SchemeViolation, validate_party};
+pub use scheme::{SchemeViolation, validate_debtor_agent, validate_party};
 pub use split::{FileLimits, FileTotals, SplitError};
 pub use statement::PayerStatement;
 pub use states::{OpenReason, Overpayment, Payment, PaymentState, validate_unambiguous};
 pub use unit::{UnitConversion, UnitError};
-pub use validation::RejectedPayments;
+pub use validation::{RejectedPayments, RunStage};

@@ -5,15 +5,14 @@
 //! be equal line by line.
 
 use crate::{
-    Address, BankAccount, BankDetails, IbanError, Notice, Payment, PaymentExport, PaymentFile,
-    PaymentFormat, RunState,
+    Address, BankAccount, BankDetails, DetailRules, IbanError, Notice, Payment, PaymentExport,
+    PaymentFile, PaymentFormat, RunState,
     accounts::{hash_creditors, hash_parties},
-    bank::parse_account,
     file::{CSV_COLUMNS, NOTICE_COLUMN},
     pain001::{Document, Profile},
 };
-use gerdt_jobs_file::{Schema, TableError, read_table};
-use gerdt_types::{AccountDigests, Hash, normalize_id};
+use gerdt_jobs_file::{Schema, TableError, read_recorded_table};
+use gerdt_types::{AccountDigests, Hash};
 use jiff::civil::Date;
 use quick_xml::{Reader, escape::unescape, events::Event};
 use rayon::prelude::*;
@@ -41,6 +40,10 @@ pub enum Mismatch {
     Preview,
     #[error("run {run_id:?} must not be paid: its state is {state}")]
     Unpayable { run_id: String, state: RunState },
+    #[error(
+        "the bank has rejected or returned this whole file of run {0:?}, so it must not be sent again"
+    )]
+    Released(String),
     #[error("no run has the payment {0:?}, or it occurs twice")]
     UnknownPayment(String),
     #[error("the payment of job {job_id:?} is of another file, of run {run_id:?}")]
@@ -77,6 +80,8 @@ pub enum Mismatch {
 pub struct ProvenRun {
     pub export: PaymentExport,
     pub origin: RunOrigin,
+    /// All its payments are payable again.
+    pub is_released: bool,
 }
 
 /// What the ledger knows about a run's file.
@@ -116,6 +121,7 @@ impl<'a> Reconciler<'a> {
             RunOrigin::Log(_, state @ (RunState::NeedsApproval | RunState::Cancelled)) => {
                 Err(Mismatch::Unpayable { run_id: run_id.clone(), state })
             }
+            _ if run.is_released => Err(Mismatch::Released(run_id.clone())),
             _ if self.reconciled_message_ids.insert(message_id.clone()) => Ok(run),
             _ => Err(Mismatch::RepeatedRun(run_id.clone())),
         }
@@ -131,7 +137,7 @@ impl<'a> Reconciler<'a> {
         };
         let run = matcher.find_complete_run()?.or(self.runs.iter().find(is_unused));
         let (run, accounts) = (run.ok_or(Mismatch::Empty)?, matcher.take_accounts());
-        let bank_details = Some(&accounts).filter(|accounts| !accounts.0.is_empty());
+        let bank_details = Some(&accounts).filter(|details| !details.accounts.is_empty());
         let (export, notice) = (&run.export, self.get_expected_notice(text, run));
         let file = PaymentFile { export, bank_details, debtor: None, execution_date: None, notice };
         compare_lines(text, &String::from_utf8_lossy(&file.render_bytes(PaymentFormat::Csv)?))?;
@@ -284,8 +290,8 @@ impl<'a> RunMatcher<'a> {
     /// Returns the accounts of the matched payments.
     fn take_accounts(&mut self) -> BankDetails {
         let accounts = (self.accounts.drain())
-            .filter_map(|(beneficiary, account)| Some((normalize_id(beneficiary), account?)));
-        BankDetails(accounts.collect())
+            .filter_map(|(beneficiary, account)| Some((beneficiary.to_owned(), account?)));
+        BankDetails { accounts: accounts.collect(), rules: DetailRules::Migrated }
     }
 
     /// Returns the run of the matched payments, and fails if it has others.
@@ -308,9 +314,10 @@ fn match_csv_rows(text: &str, matcher: &mut RunMatcher) -> Result<(), Mismatch> 
         supplementary: &[NOTICE_COLUMN],
         ..Schema::default()
     };
-    read_table(text.as_bytes(), &schema, |row| {
+    read_recorded_table(text.as_bytes(), &schema, |row| {
         let has_account = row.parse_optional("iban", str::parse::<String>)?.is_some();
-        let account = has_account.then(|| parse_account(row)).transpose()?;
+        // The run's digest or the bank details decide whether the account is right.
+        let account = has_account.then(|| DetailRules::Migrated.parse_account(row)).transpose()?;
         let payment_id: String = row.parse_required("payment_id", str::parse)?;
         let (payment, export) = (matcher.match_payment(&payment_id, account))
             .map_err(|mismatch| row.create_row_error(mismatch))?;

@@ -2,8 +2,8 @@
 
 use crate::{PaymentError, RecordedRun, derive_message_id};
 use gerdt_types::{
-    AccountDigests, Amount, BatchNumber, ChainId, Height, PaymentRun, PaymentSequence, PublicKey,
-    RunVerdict,
+    AccountDigests, Amount, BatchNumber, ChainId, Height, PaidKey, PaymentRun, PaymentSequence,
+    PublicKey, RunVerdict,
 };
 use std::{fmt, ops::Range};
 
@@ -89,6 +89,24 @@ impl RecordedRun {
         let rows = run.payments.iter().zip(run.list_bank_states());
         rows.map(|(payment, state)| state.compute_instructed(payment.amount) > Amount::ZERO)
             .collect()
+    }
+
+    /// Returns what still counts of each of its `rows` in the index of policies. It needs `payments` only if
+    /// [`Self::may_release`] says so. The ledger checks no position, and one without a payment counts nothing.
+    pub fn list_policy_amounts(
+        &self,
+        rows: Vec<(PaidKey, u32, Amount)>,
+    ) -> impl Iterator<Item = (PaidKey, Amount)> {
+        let states = self.list_bank_states();
+        let count = match self.is_cancelled() || !states.is_empty() {
+            true => states.len(),
+            false => self.header.files.iter().map(|file| file.payment_count as usize).sum(),
+        };
+        let rows = rows.into_iter().filter(move |row| (row.1 as usize) < count);
+        rows.map(move |(key, position, amount)| {
+            let state = states.get(position as usize).copied().unwrap_or_default();
+            (key, state.compute_instructed(amount))
+        })
     }
 
     pub fn is_cancelled(&self) -> bool {

@@ -5,7 +5,7 @@ use crate::{
     validate_unambiguous,
 };
 use gerdt_types::{
-    Amount, BatchNumber, ChainId, JobId, MAX_CHUNK_KEY_COUNT, MAX_CHUNK_PAYMENT_COUNT, PaidKey,
+    Amount, BatchNumber, ChainId, JobId, MAX_CHUNK_KEY_COUNT, MAX_CHUNK_PAYMENT_COUNT,
     PaymentSequence, RunChunk, RunPayment, hash_value,
 };
 use hashbrown::{HashMap, HashSet};
@@ -60,24 +60,13 @@ impl EventHistory {
         self.get_batch().jobs.iter().filter(|job| !indexes.contains(&job.index)).collect()
     }
 
-    /// Returns the keys of `payments` that no earlier run has, in order.
-    pub(crate) fn list_new_keys(&self, payments: &[RunPayment]) -> Vec<PaidKey> {
-        let indexes = HashSet::<_>::from_iter(payments.iter().map(|payment| payment.job_index));
-        let jobs =
-            self.list_unpaid_jobs().into_par_iter().filter(|job| indexes.contains(&job.index));
-        let keys = jobs.flat_map_iter(|job| [job.id_key, job.content_key]);
-        let mut keys: Vec<_> = keys.filter(|key| !self.first_payers.contains_key(key)).collect();
-        keys.par_sort_unstable();
-        keys.dedup();
-        keys
-    }
-
     /// Splits the result of [`Self::plan_run`] into at least one chunk.
     pub fn create_chunks(&self, payments: &[RunPayment]) -> Vec<RunChunk> {
         let keys = self.list_new_keys(payments);
+        let key_chunk_count = keys.len().div_ceil(MAX_CHUNK_KEY_COUNT);
         let mut policy_payments = self.list_policy_payments(payments).into_iter();
         let (mut keys, mut payments) = (keys.into_iter(), payments.chunks(MAX_CHUNK_PAYMENT_COUNT));
-        let chunks = (0..payments.len().max(1)).map(|_| RunChunk {
+        let chunks = (0..payments.len().max(key_chunk_count).max(1)).map(|_| RunChunk {
             payments: payments.next().unwrap_or_default().to_vec(),
             new_keys: keys.by_ref().take(MAX_CHUNK_KEY_COUNT).collect(),
             policy_payments: policy_payments.by_ref().take(MAX_CHUNK_PAYMENT_COUNT).collect(),
@@ -122,6 +111,7 @@ impl EventHistory {
                     payer: job.payer.clone(),
                     executions: None,
                     question: None,
+                    equal_batch_ids: Vec::new(),
                     is_open: false,
                     open_reason: None,
                 })

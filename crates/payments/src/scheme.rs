@@ -26,6 +26,8 @@ pub enum SchemeViolation {
     NotLatin(String),
     #[error("a QR-IBAN accepts only payments of its invoices; use the account's ordinary IBAN")]
     QrIban,
+    #[error("a paying account in {0} needs a bic, because Swiss banks refuse a file without one")]
+    MissingDebtorBic(String),
     #[error("an account in {0} is outside SEPA, so it needs a bic")]
     MissingBic(String),
     #[error(
@@ -58,6 +60,14 @@ pub fn validate_party(account: &BankAccount) -> Result<(), SchemeViolation> {
         }
     }
     if account.iban.is_qr_iban() { Err(SchemeViolation::QrIban) } else { Ok(()) }
+}
+
+/// The Swiss schema of pain.001 has no element for SEPA's placeholder of the debtor's bank.
+pub fn validate_debtor_agent(debtor: &BankAccount) -> Result<(), SchemeViolation> {
+    match (debtor.iban.get_country(), &debtor.bic) {
+        (country @ ("CH" | "LI"), None) => Err(SchemeViolation::MissingDebtorBic(country.into())),
+        _ => Ok(()),
+    }
 }
 
 /// One credit transfer.

@@ -21,6 +21,11 @@ pub enum SplitError {
     LargePayment { job_id: String, amount: String },
     #[error("the run needs {0} files, but can have at most {MAX_RUN_FILE_COUNT}; raise the limits")]
     TooManyFiles(usize),
+    #[error(
+        "the run has {0} payers, but at most {MAX_RUN_FILE_COUNT} files, one for each; hold the jobs of \
+         some payers, and release them for a further run"
+    )]
+    TooManyPayers(usize),
 }
 
 impl EventHistory {
@@ -35,6 +40,11 @@ impl EventHistory {
             self.get_batch().find_job(payment.job_index).expect("a planned payment has a job")
         };
         payments.sort_by_cached_key(|payment| get_job(payment).payer.as_deref());
+        let payer_count =
+            payments.chunk_by(|left, right| get_job(left).payer == get_job(right).payer).count();
+        if payer_count > MAX_RUN_FILE_COUNT {
+            return Err(SplitError::TooManyPayers(payer_count));
+        }
         let max_count = limits.max_payment_count.map_or(u32::MAX, NonZeroU32::get);
         let max_total = limits.max_total.unwrap_or(Amount(u64::MAX));
         let (mut counts, mut payer, mut total) = (vec![0], None, Amount::ZERO);

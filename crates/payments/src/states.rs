@@ -3,14 +3,14 @@
 use crate::{
     BankState, BankStatus, EventHistory, JobFacts, JobOutcome, PaymentError, Question,
     balance::subtract_amount,
-    has_event_name,
+    copies::CopyFinder,
     keys::{Attempt, Instruction, Key, Role, collect_keys},
     run::derive_payment_id,
 };
 use gerdt_types::{Amount, BatchNumber, JobId, RunPayment};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Where a job's payment stands.
 #[derive(
@@ -83,6 +83,9 @@ pub struct Payment {
     pub over_limit: Amount,
     #[serde(skip)]
     pub question: Option<Question>,
+    /// With [`Question::RepeatedReading`], each batch that needs an answer.
+    #[serde(skip)]
+    pub equal_batch_ids: Vec<String>,
     /// The job's key may be owed something that no run has, and the job has no hold of its own.
     #[serde(skip)]
     pub is_open: bool,
@@ -151,8 +154,7 @@ struct Verdict {
 /// The facts that all verdicts on one batch share.
 struct Judge<'a> {
     history: &'a EventHistory,
-    has_event_name: bool,
-    distinct_batches: HashSet<BatchNumber>,
+    copies: CopyFinder<'a>,
 }
 
 impl EventHistory {
@@ -238,9 +240,9 @@ impl EventHistory {
         let (judge, keys) = (Judge::new(self), collect_keys(self));
         let jobs = self.get_batch().jobs.iter();
         let questions = jobs.filter(|job| keys[job].find_payer().is_none()).filter_map(|job| {
-            let (question, payer) = judge.find_foreign_payer(job)?;
+            let (question, payer) = judge.copies.find_question(job)?;
             (question == Question::UndeclaredEvent)
-                .then(|| (question, &job.job_id, self.get_name(payer)))
+                .then(|| (question, &job.job_id, self.get_name(payer), &[][..]))
         });
         summarize_questions(questions)
     }
@@ -253,23 +255,32 @@ impl EventHistory {
 /// Fails if one of `payments` is [`PaymentState::Ambiguous`].
 pub fn validate_unambiguous(payments: &[Payment]) -> Result<(), PaymentError> {
     let rows = payments.iter();
-    summarize_questions(
-        rows.filter_map(|row| Some((row.question?, &row.job_id, row.paid_in_batch.as_ref()?))),
-    )
+    summarize_questions(rows.filter_map(|row| {
+        Some((row.question?, &row.job_id, row.paid_in_batch.as_ref()?, &row.equal_batch_ids[..]))
+    }))
 }
 
-/// Each item is a question, its job's id and the batch that has paid. One error asks for all.
+/// Each item is a question, its job's id, the batch that has paid, and all that have. One error asks for all.
 fn summarize_questions<'a>(
-    questions: impl Iterator<Item = (Question, &'a String, &'a String)>,
+    questions: impl Iterator<Item = (Question, &'a String, &'a String, &'a [String])>,
 ) -> Result<(), PaymentError> {
     let mut groups = BTreeMap::new();
-    for (question, job_id, batch_id) in questions {
-        groups.entry(question).or_insert((0, job_id, batch_id)).0 += 1;
+    for (question, job_id, batch_id, equal_batch_ids) in questions {
+        let group = groups.entry(question).or_insert((0, job_id, batch_id, BTreeSet::new()));
+        group.0 += 1;
+        group.3.extend(equal_batch_ids.iter().filter(|&id| id != group.2));
     }
     let error = groups.into_iter().rfold(None, |next: Option<_>, (question, group)| {
         let (job_count, job_id, paid_in_batch) = (group.0, group.1.clone(), group.2.clone());
-        let next = next.map(Box::new);
-        Some(PaymentError::AmbiguousJobs { job_count, job_id, paid_in_batch, question, next })
+        let (next, other_batch_ids) = (next.map(Box::new), group.3.into_iter().cloned().collect());
+        Some(PaymentError::AmbiguousJobs {
+            job_count,
+            job_id,
+            paid_in_batch,
+            other_batch_ids,
+            question,
+            next,
+        })
     });
     error.map_or(Ok(()), Err)
 }
@@ -289,12 +300,7 @@ impl Verdict {
 
 impl<'a> Judge<'a> {
     fn new(history: &'a EventHistory) -> Self {
-        let distinct_batches = history.batches.values().flat_map(|batch| &batch.distinct_batches);
-        Self {
-            history,
-            has_event_name: has_event_name(&history.batches),
-            distinct_batches: distinct_batches.copied().collect(),
-        }
+        Self { history, copies: CopyFinder::new(history) }
     }
 
     /// The first rule that applies decides.
@@ -346,7 +352,7 @@ impl<'a> Judge<'a> {
             let is_answered = decision.allows_duplicate && !key.has_other_payee(attempt);
             let is_first_payment = payout > Amount::ZERO && key.find_payer().is_none();
             let foreign_payer =
-                self.find_foreign_payer(job).filter(|_| is_first_payment && !is_answered);
+                self.copies.find_question(job).filter(|_| is_first_payment && !is_answered);
             if let Some(question) = key.find_question(attempt).or(foreign_payer) {
                 return Verdict::create_ambiguous(question);
             }
@@ -365,27 +371,6 @@ impl<'a> Judge<'a> {
             _ if payout == Amount::ZERO => NoPayout.into(),
             _ => explain(Duplicate, payer),
         }
-    }
-
-    /// Returns the question that another event's payment raises about `job`, whose key has none.
-    fn find_foreign_payer(&self, job: &JobFacts) -> Option<(Question, BatchNumber)> {
-        // This event's own payment may have been rejected, returned or cancelled.
-        let is_foreign = |payer: &BatchNumber| !self.history.batches.contains_key(payer);
-        let get_payer = |key| self.history.first_payers.get(key).copied().filter(is_foreign);
-        let content_payer = get_payer(&job.content_key);
-        if !self.has_event_name {
-            return Some((Question::UndeclaredEvent, content_payer.or(get_payer(&job.id_key))?));
-        }
-        // A name answers for older batches. One without a name can only be the first to pay an id.
-        let unnamed_payer =
-            get_payer(&job.id_key).filter(|payer| self.history.unnamed_payers.contains(payer));
-        let questions = [
-            (Question::UndeclaredPayer, unnamed_payer),
-            (Question::RepeatedReading, content_payer),
-        ];
-        let mut questions =
-            questions.into_iter().filter_map(|(question, payer)| Some((question, payer?)));
-        questions.find(|(_, payer)| !self.distinct_batches.contains(payer))
     }
 
     fn describe_job(&self, key: &Key, attempt: &Attempt) -> Payment {
@@ -443,6 +428,13 @@ impl<'a> Judge<'a> {
             bank_reason: bank_state.and_then(|row| row.reason).map(str::to_owned),
             over_limit,
             question,
+            equal_batch_ids: match question {
+                Some(Question::RepeatedReading) => {
+                    let payers = self.copies.list_content_payers(job).into_iter();
+                    payers.map(|payer| self.history.get_name(payer).clone()).collect()
+                }
+                _ => Vec::new(),
+            },
             is_open: open_reason.is_some()
                 || (!attempt.decision.is_held
                     && matches!(state, Unsettled | Unverified | Held | Payable | Ambiguous)),

@@ -50,6 +50,11 @@ impl UnitConversion {
         Ok(Self { unit, currency, format })
     }
 
+    /// Returns the conversion that keeps the chain's amounts.
+    pub fn create_identity(genesis: &Genesis) -> Self {
+        Self { unit: None, currency: genesis.currency.clone(), format: AmountFormat::get_current() }
+    }
+
     /// Converts a payment of `amount` for `job`. A chain with a unit takes no correction, so there
     /// the amount is the whole payout.
     pub(crate) fn convert_amount(&self, job: &JobFacts, amount: Amount) -> Amount {

@@ -24,13 +24,23 @@ impl fmt::Display for RejectedPayments {
     }
 }
 
+/// How much of a file can still change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RunStage {
+    /// Its payments must also be all SEPA or all other transfers.
+    Planned,
+    /// It cannot be split, so a file with both kinds of transfer just names no service level.
+    Recorded,
+    /// It may have been sent, so the rules for its debtor that later releases have added do not apply.
+    Written,
+}
+
 impl PaymentFile<'_> {
-    /// Checks every payment's account. A run that is not recorded yet must also be all SEPA or all
-    /// other transfers. A recorded run cannot be split, so its file just names no service level.
+    /// Checks every payment's account.
     pub fn validate_payments(
         &self,
         format: PaymentFormat,
-        is_recorded: bool,
+        stage: RunStage,
     ) -> Result<(), RejectedPayments> {
         let payments = &self.export.payments;
         let get_transfer =
@@ -42,10 +52,13 @@ impl PaymentFile<'_> {
                 return Ok(self.get_creditor(payment).map(drop)?);
             };
             transfer.validate_creditor()?;
-            if !is_recorded {
+            if stage == RunStage::Planned {
                 transfer.validate_route(has_sepa_transfers)?;
             }
-            Ok(transfer.validate_debtor_address()?)
+            if stage != RunStage::Written {
+                transfer.validate_debtor_address()?;
+            }
+            Ok(())
         };
         let amount_format = AmountFormat::get_current();
         let lines =

@@ -101,6 +101,7 @@ impl HasErrorKind for TransferError {
             TransferError::Write(error) => error.get_kind(),
             TransferError::Aborted(_) => ErrorKind::Refused,
             TransferError::Chunk(_) | TransferError::Manifest(_) => ErrorKind::InvalidInput,
+            TransferError::UnknownData(_) => ErrorKind::NotFound,
             TransferError::NotFinal(_) => ErrorKind::NotReady,
             _ => ErrorKind::Unavailable,
         }

@@ -8,13 +8,17 @@ use crate::{
     summary::ExportOutcome,
 };
 use gerdt_client::{
-    Attempts, BatchError, Client, ClientConfig, ClientError, HistoryCache, JobSelection, Signer,
-    SubmissionState, WriteError, validate_complete,
+    Attempts, BatchError, Client, ClientConfig, ClientError, HistoryCache, JobSelection,
+    LiveSource, RowSource, Signer, SubmissionState, WriteError, validate_complete,
 };
-use gerdt_payments::{EventHistory, FileTotals, RecordedRun, RunState, UnitError};
+use gerdt_payments::{
+    DetailRules, EventHistory, FileTotals, PaymentError, PaymentFormat, RecordedRun, RunState,
+    UnitError,
+};
 use gerdt_types::{
-    AccountId, Amount, BatchNumber, Height, KeyRole, LogChange, PaymentDecision, PaymentEntry,
-    PaymentRun, PaymentSequence, Refusal, hash_run_payments, validate_csv_name,
+    AccountDigests, AccountId, Amount, BatchNumber, Height, KeyRole, LogChange, PaymentDecision,
+    PaymentEntry, PaymentRun, PaymentSequence, Refusal, RunChunk, RunFile, RunPayment,
+    hash_run_payments, tables::MigratedRuns, validate_csv_name,
 };
 use std::collections::BTreeSet;
 
@@ -38,7 +42,8 @@ pub async fn export_with_signer(
     load_signer: SignerLoader<'_>,
     request: &ExportRequest,
 ) -> Result<ExportSummary, ExportError> {
-    Exporter::new(client, owner, load_signer, request)?.export_run().await
+    let renderer = RunRenderer::new(client.get_genesis(), request)?;
+    Exporter::new(client, owner, load_signer, renderer)?.export_run().await
 }
 
 pub(crate) struct Exporter<'a> {
@@ -55,8 +60,10 @@ pub(crate) struct Exporter<'a> {
     sent_sequence: Option<PaymentSequence>,
     /// The files of that run. They are written only once a read has found it.
     sent_files: Option<Vec<CheckedFile>>,
-    /// Whether a transaction of this export may record the run.
-    has_sent_run: bool,
+    /// Like `sent_sequence`, for a run without payments that does not take the request's run id.
+    empty_run_sequence: Option<PaymentSequence>,
+    /// Whether a transaction of this export may have changed the log.
+    has_sent_change: bool,
 }
 
 impl<'a> Exporter<'a> {
@@ -65,9 +72,9 @@ impl<'a> Exporter<'a> {
         client: &'a Client,
         owner: AccountId,
         load_signer: SignerLoader<'a>,
-        request: &'a ExportRequest,
+        renderer: RunRenderer<'a>,
     ) -> Result<Self, ExportError> {
-        let renderer = RunRenderer::new(client.get_genesis(), request)?;
+        let request = renderer.request;
         PaymentOutput::open(&request.output_path)?;
         Ok(Self {
             client,
@@ -80,7 +87,8 @@ impl<'a> Exporter<'a> {
             second_opinion: SecondOpinion::default(),
             sent_sequence: None,
             sent_files: None,
-            has_sent_run: false,
+            empty_run_sequence: None,
+            has_sent_change: false,
         })
     }
 
@@ -88,7 +96,7 @@ impl<'a> Exporter<'a> {
         let number = self.client.find_batch(self.owner, &self.request.batch_id).await?;
         self.write_run(number).await.map_err(|error| match error {
             ExportError::Batch(error @ (BatchError::Read(_) | BatchError::Write(_)))
-                if self.has_sent_run =>
+                if self.has_sent_change =>
             {
                 ExportError::Unconfirmed(error)
             }
@@ -103,12 +111,8 @@ impl<'a> Exporter<'a> {
 
     async fn write_run(&mut self, number: BatchNumber) -> Result<ExportSummary, ExportError> {
         let Self { client, request, owner, .. } = *self;
-        // A new run must cover every job that was final before this call, and a stale state could
-        // lack the cancellation of a recorded one.
-        match self.load_owner_key().ok().filter(|_| !request.is_preview()) {
-            Some(_) if self.send_first_run(number).await? => {}
-            Some(signer) => drop(client.submit_barrier(&signer).await.map_err(BatchError::from)?),
-            None => client.enforce_max_lag(0).await?,
+        if self.find_writer().is_none() || !self.send_first_run(number).await? {
+            self.wait_for_current_state().await?;
         }
         if !request.is_preview()
             && client.fetch_payment_run(owner, number, &request.run_id).await?.is_none()
@@ -148,6 +152,9 @@ impl<'a> Exporter<'a> {
             })?,
             submission_state: SubmissionState::classify_batch(&batch, jobs),
             executed_count: self.second_opinion.executed_indexes.len(),
+            rejected_message_ids: run
+                .map(|run| self.list_skipped_files(&history, run))
+                .unwrap_or_default(),
             differing_job_ids: Vec::from_iter(self.second_opinion.differing_jobs.values().cloned()),
         };
         let summary = ExportSummary::new(&history, &self.renderer.conversion, outcome);
@@ -155,6 +162,21 @@ impl<'a> Exporter<'a> {
         let cache = std::mem::take(&mut self.cache);
         rayon::spawn(move || drop((history, cache)));
         Ok(summary)
+    }
+
+    /// Returns the key with which this export may write.
+    fn find_writer(&self) -> Option<Signer> {
+        self.load_owner_key().ok().filter(|_| !self.request.is_preview())
+    }
+
+    /// A new run must cover every job that was final before this call, and a stale state could lack the
+    /// cancellation of a recorded one.
+    async fn wait_for_current_state(&self) -> Result<(), BatchError> {
+        match self.find_writer() {
+            Some(signer) => drop(self.client.submit_barrier(&signer).await?),
+            None => self.client.enforce_max_lag(0).await?,
+        }
+        Ok(())
     }
 
     /// Starts the run without a barrier if its payments cannot depend on the age of the state: every job
@@ -187,7 +209,7 @@ impl<'a> Exporter<'a> {
         Ok(signer)
     }
 
-    /// Returns whether it has changed the log. A preview holds the jobs only in `history`.
+    /// Returns whether `history` may be outdated. A preview holds the jobs only in `history`.
     async fn hold_differing_jobs(
         &mut self,
         history: &mut EventHistory,
@@ -195,7 +217,14 @@ impl<'a> Exporter<'a> {
         let Some(min_count) = self.request.min_executions else { return Ok(false) };
         let is_new_run = history.get_batch().find_run(&self.request.run_id).is_none();
         let indexes = history.list_jobs_to_execute(min_count.get(), is_new_run);
-        self.second_opinion.execute_jobs(self.client, &self.cache.jobs, &indexes).await?;
+        if !indexes.is_subset(&self.second_opinion.executed_indexes) {
+            // That takes the jobs' full time.
+            self.second_opinion.execute_jobs(self.client, &self.cache.jobs, &indexes).await?;
+            self.sent_files = None;
+            self.renderer.reload_details()?;
+            self.wait_for_current_state().await?;
+            return Ok(true);
+        }
         let unheld = BTreeSet::from_iter(indexes.into_iter().filter(|&index| {
             self.second_opinion.differing_jobs.contains_key(&index)
                 && !history.get_batch().has_hold(index)
@@ -205,6 +234,7 @@ impl<'a> Exporter<'a> {
             return Ok(false);
         }
         let (signer, selection) = (self.load_owner_key()?, JobSelection::Disputed(unheld));
+        self.has_sent_change = true;
         self.client
             .decide_payments(&signer, history.number, &selection, PaymentDecision::Hold)
             .await?;
@@ -224,18 +254,29 @@ impl<'a> Exporter<'a> {
         if run.is_cancelled() && !request.is_preview() {
             return Err(ExportError::Cancelled(name.clone()));
         }
-        if run.has_released_file(history.chain_id, history.number) && !request.is_preview() {
+        let skipped_count = self.list_skipped_files(history, run).len();
+        if skipped_count == run.header.files.len() {
             return Err(ExportError::Released(name.clone()));
         }
-        let files =
-            match self.sent_files.take().filter(|_| self.sent_sequence == Some(run.sequence)) {
-                Some(files) => files,
-                None => self.renderer.check_files(history, run).map_err(|error| match error {
-                    ExportError::EmptyRun(_) => error,
-                    error => create_unwritten_error(error),
-                })?,
-            };
-        let accounts = Vec::from_iter(files.iter().map(|file| file.accounts));
+        let keys = [(history.number, run.sequence)];
+        let is_migrated = self.renderer.is_migrated_chain
+            && LiveSource(self.client).get_rows::<MigratedRuns>(&keys).await?[0].is_some();
+        let is_sent = self.sent_sequence == Some(run.sequence) && skipped_count == 0;
+        let sent_files = self.sent_files.take().filter(|_| is_sent);
+        let mut check_files = |rules| self.check_files_with_rules(history, run, rules);
+        let files = match sent_files {
+            Some(files) => files,
+            // A later export of a migrated run may have recorded its accounts by later rules.
+            None => {
+                let rules = [DetailRules::Migrated, DetailRules::Current, DetailRules::Recorded];
+                let (first, others) =
+                    rules[usize::from(!is_migrated)..].split_first().expect("there are three");
+                check_files(*first).or_else(|error| {
+                    others.iter().find_map(|&rules| check_files(rules).ok()).ok_or(error)
+                })?
+            }
+        };
+        let accounts = list_accounts(run, &files);
         let has_accounts = run.validate_accounts(&accounts)?;
         if request.is_preview() {
             return Ok(Some(files));
@@ -263,15 +304,113 @@ impl<'a> Exporter<'a> {
         self.client.validate_roles(&signer, &[KeyRole::Submitter]).await?;
         let policy = self.client.fetch_key_policy(self.owner).await?;
         if run.header.needs_approval || policy.approval_count > 0 {
-            return Err(ExportError::InvalidRequest(format!(
-                "run {name:?} was recorded without these accounts, so no approver has seen them; export \
-                 it with its first options, or cancel it"
-            )));
+            return Err(ExportError::InvalidRequest(match is_migrated {
+                true => format!(
+                    "run {name:?} is of an earlier release, which recorded no accounts, so no approver can \
+                     check them. It may be paid already: use its first file, which `evidence verify \
+                     --payments` checks, or export it as CSV without bank details"
+                ),
+                false => format!(
+                    "run {name:?} was recorded without these accounts, so no approver has seen them; export \
+                     it with its first options, or cancel it if none of its files has been sent"
+                ),
+            }));
         }
+        self.has_sent_change = true;
         let change =
             LogChange::Append(PaymentEntry::RunAccounts { run_sequence: run.sequence, accounts });
         self.client.submit_change(&signer, history.number, history.sequence, change).await?;
         Ok(None)
+    }
+
+    /// Returns the message ids of the files that must not be written again.
+    fn list_skipped_files(&self, history: &EventHistory, run: &RecordedRun) -> BTreeSet<String> {
+        match self.request.is_preview() || run.replies.is_empty() {
+            true => BTreeSet::new(),
+            false => run.list_released_files(history.chain_id, history.number),
+        }
+    }
+
+    /// Returns the files of the recorded `run`, and keeps the reading of the bank details that gives them.
+    fn check_files_with_rules(
+        &mut self,
+        history: &EventHistory,
+        run: &RecordedRun,
+        rules: DetailRules,
+    ) -> Result<Vec<CheckedFile>, ExportError> {
+        let renderer = self.renderer.apply_rules(rules)?;
+        let files = renderer.check_files(history, run, &self.list_skipped_files(history, run));
+        let files = files.map_err(|error| match error {
+            ExportError::EmptyRun(_) => error,
+            error => create_unwritten_error(error),
+        })?;
+        if !run.validate_accounts(&list_accounts(run, &files))? && rules == DetailRules::Recorded {
+            return Err(PaymentError::ChangedAccounts(run.header.name.clone()).into());
+        }
+        self.renderer = renderer;
+        Ok(files)
+    }
+
+    /// An export without a file leaves its run id free. If the log has to know of the batch's results, it
+    /// sends a run without payments under another id. Returns whether it has.
+    async fn record_empty_run(
+        &mut self,
+        history: &EventHistory,
+        observed_height: Height,
+    ) -> Result<bool, ExportError> {
+        let is_sent = |run: &RecordedRun| Some(run.sequence) == self.empty_run_sequence;
+        if self.request.is_preview()
+            || history.get_batch().runs.iter().any(is_sent)
+            || !history.needs_empty_run()
+        {
+            return Ok(false);
+        }
+        let (name, chunks) =
+            (format!("no-payments-{}", history.sequence), history.create_chunks(&[]));
+        let header = PaymentRun {
+            name,
+            files: vec![RunFile { payment_count: 0, accounts: AccountDigests::default() }],
+            ..self.create_header(history, observed_height, &[], &chunks).await?
+        };
+        self.empty_run_sequence = self.send_run(history, header, chunks).await?;
+        Ok(true)
+    }
+
+    /// Returns the header of the request's run, without files.
+    async fn create_header(
+        &self,
+        history: &EventHistory,
+        observed_height: Height,
+        payments: &[RunPayment],
+        chunks: &[RunChunk],
+    ) -> Result<PaymentRun, ClientError> {
+        Ok(PaymentRun {
+            name: self.request.run_id.clone(),
+            timestamp_s: self.client.fetch_timestamp_s().await?,
+            observed_height,
+            is_batch_aborted: history.get_batch().is_aborted,
+            unit: self.request.payout_unit,
+            chunk_count: chunks.len() as u32,
+            payments_digest: hash_run_payments(payments),
+            files: Vec::new(),
+            needs_approval: false,
+        })
+    }
+
+    /// Returns the number that the run gets once it is complete, if it has started.
+    async fn send_run(
+        &mut self,
+        history: &EventHistory,
+        mut header: PaymentRun,
+        chunks: Vec<RunChunk>,
+    ) -> Result<Option<PaymentSequence>, ExportError> {
+        let (client, signer) = (self.client, self.load_owner_key()?);
+        client.validate_roles(&signer, &[KeyRole::Submitter]).await?;
+        header.needs_approval = client.fetch_key_policy(self.owner).await?.approval_count > 0;
+        self.has_sent_change = true;
+        let has_started =
+            client.submit_run(&signer, history.number, history.sequence, header, chunks);
+        Ok(has_started.await?.then_some(history.sequence + 2))
     }
 
     /// Returns the files of a preview. Otherwise it sends the run, which a later read must find.
@@ -284,7 +423,13 @@ impl<'a> Exporter<'a> {
         // A run of an earlier release may have such an id.
         validate_csv_name(&request.run_id).map_err(ExportError::InvalidRunId)?;
         validate_complete(&client.fetch_batch(history.number).await?)?;
+        self.renderer = self.renderer.apply_rules(DetailRules::Current)?;
         let mut payments = history.plan_run()?;
+        let has_no_file = payments.is_empty()
+            && (self.skips_empty_run || request.format == PaymentFormat::Pain001);
+        if has_no_file && self.record_empty_run(history, observed_height).await? {
+            return Ok(None);
+        }
         if payments.is_empty() && self.skips_empty_run {
             return Ok(Some(Vec::new()));
         }
@@ -295,17 +440,8 @@ impl<'a> Exporter<'a> {
             files.map_err(|error| create_unrecorded_error(error.into()))?,
             history.create_chunks(&payments),
         );
-        let header = PaymentRun {
-            name: request.run_id.clone(),
-            timestamp_s: client.fetch_timestamp_s().await?,
-            observed_height,
-            is_batch_aborted: history.get_batch().is_aborted,
-            unit: request.payout_unit,
-            chunk_count: chunks.len() as u32,
-            payments_digest: hash_run_payments(&payments),
-            files,
-            needs_approval: false,
-        };
+        let header = self.create_header(history, observed_height, &payments, &chunks).await?;
+        let header = PaymentRun { files, ..header };
         let run = RecordedRun { payments, ..RecordedRun::new(PaymentSequence::MAX, 0, header) };
         let files = self.check_new_run(history, &run);
         if files.is_err()
@@ -321,13 +457,10 @@ impl<'a> Exporter<'a> {
         if request.is_preview() {
             return Ok(Some(files));
         }
-        let (mut header, signer) = (run.header, self.load_owner_key()?);
+        let mut header = run.header;
         header.files.iter_mut().zip(&files).for_each(|(row, file)| row.accounts = file.accounts);
-        client.validate_roles(&signer, &[KeyRole::Submitter]).await?;
-        header.needs_approval = client.fetch_key_policy(self.owner).await?.approval_count > 0;
-        self.has_sent_run = true;
-        if client.submit_run(&signer, history.number, history.sequence, header, chunks).await? {
-            (self.sent_sequence, self.sent_files) = (Some(history.sequence + 2), Some(files));
+        if let Some(sequence) = self.send_run(history, header, chunks).await? {
+            (self.sent_sequence, self.sent_files) = (Some(sequence), Some(files));
         }
         Ok(None)
     }
@@ -339,15 +472,16 @@ impl<'a> Exporter<'a> {
         run: &RecordedRun,
     ) -> Result<Vec<CheckedFile>, ExportError> {
         let request = self.request;
-        let previous_run =
-            history.get_batch().runs.last().filter(|_| !request.replaces_payout_unit);
-        if previous_run.is_some_and(|run| {
-            run.header.unit.is_some_and(|unit| Some(unit) != request.payout_unit)
-        }) {
+        let previous_run = history.get_batch().runs.iter().rfind(|run| !run.is_cancelled());
+        if !request.replaces_payout_unit
+            && previous_run.is_some_and(|run| {
+                run.header.unit.is_some_and(|unit| Some(unit) != request.payout_unit)
+            })
+        {
             return Err(UnitError::BatchConflict(request.batch_id.clone()).into());
         }
         request.validate_date(run.header.timestamp_s)?;
-        let files = self.renderer.check_files(history, run)?;
+        let files = self.renderer.check_files(history, run, &BTreeSet::new())?;
         files.iter().try_for_each(|file| PaymentOutput::open(&file.path)?.validate_vacant())?;
         Ok(files)
     }
@@ -359,6 +493,13 @@ impl<'a> Exporter<'a> {
         let total = file.export.compute_total();
         Ok((FileSummary { path: file.path, totals, is_written }, total))
     }
+}
+
+/// Returns the digests of each file of `run`, with none for those that `files` omits.
+fn list_accounts(run: &RecordedRun, files: &[CheckedFile]) -> Vec<AccountDigests> {
+    let mut accounts = vec![AccountDigests::default(); run.accounts.len()];
+    files.iter().for_each(|file| accounts[file.index] = file.accounts);
+    accounts
 }
 
 fn create_unwritten_error(cause: impl Into<ExportError>) -> ExportError {

@@ -77,7 +77,7 @@ pub enum ExportError {
     #[error("run {0:?} is cancelled, and is never exported again; a new run id pays its jobs")]
     Cancelled(String),
     #[error(
-        "the bank has rejected or returned a whole file of run {0:?}, which must not be sent again; a new \
+        "the bank has rejected or returned all of run {0:?}, whose files must not be sent again; a new \
          run id pays its jobs"
     )]
     Released(String),

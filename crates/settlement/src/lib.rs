@@ -24,8 +24,8 @@ pub use export_request::{ExportError, ExportRequest};
 pub use file_options::fetch_file_options;
 pub use reconcile::{ReconcileError, ReconcileRequest, ReconcileSummary, reconcile_payments};
 pub use settle::{
-    SettleError, SettleEvent, SettleOutcome, SettleRequest, SettleSummary, settle_batch,
-    wait_for_validators,
+    MissingAccounts, SettleError, SettleEvent, SettleOutcome, SettleRequest, SettleSummary,
+    settle_batch, wait_for_validators,
 };
 pub use submission::{Submission, SubmissionError, SubmissionEvent};
 pub use summary::{ExportSummary, FileSummary};

@@ -1,31 +1,40 @@
 //! Renders the files of a run with the local bank details.
 
 use crate::{ExportError, ExportRequest, output::PaymentOutput};
-use gerdt_client::files::{FileError, load_bank_details};
+use gerdt_client::files::{BankDetailsFile, FileError};
 use gerdt_jobs_file::parse_point_amount;
 use gerdt_payments::{
-    BankAccount, BankDetails, EventHistory, FileLimits, Notice, PaymentExport, PaymentFile,
-    PaymentFormat, RecordedRun, UnitConversion, validate_party,
+    BankAccount, BankDetails, DetailRules, EventHistory, FileLimits, Notice, PaymentExport,
+    PaymentFile, PaymentFormat, RecordedRun, RunStage, UnitConversion, validate_debtor_agent,
+    validate_party,
 };
-use gerdt_types::{AccountDigests, Genesis, JobSpec, MAX_RUN_FILE_COUNT};
+use gerdt_types::{AccountDigests, Genesis, JobSpec, LIVE_ROW_VERSION, MAX_RUN_FILE_COUNT};
 use std::{
     collections::BTreeSet,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 /// Keeps a file's name below the limit of 255 bytes.
 const MAX_PAYER_SLUG_LENGTH: usize = 32;
 
+#[derive(Clone)]
 pub(crate) struct RunRenderer<'a> {
-    request: &'a ExportRequest,
+    pub request: &'a ExportRequest,
     is_test_network: bool,
-    bank_details: Option<BankDetails>,
+    /// Whether the chain may have runs of a release up to 0.5.0.
+    pub is_migrated_chain: bool,
+    details_file: Option<Arc<BankDetailsFile>>,
+    rules: DetailRules,
+    bank_details: Option<Arc<BankDetails>>,
     pub conversion: UnitConversion,
     pub limits: FileLimits,
 }
 
 /// A file whose content can be rendered.
 pub(crate) struct CheckedFile {
+    /// Its position among the run's files.
+    pub index: usize,
     pub export: PaymentExport,
     pub path: PathBuf,
     pub accounts: AccountDigests,
@@ -35,8 +44,8 @@ pub(crate) struct CheckedFile {
 impl<'a> RunRenderer<'a> {
     pub fn new(genesis: &Genesis, request: &'a ExportRequest) -> Result<Self, ExportError> {
         request.validate_arguments()?;
-        let bank_details =
-            request.bank_details_path.as_deref().map(load_bank_details).transpose()?;
+        let details_file = request.bank_details_path.as_deref().map(BankDetailsFile::read);
+        let details_file = details_file.transpose()?.map(Arc::new);
         let conversion = UnitConversion::new(genesis, request.payout_unit)?;
         let max_total = request.max_file_total.as_deref();
         let max_total =
@@ -45,16 +54,58 @@ impl<'a> RunRenderer<'a> {
             ExportError::InvalidRequest(format!("the maximum total of a file: {error}"))
         })?;
         let limits = FileLimits { max_payment_count: request.max_file_payments, max_total };
-        let is_test_network = genesis.is_test_network;
-        let renderer = Self { request, is_test_network, bank_details, conversion, limits };
-        if request.debtor.is_some() {
-            renderer.find_debtor(None)?;
+        let renderer = Self {
+            request,
+            is_test_network: genesis.is_test_network,
+            is_migrated_chain: genesis.protocol_version < LIVE_ROW_VERSION,
+            details_file,
+            rules: DetailRules::Current,
+            bank_details: None,
+            conversion,
+            limits,
+        };
+        renderer.parse_details()
+    }
+
+    /// Reads the bank details again, which their owner may have corrected during a wait.
+    pub fn reload_details(&mut self) -> Result<(), ExportError> {
+        let Some(file) = &self.details_file else { return Ok(()) };
+        if let Some(file) = file.read_changed()? {
+            *self = Self { details_file: Some(file.into()), ..self.clone() }.parse_details()?;
+        }
+        Ok(())
+    }
+
+    /// Only the run shows which rules apply, so this accepts what any run of the chain could have.
+    fn parse_details(&self) -> Result<Self, ExportError> {
+        self.parse_with_rules(DetailRules::Current).or_else(|error| {
+            let migrated = self.is_migrated_chain.then_some(DetailRules::Migrated);
+            let mut rules = [DetailRules::Recorded].into_iter().chain(migrated);
+            rules.find_map(|rules| self.parse_with_rules(rules).ok()).ok_or(error)
+        })
+    }
+
+    /// Returns a renderer whose bank details are read with `rules`.
+    pub fn apply_rules(&self, rules: DetailRules) -> Result<Self, ExportError> {
+        if rules == self.rules { Ok(self.clone()) } else { self.parse_with_rules(rules) }
+    }
+
+    fn parse_with_rules(&self, rules: DetailRules) -> Result<Self, ExportError> {
+        let details = self.details_file.as_ref().map(|file| file.parse_details(rules));
+        let renderer =
+            Self { rules, bank_details: details.transpose()?.map(Arc::new), ..self.clone() };
+        if self.request.debtor.is_some() {
+            renderer.find_debtor(None, RunStage::Written)?;
         }
         Ok(renderer)
     }
 
     /// Returns the account that pays the jobs of `payer`, if the files name one.
-    fn find_debtor(&self, payer: Option<&str>) -> Result<Option<&BankAccount>, ExportError> {
+    fn find_debtor(
+        &self,
+        payer: Option<&str>,
+        stage: RunStage,
+    ) -> Result<Option<&BankAccount>, ExportError> {
         let Some(details) = &self.bank_details else { return Ok(None) };
         let is_pain001 = self.request.format == PaymentFormat::Pain001;
         let Some(reference) = payer.filter(|_| is_pain001).or(self.request.debtor.as_deref())
@@ -69,6 +120,9 @@ impl<'a> RunRenderer<'a> {
         let debtor = details.get_account(reference).map_err(ExportError::MissingDebtor)?;
         if is_pain001 {
             validate_party(debtor).map_err(ExportError::InvalidDebtor)?;
+        }
+        if is_pain001 && stage != RunStage::Written {
+            validate_debtor_agent(debtor).map_err(ExportError::InvalidDebtor)?;
         }
         Ok(Some(debtor))
     }
@@ -96,17 +150,18 @@ impl<'a> RunRenderer<'a> {
     ) -> Result<Vec<&'j str>, ExportError> {
         let Some(details) = &self.bank_details else { return Ok(Vec::new()) };
         for payer in BTreeSet::from_iter(jobs.iter().map(|job| job.payer.as_deref())) {
-            self.find_debtor(payer)?;
+            self.find_debtor(payer, RunStage::Planned)?;
         }
         let beneficiaries = jobs.iter().map(|job| &*job.beneficiary);
         Ok(beneficiaries.filter(|beneficiary| details.get_account(beneficiary).is_err()).collect())
     }
 
-    /// `run` is recorded, or else planned.
+    /// `run` is recorded, or else planned. It omits the files of `skipped_message_ids`.
     pub fn check_files(
         &self,
         history: &EventHistory,
         run: &RecordedRun,
+        skipped_message_ids: &BTreeSet<String>,
     ) -> Result<Vec<CheckedFile>, ExportError> {
         let (request, is_recorded) =
             (self.request, history.get_batch().find_run(&run.header.name).is_some());
@@ -116,7 +171,10 @@ impl<'a> RunRenderer<'a> {
         };
         let exports = history.create_exports(run, &self.conversion);
         let is_numbered = exports.len() > 1 || exports[0].get_payer().is_some();
-        let files = (1..).zip(exports).map(|(number, mut export)| {
+        let exports = exports.into_iter().enumerate();
+        let exports =
+            exports.filter(|(_, export)| !skipped_message_ids.contains(&export.message_id));
+        let files = exports.map(|(index, mut export)| {
             if request.format == PaymentFormat::Pain001 && export.payments.is_empty() {
                 return Err(match is_recorded {
                     true => ExportError::EmptyRun(export.run_id),
@@ -127,20 +185,25 @@ impl<'a> RunRenderer<'a> {
                 export.message_id = "PREVIEW".into();
             }
             let path = match is_numbered {
-                true => derive_file_path(&request.output_path, number, export.get_payer()),
+                true => derive_file_path(&request.output_path, index + 1, export.get_payer()),
                 false => request.output_path.clone(),
             };
-            let file = self.create_file(&export, notice)?;
-            file.validate_payments(request.format, is_recorded)?;
+            let stage = match (is_recorded, self.rules, run.accounts[index].parties) {
+                (false, ..) => RunStage::Planned,
+                (true, DetailRules::Current, None) => RunStage::Recorded,
+                _ => RunStage::Written,
+            };
+            let file = self.create_file(&export, notice, stage)?;
+            file.validate_payments(request.format, stage)?;
             let accounts = file.compute_account_digests(request.format);
             let accounts = accounts.map_err(|error| FileError::new(&path, error))?;
-            Ok(CheckedFile { export, path, accounts, notice })
+            Ok(CheckedFile { index, export, path, accounts, notice })
         });
         self.conversion.format.run_scoped(|| files.collect())
     }
 
     pub fn render_content(&self, file: &CheckedFile) -> Result<Vec<u8>, ExportError> {
-        let content = self.create_file(&file.export, file.notice)?;
+        let content = self.create_file(&file.export, file.notice, RunStage::Written)?;
         let bytes = self.conversion.format.run_scoped(|| content.render_bytes(self.request.format));
         Ok(bytes.map_err(|error| FileError::new(&file.path, error))?)
     }
@@ -149,11 +212,12 @@ impl<'a> RunRenderer<'a> {
         &'f self,
         export: &'f PaymentExport,
         notice: Option<Notice>,
+        stage: RunStage,
     ) -> Result<PaymentFile<'f>, ExportError> {
         Ok(PaymentFile {
             export,
-            bank_details: self.bank_details.as_ref(),
-            debtor: self.find_debtor(export.get_payer())?,
+            bank_details: self.bank_details.as_deref(),
+            debtor: self.find_debtor(export.get_payer(), stage)?,
             execution_date: self.request.execution_date,
             notice,
         })

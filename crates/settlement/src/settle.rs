@@ -2,17 +2,21 @@
 
 use crate::{
     Cutoff, ErrorKind, ExportError, ExportRequest, ExportSummary, HasErrorKind, Submission,
-    SubmissionError, SubmissionEvent, export::Exporter,
+    SubmissionError, SubmissionEvent, export::Exporter, run_files::RunRenderer,
 };
 use gerdt_client::{
     BatchError, Client, ClientError, PaymentError, TransferError, UnknownCause, WriteError,
     files::{AtomicFile, FileError},
 };
 use gerdt_evidence::{EvidenceError, export_evidence, read_bundle, verify_evidence};
-use gerdt_types::{AccountId, Batch, BatchNumber, hash_jobs, validate_csv_name};
+use gerdt_payments::DetailRules;
+use gerdt_types::{
+    AccountId, Batch, BatchNumber, JobSpec, MAX_RUN_FILE_COUNT, hash_jobs, validate_csv_name,
+};
 use jiff::{Timestamp, ZonedDateTime, tz::TimeZone};
 use serde::{Deserialize, Serialize};
 use std::{
+    collections::HashSet,
     path::{self, Path, PathBuf},
     time::Duration,
 };
@@ -28,13 +32,20 @@ pub struct SettleRequest {
     pub evidence_path: Option<PathBuf>,
 }
 
+/// A warning before the submission.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the bank details lack the beneficiaries of {job_count} job(s), such as {beneficiary:?}; the export \
+     stops if one of them is owed something"
+)]
+pub struct MissingAccounts<'a> {
+    job_count: usize,
+    beneficiary: &'a str,
+}
+
 /// A step that a caller may show.
 pub enum SettleEvent<'a> {
-    /// The export will fail if one of these jobs is owed something.
-    MissingAccounts {
-        job_count: usize,
-        beneficiary: &'a str,
-    },
+    MissingAccounts(MissingAccounts<'a>),
     Submission(SubmissionEvent<'a>),
     Cutoff(&'a ZonedDateTime),
     /// The batch has changed, or the reason why there is no new block.
@@ -134,8 +145,12 @@ pub async fn settle_batch(
     mut on_event: impl FnMut(SettleEvent),
 ) -> Result<SettleSummary, SettleError> {
     let mut deadline = compute_deadline(request.cutoff);
+    let mut renderer = RunRenderer::new(client.get_genesis(), &request.export)?;
     loop {
-        let result = attempt_night(client, submission, request, &mut deadline, &mut on_event).await;
+        renderer.reload_details()?;
+        let (renderer, on_event) = (renderer.clone(), &mut on_event);
+        let result =
+            attempt_night(client, submission, request, renderer, &mut deadline, on_event).await;
         match result.as_ref().err().and_then(SettleError::find_outage) {
             Some(outage) if Timestamp::now() < deadline => {
                 on_event(SettleEvent::Progress(Err(outage)))
@@ -179,12 +194,13 @@ async fn attempt_night(
     client: &Client,
     submission: &Submission,
     request: &SettleRequest,
+    renderer: RunRenderer<'_>,
     deadline: &mut Timestamp,
     on_event: &mut impl FnMut(SettleEvent),
 ) -> Result<SettleSummary, SettleError> {
     let (owner, export) = (submission.signer.get_account(), &request.export);
     let load_signer = || Ok(submission.signer.clone());
-    let mut exporter = Exporter::new(client, owner, &load_signer, export)?;
+    let mut exporter = Exporter::new(client, owner, &load_signer, renderer)?;
     exporter.skips_empty_run = true;
     if export.is_preview() {
         Err(ExportError::InvalidRequest("pain001 needs bank details".into()))?;
@@ -200,7 +216,7 @@ async fn attempt_night(
     }
     let (jobs, mut has_run, mut saved_number) = (&submission.request.jobs, false, None);
     match client.find_batch(owner, &export.batch_id).await {
-        Err(BatchError::UnknownBatch { .. }) => {}
+        Err(BatchError::UnknownBatch { .. }) => validate_payer_count(jobs)?,
         number => {
             let number = number.map_err(ExportError::from)?;
             has_run = client.fetch_payment_run(owner, number, &export.run_id).await?.is_some();
@@ -216,13 +232,20 @@ async fn attempt_night(
         validate_csv_name(&export.run_id).map_err(ExportError::InvalidRunId)?;
         export.validate_date(client.fetch_timestamp_s().await?)?;
         exporter.renderer.validate_vacant_paths(jobs).map_err(ExportError::from)?;
-        let missing = exporter.renderer.list_missing_accounts(jobs)?;
+        let missing =
+            exporter.renderer.apply_rules(DetailRules::Current)?.list_missing_accounts(jobs)?;
         if let Some(beneficiary) = missing.first() {
-            on_event(SettleEvent::MissingAccounts { job_count: missing.len(), beneficiary });
+            on_event(SettleEvent::MissingAccounts(MissingAccounts {
+                job_count: missing.len(),
+                beneficiary,
+            }));
         }
     }
     let number = match saved_number {
-        Some(number) => number,
+        Some(number) => {
+            let validity = client.validate_saved_options(number, &submission.request).await;
+            validity.map(|()| number).map_err(SubmissionError::from)?
+        }
         None => {
             submission
                 .submit_jobs(client, |event| on_event(SettleEvent::Submission(event)))
@@ -241,6 +264,7 @@ async fn attempt_night(
         tokio::time::timeout(timeout, settlement).await.ok().transpose()?;
     }
     on_event(SettleEvent::Exporting);
+    exporter.renderer.reload_details()?;
     let export = exporter.export_run().await?;
     let omissions = export.describe_omissions();
     let outcome = match (export.files.is_empty(), omissions) {
@@ -256,6 +280,16 @@ async fn attempt_night(
     let evidence_path =
         request.write_evidence(client, owner).await.map_err(SettleError::Evidence)?;
     Ok(SettleSummary { outcome, export, evidence_path: evidence_path.map(Into::into) })
+}
+
+fn validate_payer_count(jobs: &[JobSpec]) -> Result<(), ExportError> {
+    match HashSet::<_>::from_iter(jobs.iter().map(|job| &job.payer)).len() {
+        ..=MAX_RUN_FILE_COUNT => Ok(()),
+        count => Err(ExportError::InvalidRequest(format!(
+            "the jobs have {count} payers, but a run has at most {MAX_RUN_FILE_COUNT} files, one for each; \
+             divide the payers among several batches with the same --event"
+        ))),
+    }
 }
 
 /// Waits for batch `number`. Meanwhile `exporter` reads it, and reads its unsettled jobs again whenever

@@ -19,6 +19,8 @@ pub struct ExportSummary {
     pub message_id: Option<String>,
     /// Empty only if `gerdt settle` has found nothing payable.
     pub files: Vec<FileSummary>,
+    /// The run's other files. The bank has rejected or returned all their payments, so they are not written.
+    pub rejected_message_ids: BTreeSet<String>,
     /// A height at which the ledger has the run, unless this is a preview.
     pub height: Height,
     /// False only if this export has sent the run, so for at most one caller.
@@ -99,6 +101,7 @@ pub(crate) struct ExportOutcome {
     pub is_preview: bool,
     /// Each with its total.
     pub files: Vec<(FileSummary, Amount)>,
+    pub rejected_message_ids: BTreeSet<String>,
     pub submission_state: SubmissionState,
     pub executed_count: usize,
     pub differing_job_ids: Vec<String>,
@@ -169,6 +172,7 @@ impl ExportSummary {
             message_id: files.first().map(|file| file.totals.message_id.clone()),
             files,
             currency: conversion.currency.clone(),
+            rejected_message_ids: outcome.rejected_message_ids,
             executed_count: outcome.executed_count,
             differing_job_ids: outcome.differing_job_ids,
         };

@@ -9,8 +9,8 @@ use gerdt_client::{
 use gerdt_evidence::ModelSummary;
 use gerdt_jobs_file::parse_point_amount;
 use gerdt_payments::{
-    EventHistory, FileTotals, IndexRows, PaymentExport, PaymentFormat, RecordedRun, RunFindings,
-    RunState, UnitConversion,
+    DetailRules, EventHistory, FileTotals, IndexRows, PaymentExport, PaymentFormat, RecordedRun,
+    RunFindings, RunState, UnitConversion,
 };
 use gerdt_types::{
     AccountId, Action, Amount, BatchEvent, Hash, Height, PublicKey, RunVerdict, RunVote,
@@ -122,7 +122,13 @@ async fn describe_run(
     run: &RecordedRun,
     jobs: &[SavedJob],
 ) -> Result<RunReview, ExportError> {
-    let conversion = UnitConversion::new(client.get_genesis(), run.header.unit)?;
+    // The ledger admits any unit, and a forged run must be shown to be cancelled.
+    let conversion = UnitConversion::new(client.get_genesis(), run.header.unit)
+        .unwrap_or_else(|_| UnitConversion::create_identity(client.get_genesis()));
+    let mut models = ModelSummary::list_models(jobs.iter().map(|(_, (spec, _))| spec));
+    for model in &mut models {
+        model.add_declarations(&client.fetch_program(&model.program).await?);
+    }
     let exports = history.create_exports(run, &conversion);
     let total = PaymentExport::sum_totals(&exports);
     let event = history.get_batch().declaration.as_ref().map(|event| match event {
@@ -141,7 +147,7 @@ async fn describe_run(
         files: conversion.format.run_scoped(|| exports.iter().map(FileTotals::new).collect()),
         currency: conversion.currency,
         event,
-        models: ModelSummary::list_models(jobs.iter().map(|(_, (spec, _))| spec)),
+        models,
         verifiers: client.fetch_batch(history.number).await?.spec.verifiers,
         findings: history.list_findings(run),
         height: 0,
@@ -227,7 +233,11 @@ fn validate_files(
         ..ExportRequest::new(&request.batch_id, &request.run_id, PathBuf::new())
     };
     let renderer = RunRenderer::new(client.get_genesis(), &export)?;
-    let files = renderer.check_files(history, run)?;
+    let files = renderer.apply_rules(DetailRules::Current)?.check_files(
+        history,
+        run,
+        &Default::default(),
+    )?;
     if !files.iter().map(|file| &file.accounts).eq(&run.accounts) {
         return Err(ExportError::OtherAccounts(request.run_id.clone()));
     }

@@ -91,7 +91,6 @@ pub enum ProofNode {
     Eq,
     std::hash::Hash,
     BorshSerialize,
-    BorshDeserialize,
     Serialize,
     Deserialize,
     schemars::JsonSchema,
@@ -130,17 +129,26 @@ pub enum ProofError {
 pub(crate) fn decode_proofs(reader: &mut impl io::Read) -> io::Result<Vec<RangeProof>> {
     let (mut proofs, mut total_count) = (Vec::new(), 0);
     for _ in 0..u32::deserialize_reader(reader)? {
-        let node_count = u32::deserialize_reader(reader)?;
-        total_count += node_count.max(1) as usize;
-        if total_count > MAX_REPLY_NODE_COUNT {
-            return Err(io::Error::other(format!(
-                "the proofs exceed {MAX_REPLY_NODE_COUNT} nodes"
-            )));
-        }
-        let nodes = (0..node_count).map(|_| ProofNode::deserialize_reader(reader));
-        proofs.push(RangeProof { nodes: nodes.collect::<io::Result<_>>()? });
+        proofs.push(decode_proof(reader, &mut total_count)?);
     }
     Ok(proofs)
+}
+
+/// Adds the proof's nodes to `total_count`.
+fn decode_proof(reader: &mut impl io::Read, total_count: &mut usize) -> io::Result<RangeProof> {
+    let node_count = u32::deserialize_reader(reader)?;
+    *total_count += node_count.max(1) as usize;
+    if *total_count > MAX_REPLY_NODE_COUNT {
+        return Err(io::Error::other(format!("the proofs exceed {MAX_REPLY_NODE_COUNT} nodes")));
+    }
+    let nodes = (0..node_count).map(|_| ProofNode::deserialize_reader(reader));
+    Ok(RangeProof { nodes: nodes.collect::<io::Result<_>>()? })
+}
+
+impl BorshDeserialize for RangeProof {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        decode_proof(reader, &mut 0)
+    }
 }
 
 impl ProofNode {

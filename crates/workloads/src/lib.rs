@@ -160,6 +160,14 @@ impl Workload {
         )
     }
 
+    /// Returns the workload of a result of [`Self::create_job_spec`].
+    pub fn from_job_spec(spec: &JobSpec) -> Option<Self> {
+        let kernel = Kernel::ALL.into_iter().find(|row| row.get_program_hash() == spec.program)?;
+        let (&[_, seed, result_bytes], []) = spec.input.as_chunks() else { return None };
+        let [seed, result_bytes] = [seed, result_bytes].map(u64::from_le_bytes);
+        Some(Self { kernel, steps: spec.expected_steps, seed, result_bytes })
+    }
+
     fn create_spec_of_build(
         &self,
         build: &Build,

@@ -149,9 +149,10 @@ impl Command {
                         payments.is_empty(),
                         "a receipt proves no payment run, so --payments needs the batch's bundle"
                     );
-                    let receipt =
+                    let mut receipt =
                         add_path_context(&bundle.file, || Ok(verify_receipt(&bytes, &genesis)?))?;
                     receipt.validate_model(elf.as_deref(), routine.as_deref(), data)?;
+                    receipt.prove_declarations(elf.as_deref(), routine.as_deref());
                     return print_receipt(context, receipt, elf.is_some(), data.is_some());
                 }
                 let evidence =
@@ -268,8 +269,11 @@ impl RerunArguments {
             file.commit(|file| file.write_all(&output.result))?;
         }
         let [claims, events] = (evidence.describe_dispute)(*id);
+        let mut model = ModelSummary::list_models([spec]).remove(0);
+        model.add_declarations(&evidence.programs[&spec.program]);
         let view = serde_json::json!({
             "spec": spec,
+            "declarations": model.declarations,
             "settlement": settlement,
             "payment": evidence.payments[index],
             "claims": claims,
@@ -277,7 +281,7 @@ impl RerunArguments {
         });
         context.print_data(&view, |stdout| {
             writeln!(stdout, "job {} reproduces its settled outcome", spec.name)?;
-            writeln!(stdout, "model   {}", ModelSummary::list_models([spec])[0])?;
+            writeln!(stdout, "model   {model}")?;
             writeln!(stdout, "run     {} after {} steps", outcome.status, outcome.step_count)?;
             writeln!(stdout, "payout  {} {}", settlement.payout, evidence.summary.currency)?;
             writeln!(stdout, "result  {} bytes, root {}", outcome.result_bytes, outcome.result_root)

@@ -36,7 +36,9 @@ pub fn print_receipt(
         writeln!(stdout, "owner        {}", receipt.owner)?;
         writeln!(stdout, "beneficiary  {}", spec.beneficiary)?;
         let note = describe_model_checks(is_program_checked, is_data_checked);
-        writeln!(stdout, "model        {}{note}", ModelSummary::list_models([spec])[0])?;
+        let declarations = receipt.declarations.clone().unwrap_or_default();
+        let model = ModelSummary { declarations, ..ModelSummary::list_models([spec]).remove(0) };
+        writeln!(stdout, "model        {model}{note}")?;
         let note = if receipt.is_verified { "verified" } else { "unverified" };
         writeln!(
             stdout,

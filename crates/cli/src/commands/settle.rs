@@ -88,10 +88,9 @@ impl Arguments {
         let job_count = submission.request.jobs.len() as u64;
         let create_progress = || Progress::new("jobs settled", job_count);
         let summary = settle_batch(&client, &submission, &request, |event| match event {
-            SettleEvent::MissingAccounts { job_count, beneficiary } => print_message(format_args!(
-                "warning: the bank details lack the beneficiaries of {job_count} job(s), such as \
-                 {beneficiary:?}; the export stops if one of them is owed something"
-            )),
+            SettleEvent::MissingAccounts(missing) => {
+                print_message(format_args!("warning: {missing}"))
+            }
             SettleEvent::Submission(event) => print_submission(event),
             SettleEvent::Cutoff(time) => {
                 print_message(format_args!("cutoff  {}", time.strftime("%Y-%m-%d %H:%M:%S %:z")))

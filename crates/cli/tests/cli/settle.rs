@@ -86,6 +86,12 @@ async fn a_night_that_is_killed_at_each_stage_pays_each_job_once() {
         "nothing_to_pay",
     )
     .await;
+    // Status 1 would say that no file is written.
+    let mut export =
+        network.create_command("payment export night --run-id settle --output late.csv");
+    export.stdout(fs::File::options().write(true).open("/dev/full").unwrap()).stderr(Stdio::null());
+    assert_eq!(export.status().await.unwrap().code(), Some(6));
+    assert!(network.get_file_path("late-001-p0.csv").exists());
     let copy = SETTLE.replace("night --output out", "copy --output copy");
     assert_outcome(&network, &copy, 5, "needs_decision").await;
     assert_outcome(&network, &SETTLE.replace("jobs.csv", "absent.csv"), 1, "invalid_input").await;

@@ -110,7 +110,7 @@ impl Client {
     }
 
     /// Returns what `request` has yet to declare for its existing `batch`, and after which sequence
-    /// number. It fails if the batch has another declaration.
+    /// number. It fails unless that is the batch's first or current declaration, if it has one.
     pub(crate) async fn plan_submitted_event(
         &self,
         owner: AccountId,
@@ -121,13 +121,35 @@ impl Client {
         let event = self.convert_declaration(owner, declaration).await?;
         let source = &mut LiveSource(self);
         let mut reader = LogReader::open(source, self.get_chain_id(), owner).await?;
-        match reader.read_entries(batch).await?.declaration {
-            Some(saved) if saved == event => return Ok(None),
+        let BatchHistory { declaration, first_declaration, .. } =
+            reader.read_entries(batch).await?;
+        match declaration {
+            // The command that has submitted a batch stays valid after the answer to a question.
+            Some(saved) if saved == event || first_declaration.as_ref() == Some(&event) => {
+                return Ok(None);
+            }
             Some(_) => return Err(PaymentError::EventConflict(request.name.clone()).into()),
             None => validate_move(&reader.read_event(batch).await?, batch, &event, &[])?,
         }
         self.read_joined_event(&mut reader, &event, &list_requested_jobs(request)).await?;
         Ok(Some((reader.sequence, event)))
+    }
+
+    /// Checks the declaration and the verifiers of `request` against its `batch`, which takes no submission.
+    pub async fn validate_saved_options(
+        &self,
+        batch: BatchNumber,
+        request: &BatchRequest,
+    ) -> Result<(), BatchError> {
+        let (saved, name) = (self.fetch_batch(batch).await?, request.name.clone());
+        if HashSet::<_>::from_iter(&saved.spec.verifiers) != HashSet::from_iter(&request.verifiers)
+        {
+            return Err(BatchError::Conflict { name, field: "verifiers" });
+        }
+        match self.plan_submitted_event(saved.owner, batch, request).await? {
+            Some(_) => Err(PaymentError::EventConflict(name).into()),
+            None => Ok(()),
+        }
     }
 
     /// Refuses a new batch that contradicts its declaration, or that needs one.

@@ -70,6 +70,7 @@ impl<'a, S: RowSource> LogReader<'a, S> {
                 if [Some(self.sequence), planned_sequence].contains(&Some(previous.sequence)) =>
             {
                 history.first_payers = previous.first_payers;
+                history.content_payers = previous.content_payers;
                 history.payer_names = previous.payer_names;
                 history.unnamed_payers = previous.unnamed_payers;
                 if previous.sequence == self.sequence {
@@ -214,6 +215,7 @@ impl<'a, S: RowSource> LogReader<'a, S> {
             number,
             batches,
             first_payers,
+            content_payers: HashMap::new(),
             payer_names,
             unnamed_payers,
         };
@@ -235,39 +237,56 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         Ok(())
     }
 
-    /// Adds the first payers of the unpaid jobs.
+    /// Adds the batches that have paid the ids and the contents of the unpaid jobs.
     pub(super) async fn add_payers(&mut self, history: &mut EventHistory) -> Result<(), S::Error> {
         let jobs = history.list_unpaid_jobs();
-        let mut payers = self.find_payers(jobs.iter().map(|job| job.id_key).collect()).await?;
-        let jobs = jobs.into_iter().filter(|job| payers.contains_key(&job.id_key));
-        let content_keys = jobs.map(|job| job.content_key).collect();
-        payers.extend(self.find_payers(content_keys).await?);
-        let numbers = Vec::from_iter(BTreeSet::from_iter(payers.values().copied()));
+        let rows = self.find_payers(jobs.iter().map(|job| job.id_key).collect()).await?;
+        // Of two rows with one key, the map keeps the later.
+        let first_payers = HashMap::from_iter(rows.into_iter().rev());
+        let jobs = jobs.into_iter().filter(|job| first_payers.contains_key(&job.id_key));
+        let mut rows =
+            self.find_payers(jobs.flat_map(JobFacts::list_lookup_keys).collect()).await?;
+        let mut foreign_payers = BTreeSet::from_iter(rows.iter().map(|row| row.1));
+        foreign_payers.retain(|payer| {
+            let mut batches = history.batches.iter();
+            !batches
+                .any(|(number, batch)| number == payer || batch.distinct_batches.contains(payer))
+        });
+        let mut distinct_payers = self.read_all_entries(&Vec::from_iter(foreign_payers)).await?;
+        distinct_payers.retain(|_, payer| {
+            payer.distinct_batches.iter().any(|number| history.batches.contains_key(number))
+        });
+        rows.retain(|row| !distinct_payers.contains_key(&row.1));
+        let mut numbers = BTreeSet::from_iter(first_payers.values().copied());
         let first_batch = *history.batches.keys().next().unwrap_or(&history.number);
         for &payer in numbers.iter().filter(|&&payer| payer > first_batch) {
             if !has_event_name(&self.read_event(payer).await?) {
                 history.unnamed_payers.insert(payer);
             }
         }
+        for (key, payer) in rows {
+            history.content_payers.entry(key).or_default().push(payer);
+            numbers.insert(payer);
+        }
+        let numbers = Vec::from_iter(numbers);
         let batches = self.source.get_rows::<Batches>(&numbers).await?.into_iter().flatten();
         history.payer_names =
             numbers.into_iter().zip(batches.map(|batch| batch.spec.name)).collect();
-        history.first_payers = payers;
+        history.first_payers = first_payers;
         Ok(())
     }
 
-    /// Returns, for those of `keys` that a complete run has paid, the batch of the first one.
+    /// Returns the batch of each complete run that has added one of `keys` to the index, oldest first.
     async fn find_payers(
         &mut self,
         keys: Vec<PaidKey>,
-    ) -> Result<HashMap<PaidKey, BatchNumber>, S::Error> {
+    ) -> Result<Vec<(PaidKey, BatchNumber)>, S::Error> {
         let mut rows = self.read_paid_keys(keys).await?;
         let mut runs = Vec::from_iter(BTreeSet::from_iter(rows.iter().map(|row| row.1)));
         let mut entries = self.source.get_rows::<PaymentEntries>(&runs).await?.into_iter();
         runs.retain(|_| matches!(entries.next(), Some(Some((_, PaymentEntry::Run(_))))));
         rows.retain(|(_, run)| runs.binary_search(run).is_ok());
-        // Of two rows with one key, the map keeps the later.
-        rows.sort_by_key(|(_, (_, sequence))| std::cmp::Reverse(*sequence));
+        rows.sort_by_key(|(_, (_, sequence))| *sequence);
         Ok(rows.into_iter().map(|(key, (batch, _))| (key, batch)).collect())
     }
 }

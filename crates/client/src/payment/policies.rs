@@ -42,11 +42,9 @@ impl<S: RowSource> LogReader<'_, S> {
                 if run.may_release(rows.iter().map(|row| row.1).collect()) {
                     self.read_payments(number, &mut run).await?;
                 }
-                let states = run.list_bank_states();
-                for (key, position, amount) in rows {
-                    let state = states.get(position as usize).copied().unwrap_or_default();
+                for (key, amount) in run.list_policy_amounts(rows) {
                     let total = totals.entry(key).or_default();
-                    total.0 = total.0.saturating_add(state.compute_instructed(amount).0);
+                    total.0 = total.0.saturating_add(amount.0);
                 }
             }
         }

@@ -11,7 +11,7 @@ use std::{fs, sync::Arc, time::Duration};
 
 const PAST_CUTOFF: &str = "2020-01-01T00:00Z";
 
-fn create_settle_request(
+pub fn create_settle_request(
     exchange: &Exchange,
     batch_id: &str,
     cutoff: Option<&str>,
@@ -23,7 +23,7 @@ fn create_settle_request(
     }
 }
 
-async fn settle_night(
+pub async fn settle_night(
     exchange: &Exchange,
     night: &BatchRequest,
     request: &SettleRequest,
@@ -32,7 +32,7 @@ async fn settle_night(
     run_with_timeout(settle_batch(&client, &submission, request, |_| {})).await
 }
 
-fn create_submission(night: &BatchRequest) -> Submission {
+pub fn create_submission(night: &BatchRequest) -> Submission {
     Submission {
         signer: create_signer(0),
         request: night.clone(),

@@ -30,7 +30,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 const SEEDS_PER_PROPERTY: u64 = 150;
 
 /// The properties that the product violates, each with a seed that shows it.
-const KNOWN_ISSUES: &[(Property, u64)] = &[(Copies, 4), (Advice, 10), (Files, 329), (Evidence, 29)];
+const KNOWN_ISSUES: &[(Property, u64)] = &[];
 
 /// By violated rule, its seeds.
 type Failures = BTreeMap<(Property, &'static str), Vec<u64>>;
@@ -114,7 +114,6 @@ fn contradicting_results_need_an_answer() {
 }
 
 #[test]
-#[should_panic(expected = "known issue Copies")]
 fn a_copy_of_another_event_needs_an_answer() {
     check_property(Copies);
 }
@@ -135,7 +134,6 @@ fn nothing_that_is_owed_is_withheld_silently() {
 }
 
 #[test]
-#[should_panic(expected = "known issue Advice")]
 fn the_advice_of_each_refusal_works() {
     check_property(Advice);
 }
@@ -146,7 +144,6 @@ fn replies_count_in_any_order_and_packaging() {
 }
 
 #[test]
-#[should_panic(expected = "known issue Files")]
 fn a_run_keeps_its_files() {
     check_property(Files);
 }
@@ -162,7 +159,6 @@ fn statements_agree_with_the_books() {
 }
 
 #[test]
-#[should_panic(expected = "known issue Evidence")]
 fn evidence_agrees_with_the_books() {
     check_property(Evidence);
 }

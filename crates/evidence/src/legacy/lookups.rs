@@ -92,11 +92,12 @@ async fn add_payers(
         paid_indexes.extend(rows.map(|(payment, _)| payment.job_index));
     }
     let jobs = batch.jobs.iter().filter(|job| !paid_indexes.contains(&job.index));
-    let mut payers = find_payers(reader, jobs.clone().map(|job| job.id_key).collect()).await?;
+    let payers = find_payers(reader, jobs.clone().map(|job| job.id_key).collect()).await?;
     let jobs = jobs.filter(|job| payers.contains_key(&job.id_key));
     let content_keys = jobs.map(|job| job.content_key).collect();
-    payers.extend(find_payers(reader, content_keys).await?);
-    let numbers = Vec::from_iter(BTreeSet::from_iter(payers.values().copied()));
+    let content_payers = find_payers(reader, content_keys).await?;
+    let numbers = payers.values().chain(content_payers.values()).copied();
+    let numbers = Vec::from_iter(BTreeSet::from_iter(numbers));
     let first_batch = *history.batches.keys().next().unwrap_or(&history.number);
     for &payer in numbers.iter().filter(|&&payer| payer > first_batch) {
         if !has_event_name(&reader.read_event(payer).await?) {
@@ -106,6 +107,8 @@ async fn add_payers(
     let batches = reader.source.get_rows::<Batches>(&numbers).await?.into_iter().flatten();
     history.payer_names = numbers.into_iter().zip(batches.map(|batch| batch.spec.name)).collect();
     history.first_payers = payers;
+    history.content_payers =
+        content_payers.into_iter().map(|(key, payer)| (key, vec![payer])).collect();
     Ok(())
 }
 
@@ -138,11 +141,9 @@ async fn read_policy_totals(
             if run.may_release(rows.iter().map(|row| row.1).collect()) {
                 reader.read_payments(number, &mut run).await?;
             }
-            let states = run.list_bank_states();
-            for (key, position, amount) in rows {
-                let state = states.get(position as usize).copied().unwrap_or_default();
+            for (key, amount) in run.list_policy_amounts(rows) {
                 let total = totals.entry(key).or_default();
-                total.0 = total.0.saturating_add(state.compute_instructed(amount).0);
+                total.0 = total.0.saturating_add(amount.0);
             }
         }
     }

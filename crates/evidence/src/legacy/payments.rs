@@ -179,6 +179,7 @@ impl PaymentRecords {
                 payer: None,
                 executions: None,
                 question: None,
+                equal_batch_ids: Vec::new(),
                 open_reason: None,
                 is_open: false,
             }
@@ -235,7 +236,10 @@ impl PaymentRecords {
                     .cloned()
                     .collect(),
             };
-            runs.push(RunEvidence { run: ProvenRun { export, origin: *origin }, units });
+            runs.push(RunEvidence {
+                run: ProvenRun { export, origin: *origin, is_released: false },
+                units,
+            });
         }
         Ok(runs)
     }

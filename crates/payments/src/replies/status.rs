@@ -221,13 +221,19 @@ struct FileState {
     is_rejected: bool,
 }
 
-/// Returns the positions of `reply` that are below `count`. The ledger does not check them.
+/// Returns the positions of `reply` that are below `count`. An import writes either one booking id for each
+/// position, or ascending and disjoint ranges. The ledger checks neither, so this omits any others.
 pub(super) fn list_positions(
     reply: &BankReply,
     count: usize,
 ) -> impl Iterator<Item = usize> + Clone {
-    let ranges = reply.position_ranges.iter();
-    ranges.flat_map(move |&(start, end)| start as usize..count.min(end as usize))
+    let (id_count, has_own_ids) = (reply.booking_ids.len(), reply.booking_ids.len() > 1);
+    let ranges = reply.position_ranges.iter().scan(0, move |min_start, &(start, end)| {
+        let range = (*min_start).max(start as usize)..count.min(end as usize);
+        *min_start = if has_own_ids { 0 } else { range.end.max(*min_start) };
+        Some(range)
+    });
+    ranges.flatten().take(if has_own_ids { id_count } else { count })
 }
 
 impl RecordedRun {
@@ -306,16 +312,14 @@ impl RecordedRun {
             || self.derive_states(count).iter().any(is_open)
     }
 
-    /// Returns whether every payment of one of its files is released. A bank may then have no record of
-    /// that file, and would pay it if it were sent again.
-    pub fn has_released_file(&self, chain_id: ChainId, batch: BatchNumber) -> bool {
+    /// Returns the message ids of the files whose payments are all released. A bank may have no record of
+    /// such a file, and would pay it if it were sent again.
+    pub fn list_released_files(&self, chain_id: ChainId, batch: BatchNumber) -> BTreeSet<String> {
         let states = self.list_bank_states();
-        let mut files = self
-            .list_files(chain_id, batch)
-            .into_iter()
-            .map(|file| file.1)
-            .filter(|range| !range.is_empty());
-        files.any(|range| states[range].iter().all(|state| state.status.is_released()))
+        let files = self.list_files(chain_id, batch).into_iter().filter(|(_, range)| {
+            !range.is_empty() && states[range.clone()].iter().all(|row| row.status.is_released())
+        });
+        files.map(|(message_id, _)| message_id).collect()
     }
 
     /// Returns whether the bank has answered the run, and has not refused all of it.

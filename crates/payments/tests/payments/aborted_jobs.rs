@@ -43,6 +43,7 @@ fn a_job_that_its_owner_has_not_aborted_is_unresolved_until_a_retry_has_its_resu
             number: 0,
             batches: (0..).zip(batches).collect(),
             first_payers: Default::default(),
+            content_payers: Default::default(),
             payer_names: Default::default(),
             unnamed_payers: Default::default(),
             policy_totals: Default::default(),

@@ -2,7 +2,7 @@
 
 use gerdt_payments::{
     BankDetails, Notice, Payment, PaymentExport, PaymentFile, PaymentFormat, PaymentState,
-    ProvenRun, Reconciler, RunOrigin, RunState,
+    ProvenRun, Reconciler, RunOrigin, RunStage, RunState,
 };
 use gerdt_types::{AccountDigests, Amount, MAX_RUN_TIMESTAMP_S, limits::MAX_NAME_BYTES};
 
@@ -30,6 +30,7 @@ fn create_export(timestamp_s: u64) -> PaymentExport {
         payer: None,
         executions: None,
         question: None,
+        equal_batch_ids: Vec::new(),
         open_reason: None,
         is_open: false,
     });
@@ -108,8 +109,8 @@ fn write_validated(
     let details = BankDetails::from_csv(PARTIES.as_bytes()).unwrap();
     let (bank_details, debtor) = (Some(&details), details.get_account("a").ok());
     let file = PaymentFile { export, bank_details, debtor, execution_date: None, notice };
-    file.validate_payments(PaymentFormat::Pain001, is_recorded)
-        .map_err(|error| error.to_string())?;
+    let stage = if is_recorded { RunStage::Recorded } else { RunStage::Planned };
+    file.validate_payments(PaymentFormat::Pain001, stage).map_err(|error| error.to_string())?;
     Ok(String::from_utf8(file.render_bytes(PaymentFormat::Pain001).unwrap()).unwrap())
 }
 
@@ -345,7 +346,7 @@ impl<'a> Audit<'a> {
     ) -> Self {
         let (bank_details, debtor) = accounts.unzip();
         Self {
-            run: ProvenRun { export: export.clone(), origin },
+            run: ProvenRun { export: export.clone(), origin, is_released: false },
             is_test_network: false,
             bank_details,
             debtor,
@@ -415,7 +416,8 @@ fn a_transfer_that_leaves_the_eea_needs_the_address_of_the_debtor() {
             execution_date: None,
             notice: None,
         };
-        file.validate_payments(PaymentFormat::Pain001, true).map_err(|error| error.to_string())?;
+        file.validate_payments(PaymentFormat::Pain001, RunStage::Recorded)
+            .map_err(|error| error.to_string())?;
         Ok::<_, String>(
             String::from_utf8(file.render_bytes(PaymentFormat::Pain001).unwrap()).unwrap(),
         )

@@ -9,7 +9,8 @@ use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use gerdt_client::SubmissionState;
 use gerdt_payments::PaymentFormat;
 use gerdt_settlement::{
-    ExportError, ExportRequest, ExportSummary, FileSummary, HasErrorKind, export_payments,
+    ErrorKind, ExportError, ExportRequest, ExportSummary, FileSummary, HasErrorKind,
+    export_payments,
 };
 use gerdt_types::PayoutUnit;
 use std::{
@@ -116,7 +117,10 @@ impl Arguments {
         if client.get_genesis().is_test_network {
             print_message("warning: this is a test network, so the file must not be paid");
         }
-        context.print_data(&summary, |stdout| write_export_summary(stdout, &summary))?;
+        // Status 1 would say that no file is written.
+        context.print_data(&summary, |stdout| write_export_summary(stdout, &summary)).map_err(
+            |error| StatusError::from_kind(ErrorKind::UnknownOutcome, format!("{error:#}")),
+        )?;
         if summary.is_complete || summary.is_preview {
             return Ok(());
         }
@@ -136,6 +140,12 @@ pub fn write_export_summary(output: &mut dyn Write, summary: &ExportSummary) -> 
                 writeln!(output, "  {} {totals}", path.display())?;
             }
         }
+    }
+    for message_id in &summary.rejected_message_ids {
+        writeln!(
+            output,
+            "file {message_id} is rejected or returned, and omitted: never send it again"
+        )?;
     }
     if summary.executed_count > 0 {
         let (count, ids) = (summary.executed_count, &summary.differing_job_ids);

@@ -1,0 +1,44 @@
+# The index of paid jobs says who has paid, not only that someone has
+
+Four double payments had one cause: the check for copies took "not in the index" for "not paid". The index had only the first payer of a content,
+only jobs with a payment, and only one spelling. Stored keys cannot change, and no kind of log entry can be added, because clients of 0.6.0 must decode the log.
+The options below were compared by reasoning and by their sizes, not by timing.
+
+## Who writes a content key
+
+| Option | Result |
+|---|---|
+| The first payer, as before | An answer about it hides every later payer |
+| The first payer, and read the batches that declared themselves distinct from it | No row leads from a batch to those that name it |
+| Once for each event | If a retry pays after its original was rejected, and then moves to another event, that event has no key |
+| **Once for each batch that pays it** | 8 bytes for each paid job. A reading that is equal on N nights needs N - 1 answers on the last, in one command |
+
+An answer counts in both directions. Otherwise the older batch would be asked about the newer one when it repays a returned payment.
+
+## Results without a payment
+
+A lower correction pays nothing, but a copy of it would pay in full. So a run also indexes each result whose key is paid.
+`settle` and pain.001 have no file for such a batch, and recorded nothing.
+
+| Option | Result |
+|---|---|
+| Record the empty run under the requested id | At a cutoff with unsettled jobs, the repeat finds its run, and never pays them |
+| Look for corrections when the copy is exported | The index leads only to the first payer of an id |
+| **An empty run under a derived id** | The requested id stays free. It also applies a correction to 0.00, which a later abort would withdraw |
+
+An approver derives only the keys of a run's payments, because it cannot know which other jobs had settled.
+
+## Spellings
+
+A job whose beneficiary changes under normalization has two content keys. Readers need only the normalized one, but 0.6.0 looks up the other.
+A run holds 2 keys for each of 1,000,000 jobs, so 3 keys fit up to about 667,000. Refusing a larger run would refuse an ordinary batch.
+So the spelled keys fill the space that is left.
+
+Other notations of an id, such as `1.2E4`, cannot be keys. They are compared among the event's jobs, which are loaded anyway, and raise a question:
+`1.000` may be 1 or 1000.
+
+## What stays open
+
+- Runs of 0.6.0 lack the keys that it omitted.
+- A correction that is never exported has no key.
+- Other notations of an id are not compared across events.
