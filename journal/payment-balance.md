@@ -37,6 +37,7 @@ The [independent model](payment-model.md) found each of these in the first versi
 
 - A machine version below 4 does not identify a batch of 0.5.0: the ledger still admits version 1. The old rule for pairs then paid a respelled beneficiary twice. The reader now checks `MigratedRuns`.
 - One payment per run does not give a newer batch's limit, because that job may inherit it.
+- After two paid events have joined, a key can have payments under two policies. Advising the other policy never ended, and accepting either left a payment under the wrong limit. The export now stops until one is recovered.
 - `settle` recorded no run when nothing was payable, so a correction to 0.00 was never applied.
 - Advising two batches for a corrected file with a further job did not help a batch that had already run. It was the model's most frequent failure, in 3% of the seeds.
 

@@ -46,6 +46,12 @@ pub enum Question {
     )]
     ChangedPolicy,
     #[error(
+        "was paid under two policies or periods, and a payment cannot move to another aggregate limit. Recover \
+         the payment of that batch and declare it `unpaid` with `payment reconcile`, or run `payment hold \
+         --all-ambiguous`"
+    )]
+    MixedPolicies,
+    #[error(
         "is newer than that correction, and equals no earlier version. To let it replace the correction, run \
          `payment declare` with --corrects and that batch. To leave it unpaid, run `payment hold --all-ambiguous`"
     )]
@@ -105,6 +111,11 @@ pub enum PaymentError {
          is to be the original, first declare that one with this batch's --event"
     )]
     CircularDeclaration,
+    #[error(
+        "{0:?} is both a beneficiary and the policy_id of another beneficiary's jobs; put `beneficiary:` or \
+         `policy:` before it"
+    )]
+    AmbiguousReference(String),
     #[error("a batch can correct only a batch that was submitted before it")]
     CorrectionOfNewerBatch,
     #[error(

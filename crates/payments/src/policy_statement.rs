@@ -104,7 +104,7 @@ impl PolicyStatement {
     pub fn add_jobs(
         &mut self,
         history: &EventHistory,
-        is_selected: impl Fn(&JobFacts, Option<PaidKey>) -> bool,
+        mut is_selected: impl FnMut(&JobFacts, Option<PaidKey>) -> bool,
     ) -> Vec<(PaidKey, Amount)> {
         let mut policy_dues = Vec::new();
         let (batch, keys) = (history.get_batch(), collect_keys(history));

@@ -2,7 +2,7 @@
 
 use crate::{
     Question,
-    keys::{Attempt, Key, Role},
+    keys::{Attempt, Key, Role, sum_amounts},
 };
 use gerdt_types::{Amount, BatchNumber, Hash};
 
@@ -26,6 +26,7 @@ impl Key<'_> {
             (Question::ChangedReading, Self::find_changed_reading as fn(_, _) -> _),
             (Question::ChangedTerms, Self::find_changed_terms),
             (Question::ChangedPolicy, Self::find_changed_policy),
+            (Question::MixedPolicies, Self::find_mixed_policies),
             (Question::ChangedBeneficiary, Self::find_changed_beneficiary),
         ];
         // Its release has answered for it: it is paid as it is, whatever its copies have.
@@ -51,15 +52,30 @@ impl Key<'_> {
         (has_changed && is_owed()).then_some(first.batch)
     }
 
-    /// The index row of a payment never moves to another policy.
+    /// Returns what its beneficiary has been paid under the policy of `attempt`, and a batch that has paid
+    /// a part of its payout under another. The index row of a payment never moves.
+    fn find_other_policy(&self, attempt: &Attempt) -> Option<(Amount, BatchNumber)> {
+        let (policy_key, _) = attempt.policy?;
+        let payers = self
+            .attempts
+            .iter()
+            .filter(|row| row.payee == attempt.payee && row.role != Role::Extra && row.is_paid());
+        let payers = payers.filter_map(|row| Some((row, row.policy?.0 == policy_key)));
+        let own_payers = payers.clone().filter(|(_, is_own)| *is_own);
+        let own_total = sum_amounts(own_payers.map(|(row, _)| row.sum_instructed()));
+        let (other, _) = payers.filter(|(_, is_own)| !is_own).find(|(row, _)| {
+            row.version < attempt.version || self.compute_shortfall(attempt) > Amount::ZERO
+        })?;
+        (own_total < attempt.job.get_payout()).then_some((own_total, other.batch))
+    }
+
     fn find_changed_policy(&self, attempt: &Attempt) -> Option<BatchNumber> {
-        let (policy_key, _) = attempt.policy.filter(|_| attempt.get_statement().is_some())?;
-        let payer = self.attempts.iter().find(|row| {
-            (row.payee == attempt.payee && row.role != Role::Extra && row.is_paid())
-                && (row.version < attempt.version || self.compute_shortfall(attempt) > Amount::ZERO)
-                && row.policy.is_some_and(|policy| policy.0 != policy_key)
-        });
-        Some(payer?.batch)
+        self.find_other_policy(attempt).filter(|row| row.0 == Amount::ZERO).map(|row| row.1)
+    }
+
+    /// Two paid events have joined, so no correction can have the policy of every payment.
+    fn find_mixed_policies(&self, attempt: &Attempt) -> Option<BatchNumber> {
+        self.find_other_policy(attempt).filter(|row| row.0 > Amount::ZERO).map(|row| row.1)
     }
 
     /// Finds a result for another beneficiary, in whose version or a later one the owner has neither

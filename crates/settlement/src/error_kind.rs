@@ -58,6 +58,7 @@ impl HasErrorKind for BatchError {
             | InvalidBatch(_)
             | Payment(
                 PaymentError::FormerEventName(_)
+                | PaymentError::AmbiguousReference(_)
                 | PaymentError::EmptyOriginal(_)
                 | PaymentError::ForeignJobs { .. },
             ) => ErrorKind::InvalidInput,

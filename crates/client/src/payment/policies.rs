@@ -2,7 +2,7 @@
 
 use super::{LogReader, RowSource, RunLocation, SavedJob, create_job_facts, source::LiveSource};
 use crate::{BatchError, Client};
-use gerdt_payments::{EventHistory, PolicyStatement, derive_policy_key};
+use gerdt_payments::{EventHistory, PaymentError, PolicyStatement, derive_policy_key};
 use gerdt_types::{
     AccountId, Amount, ChainId, JobId, JobSpec, MAX_CHUNK_PAYMENT_COUNT, PaidKey, PolicyLimit,
     hash_name, normalize_id,
@@ -13,9 +13,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 /// Collects a statement from an owner's batches, oldest first.
 pub struct StatementBuilder {
     statement: PolicyStatement,
-    /// It is normalized.
-    reference: String,
-    /// The ids of the jobs whose policy is `reference`. Their retries and corrections inherit it.
+    /// The normalized ids that the statement's reference selects.
+    beneficiaries: Vec<String>,
+    policy_ids: Vec<String>,
+    /// Whether a job is selected only by its beneficiary, and whether one is only by its policy.
+    exclusive_matches: [bool; 2],
+    /// The ids of the jobs whose policy is selected. Their retries and corrections inherit it.
     job_ids: HashSet<String>,
     own_policy_keys: HashSet<PaidKey>,
     /// By each policy of the statement's jobs, what those have due.
@@ -51,7 +54,7 @@ impl<S: RowSource> LogReader<'_, S> {
         Ok(totals)
     }
 
-    /// Returns the aggregate limit under which each selected run has paid one of `keys`, in order of batch.
+    /// Returns the aggregate limit of each payment of the selected runs to one of `keys`, in order of batch.
     /// It omits cancelled runs, and the limits that jobs inherit.
     pub async fn read_policy_limits(
         &mut self,
@@ -60,20 +63,20 @@ impl<S: RowSource> LogReader<'_, S> {
     ) -> Result<Vec<(PaidKey, Amount)>, S::Error> {
         let rows = self.read_policy_payments(keys).await?.into_iter();
         let rows = rows.filter(|row| is_selected(row.0));
-        let mut positions = BTreeMap::from_iter(rows.map(|(run, row)| ((run, row.0), row.1)));
-        let numbers = Vec::from_iter(BTreeSet::from_iter(positions.keys().map(|row| row.0.0)));
+        let mut positions = Vec::from_iter(rows.map(|(run, row)| (run, row.1)));
+        let numbers = Vec::from_iter(BTreeSet::from_iter(positions.iter().map(|row| row.0.0)));
         let batches = self.read_all_entries(&numbers).await?;
-        positions.retain(|((number, sequence), _), _| {
+        positions.retain(|((number, sequence), _)| {
             let mut runs = batches.get(number).into_iter().flat_map(|batch| &batch.runs);
             runs.any(|run| run.sequence == *sequence && !run.is_cancelled())
         });
         let chunk_size = MAX_CHUNK_PAYMENT_COUNT as u32;
         let locate_chunk = |(number, sequence), position| (number, sequence, position / chunk_size);
-        let chunk_keys = positions.iter().map(|(&(run, _), &position)| locate_chunk(run, position));
+        let chunk_keys = positions.iter().map(|&(run, position)| locate_chunk(run, position));
         let chunk_keys = Vec::from_iter(BTreeSet::from_iter(chunk_keys));
         let chunks = self.source.get_rows::<RunPayments>(&chunk_keys).await?;
         let chunks = BTreeMap::from_iter(chunk_keys.into_iter().zip(chunks));
-        let ids = positions.into_iter().filter_map(|((run, _), position)| {
+        let ids = positions.into_iter().filter_map(|(run, position)| {
             let chunk = chunks[&locate_chunk(run, position)].as_ref()?;
             Some(JobId {
                 batch: run.0,
@@ -88,18 +91,36 @@ impl<S: RowSource> LogReader<'_, S> {
 }
 
 impl StatementBuilder {
+    /// The reference selects both a beneficiary and a policy.
     pub fn new(statement: PolicyStatement) -> Self {
         let (job_ids, own_policy_keys, policy_dues, policies) = Default::default();
-        let reference = normalize_id(&statement.reference);
-        Self { statement, reference, job_ids, own_policy_keys, policy_dues, policies }
+        let ids = vec![normalize_id(&statement.reference)];
+        Self {
+            statement,
+            beneficiaries: ids.clone(),
+            policy_ids: ids,
+            exclusive_matches: [false; 2],
+            job_ids,
+            own_policy_keys,
+            policy_dues,
+            policies,
+        }
+    }
+
+    /// Lets the reference `beneficiary:ID` or `policy:ID` select only that. An id may have such a prefix too.
+    fn add_qualified_reference(&mut self) {
+        let reference = &self.statement.reference;
+        self.beneficiaries.extend(reference.strip_prefix("beneficiary:").map(normalize_id));
+        self.policy_ids.extend(reference.strip_prefix("policy:").map(normalize_id));
     }
 
     /// Returns those `jobs` of the next batch that can affect the statement. This selection is part
     /// of the format of every bundle of a statement.
     pub fn select_jobs(&mut self, mut jobs: Vec<SavedJob>) -> Vec<SavedJob> {
-        let is_policy = |policy: &PolicyLimit| normalize_id(&policy.policy_id) == self.reference;
+        let is_policy =
+            |policy: &PolicyLimit| self.policy_ids.contains(&normalize_id(&policy.policy_id));
         let is_candidate = |spec: &JobSpec| {
-            normalize_id(&spec.beneficiary) == self.reference
+            self.beneficiaries.contains(&normalize_id(&spec.beneficiary))
                 || spec.policy.as_deref().map_or_else(
                     || !self.job_ids.is_empty() && self.job_ids.contains(&normalize_id(&spec.name)),
                     is_policy,
@@ -130,8 +151,10 @@ impl StatementBuilder {
             total.0 = total.0.saturating_add(self.policy_dues.get(key).map_or(0, |due| due.0));
         }
         let dues = self.statement.add_jobs(&history, |job, policy_key| {
-            normalize_id(&job.beneficiary) == self.reference
-                || policy_key.is_some_and(|key| self.own_policy_keys.contains(&key))
+            let is_beneficiary = self.beneficiaries.contains(&normalize_id(&job.beneficiary));
+            let is_policy = policy_key.is_some_and(|key| self.own_policy_keys.contains(&key));
+            self.exclusive_matches[usize::from(is_policy)] |= is_beneficiary != is_policy;
+            is_beneficiary || is_policy
         });
         for (key, due) in dues {
             *self.policy_dues.entry(key).or_default() += due;
@@ -168,11 +191,15 @@ pub async fn read_policy_statement<S: RowSource, E: From<S::Error> + From<BatchE
     }
     let statement = PolicyStatement::new(owner, reference, first_batch_id, names.height);
     let mut builder = StatementBuilder::new(statement);
+    builder.add_qualified_reference();
     for number in numbers {
         let jobs = builder.select_jobs(reader.read_jobs(number).await?);
         if !jobs.is_empty() {
             builder.add_history(reader.read_history(number, create_job_facts(&jobs)).await?);
         }
+    }
+    if builder.exclusive_matches == [true; 2] {
+        return Err(BatchError::from(PaymentError::AmbiguousReference(reference.into())).into());
     }
     let totals = reader.read_policy_totals(builder.policy_dues.keys().copied().collect()).await?;
     Ok(builder.finish_statement(totals))

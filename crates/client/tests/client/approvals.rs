@@ -9,7 +9,13 @@ use gerdt_settlement::{
     export_payments, vote_on_run,
 };
 use gerdt_types::{RunVerdict::*, *};
-use std::fs;
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+};
 
 const NIGHTLY: u8 = 20;
 const APPROVERS: [u8; 3] = [21, 22, 23];
@@ -439,4 +445,30 @@ async fn a_run_that_lacks_approvals_makes_no_debtor() {
     assert_eq!(exchange.list_debts(1).await, []);
     let totals = exchange.fetch_statement("payee").await.totals;
     assert_eq!((totals.recoverable, totals.pending_count), (Amount::ZERO, 2));
+}
+
+#[tokio::test]
+async fn an_approver_that_reads_while_the_night_settles_accuses_no_key() {
+    let exchange = start_exchange().await;
+    exchange.submit_batch(&create_night("storm", 2, &[50], create_event("storm"))).await.unwrap();
+    let unsettled_height = exchange.network.chain.lock().get_height();
+    exchange.settle_jobs(1, [0], true);
+    let request = record_run(&exchange, "storm").await;
+    // The night settles and its run is recorded just before the approver reads the log.
+    let has_read_log = AtomicBool::new(false);
+    exchange.network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
+        let prefix = [<tables::PaymentLogs as tables::Table>::ID];
+        let is_log = query.ranges.iter().any(|range| range.start.starts_with(&prefix));
+        let is_current = has_read_log.fetch_or(is_log, SeqCst) || is_log;
+        encode(
+            &chain.create_reply(
+                if is_current { chain.get_height() } else { unsettled_height },
+                query,
+            ),
+        )
+    })));
+    let (client, config) =
+        (exchange.network.create_client(), create_config(&exchange, APPROVERS[0]));
+    let vote = VoteRequest { is_dry_run: true, ..create_vote(&request, Approve) };
+    assert_eq!(vote_on_run(&client, &config, &vote).await.unwrap().payment_count, 1);
 }

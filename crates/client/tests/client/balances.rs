@@ -4,7 +4,9 @@ use crate::{exchange::*, mock::*};
 use gerdt_client::{
     BatchError, BatchRequest, EventDeclaration, JobSelection, PaymentError, PaymentState::*,
 };
-use gerdt_evidence::{export_evidence, verify_evidence};
+use gerdt_evidence::{
+    export_evidence, export_policy_evidence, verify_evidence, verify_policy_evidence,
+};
 use gerdt_payments::{PayerStatement, PolicyStatement};
 use gerdt_types::{PaymentDecision::*, *};
 
@@ -435,4 +437,49 @@ async fn the_unexported_events_of_a_statement_share_their_limit() {
     exchange.settle_batch(&add_policy(storm, "2027", 60)).await.unwrap();
     let totals = exchange.fetch_statement("acme").await.totals;
     assert_eq!((totals.due, totals.over_limit), (Amount(60), Amount(30)));
+}
+
+#[tokio::test]
+async fn a_raised_limit_is_found_beside_a_job_that_inherits_its_limit() {
+    let exchange =
+        start_night(add_policy(create_flood(&[("acme", 10), ("acme", 10)]), "2027", 90)).await;
+    let storm = create_batch("storm", &[("acme", 90)], create_event("storm"));
+    exchange.settle_batch(&add_policy(storm, "2027", 50)).await.unwrap();
+    let mut retry = create_batch("again", &[("acme", 10), ("acme", 10)], create_retry("night"));
+    retry = add_policy(retry, "2027", 90);
+    retry.jobs[1].policy = None;
+    exchange.settle_batch(&retry).await.unwrap();
+    assert_eq!(exchange.export_amounts("again", "run").await, [10, 10]);
+    assert_eq!(exchange.export_amounts("storm", "run").await, [30]);
+    assert!(!exchange.is_export_complete("storm", "run").await);
+}
+
+#[tokio::test]
+async fn a_reference_that_names_a_beneficiary_and_another_policy_must_say_which() {
+    let mut night = add_policy(create_flood(&[("P-1", 10), ("acme", 90)]), "2027", 500);
+    night.jobs[0].policy = None;
+    let exchange = start_night(night).await;
+    let (client, owner) = (&exchange.client, create_signer(0).get_account());
+    let result = client.fetch_policy_statement(owner, "P-1", None).await;
+    assert_eq!(result, Err(PaymentError::AmbiguousReference("P-1".into()).into()));
+    for (reference, expected) in [("beneficiary:P-1", 10), ("policy:P-1", 90)] {
+        let bundle = export_policy_evidence(client, owner, reference, None).await.unwrap();
+        let statement = verify_policy_evidence(&bundle, client.get_genesis()).unwrap();
+        assert_eq!(statement.totals.owed, Amount(expected));
+    }
+}
+
+#[tokio::test]
+async fn a_correction_of_payments_under_two_policies_stops_until_the_other_is_recovered() {
+    let exchange = start_night(add_policy(create_flood(&[("acme", 10)]), "2026", 90)).await;
+    let storm = create_batch("storm", &[("acme", 20)], create_event("storm"));
+    exchange.settle_batch(&add_policy(storm, "2027", 90)).await.unwrap();
+    let ids = exchange.export_payment_ids("night", "run").await;
+    exchange.export_amounts("storm", "run").await;
+    exchange.declare_event(1, create_retry("night"), &[]).await.unwrap();
+    let correction = create_batch("fix", &[("acme", 35)], create_correction("night"));
+    exchange.settle_batch(&add_policy(correction, "2027", 90)).await.unwrap();
+    exchange.assert_stops("fix", "under two policies").await;
+    exchange.import_status(&ids[0], "unpaid", 1).await;
+    assert_eq!(exchange.export_amounts("fix", "run").await, [15]);
 }
