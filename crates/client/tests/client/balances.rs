@@ -483,3 +483,41 @@ async fn a_correction_of_payments_under_two_policies_stops_until_the_other_is_re
     exchange.import_status(&ids[0], "unpaid", 1).await;
     assert_eq!(exchange.export_amounts("fix", "run").await, [15]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue unpaid-batch-raises-limit-unseen")]
+async fn a_limit_that_an_unexported_batch_has_raised_keeps_the_export_partial() {
+    let exchange = start_night(add_policy(create_flood(&[("acme", 60)]), "2027", 50)).await;
+    let storm = create_batch("storm", &[("acme", 10)], create_event("storm"));
+    exchange.settle_batch(&add_policy(storm, "2027", 90)).await.unwrap();
+    let is_complete = exchange.is_export_complete("night", "run").await;
+    assert!(!is_complete, "known issue unpaid-batch-raises-limit-unseen");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue late-booking-exceeds-limit")]
+async fn a_late_booking_beyond_an_aggregate_limit_is_recoverable() {
+    let exchange = start_night(add_policy(create_flood(&[("acme", 100)]), "2027", 100)).await;
+    let ids = exchange.export_payment_ids("night", "run").await;
+    exchange.import_status(&ids[0], "rejected", 1).await;
+    let storm = create_batch("storm", &[("acme", 90)], create_event("storm"));
+    exchange.settle_batch(&add_policy(storm, "2027", 100)).await.unwrap();
+    assert_eq!(exchange.export_amounts("storm", "run").await, [90]);
+    exchange.import_status(&ids[0], "paid", 2).await;
+    exchange.import_status(&ids[0], "reinstated", 3).await;
+    let totals = exchange.fetch_statement("acme").await.totals;
+    assert_eq!(totals.recoverable, Amount(90), "known issue late-booking-exceeds-limit");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue policy-question-omits-inherited-policy")]
+async fn the_question_about_a_changed_policy_names_the_one_that_its_payment_has_inherited() {
+    let exchange = start_night(add_policy(create_flood(&[("acme", 10)]), "2026", 90)).await;
+    exchange.settle_retry("again", &[("acme", 10)], "night").await;
+    exchange.export_amounts("again", "run").await;
+    let correction = create_batch("fix", &[("acme", 20)], create_correction("night"));
+    exchange.settle_batch(&add_policy(correction, "2027", 90)).await.unwrap();
+    let error = exchange.export_rows("fix", "run").await.unwrap_err().to_string();
+    let has_source = error.contains("2026") || error.contains("\"night\"");
+    assert!(has_source, "known issue policy-question-omits-inherited-policy");
+}
