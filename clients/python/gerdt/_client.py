@@ -118,6 +118,9 @@ class Client:
                 challenges it.
             allow_failures: Submit even if every sampled job fails, or one fails for lack of a
                 declaration.
+            allow_unusual_ids: Accept ids that look like formatted numbers, quoted text or IBANs.
+            allow_shared_policies: State that one policy id is one policy, whatever its payers.
+            no_control_totals: Submit a file to a production chain without its control totals.
             allow_late_close: Submit even if the batch's windows cannot close within a day.
             allow_zeroed_ids: Accept long numeric ids that end in zeros, as if they were rounded.
             columns: The file's heading for each column. `job_id`, `input` and `arguments` can

@@ -22,6 +22,7 @@ use std::{
 };
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
+const CLOCK_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The export reads fewer jobs than this in about one round trip, so they are not read ahead again.
 const MIN_PREFETCH_JOB_COUNT: u32 = 4096;
 
@@ -260,8 +261,10 @@ async fn attempt_night(
     }
     if !has_run {
         let settlement = wait_for_jobs(client, number, &mut exporter, on_event);
-        let timeout = Timestamp::now().duration_until(*deadline).try_into().unwrap_or_default();
-        tokio::time::timeout(timeout, settlement).await.ok().transpose()?;
+        tokio::select! {
+            result = settlement => result?,
+            () = wait_until_cutoff(client, *deadline), if request.cutoff.is_some() => {}
+        }
     }
     on_event(SettleEvent::Exporting);
     exporter.renderer.reload_details()?;
@@ -319,6 +322,26 @@ async fn wait_for_jobs(
         Ok(())
     };
     tokio::try_join!(settlement, prefetches).map(drop)
+}
+
+/// Returns once this machine's clock or the ledger's has reached `deadline`. A timer would miss a
+/// correction of the clock, and the time in which the machine is suspended.
+async fn wait_until_cutoff(client: &Client, deadline: Timestamp) {
+    let local_clock = async {
+        while let Ok(remaining) = Duration::try_from(Timestamp::now().duration_until(deadline)) {
+            tokio::time::sleep(remaining.min(CLOCK_POLL_INTERVAL)).await;
+        }
+    };
+    let ledger_clock = async {
+        let has_passed = |time_s: u64| time_s as i64 >= deadline.as_second();
+        while !client.fetch_timestamp_s().await.is_ok_and(has_passed) {
+            tokio::time::sleep(CLOCK_POLL_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        () = local_clock => {}
+        () = ledger_clock => {}
+    }
 }
 
 async fn fetch_cutoff_time(

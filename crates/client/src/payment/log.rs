@@ -5,7 +5,7 @@ use crate::{
 };
 use gerdt_payments::PaymentError;
 use gerdt_types::{
-    AccountId, Action, BatchNumber, LogChange, PaymentAction, PaymentEntry, PaymentLog,
+    AccountId, Action, BatchNumber, KeyRefusal, LogChange, PaymentAction, PaymentEntry, PaymentLog,
     PaymentRefusal, PaymentRun, PaymentSequence, Refusal, RunChunk,
     tables::{PaymentLogs, Table},
 };
@@ -72,6 +72,14 @@ impl Client {
     ) -> Result<bool, BatchError> {
         let action = Action::from(PaymentAction { batch, previous_sequence, change });
         let outcome = self.submit_action(signer, action).await;
+        // The ledger checks roles before the sequence, and the role that a change needs depends on the log.
+        if let Err(error) = &outcome
+            && let Some(Refusal::Key(KeyRefusal::MissingRole { .. })) = error.get_refusal()
+            && self.submit_barrier(signer).await.is_ok()
+            && self.fetch_payment_sequence(signer.get_account()).await? != previous_sequence
+        {
+            return Ok(false);
+        }
         classify_outcome(outcome.map(drop))
     }
 

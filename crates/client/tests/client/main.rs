@@ -24,6 +24,7 @@ mod late_close;
 mod mock;
 #[path = "../../../payments/tests/payments/model_bank.rs"]
 mod model_bank;
+mod outages;
 mod payment_nights;
 mod payout_units;
 mod policies;
