@@ -62,6 +62,8 @@ pub(super) struct CredentialVerifier {
     operator_key: PublicKey,
     pub config: ApiConfig,
     get_state: Box<dyn Fn() -> Snapshot + Send + Sync>,
+    /// Whether that state is recent enough to judge a credential.
+    pub is_caught_up: Box<dyn Fn() -> bool + Send + Sync>,
     rules: Mutex<Option<Arc<ChainRules>>>,
 }
 
@@ -71,9 +73,11 @@ impl CredentialVerifier {
         operator_key: PublicKey,
         config: ApiConfig,
         get_state: impl Fn() -> Snapshot + Send + Sync + 'static,
+        is_caught_up: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Self {
         let (chain_id, get_state) = (genesis.compute_chain_id(), Box::new(get_state));
-        Self { genesis, chain_id, operator_key, config, get_state, rules: Mutex::default() }
+        let (is_caught_up, rules) = (Box::new(is_caught_up), Mutex::default());
+        Self { genesis, chain_id, operator_key, config, get_state, is_caught_up, rules }
     }
 
     pub fn get_block_interval(&self) -> Duration {

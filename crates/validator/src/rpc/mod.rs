@@ -95,12 +95,13 @@ impl RpcServer {
         mut service_routes: Router,
         forwarder: Option<Forwarder>,
     ) {
-        let state_node = node.clone();
+        let (state_node, consensus_node) = (node.clone(), node.clone());
         let verifier = credentials::CredentialVerifier::new(
             node.get_genesis().clone(),
             node.get_operator_key().get_public_key(),
             config,
             move || state_node.get_executed_state(),
+            move || consensus_node.get_consensus().is_caught_up(),
         );
         let pool = connection::ConnectionPool::new(
             Some(verifier),

@@ -227,13 +227,17 @@ fn identify_request(
     if request.version() == Version::HTTP_2 {
         return connection.authenticate_multiplexed(header).map_err(forbid);
     }
-    connection.authenticate(header).or_else(|error| {
-        let verifier = connection.pool.verifier.as_ref();
-        let has_public_reads = verifier.is_none_or(|verifier| verifier.config.public_reads);
-        if !has_public_reads && READ_PATHS.contains(&request.uri().path()) {
-            return Err(forbid(format!("this validator serves no public reads, and {error}")));
-        }
-        Ok(connection.address)
+    let private_verifier = (connection.pool.verifier.as_ref()).filter(|verifier| {
+        !verifier.config.public_reads && READ_PATHS.contains(&request.uri().path())
+    });
+    // An old state may lack the account's funds or key.
+    let is_caught_up = private_verifier.map(|verifier| (verifier.is_caught_up)());
+    connection.authenticate(header).or_else(|error| match is_caught_up {
+        None => Ok(connection.address),
+        Some(false) if header.is_some() => Err(ApiError::from_unavailable(
+            "the validator is catching up, and cannot check the credential yet",
+        )),
+        Some(_) => Err(forbid(format!("this validator serves no public reads, and {error}"))),
     })
 }
 

@@ -38,7 +38,13 @@ fn create_verifier(store: Arc<Store>, public_reads: bool) -> CredentialVerifier 
     let operator_key = genesis.validators.0[0].operator_key;
     let reserved_keys = vec![create_key(RESERVED_KEY).get_public_key()];
     let config = ApiConfig { public_reads, reserved_keys, other_urls };
-    CredentialVerifier::new(genesis.into(), operator_key, config, move || store.get_snapshot())
+    CredentialVerifier::new(
+        genesis.into(),
+        operator_key,
+        config,
+        move || store.get_snapshot(),
+        || true,
+    )
 }
 
 fn create_pool(max_connection_count: usize) -> ConnectionPool {
@@ -283,6 +289,23 @@ async fn without_public_reads_only_queries_with_a_credential_are_served() {
         let mut stream = TcpStream::connect(address).await.unwrap();
         stream.write_all(format_request(path, credential).as_bytes()).await.unwrap();
         assert_eq!(read_status(&mut stream).await, expected, "{path} {credential:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_is_catching_up_asks_an_unknown_account_to_retry() {
+    let mut verifier = create_verifier(create_store().into(), false);
+    verifier.is_caught_up = Box::new(|| false);
+    let pool = ConnectionPool::new(Some(verifier), 8, NonZeroUsize::MIN);
+    let address = start_server(pool, Router::new().fallback(async || ()));
+    for (credential, expected) in [
+        (None, 403),
+        (sign_credential(UNDERFUNDED_ACCOUNT), 503),
+        (Some(create_credential(OTHER_ACCOUNT, WATCHER, OWN_URL)), 503),
+    ] {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(format_request(QUERY_PATH, credential).as_bytes()).await.unwrap();
+        assert_eq!(read_status(&mut stream).await, expected, "{credential:?}");
     }
 }
 
