@@ -135,12 +135,12 @@ impl Translator {
                 }
                 _ => instruction,
             }));
-        let tiering = Tiering::new(&instructions).into();
+        // This needs the most temporary memory, so it precedes the other tables.
+        let dead_masks = equivalence::find_dead_registers(&instructions);
         // Each proof assumes these masks, so a register is dead only if both analyses agree.
-        let masks = liveness::compute_exit_masks(&instructions)
-            .into_iter()
-            .zip(equivalence::find_dead_registers(&instructions));
+        let masks = liveness::compute_exit_masks(&instructions).into_iter().zip(dead_masks);
         let exit_masks = masks.map(|(live_mask, dead_mask)| live_mask | !dead_mask).collect();
+        let tiering = Tiering::new(&instructions).into();
         Ok(Self {
             code: Code { program, listing, instructions, exit_masks },
             tiering,
