@@ -151,6 +151,7 @@ impl<'a> BlockExecutor<'a> {
         ledger.advance_handover(&inclusion_heights)?;
         ledger.fire_result_timers()?;
         ledger.expire_program_uploads()?;
+        ledger.recommit_programs()?;
         ledger.prune_receipts()?;
 
         ledger.record_block_time(header);

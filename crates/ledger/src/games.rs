@@ -65,6 +65,8 @@ impl Ledger<'_> {
     /// Eliminates the claim whose key has signed a false assertion. Anyone may show that (D3).
     pub fn plan_refutation<'t>(&self, refutation: &'t Refutation) -> PlanResult<'t> {
         let &Refutation { key, assertion, signature, ref witness } = refutation;
+        // Two colluding players can agree on a state of any machine.
+        self.validate_machine_version(witness.get_machine_version() as u32)?;
         let mut job = self.load_unsettled_job(key.job)?;
         require_condition(key.claim < job.record.claim_count, Refusal::UnknownTurn)?;
         let Claim { account, worker, eliminated_by, .. } = self.get_claim(key.job, key.claim)?;

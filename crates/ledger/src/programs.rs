@@ -1,19 +1,22 @@
 //! Program upload. A program cannot be recomputed, so the ledger holds all of it (C1).
 
 use crate::ledger::{Ledger, Plan, PlanResult, Result, get_key_range, require_condition};
-use crate::schema::{UploadTimers, Uploads};
+use crate::schema::{ProgramCursor, UploadTimers, Uploads};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::{MAX_ELF_BYTES, MAX_PROGRAM_CHUNK_COUNT};
 use gerdt_types::tables::{Batches, ProgramChunks, Programs, RetiredCommitments, Table};
 use gerdt_types::{
-    AccountId, Hash, Height, JobId, ProgramRecord, Refusal, StateRead, TableRead, TransactionBody,
-    compute_upload_work_bytes, hash_program, hash_value, validate_range,
+    AccountId, Hash, Height, JobId, KeyRange, ProgramRecord, Refusal, StateRead, TableRead,
+    TransactionBody, compute_upload_work_bytes, hash_program, hash_value, validate_range,
 };
-use gerdt_vm::{MACHINE_VERSION, MachineVersion, ProgramCommitment};
+use gerdt_vm::{MachineVersion, Program, ProgramCommitment};
 use std::collections::BTreeMap;
 
 /// Abandoned uploads, of up to 4 MiB each, that are deleted in one block.
 const EXPIRY_BUDGET: usize = 16;
+
+/// The programs, of the same size, that one block commits to again after an upgrade.
+const COMMITMENT_BUDGET: usize = 4;
 
 /// An incomplete program.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -34,7 +37,7 @@ impl Ledger<'_> {
         let commitment = self.get_row::<Programs>(program)?.map(|record| record.commitment);
         match commitment.map(|commitment| commitment.get_machine_version()) {
             // The runtime is part of the image, so each machine version has another commitment.
-            Some(MachineVersion::LATEST) if machine_version < MACHINE_VERSION => {
+            Some(MachineVersion::V4) if machine_version != MachineVersion::V4 as u32 => {
                 self.get_row::<RetiredCommitments>(&(*program, machine_version))
             }
             _ => Ok(commitment),
@@ -48,17 +51,20 @@ impl Ledger<'_> {
         Ok(commitment.expect("the program was validated when the job was added"))
     }
 
-    /// Checks the latest machine version that a worker runs.
+    /// Checks the machine version of a witness, or the latest one that a worker runs.
     pub fn validate_machine_version(&self, actual: u32) -> Result<(), Refusal> {
-        let refusal = Refusal::WrongMachineVersion { expected: MACHINE_VERSION, actual };
-        require_condition((1..=MACHINE_VERSION).contains(&actual), refusal)
+        let expected = self.version.get_max_machine_version() as u32;
+        let refusal = Refusal::WrongMachineVersion { expected, actual };
+        require_condition((1..=expected).contains(&actual), refusal)
     }
 
     /// Checks the machine version of a new batch. Version 1 has no runtime, so its programs can be
-    /// short enough for tests that play every dispute. No command submits one.
+    /// short enough for tests that play every dispute. No command submits one. Clients of release
+    /// 0.6.0 submit version 4.
     pub fn validate_batch_version(&self, actual: u32) -> Result<(), Refusal> {
-        let refusal = Refusal::WrongMachineVersion { expected: MACHINE_VERSION, actual };
-        require_condition(matches!(actual, 1 | MACHINE_VERSION), refusal)
+        let expected = self.version.get_max_machine_version() as u32;
+        let refusal = Refusal::WrongMachineVersion { expected, actual };
+        require_condition(matches!(actual, 1 | 4) || actual == expected, refusal)
     }
 
     pub fn plan_upload<'t>(
@@ -116,6 +122,36 @@ impl Ledger<'_> {
         Ok(())
     }
 
+    /// Stores the commitment of the latest machine, unless `record` has it. Anyone could upload a file,
+    /// so one that this machine refuses only gets none.
+    fn add_latest_commitment(&mut self, program: Hash, record: &ProgramRecord, elf: &[u8]) {
+        let version = self.version.get_max_machine_version();
+        if version > MachineVersion::V4
+            && record.commitment.get_machine_version() == MachineVersion::V4
+            && let Ok(commitment) = Program::compute_commitment(elf, version)
+        {
+            self.put_row::<RetiredCommitments>(&(program, version as u32), &commitment);
+        }
+    }
+
+    /// Gives the next few programs from before an upgrade the commitment of the latest machine.
+    pub fn recommit_programs(&mut self) -> Result<()> {
+        let Some(first_program) = self.get_row::<ProgramCursor>(&())? else { return Ok(()) };
+        let start = Programs::encode_key(&first_program);
+        let range = KeyRange { start, ..Programs::get_prefix_range(&()) };
+        let rows = self.state.scan_bytes(&range, COMMITMENT_BUDGET + 1)?;
+        for row in rows.iter().take(COMMITMENT_BUDGET) {
+            let (program, record) = Programs::decode_row(row)?;
+            let key = (program, record.uploader);
+            let chunks = self.state.scan_rows::<ProgramChunks>(&key, usize::MAX)?.into_iter();
+            let elf = Vec::from_iter(chunks.flat_map(|(_, bytes)| bytes));
+            self.add_latest_commitment(program, &record, &elf);
+        }
+        let next_row = rows.get(COMMITMENT_BUDGET).map(Programs::decode_row).transpose()?;
+        self.set_row::<ProgramCursor>(&(), next_row.as_ref().map(|(program, _)| program));
+        Ok(())
+    }
+
     /// Publishes the uploaded program, or deletes its chunks and returns the reason.
     fn complete_program(
         &mut self,
@@ -124,9 +160,13 @@ impl Ledger<'_> {
     ) -> Result<Result<(), String>> {
         let rows = self.state.scan_rows::<ProgramChunks>(&(program, uploader), usize::MAX)?;
         let (keys, chunks): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
-        let record = parse_program(program, uploader, &chunks.concat());
+        let elf = chunks.concat();
+        let record = parse_program(program, uploader, &elf);
         match &record {
-            Ok(record) => self.put_row::<Programs>(&program, record),
+            Ok(record) => {
+                self.put_row::<Programs>(&program, record);
+                self.add_latest_commitment(program, record, &elf);
+            }
             Err(_) => keys.iter().for_each(|key| self.delete_row::<ProgramChunks>(key)),
         }
         Ok(record.map(drop))
@@ -138,7 +178,7 @@ fn parse_program(expected: Hash, uploader: AccountId, elf: &[u8]) -> Result<Prog
     if actual != expected {
         return Err(format!("its hash is {actual}, expected {expected}"));
     }
-    let commitment = gerdt_vm::Program::compute_commitment(elf, MachineVersion::LATEST)
-        .map_err(|error| error.to_string())?;
+    let commitment =
+        Program::compute_commitment(elf, MachineVersion::V4).map_err(|error| error.to_string())?;
     Ok(ProgramRecord { uploader, length_bytes: elf.len() as u32, commitment })
 }

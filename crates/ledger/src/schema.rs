@@ -110,6 +110,8 @@ define_tables! {
     SealingCursor = 187: () => Vec<u8>;
     /// The first job whose deadlines the grace period has not postponed yet (U6).
     GraceCursor = 238: () => JobId;
+    /// The first program from before an upgrade that may lack the commitment of the latest machine.
+    ProgramCursor = 240: () => Hash;
 }
 
 define_tables! {

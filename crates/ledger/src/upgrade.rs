@@ -2,11 +2,11 @@
 
 use crate::ledger::{Ledger, Result};
 use crate::packed::Packed;
-use crate::schema::{GraceCursor, JobStates};
+use crate::schema::{GraceCursor, JobStates, ProgramCursor};
 use crate::stage::{Stage, StageEvent};
 use crate::version::ProtocolVersion;
 use gerdt_types::tables::{ActiveProtocolVersion, GraceEndHeights, Table};
-use gerdt_types::{Height, JobId, KeyRange, StateRead, validate_protocol_version};
+use gerdt_types::{Hash, Height, JobId, KeyRange, StateRead, validate_protocol_version};
 
 /// The job states that one block visits to postpone their deadlines.
 const POSTPONEMENT_BUDGET: usize = 4096;
@@ -26,11 +26,12 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// Starts the grace period for the jobs that later blocks admit.
+    /// Starts the grace period for the jobs that later blocks admit, and the new commitments to programs.
     pub fn start_grace_period(&mut self) {
         if self.version.records_grace_period() {
             let end_height = self.height + self.genesis.compute_grace_blocks();
             self.put_row::<GraceEndHeights>(&(), &end_height);
+            self.put_row::<ProgramCursor>(&(), &Hash([0; 32]));
         }
     }
 

@@ -7,11 +7,18 @@
 
 use crate::ledger::is_planted;
 
+use gerdt_vm::MachineVersion;
+
 /// The protocol version that a block follows (U1).
 #[derive(Clone, Copy)]
 pub struct ProtocolVersion(pub(crate) u32);
 
 impl ProtocolVersion {
+    /// Returns the latest machine version that a batch or a worker may name.
+    pub fn get_max_machine_version(self) -> MachineVersion {
+        gerdt_types::get_max_machine_version(self.0)
+    }
+
     /// T7: a job keeps its eliminated claims also when it is pruned again, after a result run.
     pub fn keeps_claims_of_restored_jobs(self) -> bool {
         self.0 >= 7

@@ -6,7 +6,7 @@ use gerdt_types::tables::{Programs, RetiredCommitments};
 use gerdt_types::{AccountId, ProgramRecord, Row, TableRead};
 use gerdt_vm::{MachineVersion, Program, ProgramCommitment};
 
-/// Stored jobs keep their commitments, and new batches get that of the latest machine.
+/// Stored jobs keep their commitments, and the record gets that of machine 4.
 pub fn convert_programs(migrator: &mut Migrator, rows: &[Row]) -> Result<()> {
     let Migrator { parent, ledger, .. } = migrator;
     for (hash, record) in decode_rows::<old::Programs>(rows)? {
@@ -19,9 +19,9 @@ pub fn convert_programs(migrator: &mut Migrator, rows: &[Row]) -> Result<()> {
             }
             let chunks = parent.scan_rows::<old::ProgramChunks>(&(hash, uploader), usize::MAX)?;
             let elf = Vec::from_iter(chunks.into_iter().flat_map(|(_, bytes)| bytes));
-            // Anyone could upload a file, so one that the latest loader refuses must not stop the chain.
+            // Anyone could upload a file, so one that its loader refuses must not stop the chain.
             commitment =
-                Program::compute_commitment(&elf, MachineVersion::LATEST).unwrap_or(commitment);
+                Program::compute_commitment(&elf, MachineVersion::V4).unwrap_or(commitment);
         }
         let record = ProgramRecord { uploader, length_bytes: record.length_bytes, commitment };
         ledger.ensure_row::<Programs>(&hash, &record)?;

@@ -2,7 +2,9 @@
 
 use crate::{AccountId, Amount, ClaimIndex, Hash, Height, WorkerId};
 use crate::{Refusal, validate_name, validate_range};
+use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_vm::{DataCommitment, MachineConfig, Outcome, ProgramCommitment};
+use std::io;
 
 wire_types! {
     /// A program whose ELF file is completely on the ledger. It is named by [`hash_program`].
@@ -26,25 +28,6 @@ wire_types! {
         pub jobs_digest: Hash,
         /// The accounts whose watchers check every job (C6).
         pub verifiers: Vec<AccountId>,
-    }
-
-    /// A batch and its progress.
-    pub struct Batch {
-        pub owner: AccountId,
-        pub spec: BatchSpec,
-        pub created_height: Height,
-        /// Jobs added so far. The batch is completely submitted at `spec.job_count`.
-        pub added_count: u32,
-        /// Jobs that are final, failed or aborted.
-        pub settled_count: u32,
-        /// Funds held for the limits and fees of unsettled jobs.
-        pub escrow: Amount,
-        pub total_payout: Amount,
-        /// Every job's index is below it. A cancellation lowers `spec.job_count` to `added_count`, but not this.
-        pub end_index: u32,
-        pub termination: Option<Termination>,
-        /// Whether the owner accepts windows that a rule change has made longer than a day (C6).
-        pub allows_late_close: bool,
     }
 
     /// How an owner has withdrawn a batch, or a part of it.
@@ -152,6 +135,88 @@ wire_types! {
         pub full_extension_price: Amount,
         /// The extensions that all accounts have bought.
         pub extension_count: u8,
+    }
+}
+
+/// A batch and its progress.
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    std::hash::Hash,
+    serde::Serialize,
+    serde::Deserialize,
+    schemars::JsonSchema,
+)]
+pub struct Batch {
+    pub owner: AccountId,
+    pub spec: BatchSpec,
+    pub created_height: Height,
+    /// Jobs added so far. The batch is completely submitted at `spec.job_count`.
+    pub added_count: u32,
+    /// Jobs that are final, failed or aborted.
+    pub settled_count: u32,
+    /// Funds held for the limits and fees of unsettled jobs.
+    pub escrow: Amount,
+    pub total_payout: Amount,
+    /// Every job's index is below it. A cancellation lowers `spec.job_count` to `added_count`, but not this.
+    pub end_index: u32,
+    pub termination: Option<Termination>,
+    /// Whether the owner accepts windows that a rule change has made longer than a day (C6).
+    pub allows_late_close: bool,
+}
+
+/// From this `machine_version` on, the encoding of a [`Batch`] ends with that version again. Release 0.6.0
+/// would run such a batch on machine 4 and challenge its honest claims, so it must fail to decode the row.
+const FIRST_TAGGED_MACHINE_VERSION: u32 = 5;
+
+impl BorshSerialize for Batch {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            owner,
+            spec,
+            created_height,
+            added_count,
+            settled_count,
+            escrow,
+            total_payout,
+            end_index,
+            termination,
+            allows_late_close,
+        } = self;
+        (owner, spec, created_height, added_count, settled_count).serialize(writer)?;
+        (escrow, total_payout, end_index, termination, allows_late_close).serialize(writer)?;
+        if spec.machine_version >= FIRST_TAGGED_MACHINE_VERSION {
+            spec.machine_version.serialize(writer)?;
+        }
+        Ok(())
+    }
+}
+
+impl BorshDeserialize for Batch {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (owner, spec, created_height, added_count, settled_count) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (escrow, total_payout, end_index, termination, allows_late_close) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let batch = Self {
+            owner,
+            spec,
+            created_height,
+            added_count,
+            settled_count,
+            escrow,
+            total_payout,
+            end_index,
+            termination,
+            allows_late_close,
+        };
+        let version = batch.spec.machine_version;
+        if version >= FIRST_TAGGED_MACHINE_VERSION && u32::deserialize_reader(reader)? != version {
+            return Err(io::Error::other("the batch does not end with its machine_version"));
+        }
+        Ok(batch)
     }
 }
 

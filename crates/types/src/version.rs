@@ -3,6 +3,7 @@
 
 use crate::tables::{ActiveProtocolVersion, Migrations};
 use crate::{Action, Block, Genesis, StateRead, StorageError, TableRead};
+use gerdt_vm::MachineVersion;
 
 /// The latest version. New chains start with it, and validators propose it.
 pub const PROTOCOL_VERSION: u32 = 7;
@@ -12,6 +13,11 @@ pub const LIVE_ROW_VERSION: u32 = 6;
 /// The time after an upgrade in which watchers can be upgraded before any window is running.
 const GRACE_MS: u64 = 3_600_000;
 const TEST_NETWORK_GRACE_MS: u64 = 10_000;
+
+/// Returns the latest machine version that a batch or a worker may name under a live `protocol_version`.
+pub fn get_max_machine_version(protocol_version: u32) -> MachineVersion {
+    if protocol_version >= 7 { MachineVersion::V5 } else { MachineVersion::V4 }
+}
 
 /// A genesis, block or state has a protocol version that this binary does not implement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -7,7 +7,8 @@ use crate::Node;
 use crate::mempool::Selection;
 use crate::signatures::SignedDigest;
 use crate::upgrade::{
-    ActivationSchedule, find_frozen_version, validate_frozen_block, validate_live_block,
+    ActivationSchedule, find_frozen_version, load_live_version, validate_frozen_block,
+    validate_live_block,
 };
 use futures::future::join_all;
 use gerdt_consensus::runtime::run_blocking;
@@ -223,12 +224,14 @@ fn validate_transactions(
     block: &Block,
     ancestors: &[Arc<Block>],
 ) -> Result<Vec<SignedDigest>, String> {
-    let version =
-        find_frozen_version(node, ancestors).inspect_err(|error| node.report_fault(error.clone()));
-    if let Some(version) = version.map_err(|error| error.to_string())? {
+    let report_fault = |error: StorageError| {
+        node.report_fault(error.clone());
+        error.to_string()
+    };
+    if let Some(version) = find_frozen_version(node, ancestors).map_err(report_fault)? {
         return validate_frozen_block(node, block, version);
     }
-    validate_live_block(block)?;
+    validate_live_block(block, load_live_version(node, ancestors).map_err(report_fault)?)?;
     // A refused transaction pays nothing, so a faulty leader could delay execution for free.
     if node.get_mempool().exceeds_cost_limit(&block.transactions) {
         return Err("refusing a block whose estimated execution time exceeds the limit".into());

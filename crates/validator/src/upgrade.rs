@@ -57,13 +57,8 @@ impl ActivationSchedule {
         ancestors: &[Arc<Block>],
     ) -> Result<Option<Transaction>, StorageError> {
         let active_version = match node.is_live() {
-            true => {
-                let executed =
-                    node.get_genesis().load_protocol_version(&node.get_executed_state())?;
-                let versions = ancestors.iter().filter_map(|block| block.find_activated_version());
-                Some(versions.fold(executed, u32::max))
-                    .filter(|&version| version < PROTOCOL_VERSION)
-            }
+            true => Some(load_live_version(node, ancestors)?)
+                .filter(|&version| version < PROTOCOL_VERSION),
             false => find_frozen_version(node, ancestors)?,
         };
         let Some(active_version) = active_version else { return Ok(None) };
@@ -101,9 +96,21 @@ pub(crate) fn find_frozen_version(
     Ok((version < LIVE_ROW_VERSION).then_some(version))
 }
 
+/// Returns the version of the block after `ancestors`, which does not follow the frozen rules.
+pub(crate) fn load_live_version(
+    node: &Node,
+    ancestors: &[Arc<Block>],
+) -> Result<u32, StorageError> {
+    let executed = node.get_genesis().load_protocol_version(&node.get_executed_state())?;
+    Ok(ancestors.iter().filter_map(|block| block.find_activated_version()).fold(executed, u32::max))
+}
+
 /// Checks a `block` under the live rules, or of the migration, apart from its cost and signatures.
-pub(crate) fn validate_live_block(block: &Block) -> Result<(), String> {
-    if block.undecoded_transactions.is_some() {
+pub(crate) fn validate_live_block(block: &Block, active_version: u32) -> Result<(), String> {
+    // The release of `active_version` could not decode the witness of a later machine.
+    let max_version = gerdt_types::get_max_machine_version(active_version);
+    let has_later_witness = |transaction: &Transaction| matches!(&transaction.body.action, Action::Refute(refutation) if refutation.witness.get_machine_version() > max_version);
+    if block.undecoded_transactions.is_some() || block.transactions.iter().any(has_later_witness) {
         return Err("refusing a block whose transactions are malformed".into());
     }
     validate_activation(block.find_activated_version())

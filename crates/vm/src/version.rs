@@ -23,7 +23,7 @@ pub enum MachineVersion {
 }
 
 impl MachineVersion {
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
 
     /// Returns the version on which a batch with this `machine_version` runs its RV64GC programs.
     /// Its RV64IM programs always run on version 1.

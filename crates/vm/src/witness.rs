@@ -79,6 +79,14 @@ pub enum WitnessError {
 }
 
 impl Witness {
+    /// Returns the version that its encoding needs. A terminal state has one encoding in all.
+    pub fn get_machine_version(&self) -> MachineVersion {
+        match self {
+            Self::Running { cpu, .. } | Self::DatasetRead { cpu, .. } => cpu.get_version(),
+            Self::Terminal(_) => MachineVersion::V1,
+        }
+    }
+
     fn get_running_state(&self) -> Option<(&Cpu, Hash, &[LeafProof])> {
         match self {
             Self::Running { cpu, memory_root, proofs }

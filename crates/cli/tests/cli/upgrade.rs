@@ -346,7 +346,9 @@ async fn assert_exported_jobs_are_not_paid_again(network: &TestNetwork) {
         (&0.into(), &"complete".into())
     );
     fs::copy(network.get_file_path("settled.csv"), network.get_file_path("again.csv")).unwrap();
-    network.run_command("batch submit again.csv --batch-id again --retry-of settled").await;
+    let arguments = "batch submit again.csv --batch-id again --retry-of settled";
+    let batch: serde_json::Value = network.run_json(arguments).await;
+    assert_eq!(batch["machine_version"], gerdt_vm::MACHINE_VERSION, "{batch}");
     network.assert_settles_correctly("again").await;
     let paid_text = fs::read_to_string(network.get_file_path("payments.csv")).unwrap();
     let rows: Vec<serde_json::Value> = network.run_json("payment list again").await;

@@ -5,6 +5,7 @@ use crate::{Client, ClientError};
 use futures::future::try_join_all;
 use gerdt_types::tables::{AccountWorkers, DefaultOwners, Programs, WorkerStates, Workers};
 use gerdt_types::{AccountId, Role, Worker, WorkerId, WorkerState, hash_program};
+use gerdt_types::{get_max_machine_version, tables::ActiveProtocolVersion};
 use gerdt_vm::{MachineVersion, Program};
 use std::collections::BTreeSet;
 
@@ -68,16 +69,23 @@ impl Client {
         &self,
         request: &BatchRequest,
     ) -> Result<u32, ClientError> {
+        let protocol_version = self.get_row::<ActiveProtocolVersion>(&()).await?.value;
+        let latest = get_max_machine_version(
+            protocol_version.unwrap_or(self.get_genesis().protocol_version),
+        );
         let hashes = BTreeSet::from_iter(request.jobs.iter().map(|job| job.program));
         let records = self.get_rows::<Programs>(&Vec::from_iter(hashes.iter().copied())).await?;
         let commitments = hashes.into_iter().zip(records.value).filter_map(|(hash, record)| {
             record.map(|record| record.commitment).or_else(|| {
                 let elf = request.programs.iter().find(|elf| hash_program(elf) == hash)?;
-                Program::compute_commitment(elf, MachineVersion::LATEST).ok()
+                Program::compute_commitment(elf, latest).ok()
             })
         });
         let versions = commitments.map(|commitment| commitment.get_machine_version());
-        Ok(versions.max().unwrap_or(MachineVersion::V1) as u32)
+        Ok(match versions.max().unwrap_or(MachineVersion::V1) {
+            MachineVersion::V4 => latest,
+            version => version,
+        } as u32)
     }
 
     /// Pairs each of `workers` with its state.

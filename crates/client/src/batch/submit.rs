@@ -4,6 +4,7 @@ use super::order::{list_missing_ranges, plan_index_ranges};
 use super::{BatchError, FundsEstimate, validate_complete};
 use crate::{Client, EventDeclaration, Signer};
 use futures::future::try_join_all;
+use gerdt_types::tables::RetiredCommitments;
 use gerdt_types::{
     AccountId, Action, Amount, Batch, BatchNumber, BatchSpec, Hash, Height, JobSpec, hash_job_name,
     hash_jobs,
@@ -11,6 +12,7 @@ use gerdt_types::{
     tables::{JobNames, Programs, SubmitterAuthorizations},
     validate_csv_name, validate_name, validate_range,
 };
+use gerdt_vm::MACHINE_VERSION;
 use gerdt_vm::MachineVersion;
 use serde::Serialize;
 use std::{
@@ -309,16 +311,26 @@ impl Client {
         let mut version = MachineVersion::V1;
         let programs = Vec::from_iter(jobs.iter().map(|job| job.program).collect::<HashSet<_>>());
         let records = self.get_rows::<Programs>(&programs).await?.value;
-        for (program, record) in programs.into_iter().zip(records) {
+        let latest_keys =
+            Vec::from_iter(programs.iter().map(|&program| (program, MACHINE_VERSION)));
+        let latest_commitments = self.get_rows::<RetiredCommitments>(&latest_keys).await?.value;
+        // Before protocol version 7, and for a few blocks after it, a program has only that of machine 4.
+        let mut max_version = MachineVersion::LATEST;
+        for ((program, record), latest) in programs.into_iter().zip(records).zip(latest_commitments)
+        {
             let record = record.ok_or(BatchError::UnknownProgram(program))?;
-            version = version.max(record.commitment.get_machine_version());
+            let commitment = latest.unwrap_or(record.commitment);
+            version = version.max(commitment.get_machine_version());
+            if commitment.get_machine_version() == MachineVersion::V4 {
+                max_version = MachineVersion::V4;
+            }
             for job in jobs.iter().filter(|job| job.program == program) {
-                job.to_machine_config().validate_limits(&record.commitment).map_err(|error| {
+                job.to_machine_config().validate_limits(&commitment).map_err(|error| {
                     BatchError::InvalidBatch(format!("job {:?}: {error}", job.name))
                 })?;
             }
         }
-        Ok(version as u32)
+        Ok(version.min(max_version) as u32)
     }
 
     /// Returns, for each job index of `batch`, whether the ledger has that job.

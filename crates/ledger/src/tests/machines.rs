@@ -30,14 +30,14 @@ fn create_executor(machine_version: u32) -> Action {
     Action::RegisterWorker(Registration::new(Role::Executor, 1, 1, machine_version))
 }
 
-/// Leases a job of `model`. For an earlier `version`, the rows are those that the migration writes.
+/// Leases a job of `model`. For a `version` below 4, the rows are those that the migration writes.
 fn start_job(model: &[u8], version: MachineVersion) -> (TestChain, History) {
     let (spec, mut chain) = (create_job(model), TestChain::new(create_genesis(0)));
     let history = History::execute_on_version(model, &spec, version);
     chain.apply_action(SUBMITTER, create_upload(model));
     chain.apply_action(EXECUTOR, create_executor(MACHINE_VERSION));
-    chain.apply_action(SUBMITTER, create_batch(&spec, MACHINE_VERSION));
-    if version < MachineVersion::LATEST {
+    chain.apply_action(SUBMITTER, create_batch(&spec, version.max(MachineVersion::V4) as u32));
+    if version < MachineVersion::V4 {
         let mut batch = chain.get_row::<tables::Batches>(&0);
         batch.spec.machine_version = version as u32;
         let mut ledger =
@@ -60,12 +60,9 @@ fn dispute_steps(setup: &[u32], body: &[u32]) {
         dispute_steps_on_version(&elf, setup, version, body.len());
     }
     let declarations = Declarations { handles_nans: true, ..Declarations::default() };
-    dispute_steps_on_version(
-        &declarations.encode_model(&elf),
-        setup,
-        MachineVersion::V4,
-        body.len(),
-    );
+    for version in [MachineVersion::V4, MachineVersion::V5] {
+        dispute_steps_on_version(&declarations.encode_model(&elf), setup, version, body.len());
+    }
 }
 
 fn dispute_steps_on_version(
@@ -177,4 +174,52 @@ fn the_largest_32_bit_payout_settles() {
         settle_outcome(&outcome, Amount(u64::MAX)),
         (JobStatus::Final, Amount(i32::MAX as u64))
     );
+}
+
+#[test]
+fn machine_5_starts_with_protocol_7_and_runs_the_programs_from_before() {
+    let mut chain = TestChain::new(Genesis { protocol_version: 6, ..create_genesis(1) });
+    let models = Vec::from_iter((0..9).map(|index| create_elf(&[addi(A0, A0, index), ebreak()])));
+    models.iter().for_each(|model| _ = chain.apply_action(SUBMITTER, create_upload(model)));
+    let (spec, programs) = (create_job(&models[0]), chain.list_rows::<Programs>(&()));
+    let truth = History::execute_on_version(&models[0], &spec, MachineVersion::V5);
+    let refutation = create_refutation(
+        game::MoveKey { job: JOB, claim: 0, opponent: 1 },
+        EXECUTOR,
+        truth.create_assertion(0),
+        truth.get_witness(0).unwrap(),
+    );
+    for action in [create_batch(&spec, 5), create_executor(5), refutation] {
+        let refusal = Refusal::WrongMachineVersion { expected: 4, actual: 5 };
+        chain.assert_refused(SUBMITTER, action, refusal);
+    }
+
+    chain.activate_protocol(7);
+    chain.advance_blocks(3);
+    assert_eq!(chain.list_rows::<Programs>(&()), programs);
+    for model in &models {
+        let expected = Program::compute_commitment(model, MachineVersion::V5).unwrap();
+        assert_eq!(chain.get_row::<RetiredCommitments>(&(hash_program(model), 5)), expected);
+    }
+    chain.apply_action(get_sybil(0), create_executor(4));
+    chain.apply_action(SUBMITTER, create_batch(&spec, 5));
+    chain.apply_action(SUBMITTER, Action::AddJobs { batch: 0, first_index: 0, jobs: vec![spec] });
+    chain.advance_blocks(1);
+    assert_eq!(chain.list_tasks(get_sybil(0)), [], "a worker of release 0.6.0 has a lease");
+    chain.apply_action(EXECUTOR, create_executor(5));
+    chain.advance_blocks(1);
+    assert_lie_loses(&chain, &truth, &truth.forge_run(1, truth.get_step_count(), 0), 0);
+}
+
+/// That release would run the batch on machine 4, and its `gerdt watch` would challenge honest claims.
+#[test]
+fn release_0_6_0_cannot_decode_a_batch_of_machine_5() {
+    type OldBatch =
+        (AccountId, BatchSpec, Height, [u32; 2], [Amount; 2], u32, Option<Termination>, bool);
+    for (version, is_decodable) in [(MachineVersion::V4, true), (MachineVersion::V5, false)] {
+        let (chain, _) = start_job(&create_elf(&[ebreak()]), version);
+        let row = &chain.state[&Batches::encode_key(&0)];
+        assert_eq!(decode::<OldBatch>(row).is_ok(), is_decodable);
+        assert_eq!(&encode(&chain.get_row::<Batches>(&0)), row);
+    }
 }

@@ -37,7 +37,7 @@ impl TestChain {
             UnpaidFees ResultDeadlines RetentionCursor RetentionTimers
             DeferredTallies RivalExecutions PaymentLogs PaymentEntries RunPayments DeclaredBatches
             PaidKeys MigratedRuns IssuanceProposals NightOpenings Exclusions ExclusionTimers
-            GraceEndHeights FormerEventNames ActiveProtocolParameters
+            GraceEndHeights FormerEventNames ProgramCursor ActiveProtocolParameters
         )
     }
 

@@ -212,8 +212,8 @@ define_tables! {
     /// The height of the latest rule change that can delay the windows of a program's
     /// jobs, or of [`crate::late_close::ALL_PROGRAMS`] (C6).
     RuleChangeHeights = 92: Hash => Height;
-    /// By program and `machine_version`, the commitment with which a stored batch of version 2 or 3
-    /// runs it. Only the migration writes these rows.
+    /// By program and `machine_version`, the commitment with which a batch of any version but 4 runs it.
+    /// [`Programs`] has that of version 4. Only the migration writes those of versions 2 and 3.
     RetiredCommitments = 121: (Hash, u32) => gerdt_vm::ProgramCommitment;
 }
 

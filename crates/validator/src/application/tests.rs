@@ -171,3 +171,40 @@ fn before_the_migration_has_ended_a_proposal_has_no_drained_bit_and_at_most_the_
     })
     .unwrap();
 }
+
+#[test]
+fn a_witness_of_machine_5_gets_a_vote_only_after_the_activation() {
+    use gerdt_types::game::{MoveKey, Refutation, StepAssertion};
+    use gerdt_vm::{Machine, MachineConfig, MachineVersion, Program, assembler};
+    let directory = tempfile::tempdir().unwrap();
+    run_on_tokio(directory.path(), async |context| {
+        let application = create_versioned_application(&context, 6);
+        let (chain_id, key) =
+            (application.node.get_chain_id(), application.node.get_operator_key());
+        let create_block = |parent: &Block, action: Option<Action>| {
+            let transaction =
+                action.map(|action| Transaction::sign(chain_id, key, None, None, action));
+            create_child(parent, parent.header.state, Vec::from_iter(transaction))
+        };
+        let activation = Action::ActivateProtocol { version: 7 };
+        for (parent_action, version, expected) in [
+            (None, MachineVersion::V4, true),
+            (None, MachineVersion::V5, false),
+            (Some(activation), MachineVersion::V5, true),
+        ] {
+            let elf = assembler::build_extended_elf(&[assembler::ebreak()], &[]);
+            let program = Program::load_for_version(&elf, version).unwrap().into();
+            let config = MachineConfig { step_limit: 9, memory_bytes: 4096, ..Default::default() };
+            let refutation = Refutation {
+                key: MoveKey { job: JobId { batch: 0, index: 0 }, claim: 0, opponent: 1 },
+                assertion: StepAssertion { step: 0, start_hash: *chain_id, end_hash: *chain_id },
+                signature: Signature([0; 64]),
+                witness: Machine::new(program, &config, None).unwrap().create_witness(),
+            };
+            let parent = create_block(&Block::create_genesis(chain_id), parent_action);
+            let block = create_block(&parent, Some(Action::Refute(refutation.into())));
+            assert_eq!(application.verify(block, vec![parent]).await, expected, "{version:?}");
+        }
+    })
+    .unwrap();
+}

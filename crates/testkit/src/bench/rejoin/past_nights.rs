@@ -13,7 +13,8 @@ use gerdt_types::archive::{ARCHIVED_TABLE_IDS, hash_page, list_new_pages};
 use gerdt_types::limits::{MAX_SLOT_COUNT, MAX_TRANSACTION_BYTES};
 use gerdt_types::tables::{
     ArchiveRoots, BatchNames, Batches, DeclaredBatches, JobNames, JobSpecs, Jobs, NewPages,
-    PaymentEntries, PaymentLogs, ProgramChunks, Programs, Receipts, Table, Tasks,
+    PaymentEntries, PaymentLogs, ProgramChunks, Programs, Receipts, RetiredCommitments, Table,
+    Tasks,
 };
 use gerdt_types::{
     AccountId, Action, Amount, Batch, BatchEvent, BatchNumber, BatchSpec, Block, Changes, Expiry,
@@ -33,12 +34,13 @@ const STEP_COUNT: u64 = 10_000;
 const JOBS_PER_TRANSACTION: usize = 256;
 const ROWS_PER_COMMIT: usize = 200_000;
 /// The live tables that outlast a night. The others describe workers and heights that the devnet lacks.
-const KEPT_TABLE_IDS: [u8; 9] = [
+const KEPT_TABLE_IDS: [u8; 10] = [
     ArchiveRoots::ID,
     Batches::ID,
     BatchNames::ID,
     Programs::ID,
     ProgramChunks::ID,
+    RetiredCommitments::ID,
     PaymentLogs::ID,
     PaymentEntries::ID,
     DeclaredBatches::ID,
