@@ -13,4 +13,4 @@ A semaphore enforced that in order of arrival, which [undid the lending of cores
 
 **Programs have no permit.** A loaded program takes up to 300 MiB, so the waiting leases of 20 owners can hold 6 GiB. Under a permit, owners' interleaved jobs would load a program
 and lose its translations at almost every job, and no deadline allows for that: 1,600 jobs that mostly missed the cache took 87 s of CPU time instead of 7 s.
-The better fix is a smaller listing, which now decodes a program's constants too.
+Instead the listing omits a program's constants, so only megabytes of instructions, or a crafted file, reach that size.

@@ -7,6 +7,7 @@ use gerdt_vm::layout::PAGE_BYTES;
 use gerdt_vm::merkle::ZERO_PAGE;
 use gerdt_vm::{Cpu, Hash, Memory, RoutineImage, Status, StepError, TerminalState, Witness};
 
+use crate::address_space::DataFile;
 use crate::float_mode::DefaultFloatMode;
 use crate::memory::GuestMemory;
 use crate::partial_snapshot::PartialSnapshot;
@@ -45,9 +46,9 @@ impl Instance {
     /// Creates the state before the first step.
     pub fn new(job: &JobDefinition) -> Result<Self, EngineError> {
         let (program, initial) = (job.program.clone(), job.create_initial_memory()?);
-        let data_file = job.data.as_ref().map(|data| program.open_data_file(data)).transpose()?;
+        let data_file = job.data.as_deref().map(DataFile::open).transpose()?;
         let cpu = initial.get_cpu().clone();
-        let memory = GuestMemory::new(initial, &program.image, data_file.as_deref())?;
+        let memory = GuestMemory::new(initial, &program.image, data_file.as_ref())?;
         Ok(Self { program, cpu, memory, logged_hashes: Vec::new() })
     }
 

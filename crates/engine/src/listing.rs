@@ -6,7 +6,7 @@ use gerdt_vm::{Instruction, MachineVersion, Program};
 /// Bounds a program's memory and loading time. Linkers put constants after the instructions.
 const MAX_LISTED_BYTES: u64 = 8 << 20;
 
-/// The code range, decoded from its start. The next instruction has the next index.
+/// The code range without its final constants, decoded from its start. The next instruction has the next index.
 ///
 /// An instruction that overlaps or follows these has no index, and only [`gerdt_vm::execute_step`] runs it.
 pub(crate) struct Listing {
@@ -42,7 +42,8 @@ impl Listing {
             let length = version.get_instruction_length(program.read_code(pc, 2)? as u32);
             Some((program.read_code(pc, length as usize)? as u32, length))
         };
-        while pc < MAX_LISTED_BYTES && program.read_code(pc, 2).is_some() {
+        let end = program.get_text_end().min(MAX_LISTED_BYTES);
+        while pc < end && program.read_code(pc, 2).is_some() {
             let (mut instruction, length) = match fetch_encoding(pc) {
                 Some((bits, length)) => (version.decode_instruction(bits), length),
                 None => (Instruction::Illegal, 2),

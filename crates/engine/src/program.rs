@@ -1,13 +1,11 @@
 //! A program prepared for one engine.
 
-use std::sync::Arc;
-use std::{fmt, io};
+use std::{fmt, sync::Arc};
 
-use gerdt_vm::{MachineVersion, Program, ProgramCommitment, SharedData, layout::PAGE_BYTES};
+use gerdt_vm::{MachineVersion, Program, ProgramCommitment, layout::PAGE_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::EngineError;
-use crate::address_space::DataFile;
 use crate::interpreter::Interpreter;
 use crate::listing::Listing;
 use crate::translator::Translator;
@@ -75,10 +73,6 @@ impl LoadedProgram {
             .then(|| Translator::new(image.clone(), listing))
             .transpose()?;
         Ok(Arc::new(Self { image, interpreter, translator, routine }))
-    }
-
-    pub(crate) fn open_data_file(&self, data: &SharedData) -> io::Result<Arc<DataFile>> {
-        DataFile::open(data).map(Arc::new)
     }
 
     /// Returns the approximate memory of the program and its routine, without translations.

@@ -90,6 +90,8 @@ pub(crate) struct Executable<'a> {
     pub entry: u64,
     pub code_end: u64,
     pub image_end: u64,
+    /// The end of the last executable section, or else `code_end`.
+    pub text_end: u64,
 }
 
 type ElfFile<'a> = ElfBytes<'a, LittleEndian>;
@@ -129,7 +131,13 @@ pub(crate) fn parse_executable(
     let table_bytes =
         file.segments().map_or(0, |table| table.len()) * PROGRAM_HEADER_BYTES as usize;
     let program_headers = &bytes[file.ehdr.e_phoff as usize..][..table_bytes];
-    Ok(Executable { version, program_headers, segments, entry, code_end, image_end })
+    let sections = file.section_headers().into_iter().flatten();
+    let text_end = (sections
+        .filter(|section| section.sh_flags & u64::from(abi::SHF_EXECINSTR) != 0))
+    .map(|section| section.sh_addr.saturating_add(section.sh_size))
+    .max()
+    .unwrap_or(code_end);
+    Ok(Executable { version, program_headers, segments, entry, code_end, image_end, text_end })
 }
 
 pub(crate) fn validate_size(size_bytes: u64, limit_bytes: u64) -> Result<(), ElfError> {

@@ -73,6 +73,7 @@ pub struct Program {
     commitment: ProgramCommitment,
     /// The bytes of the code range.
     code: Vec<u8>,
+    text_end: u64,
     pages: BTreeMap<u64, Box<Page>>,
     nodes: NodeCache,
     routine: Option<(Arc<Self>, RoutineImage)>,
@@ -201,7 +202,8 @@ impl Program {
             code_end: executable.code_end,
             static_bytes: executable.image_end.saturating_sub(executable.code_end),
         };
-        let mut program = Self { commitment, code: Vec::new(), pages, nodes, routine };
+        let text_end = executable.text_end.max(PROGRAM_BASE);
+        let mut program = Self { commitment, code: Vec::new(), text_end, pages, nodes, routine };
         if has_code {
             let page_indices = code_start / PAGE_BYTES..executable.code_end / PAGE_BYTES;
             program.code =
@@ -213,6 +215,11 @@ impl Program {
     /// Returns the payout routine that runs after this model.
     pub fn get_routine(&self) -> Option<(&Arc<Self>, RoutineImage)> {
         self.routine.as_ref().map(|(program, image)| (program, *image))
+    }
+
+    /// Returns the address from which the file's sections have only constants. It is untrusted, and may affect only speed.
+    pub fn get_text_end(&self) -> u64 {
+        self.text_end
     }
 
     /// Returns the commitment from which c_0 follows.

@@ -185,3 +185,27 @@ fn a_loop_that_crosses_the_end_of_the_listing_agrees() {
     let actual = crate::differential::compute_output(job).trace.terminal_state;
     assert_eq!(Some(actual), reference.get_terminal_state());
 }
+
+#[test]
+fn sections_change_the_size_of_a_loaded_program_but_not_its_trace() {
+    let workload = workloads::Workload { steps: 100_000, ..Default::default() };
+    let elf = workload.get_elf();
+    let read_field = |offset: usize| u64::from_le_bytes(elf[offset..][..8].try_into().unwrap());
+    let (table_offset, section_count) = (read_field(0x28) as usize, read_field(0x3c) as u16);
+    let offsets = (0..section_count.into()).map(|index: usize| table_offset + 64 * index);
+    // These are the `sh_size` of each section with `SHF_EXECINSTR`.
+    let size_offsets =
+        offsets.filter(|offset| read_field(offset + 8) & 4 != 0).map(|offset| offset + 32);
+    let [short, actual, long] = [Some(6), None, Some(u64::MAX)].map(|size_bytes| {
+        let mut elf = elf.to_vec();
+        for (offset, size_bytes) in size_offsets.clone().zip(size_bytes.iter().cycle()) {
+            elf[offset..][..8].copy_from_slice(&size_bytes.to_le_bytes());
+        }
+        let program = load_program(&elf, Engine::default());
+        let job = JobDefinition { program, ..crate::support::create_job(workload, 1 << 20) };
+        let output = create_execution(&job).compute_trace(&Cancellation::default()).unwrap();
+        (job.program.estimate_size_bytes(), output.trace)
+    });
+    assert!(short.0 < actual.0 && actual.0 < long.0, "{:?}", [short.0, actual.0, long.0]);
+    assert_eq!([&short.1, &long.1], [&actual.1; 2]);
+}
