@@ -6,8 +6,8 @@
 
 **Cause.** `LoadedProgram` owned the copy that guests map.
 
-**Fix.** `SharedData` owns it, so all programs share it and it ends with the file. A worker also closes the copies of unused cached files when it needs another. A busy thread's spare memories kept up to eight files too; now they count against its 64 MiB.
+**Fix.** `SharedData` owns it, so all programs share it and it ends with the file. A worker also closes the copies of unused cached files when it needs another.
 
 **Cost.** A cached file that is used again is copied again.
 
-**Test.** `only_the_latest_data_file_keeps_its_host_file_whatever_the_programs` and `a_thread_does_not_keep_the_large_data_file_of_an_earlier_job`.
+**Test.** `only_the_latest_data_file_keeps_its_host_file_whatever_the_programs`.

@@ -48,8 +48,6 @@ impl DataFile {
 /// The addresses that the guest can load from are accessible, and the rest of the reservation faults.
 pub(crate) struct AddressSpace {
     pub mapping: Mapping,
-    /// The file that `mapping` keeps in memory.
-    pub data: Option<DataCommitment>,
     /// Page-aligned.
     readable_ranges: [Range<u64>; 5],
     /// Present if the last run of translated code has left its write protection in place.
@@ -98,12 +96,7 @@ impl AddressSpace {
                 }
             }
         }
-        Ok(Self {
-            mapping,
-            data: data.map(|data| data.commitment),
-            readable_ranges,
-            protection: None,
-        })
+        Ok(Self { mapping, readable_ranges, protection: None })
     }
 
     /// Undoes the translator's protection of `addresses`, which are readable.

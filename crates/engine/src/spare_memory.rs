@@ -28,16 +28,10 @@ pub(crate) fn offer_memory(mut memory: GuestMemory) {
     }
     memory.initial.close_dataset();
     memory.dataset = Default::default();
-    // A memory keeps its data file and the mapped copy. The worker's cache has the latest file anyway.
-    let latest_data = memory.space.data;
-    let compute_size_bytes = |memory: &GuestMemory| {
-        let data = memory.space.data.filter(|&data| Some(data) != latest_data);
-        memory.get_resident_bytes() + data.map_or(0, |data| 2 * data.length_bytes)
-    };
     MEMORIES.with_borrow_mut(|memories| {
         memories.push(memory);
         while memories.len() > MAX_SPARE_COUNT
-            || memories.iter().map(compute_size_bytes).sum::<u64>() > MAX_SPARE_BYTES
+            || memories.iter().map(GuestMemory::get_resident_bytes).sum::<u64>() > MAX_SPARE_BYTES
         {
             memories.remove(0);
         }

@@ -218,15 +218,3 @@ fn jobs_that_reuse_a_memory_agree() {
         }
     });
 }
-
-#[test]
-fn a_thread_does_not_keep_the_large_data_file_of_an_earlier_job() {
-    let files = [1, 2].map(|byte| {
-        let data = std::sync::Arc::new(gerdt_vm::SharedData::new(vec![byte; 40 << 20]).unwrap());
-        let mut job = create_job(Workload { steps: 1000, ..Workload::default() }, 1 << 20);
-        (job.config.data, job.data) = (Some(data.get_commitment()), Some(data.clone()));
-        create_execution(&job).compute_trace(&Cancellation::default()).unwrap();
-        std::sync::Arc::downgrade(&data)
-    });
-    assert_eq!(files.map(|file| file.strong_count()), [0, 1]);
-}
