@@ -6,6 +6,6 @@
 
 **Cause.** All rows of all tables shared one reference, so that a growing table could repeat them.
 
-**Fix.** A table's debit has no reference, as the guide says. A return whose debit is in two different tables now needs a declaration, also if release 0.6.0 imported the first.
+**Fix.** A table's debit has no reference, as the guide says. A return whose debit is in two different tables now needs a declaration, unless [release 0.6.0 imported the first](reimported-table-becomes-second-debit.md).
 
 **Test.** `two_debits_without_a_true_reference_are_not_one`.

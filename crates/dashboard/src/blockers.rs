@@ -107,7 +107,7 @@ impl BlockerSource<'_> {
         }
         blockers.extend(self.overview.runs.iter().filter_map(|run| {
             self.create_task(
-                Some(&run.conflicts),
+                run.answers.get(&BankStatus::Conflict),
                 "payment(s) of one run have answers that contradict each other.",
                 "Ask the bank, and declare each as unpaid, reinstated or partly paid with `gerdt payment reconcile`.",
             )
@@ -186,7 +186,7 @@ impl BlockerSource<'_> {
 
     /// Names the owner's other tasks, which keep no further job from being paid.
     pub fn list_tasks(&self) -> Vec<Blocker> {
-        let Overview { payments, totals, unsettled_count, .. } = self.overview;
+        let Overview { payments, totals, runs, unsettled_count, .. } = self.overview;
         let mut refused = Total::default();
         for view in self.snapshot.iter_jobs().filter(|view| view.payment == PaymentState::Payable) {
             if let Some(row) = view.payment_row
@@ -232,8 +232,18 @@ impl BlockerSource<'_> {
                 "Recover the difference from their beneficiaries.",
             ),
         ];
+        let cancelled_runs =
+            runs.iter().filter(|run| run.state == RunState::Cancelled).map(|run| {
+                let problem = "payment(s) of a cancelled run have reached the bank.";
+                (
+                    Some(&run.conflicts),
+                    problem,
+                    "`gerdt payment recoverable` shows whether a later run has repeated them.",
+                )
+            });
         tasks
             .into_iter()
+            .chain(cancelled_runs)
             .filter_map(|(total, problem, action)| self.create_task(total, problem, action))
             .collect()
     }

@@ -29,6 +29,15 @@ pub struct EventLog {
     state: Arc<Mutex<LogState>>,
 }
 
+/// Releases up to 0.6.0 write no suffix, and recognize an event by the id without it.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct LogLine {
+    #[serde(flatten)]
+    event: Event,
+    #[serde(default)]
+    id_suffix: String,
+}
+
 /// The lines that this process has read.
 #[derive(Default)]
 struct LogState {
@@ -37,7 +46,7 @@ struct LogState {
     open_file: Option<File>,
     length_bytes: u64,
     events: Vec<Event>,
-    /// Without the suffix that names the source, which releases up to 0.6.0 did not write.
+    /// Without their suffixes.
     ids: HashSet<String>,
     /// Commits to the ids so far, in order.
     digest: Option<Hash>,
@@ -67,7 +76,9 @@ fn acquire_lock(file: &File) -> io::Result<()> {
 }
 
 impl LogState {
-    fn add_event(&mut self, mut event: Event) {
+    fn add_event(&mut self, LogLine { mut event, id_suffix }: LogLine) {
+        self.ids.insert(event.id.clone());
+        event.id += &id_suffix;
         let digest = *self.digest.insert(hash_value("event cursor", &(self.digest, &event.id)));
         event.cursor = format!("{}-{:.12}", self.events.len() + 1, digest.to_string());
         match &event.kind {
@@ -75,8 +86,6 @@ impl LogState {
             EventKind::QuorumRestored(row) => self.quorum = (false, row.height),
             _ => {}
         }
-        let suffix = format_id_suffix(&event.source);
-        self.ids.insert(event.id.strip_suffix(&suffix).unwrap_or(&event.id).to_owned());
         self.events.push(event);
     }
 
@@ -113,8 +122,8 @@ impl LogState {
             if !line.ends_with(b"\n") && (self.length_bytes > 0 || is_event_prefix) {
                 return file.set_len(self.length_bytes);
             }
-            let event = serde_json::from_slice::<Event>(&line).ok();
-            let event = event.filter(|event| event.source == source).ok_or_else(|| {
+            let event = serde_json::from_slice::<LogLine>(&line).ok();
+            let event = event.filter(|row| row.event.source == source).ok_or_else(|| {
                 io::Error::other(format!(
                     "line {} is no event of this chain and owner; move the file away, and the \
                      events of batches are read from the ledger again",
@@ -206,8 +215,8 @@ impl EventLog {
             let mut lines = Vec::new();
             for mut event in events.into_iter().filter(|event| state.is_new(event)) {
                 event.source.clone_from(&log.source);
-                event.id += &format_id_suffix(&log.source);
-                serde_json::to_writer(&mut lines, &event)?;
+                let id_suffix = format_id_suffix(&log.source);
+                serde_json::to_writer(&mut lines, &LogLine { event, id_suffix })?;
                 lines.push(b'\n');
             }
             if lines.is_empty() {
@@ -291,6 +300,7 @@ mod tests {
         let mut ids = Vec::new();
         for log in [log, other_log] {
             log.append_events(create_events(&[0, 1])).await.unwrap();
+            assert!(fs::read_to_string(&log.path).unwrap().contains(r#""id":"1","#));
             ids.extend(log.read_events(None).await.unwrap().into_iter().map(|event| event.id));
         }
         assert!(

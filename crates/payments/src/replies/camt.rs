@@ -107,6 +107,15 @@ pub(super) fn list_entries(text: &str) -> Result<Vec<BankEntry>, quick_xml::DeEr
     if details.is_empty() {
         details.push(Details::default());
     }
+    // Some banks give a batch and its transactions an element each.
+    if let [header, list] = &mut details[..]
+        && header.transactions.is_empty()
+        && !list.transactions.is_empty()
+        && (&list.batch.message_id, &list.batch.instruction_id) == (&None, &None)
+    {
+        header.transactions = std::mem::take(&mut list.transactions);
+        details.pop();
+    }
     for Details { batch, transactions } in &details {
         let transactions =
             if transactions.is_empty() { &no_transaction } else { &transactions[..] };
@@ -120,12 +129,11 @@ pub(super) fn list_entries(text: &str) -> Result<Vec<BankEntry>, quick_xml::DeEr
             entries.push(row);
         }
     }
-    // The amount of a booking that nets debits and credits is no total of either.
     if let [first, others @ ..] = &mut entries[..]
         && !others.is_empty()
-        && others.iter().all(|row| row.is_debit == first.is_debit)
     {
-        first.collective_booking = entry.amount.map(|amount| (others.len() + 1, amount));
+        let is_debit = entry.direction.as_deref().map(str::trim) == Some("DBIT");
+        first.collective_booking = entry.amount.map(|amount| (others.len() + 1, amount, is_debit));
     }
     Ok(entries)
 }
@@ -167,6 +175,12 @@ fn create_entry(entry: &Booking, batch: &References, transaction: &Booking) -> B
         reverses_credit: answer == Some(BankAnswer::UnclearDebit),
         ..BankEntry::default()
     };
+    let references = [&entry.entry_reference, &transaction.references.entry_reference];
+    let mut references =
+        references.into_iter().flatten().map(|text| text.trim().to_ascii_lowercase());
+    row.former_reference = (references
+        .find(|text| !matches!(&**text, "" | "notprovided" | "nonref")))
+    .filter(|text| Some(text) != row.booking_reference.as_ref());
     let remarks = Vec::from_iter(levels.iter().filter_map(|level| level.text.as_deref()));
     row.add_reasons(transaction.return_information.as_ref().as_slice(), &remarks);
     row

@@ -48,14 +48,16 @@ pub(super) struct BankEntry {
     pub reverses_credit: bool,
     /// The number of payments that it is about, if a status report states that.
     pub payment_count: Option<usize>,
-    /// On the first transaction of a collective booking: their number, and the booked amount.
-    pub collective_booking: Option<(usize, Money)>,
+    /// On the first transaction of a collective booking: their number, the booked amount, and whether that is a debit.
+    pub collective_booking: Option<(usize, Money, bool)>,
     /// The ways in which the bank states the amount.
     pub amounts: Vec<Money>,
     pub reason: Option<String>,
     pub booking_date: Option<u32>,
     /// `AcctSvcrRef`, which most banks repeat in each report of one booking.
     pub booking_reference: Option<String>,
+    /// The reference under which release 0.6.0 has recorded the debit, if that is now a placeholder.
+    pub former_reference: Option<String>,
     /// Whether it is a rejection in a status report, which names a file but not which copy of it.
     pub may_reject_copy: bool,
     /// Whether its reason or text calls the payment a duplicate.

@@ -57,6 +57,8 @@ pub struct Matcher<'a> {
     /// The batches that the files name.
     pub batches: BTreeMap<BatchNumber, BatchHistory>,
     answers: BTreeMap<ReplyKey, BTreeSet<(usize, Option<BookingId>)>>,
+    /// By batch and run, the position and id of each debit that the log has. Filled on demand.
+    recorded_debits: HashMap<(BatchNumber, usize), HashSet<(usize, BookingId)>>,
     pub unmatched: Vec<UnmatchedEntry>,
 }
 
@@ -80,6 +82,7 @@ impl<'a> Matcher<'a> {
             targets,
             batches,
             answers,
+            recorded_debits: HashMap::new(),
             unmatched,
         }
     }
@@ -175,13 +178,30 @@ impl<'a> Matcher<'a> {
     ) {
         let is_debit = answer == BankAnswer::UnclearDebit
             || (entry.is_debit && answer != BankAnswer::UnclearCredit);
-        let hash = is_debit.then(|| {
-            // Without a reference, a debit may differ from that of any other entry.
-            let location = (self.files[file_index].digest, answer, entry.payment_id.is_some());
-            let source = entry.booking_reference.as_ref().ok_or(location);
-            hash_value("bank debit", &(source, entry.booking_date, occurrence))
-        });
-        let booking_id = hash.map(|hash| std::array::from_fn(|index| hash.0[index]));
+        // Without a reference, a debit may differ from that of any other entry.
+        let location = (self.files[file_index].digest, answer, entry.payment_id.is_some());
+        let derive_id = |reference: Option<&String>| -> BookingId {
+            let source = reference.ok_or(location);
+            let hash = hash_value("bank debit", &(source, entry.booking_date, occurrence));
+            std::array::from_fn(|index| hash.0[index])
+        };
+        let mut booking_id = is_debit.then(|| derive_id(entry.booking_reference.as_ref()));
+        // Under another id, a debit that is imported again would be a second one.
+        if let Some(reference) = entry.former_reference.as_ref().filter(|_| is_debit) {
+            let (run, former_id) =
+                (&self.batches[&target.batch].runs[target.run_index], derive_id(Some(reference)));
+            let recorded =
+                self.recorded_debits.entry((target.batch, target.run_index)).or_insert_with(|| {
+                    let debits = run.replies.iter().flat_map(|reply| {
+                        list_positions(reply, run.payments.len())
+                            .zip(reply.booking_ids.iter().copied().cycle())
+                    });
+                    debits.collect()
+                });
+            if recorded.contains(&(target.start, former_id)) {
+                booking_id = Some(former_id);
+            }
+        }
         let key = ReplyKey {
             is_release: is_release(answer),
             file_index,

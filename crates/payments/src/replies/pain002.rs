@@ -132,7 +132,8 @@ fn create_file_entry(levels: &[&Status]) -> BankEntry {
         answer => answer,
     });
     let source = levels.iter().find(|level| level.code.is_some());
-    let payment_count = source.and_then(|level| level.payment_count.trim().parse().ok());
+    let payment_count =
+        source.and_then(|level| level.payment_count.trim().parse().ok()).filter(|&count| count > 0);
     BankEntry { answer, payment_count, ..entry }
 }
 

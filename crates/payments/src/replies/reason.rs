@@ -8,21 +8,27 @@ use serde::Deserialize;
 const DUPLICATE_CODES: [&str; 8] = ["AM05", "DUPL", "DU01", "DU02", "DU03", "DU04", "DU05", "RF01"];
 /// The codes that state no reason.
 const UNSPECIFIED_CODES: [&str; 4] = ["NARR", "MS01", "MS02", "MS03"];
-/// How banks' own words for a duplicate start. A match can only withhold a release.
-const DUPLICATE_STEMS: [&str; 13] = [
-    "dupli",
-    "doubl",
-    "doppel",
-    "doppi",
-    "dubbel",
-    "dublet",
-    "dubbl",
-    "twice",
+/// Parts of banks' own words for a duplicate, which no name or other reason has. A match can only withhold a release.
+const DUPLICATE_STEMS: [&str; 19] = [
     "already ex",
     "already paid",
     "already processed",
     "bereits ausgef",
     "bereits bezahlt",
+    "doppelbuch",
+    "doppeleinreich",
+    "doppelt",
+    "doppelzahl",
+    "doppio pag",
+    "double book",
+    "double pay",
+    "doublon",
+    "dubbel betaal",
+    "dubbele betal",
+    "dublette",
+    "dupli",
+    "en double",
+    "twice",
 ];
 /// ISO 20022's reasons that have no digit.
 const LETTER_CODES: [&str; 20] = [

@@ -139,7 +139,9 @@ impl<'a> Answers<'a> {
         if reply.answer != BankAnswer::Accepted {
             self.release_reason = self.release_reason.max(reason);
         }
-        self.last_booking_date = self.last_booking_date.max(date);
+        if !matches!(reply.answer, BankAnswer::Rejected | BankAnswer::UnclearRejection) {
+            self.last_booking_date = self.last_booking_date.max(date);
+        }
         self.has_answer = true;
     }
 
@@ -179,6 +181,7 @@ impl<'a> Answers<'a> {
         match (self.declaration, self.first_return_date, self.debits) {
             (Some((date, _)), ..) if Some(date) < self.last_booking_date => BankStatus::Conflict,
             (Some((_, Amount::ZERO)), ..) => BankStatus::Returned,
+            (Some((date, _)), ..) if Some(date) < self.last_rejection_date => BankStatus::Conflict,
             (Some(_), ..) => BankStatus::Paid,
             (_, None, Debits::Absent) if self.is_rejected && !is_paid => BankStatus::Rejected,
             _ if self.has_unclear_credit => BankStatus::Conflict,

@@ -70,6 +70,7 @@ pub(super) fn parse_table(bytes: &[u8]) -> Result<Vec<BankEntry>, TableError> {
             answer: Some(answer),
             is_debit: answer == BankAnswer::Paid && booking_date.is_some(),
             booking_date,
+            former_reference: Some(String::new()),
             amounts: Vec::from_iter(amount),
             ..BankEntry::default()
         };

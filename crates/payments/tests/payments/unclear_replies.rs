@@ -293,3 +293,91 @@ fn a_table_has_no_unread_column_that_could_change_its_answer() {
         assert!(error.contains(&format!("unknown column {heading:?}")), "{error}");
     }
 }
+
+#[test]
+fn a_collective_booking_is_net_of_its_charges_and_counts_its_batch_once() {
+    let TestRun { message_id, ids, .. } = &create_run();
+    let create_entry = |total, direction, details: &str| {
+        format!(
+            r#"<BkToCstmrStmt><Ntry><Amt Ccy="EUR">{total}</Amt><CdtDbtInd>{direction}</CdtDbtInd><Sts>BOOK</Sts>{details}</Ntry></BkToCstmrStmt>"#
+        )
+    };
+    let list_transactions = |fields: &str| {
+        String::from_iter(ids.iter().map(|id| {
+            format!("<TxDtls><Refs><EndToEndId>{id}</EndToEndId></Refs>{fields}</TxDtls>")
+        }))
+    };
+    let charge = r#"<TxDtls><Amt Ccy="EUR">0.05</Amt><CdtDbtInd>DBIT</CdtDbtInd></TxDtls>"#;
+    let returns = format!("<NtryDtls>{}{charge}</NtryDtls>", list_transactions("<RtrInf/>"));
+    assert_statuses(&[create_entry("0.55", "CRDT", &returns)], [Returned; 3]);
+    assert_statuses(&[create_entry("0.05", "CRDT", &returns)], [Conflict; 3]);
+    let batch =
+        format!(r#"<Btch><PmtInfId>{message_id}</PmtInfId><TtlAmt Ccy="EUR">0.60</TtlAmt></Btch>"#);
+    let debits =
+        format!("<NtryDtls>{batch}</NtryDtls><NtryDtls>{}</NtryDtls>", list_transactions(""));
+    let mut run = create_run();
+    assert_eq!(run.import_file(&create_entry("0.60", "DBIT", &debits), false), (1, vec![]));
+    assert_eq!(run.list_statuses(), [Paid; 3]);
+}
+
+#[test]
+fn a_second_debit_in_another_message_of_the_file_is_listed() {
+    let TestRun { ids, .. } = &create_run();
+    let create_debit =
+        |day, reference| create_dated_statement(false, day, &[(Debit(&ids[0], 10), reference)]);
+    for (day, reference, problem_count) in
+        [(1, Some(1), 0), (1, None, 0), (1, Some(2), 1), (2, None, 1)]
+    {
+        let text = create_envelope(&[&create_debit(1, Some(1)), &create_debit(day, reference)]);
+        assert_eq!(create_run().import_file(&text, false).1.len(), problem_count, "{text}");
+    }
+}
+
+#[test]
+fn a_later_rejection_contradicts_only_a_declaration_that_something_is_paid() {
+    let TestRun { message_id, ids, .. } = &create_run();
+    let rejection = create_status_report(message_id, "PART", &[(&ids[0], "RJCT AC04")]);
+    for (status, expected) in [("unpaid", Returned), ("reinstated", Conflict)] {
+        let declaration =
+            format!("payment_id,status,booking_date\n{},{status},2026-02-28\n", ids[0]);
+        assert_statuses(&[declaration, rejection.clone()], [expected, Accepted, Accepted]);
+    }
+}
+
+#[test]
+fn a_name_or_another_reason_is_no_duplicate() {
+    for reason in
+        ["please double-check", "Retour J. Dubbeldam", "Doppelmayr", "account already closed"]
+    {
+        let texts = list_refusals(reason);
+        for text in [&texts[0], &texts[3]] {
+            let mut run = create_run();
+            assert_eq!(run.import_file(text, false), (1, vec![]), "{text}");
+            assert!(run.list_statuses()[0].is_released(), "{text}");
+        }
+    }
+}
+
+#[test]
+fn a_debit_that_release_0_6_0_has_recorded_is_no_second_one() {
+    use gerdt_types::{BankAnswer, BankReply, Hash, hash_value};
+    let TestRun { ids, .. } = &create_run();
+    let table = format!("payment_id,status,booking_date\n{},paid,2026-03-01\n", ids[0]);
+    let statement =
+        create_dated_statement(false, 1, &[(Debit(&ids[0], 10), Some(7))]).replace("R7", "N/A");
+    for (text, reference) in [(table, ""), (statement, "n/a")] {
+        let (mut run, booking_date) = (create_run(), Some(20_260_301));
+        let source = Ok::<_, (Hash, BankAnswer, bool)>(reference);
+        let hash = hash_value("bank debit", &(source, booking_date, 1u32));
+        let recorded = &mut run.batch.runs[0];
+        recorded.replies.push(BankReply {
+            run_sequence: recorded.sequence,
+            answer: BankAnswer::Paid,
+            reason: None,
+            booking_date,
+            position_ranges: vec![(0, 1)],
+            booking_ids: vec![std::array::from_fn(|index| hash.0[index])],
+        });
+        assert_eq!(run.import_file(&text, false), (0, vec![]), "{text}");
+    }
+}

@@ -316,3 +316,22 @@ async fn a_corrected_job_names_its_correction() {
     assert_eq!(panel["row"]["job_id"], "d");
     assert!(panel.to_string().contains("fixed"), "known issue dashboard-omits-corrections");
 }
+
+#[tokio::test]
+async fn a_cancelled_run_that_the_bank_has_paid_blocks_nothing() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    fs::write(network.get_file_path("jobs.csv"), format!("{HEADER}a,acme,0.01,100000,0\n"))
+        .unwrap();
+    network.run_command("settle jobs.csv --batch-id night --output first.csv").await;
+    network.run_command("payment cancel night --run-id settle").await;
+    let text = fs::read_to_string(network.get_file_path("first.csv")).unwrap();
+    let id = text.lines().nth(1).unwrap().split(',').nth(5).unwrap();
+    fs::write(network.get_file_path("replies.csv"), format!("payment_id,status\n{id},paid\n"))
+        .unwrap();
+    network.run_failing_command("payment reconcile replies.csv").await;
+    let (_server, url) = start_dashboard(&network, &format_cutoff(7200)).await;
+    let overview = fetch_json(&url, "batches/0").await;
+    assert_eq!(overview["blockers"], serde_json::json!([]));
+    assert!(overview["tasks"].to_string().contains("cancelled run"), "{overview}");
+}

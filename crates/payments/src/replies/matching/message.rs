@@ -43,7 +43,32 @@ impl Matcher<'_> {
     pub(super) fn match_file(&mut self, file_index: usize) -> Vec<Total> {
         let mut occurrences = Occurrences::new();
         let indexes = 0..self.files[file_index].messages.len();
-        indexes.flat_map(|index| self.match_message(file_index, index, &mut occurrences)).collect()
+        let totals = Vec::from_iter(
+            indexes.flat_map(|index| self.match_message(file_index, index, &mut occurrences)),
+        );
+        self.list_repeated_debits(file_index);
+        totals
+    }
+
+    /// Lists each debit that an earlier message of the file has booked on another day or under another reference.
+    fn list_repeated_debits(&mut self, file_index: usize) {
+        let (file, mut first_debits) = (&self.files[file_index], HashMap::new());
+        for (message_index, entries) in file.messages.iter().enumerate() {
+            for entry in entries.iter().filter(|entry| entry.is_debit && entry.answer == Some(Paid))
+            {
+                let Some(target) = self.find_target(entry) else { continue };
+                let (first_index, first) =
+                    *first_debits.entry(target).or_insert((message_index, entry));
+                let references =
+                    first.booking_reference.as_ref().zip(entry.booking_reference.as_ref());
+                if first_index != message_index
+                    && (first.booking_date != entry.booking_date
+                        || references.is_some_and(|(left, right)| left != right))
+                {
+                    self.unmatched.push(entry.describe_problem(file, REPEATED_DEBIT.into()));
+                }
+            }
+        }
     }
 
     fn find_target(&self, entry: &BankEntry) -> Option<Target> {
@@ -234,18 +259,20 @@ impl Matcher<'_> {
     fn check_totals(&self, entries: &[BankEntry]) -> HashMap<usize, String> {
         let mut problems = HashMap::new();
         for (start, first) in entries.iter().enumerate() {
-            let Some((count, money)) = &first.collective_booking else { continue };
+            let Some((count, money, is_debit)) = &first.collective_booking else { continue };
             let Some(total) = money.parse_amount(self.currency) else { continue };
-            let (mut sum, mut is_exact) = (Amount::ZERO, true);
+            let (mut sum, mut net_total, mut is_exact) = (Amount::ZERO, total, true);
             for entry in &entries[start..start + count] {
                 let target = self.find_target(entry).filter(|_| entry.payment_id.is_some());
                 let amount = entry.find_amount(self.currency);
                 // A stated amount may leave out charges, and a foreign payment's is unknown.
                 is_exact &= amount.is_none() && target.is_some();
                 let amount = amount.or(target.map(|target| target.amount)).unwrap_or_default();
-                sum.0 = sum.0.saturating_add(amount.0);
+                // A transaction in the other direction, such as a charge, is netted against the rest.
+                let side = if entry.is_debit == *is_debit { &mut sum } else { &mut net_total };
+                side.0 = side.0.saturating_add(amount.0);
             }
-            if total < sum || (is_exact && total != sum) {
+            if net_total < sum || (is_exact && net_total != sum) {
                 let problem =
                     format!("its booking has {total} {} for payments of {sum}", self.currency);
                 problems.extend((start..start + count).map(|index| (index, problem.clone())));
