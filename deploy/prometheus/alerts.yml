@@ -80,7 +80,7 @@ groups:
         expr: gerdt_validator_storage_complete == 0 and gerdt_validator_voting == 1
         for: 1h
         labels: {severity: warning}
-        annotations: {summary: The validator lacks a part of the datasets, results or archive}
+        annotations: {summary: The validator lacks shards or pages of the archive}
 
       - alert: GerdtClockWrong
         expr: gerdt_validator_clock_error_seconds > 10

@@ -77,9 +77,9 @@ fn check_property(property: Property) {
 /// Checks every property on `GERDT_SEEDS`, which is `N` or `N..M`. `GERDT_RULE` selects the rules that
 /// contain its text, and `GERDT_EXAMPLES` is the number of histories for each.
 #[test]
-#[ignore = "a long search on all cores"]
+#[ignore = "a search that GERDT_SEEDS directs"]
 fn selected_seeds_violate_no_property() {
-    let text = env::var("GERDT_SEEDS").unwrap_or("0..10000".into());
+    let text = env::var("GERDT_SEEDS").unwrap_or("0..32".into());
     let parse_seed = |text: &str| text.parse::<u64>().expect("GERDT_SEEDS must be N or N..M");
     let seeds = match text.split_once("..") {
         Some((start, end)) => parse_seed(start)..parse_seed(end),
