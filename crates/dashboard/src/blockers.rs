@@ -99,7 +99,9 @@ impl BlockerSource<'_> {
             "ambiguous job(s) need an answer.",
             "`gerdt payment export --dry-run` asks the question.",
         ));
-        for run in self.overview.runs.iter().filter(|run| run.state == RunState::NeedsApproval) {
+        // A run without payments has no file to wait for.
+        let runs = self.overview.runs.iter().filter(|run| run.total.count > 0);
+        for run in runs.filter(|run| run.state == RunState::NeedsApproval) {
             let problem = format!("Run {} has no file until it is approved.", run.run_id);
             let action = "Review it with `gerdt payment approve`, then repeat the export.";
             let blocker = self.create_blocker(Party::Approvers, &problem, action);

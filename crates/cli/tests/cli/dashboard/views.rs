@@ -335,3 +335,29 @@ async fn a_cancelled_run_that_the_bank_has_paid_blocks_nothing() {
     assert_eq!(overview["blockers"], serde_json::json!([]));
     assert!(overview["tasks"].to_string().contains("cancelled run"), "{overview}");
 }
+
+#[tokio::test]
+async fn a_run_without_payments_awaits_no_approval() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    let write_job = |limit| {
+        fs::write(network.get_file_path("jobs.csv"), format!("{HEADER}a,acme,{limit},100000,0\n"))
+            .unwrap()
+    };
+    write_job("0.02");
+    network.run_command("settle jobs.csv --batch-id night --output first.csv").await;
+    let approver = gerdt_types::SecretKey::from_seed([7; 32]).get_public_key();
+    network
+        .run_command(&format!("account change-keys --grant {approver}=approver --approval-count 1"))
+        .await;
+    write_job("0.01");
+    network
+        .run_failing_command(
+            "settle jobs.csv --batch-id fixed --corrects night --output second.csv",
+        )
+        .await;
+    let (_server, url) = start_dashboard(&network, &format_cutoff(7200)).await;
+    let overview = fetch_json(&url, "batches/1").await;
+    assert_eq!(overview["runs"][0]["total"]["count"], 0, "{overview}");
+    assert_eq!(overview["blockers"], serde_json::json!([]));
+}
