@@ -92,6 +92,7 @@ pub(crate) fn list_records(
             cells,
             separator: Some(separator),
             is_unterminated: end > text.len(),
+            structs: Vec::new(),
         }))
     })
 }
@@ -121,7 +122,13 @@ pub(crate) fn split_line(line: &[u8], separator: u8) -> Record {
     let cells = line
         .split(|&byte| byte == separator)
         .map(|bytes| Cell::from_bytes(bytes.into(), CellKind::Text));
-    Record { line: 0, cells: cells.collect(), separator: Some(separator), is_unterminated: false }
+    Record {
+        line: 0,
+        cells: cells.collect(),
+        separator: Some(separator),
+        is_unterminated: false,
+        structs: Vec::new(),
+    }
 }
 
 /// Returns whether a space follows every separator, as in a sentence.

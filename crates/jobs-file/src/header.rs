@@ -135,12 +135,14 @@ impl Schema {
     }
 
     fn is_declared_ignored(&self, heading: &str) -> bool {
-        // The name of a Parquet struct stands for all of its fields.
-        let parents = heading.match_indices('.').map(|(index, _)| &heading[..index]);
-        let mut names = parents.filter(|_| !heading.contains(' ')).chain([heading]);
-        names.any(|name| {
-            self.declarations.ignored_headings.iter().any(|ignored| is_heading(name, ignored))
-        })
+        self.declarations.ignored_headings.iter().any(|ignored| is_heading(heading, ignored))
+    }
+
+    /// Returns whether a declaration ignores column `index` of `header`, or a struct that contains it.
+    fn is_column_ignored(&self, header: &Record, index: usize) -> bool {
+        let mut structs = header.structs.iter().filter(|(_, indices)| indices.contains(&index));
+        self.is_declared_ignored(&header.cells[index].get_text())
+            || structs.any(|(name, _)| self.is_declared_ignored(name))
     }
 
     /// Returns whether `heading` is the column `name`, in the absence of a mapping.
@@ -306,6 +308,7 @@ impl<'a> Header<'a> {
             for mapped in searches {
                 let is_match = |&index: &usize| match mapped {
                     Some(mapped) => is_heading(&headings[index], mapped),
+                    None if schema.is_column_ignored(record, index) => false,
                     None => {
                         (decode_heading(&record.cells[index].bytes).iter().map(|text| text.trim()))
                             .chain([&*headings[index]])
@@ -348,7 +351,7 @@ impl<'a> Header<'a> {
             // pandas and R write the row index there, and no shifted value can reach it.
             "" if index == 0 => Role::Ignored,
             "" => Role::Unnamed,
-            _ if schema.is_declared_ignored(heading) => Role::Ignored,
+            _ if schema.is_column_ignored(self.record, index) => Role::Ignored,
             _ if schema.refuses_other_columns => {
                 let names = Vec::from_iter(schema.list_names()).join(", ");
                 return Err(format!(
@@ -407,7 +410,7 @@ impl<'a> Header<'a> {
         (0..self.roles.len()).filter(|&index| {
             matches!(self.roles[index], Role::Ignored | Role::Unknown)
                 && self.schema.required.contains(&"limit")
-                && !self.schema.is_declared_ignored(&self.record.cells[index].get_text())
+                && !self.schema.is_column_ignored(self.record, index)
         })
     }
 

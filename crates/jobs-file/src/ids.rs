@@ -46,7 +46,7 @@ impl IdParser {
     /// Refuses a spelling that a program may have given to another id, which would then be paid twice.
     fn validate_spelling(&self, text: &str, cell: &Cell) -> Result<(), Box<dyn Error>> {
         let cause = if cell.shows_other_text {
-            return Err(Violation::NumberFormat.into());
+            return Err(Violation::NumberFormat.format_for_id(text).into());
         } else if self.allows_unusual_ids {
             return Ok(());
         } else if text.starts_with(['"', '\'']) && QUOTED_TEXT.is_match(text) {
@@ -65,7 +65,7 @@ impl IdParser {
         };
         Err(format!(
             "{cause}, so another export may spell it differently and be paid again; store the id as \
-             plain text, or if every night has this spelling pass --allow-unusual-ids (Python: allow_unusual_ids)"
+             plain text, or if any earlier night had this spelling keep it and pass --allow-unusual-ids (Python: allow_unusual_ids)"
         )
         .into())
     }

@@ -58,9 +58,9 @@ pub(crate) fn list_records(
         )));
     }
     let mut encoded_flags = list_encoded_flags(reader.metadata().file_metadata()).into_iter();
-    let mut headings = Vec::new();
+    let mut header = create_record(1, Vec::new());
     let fields = schema.root_schema().get_fields();
-    let columns = list_columns(fields, "", reading, &mut encoded_flags, &mut headings);
+    let columns = list_columns(fields, "", reading, &mut encoded_flags, &mut header);
     let mut rows = catch_panic(|| RowIter::from_file_into(Box::new(reader)))?;
     let rows =
         std::iter::from_fn(move || catch_panic(|| rows.next()).transpose()).map(move |row| {
@@ -68,9 +68,12 @@ pub(crate) fn list_records(
             add_cells(Some(row?.map_err(convert_error)?), &columns, &mut cells);
             Ok(cells)
         });
-    Ok(std::iter::once(Ok(headings)).chain(rows).zip(1..).map(|(cells, line)| {
-        cells.map(|cells| Record { line, cells, separator: None, is_unterminated: false })
-    }))
+    let records = rows.zip(2..).map(|(cells, line)| cells.map(|cells| create_record(line, cells)));
+    Ok(std::iter::once(Ok(header)).chain(records))
+}
+
+const fn create_record(line: u64, cells: Vec<Cell>) -> Record {
+    Record { line, cells, separator: None, is_unterminated: false, structs: Vec::new() }
 }
 
 enum Column {
@@ -82,21 +85,24 @@ enum Column {
     },
 }
 
-/// Also appends the heading of each leaf to `headings`, such as `terms.currency`.
+/// Also appends the heading of each leaf to `header`, such as `terms.currency`.
 fn list_columns(
     fields: &[TypePtr],
     prefix: &str,
     reading: Reading,
     encoded_flags: &mut impl Iterator<Item = bool>,
-    headings: &mut Vec<Cell>,
+    header: &mut Record,
 ) -> Vec<Column> {
     Vec::from_iter(fields.iter().map(|field| {
         let heading = format!("{prefix}{}", field.name());
         if field.is_group() && reading == Reading::Checked {
             let (fields, prefix) = (field.get_fields(), format!("{heading}."));
-            return Column::Struct(list_columns(fields, &prefix, reading, encoded_flags, headings));
+            let start = header.cells.len();
+            let columns = list_columns(fields, &prefix, reading, encoded_flags, header);
+            header.structs.push((heading, start..header.cells.len()));
+            return Column::Struct(columns);
         }
-        headings.push(Cell::new(heading, CellKind::Text));
+        header.cells.push(Cell::new(heading, CellKind::Text));
         let logical_type = field.get_basic_info().logical_type_ref();
         Column::Leaf {
             // The library returns a time in nanoseconds as a plain integer.

@@ -1,6 +1,6 @@
 //! The cells of a table in any format, and the position of an error.
 
-use std::{borrow::Cow, fmt::Display, io};
+use std::{borrow::Cow, fmt::Display, io, ops::Range};
 
 /// The limit on a file, and on its content after decompression.
 pub const MAX_TABLE_BYTES: u64 = 1 << 30;
@@ -72,6 +72,17 @@ pub(crate) enum Violation {
         "the file stores only an encoding of the column's Arrow type, such as a period, a duration or a UUID; store it as text"
     )]
     EncodedType,
+}
+
+impl Violation {
+    /// Returns the message for an id. Its usual advice would change a key that is on the ledger.
+    pub fn format_for_id(self, recorded_text: &str) -> String {
+        format!(
+            "{self}, unless an earlier release has paid or limited this id: it recorded \
+             {recorded_text:?}, so store exactly that as text, because another spelling is a new key \
+             and is paid again"
+        )
+    }
 }
 
 /// What a file states about a cell beside its text.
@@ -185,6 +196,8 @@ pub(crate) struct Record {
     pub separator: Option<u8>,
     /// The file ends in the last cell, without a line ending.
     pub is_unterminated: bool,
+    /// In a Parquet header, the name of each struct and the indices of its fields among `cells`.
+    pub structs: Vec<(String, Range<usize>)>,
 }
 
 pub(crate) fn format_value_error(text: &str, reason: impl Display) -> String {

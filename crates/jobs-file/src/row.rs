@@ -11,6 +11,9 @@ use crate::{
 use gerdt_types::Amount;
 use std::{borrow::Cow, fmt::Display};
 
+/// The columns whose text is part of a key on the ledger.
+const ID_COLUMNS: [&str; 5] = ["job_id", "beneficiary", "payer", "policy_id", "period"];
+
 /// A non-empty record below the header.
 pub struct TableRow<'a> {
     pub(crate) record: &'a Record,
@@ -56,6 +59,12 @@ impl TableRow<'_> {
             let text = cell.get_text();
             let reason = match (cell.get_error(), self.find_violation(name, cell)) {
                 (Some(reason), _) => format_value_error(&text, reason),
+                (_, Some(violation))
+                    if ID_COLUMNS.contains(&name)
+                        && let Ok(id) = cell.get_exact_text() =>
+                {
+                    format_value_error(&text, violation.format_for_id(&id))
+                }
                 (_, Some(violation)) => format_value_error(&text, violation),
                 _ if text.is_empty() => "a value is required".into(),
                 _ if text.contains(char::REPLACEMENT_CHARACTER) => {

@@ -7,7 +7,7 @@ use crate::{
     number::resembles_number,
     record::{Record, TableError, format_value_error},
     row::TableRow,
-    units::states_other_unit,
+    units::{mask_proper_names, states_other_unit},
     values::{DATE, define_pattern},
 };
 use std::collections::HashMap;
@@ -67,7 +67,8 @@ fn validate_unit(title: &TableRow) -> Result<(), TableError> {
         !text.starts_with(char::is_numeric) && !text.contains(|digit| matches!(digit, '1'..='9'))
     });
     let unit = texts.chain(phrase).find(|text| is_other_unit(text, currency));
-    let states_unit = names_other_currency(&line, currency) || states_other_unit(&line, currency);
+    let states_unit = names_other_currency(&line, currency)
+        || states_other_unit(&mask_proper_names(&line), currency);
     match unit.or(states_unit.then_some(line)) {
         Some(text) => Err(title.create_row_error(format_value_error(&text, format!(
             "the title states a scale or another currency; expected every limit in {}, and no such title",

@@ -12,7 +12,7 @@ define_pattern!(
 // What pivot tables and summaries call their other rows.
 define_pattern!(
     STATISTIC_LABEL,
-    r"(?i)all|average|avg|mean|median|min(?:imum)?|max(?:imum)?|count|std|alle|anzahl|durchschnitt|mittelwert|moyenne"
+    r"(?i)all|overall|tou(?:s|tes)|tod[oa]s?|tutt[ieo]|all[at]|kaikki|wszystk(?:ie|o)|все|average|avg|mean|median|min(?:imum)?|max(?:imum)?|count|std|alle|anzahl|durchschnitt|mittelwert|moyenne"
 );
 
 /// What the sender of a file states about it.
@@ -48,6 +48,12 @@ pub(crate) struct Totals {
     total_limit: Amount,
     /// The number of limits that are written with decimals.
     decimal_limit_count: u64,
+    /// The number of jobs with an input or arguments.
+    input_count: u64,
+}
+
+fn has_input(row: &TableRow) -> bool {
+    ["input", "arguments"].iter().any(|name| !row.get_text(name).is_empty())
 }
 
 impl Totals {
@@ -60,9 +66,13 @@ impl Totals {
         let has_count = count.is_empty() || parse_integer(count) == Ok(self.job_count);
         // In any language, a totals row has no number for an id, and no reference for a beneficiary.
         let may_be_total = has_count && self.job_count >= 2 && !label.contains(char::is_numeric);
-        // A pivot table repeats its label in each column of the index.
-        let repeats_label =
-            self.job_count >= 2 && id == beneficiary && !id.contains(char::is_numeric);
+        // A pivot table repeats its label in each column of the index. So does a job that is named
+        // after its beneficiary, but that has an input if every other job has one.
+        let repeats_label = self.job_count >= 2
+            && id == beneficiary
+            && !id.contains(char::is_numeric)
+            && (STATISTIC_LABEL.is_match(label)
+                || self.input_count == self.job_count && !has_input(row));
         if !has_label && !may_be_total && !repeats_label {
             return Ok(false);
         }
@@ -105,6 +115,7 @@ impl Totals {
             ));
         }
         self.job_count += 1;
+        self.input_count += u64::from(has_input(row));
         self.decimal_limit_count += u64::from(has_decimals);
         let total = self.total_limit.0.checked_add(limit.0);
         self.total_limit.0 = total.ok_or_else(|| {

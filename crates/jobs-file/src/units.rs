@@ -7,7 +7,7 @@ use crate::{
 };
 use iso_currency::Currency;
 use regex::Regex;
-use std::sync::LazyLock;
+use std::{borrow::Cow, sync::LazyLock};
 
 const ADVICE: &str = "convert the limits, or if the column has no effect on a payout name it with --ignore-column HEADING (Python: ignore_columns)";
 /// Codes that are no words, names or usual abbreviations, in any letter case.
@@ -30,7 +30,17 @@ const CURRENCY_NAMES: [(&str, &str); 13] = [
     ("ro?ubles?", "RUB BYN"),
 ];
 const SCALE_WORDS: &str = "thousands?|[mb]illions?|tausend|millionen|milliers|cents|pence";
+/// The words after which a currency's name is that of a company or a street. Any other, as in
+/// `Dollar Portfolio`, may describe the limits.
+const PROPER_NAME_SUFFIXES: &str = "versicherung(?:en)?|assekuranz|insurance|reinsurance|assurances?\
+    |mutual|holdings?|group|gruppe|ag|gmbh|kg|ltd|limited|plc|inc|llc|hotel|inn|store|shop|farm|house\
+    |lane|street|road|avenue|close|court|drive|way|hill|green|park|square|stra(?:ß|ss)e|weg|platz|gasse";
 
+static PROPER_NAME: LazyLock<Regex> = LazyLock::new(|| {
+    let names = CURRENCY_NAMES.map(|(pattern, _)| pattern).join("|");
+    Regex::new(&format!(r"(?i)(?-u:\b)({names})[ -](?:{PROPER_NAME_SUFFIXES})(?-u:\b)"))
+        .expect("valid pattern")
+});
 static CURRENCY_NAME: LazyLock<Regex> = LazyLock::new(|| {
     let groups = Vec::from_iter(CURRENCY_NAMES.iter().map(|(pattern, _)| format!("({pattern})")));
     Regex::new(&format!(r"(?i)(?-u:\b)(?:{})(?:\P{{L}}|$)", groups.join("|")))
@@ -55,6 +65,16 @@ static REMARK_UNIT: LazyLock<Regex> = LazyLock::new(|| {
     );
     Regex::new(&pattern).expect("valid pattern")
 });
+
+/// Replaces each name such as `Pound Lane` by a neutral word. A currency in the plural or with its
+/// country, such as `dollars` or `US Dollar`, starts no name.
+pub(crate) fn mask_proper_names(text: &str) -> Cow<'_, str> {
+    PROPER_NAME.replace_all(text, |captures: &regex::Captures| {
+        let word = &captures[1];
+        let is_name = word.chars().all(char::is_alphabetic) && !word.ends_with(['s', 'S']);
+        if is_name { "name" } else { &captures[0] }.to_owned()
+    })
+}
 
 /// Returns whether a title or a heading states a scale or another currency anywhere in its text.
 pub(crate) fn states_other_unit(text: &str, currency: Currency) -> bool {
@@ -91,8 +111,16 @@ impl CodeColumns {
         let currency = row.header.schema.currency.unwrap_or(Currency::EUR);
         for &index in &self.indices {
             let text = row.record.cells.get(index).map(|cell| cell.get_text()).unwrap_or_default();
-            let mut phrases = REMARK_UNIT.find_iter(&text).map(|phrase| phrase.as_str());
-            if text != currency.code() && phrases.any(|text| states_other_unit(text, currency)) {
+            let states_unit = |text: &str| {
+                REMARK_UNIT
+                    .find_iter(text)
+                    .any(|phrase| states_other_unit(phrase.as_str(), currency))
+            };
+            // The first test spares most remarks the search for names.
+            if text != currency.code()
+                && states_unit(&text)
+                && states_unit(&mask_proper_names(&text))
+            {
                 let reason = format!(
                     "the text states a scale or another currency than {}; {ADVICE}",
                     currency.code()

@@ -155,6 +155,7 @@ impl<'a> Workbook<'a> {
                     cells: Vec::new(),
                     separator: None,
                     is_unterminated: false,
+                    structs: Vec::new(),
                 });
                 if record.line != line
                     || !(record.cells.len() as u32..MAX_COLUMN_COUNT).contains(&column)

@@ -164,6 +164,32 @@ async fn only_an_explicit_release_pays_an_unverified_job_and_a_paid_job_takes_no
 }
 
 #[tokio::test]
+async fn a_recorded_run_accepts_its_bank_details_whatever_rules_are_new() {
+    let exchange = Exchange::start(create_genesis()).await;
+    exchange.settle_batch(&create_request(2)).await.unwrap();
+    let export = exchange.create_bank_export();
+    let repeat = ExportRequest { output_path: exchange.get_path("repeat"), ..export.clone() };
+    let write_iban = |cell: &str| {
+        let details = BANK_DETAILS.replace("NL91ABNA0417164300", cell);
+        fs::write(exchange.get_path("bank.csv"), details).unwrap();
+    };
+    // Release 0.6.0 read this cell without its quotes, so it recorded the run of the plain cell.
+    let refused_cell = "\"NL91\"ABNA0417164300";
+    write_iban(refused_cell);
+    let error = exchange.export_run(&export).await.unwrap_err().to_string();
+    assert!(error.contains("closing quote"), "{error}");
+    write_iban("NL91ABNA0417164300");
+    exchange.export_run(&export).await.unwrap();
+
+    write_iban("\"BE68\"539007547034");
+    exchange.export_run(&repeat).await.unwrap_err();
+    assert!(!repeat.output_path.exists());
+    write_iban(refused_cell);
+    exchange.export_run(&repeat).await.unwrap();
+    assert_eq!(fs::read(repeat.output_path).unwrap(), fs::read(export.output_path).unwrap());
+}
+
+#[tokio::test]
 async fn a_run_is_bound_to_the_bank_details_of_its_first_file() {
     for first_format in [None, Some(PaymentFormat::Csv), Some(PaymentFormat::Pain001)] {
         let exchange = Exchange::start(create_genesis()).await;

@@ -147,6 +147,48 @@ fn a_scale_or_another_currency_in_free_text_is_refused() {
 }
 
 #[test]
+fn the_name_of_a_company_or_a_street_is_no_currency() {
+    let read_texts = |title: &str, remark: &str| {
+        let file = format!("{title}\n{HEADER},Remarks\nj,p,9,9,5,{remark}");
+        read_file(file, &create_options("EUR", &[], &[]))
+    };
+    for text in [
+        "Krone Versicherung",
+        "Limits of Krone-Versicherung AG",
+        "flood in Pound Lane",
+        "flood in pound lane",
+        "water in Dollar Store",
+    ] {
+        assert_eq!(read_texts(text, ""), read_rows("j,p,9,9,5"), "{text}");
+        assert_eq!(read_texts("", text), read_rows("j,p,9,9,5"), "{text}");
+    }
+    for text in [
+        "Krone Versicherung in Kronen",
+        "flood in Pound Lane paid in pounds",
+        "Amounts in Pound Sterling",
+        "Limits in Dollars Insurance Group",
+        "Stated in US Dollar Insurance Limits",
+    ] {
+        assert_refused(read_texts(text, ""), "the title states");
+        assert_refused(read_texts("", text), "(Remarks)");
+    }
+    assert_refused(read_texts("Dollar Portfolio", ""), "the title states");
+}
+
+#[test]
+fn an_ignored_heading_hides_no_heading_that_it_prefixes() {
+    let read_columns = |headings: &str| {
+        let file = format!("{HEADER},{headings},aggregate\nj,p,9,9,5,P1,2027,1.00,9.00");
+        read_file(file, &create_options("EUR", &[], &["aggregate", "policy"]))
+    };
+    let expected = read_columns("policy_id,period,aggregate_limit").unwrap();
+    assert_ne!(Ok(&expected), read_rows("j,p,9,9,5").as_ref());
+    assert_eq!(read_columns("policy.id,period,aggregate.limit"), Ok(expected));
+    let file = format!("{HEADER},terms,terms.currency\nj,p,9,9,5,x,JPY");
+    assert_refused(read_file(file, &create_options("EUR", &[], &["terms"])), "expected EUR");
+}
+
+#[test]
 fn a_title_states_no_scale_or_other_currency() {
     let read_titled_file = |title| {
         read_file(format!("{title}\n{HEADER}\nj,p,9,9,5"), &create_options("EUR", &[], &[]))
@@ -357,6 +399,18 @@ fn a_totals_row_is_no_job() {
         "Bonn,Bonn,7.00,9,5",
     ] {
         assert_eq!(read_rows(&format!("{rows}{job}")).map(|jobs| jobs.len()), Ok(3), "{job}");
+    }
+}
+
+#[test]
+fn a_job_may_have_its_beneficiary_as_id_and_the_sum_of_the_preceding_limits() {
+    let count_jobs = |rows: &str| read_rows(rows).map(|jobs| jobs.len());
+    assert_eq!(count_jobs("Bonn,Bonn,10,9,5\nUlm,Ulm,10,9,5\nKiel,Kiel,20,9,5"), Ok(3));
+    assert_eq!(count_jobs("Bonn,Bonn,10,9,\nUlm,Ulm,10,9,\nKiel,Kiel,20,9,"), Ok(3));
+    assert_eq!(count_jobs("j1,p1,10,9,5\nj2,p2,10,9,5\nKiel,Kiel,20,9,5"), Ok(3));
+    for total in ["All,All,20,18,10", "Todos,Todos,20,18,10", "Hepsi,Hepsi,20,18,"] {
+        let rows = format!("j1,p1,10,9,5\nj2,p2,10,9,5\n{total}");
+        assert_refused(read_rows(&rows), "line 4: the row looks like a total");
     }
 }
 

@@ -38,7 +38,7 @@ fn read_csv(rows: &str) -> Result<Vec<JobSpec>, String> {
 
 /// A cell is its XML, a number, or else text. The styles 1 to 6 are a date, euros, yen, Excel's
 /// accounting format in dollars, the reader's local currency, and percent. Those of `TEXT_FORMATS` follow.
-fn format_sheet(rows: &[[&str; 5]]) -> String {
+fn format_sheet<const N: usize>(rows: &[[&str; N]]) -> String {
     let format_cell = |cell: &&str| match cell.parse::<f64>() {
         _ if cell.starts_with("<c") => cell.to_string(),
         Ok(_) => format!("<c><v>{cell}</v></c>"),
@@ -98,7 +98,7 @@ fn create_workbook(sheets: &[(&str, &[u8])]) -> Vec<u8> {
     create_archive(sheets, "").finish().unwrap().into_inner()
 }
 
-fn read_sheet(rows: &[[&str; 5]]) -> Result<Vec<JobSpec>, String> {
+fn read_sheet<const N: usize>(rows: &[[&str; N]]) -> Result<Vec<JobSpec>, String> {
     read_bytes(create_workbook(&[("visible", format_sheet(rows).as_bytes())]))
 }
 
@@ -407,6 +407,25 @@ fn a_parquet_value_that_is_missing_or_inexact_is_refused() {
     }
     let file = create_parquet(COLUMNS, Compression::SNAPPY);
     assert_refused(read_bytes(&file[..file.len() - 1]), "invalid Parquet file");
+}
+
+#[test]
+fn the_error_for_an_id_names_the_text_that_earlier_releases_recorded() {
+    let advice = |text: &str| format!("it recorded {text:?}, so store exactly that as text");
+    for index in [0, 1] {
+        let mut columns = COLUMNS;
+        columns[index] = ("binary", "", ["a", "b"]);
+        assert_refused(read_bytes(create_parquet(columns, Compression::SNAPPY)), &advice("hex:61"));
+    }
+    let headings =
+        ["job_id", "beneficiary", "policy_id", "period", "limit", "step_limit", "aggregate_limit"];
+    for index in 0..4 {
+        let mut row = ["j", "p", "P1", "2027", "9", "9", "9"];
+        // The sheet shows `57 kr`.
+        row[index] = "<c s='8'><v>57</v></c>";
+        assert_refused(read_sheet(&[headings, row]), &advice("57"));
+    }
+    assert_refused(read_bytes(format!("{}\n\"j\"1,p,9,9,5", HEADINGS.join(","))), &advice("j1"));
 }
 
 #[test]
