@@ -39,6 +39,22 @@ old as its own would be at its expiry. Each row adds to the one before.
 
 A lower class for jobs that keep failing would be simpler than the halving. But queue entries are derived from a job's row, and version 7 must derive the same ones from the rows of version 6.
 
+## Sharing among lending leases
+
+A tester found two faults in these loans. A borrower that reached the lending age lost its core to the older leases. And the ledger spaces the loans of an only core by their declared time.
+The simulations missed both, because their borrowers were short and declared their true time. Both fixes are in the worker (`lending.rs`), so the ledger's rules are unchanged.
+
+| Option | Outcome |
+|---|---|
+| Rotate the owners every second | Not built. The pool cancels a third execution on a core, so three owners would lose all work since their last save |
+| **Interleave the owners, and rotate them once per lending age (chosen)** | Exactly equal shares for 2 or 3 owners on 1 to 8 cores |
+| The ledger charges a borrower's held time | Not built. That includes round trips and the wait behind prefetched leases, and a worker's row has no field to separate them |
+| The worker halves all time between lending leases and borrowers | Not built. An honest borrower would take twice its declared time, and be late |
+| **The worker repays the time beyond 1.25 x the declared time (chosen)** | The long job gets 45 to 50% beside jobs that declare nothing, and honest borrowers are never paused |
+
+By calculation, borrowers that take 1.625 times their declared time leave 19%, because the repayment overlaps the ledger's gap between loans.
+The ledger's simulations still model a worker that orders lending leases by age.
+
 ## Jobs that no executor takes
 
 | Option | Outcome |

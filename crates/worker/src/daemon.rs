@@ -13,16 +13,16 @@ use gerdt_types::{Action, Height, JobId, JobSpec, KeyRange, Refusal, Role, Row, 
 use tokio::time::timeout_at;
 
 use crate::cpu_time::Corrections;
+use crate::lending::LoanMeter;
 use crate::plan::{Effect, WorkerPlan, is_holding_claims, plan_actions};
 use crate::requests::{
     RETRY_DELAY, fetch_specs, log_exclusion, register_worker, send_actions, sign_idempotent_action,
     skip_outage,
 };
 use crate::results::store_result;
-use crate::task::{create_late_rank_map, get_lease_rank};
+use crate::task::get_lease_rank;
 use crate::view::{
-    CHALLENGE_ATTEMPT, IDLE_TICK_INTERVAL, Progress, SendRecord, TICK_INTERVAL, TaskId, TaskState,
-    View,
+    CHALLENGE_ATTEMPT, IDLE_TICK_INTERVAL, Progress, SendRecord, TICK_INTERVAL, TaskId, View,
 };
 use crate::{Capacity, TaskContext, TaskOutput, WorkerError, WorkerHooks, WorkerRuntime};
 
@@ -50,6 +50,7 @@ struct Daemon<'a, H> {
     /// The worker's registration and its tasks.
     ranges: Vec<KeyRange>,
     view: View,
+    loan_meter: LoanMeter,
     futures: FuturesUnordered<BoxFuture<'a, Option<Event>>>,
     running_tasks: BTreeMap<TaskId, AbortHandle>,
     challenge_queue: ChallengeQueue,
@@ -80,6 +81,7 @@ pub async fn run_daemon(
             GameTasks::get_prefix_range(&worker),
         ],
         view: View::new(capacity, &runtime.client.get_genesis().parameters),
+        loan_meter: LoanMeter::default(),
         futures: FuturesUnordered::new(),
         running_tasks: BTreeMap::new(),
         challenge_queue: ChallengeQueue::start(runtime.client.clone()),
@@ -138,16 +140,11 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
         }
     }
 
-    fn lend_late_cores(&self) {
-        let Self { view, runtime, .. } = self;
-        let is_late =
-            |state: &&TaskState| state.progress == Progress::Running && view.lends_core(state);
-        let late_count = view.tasks.values().filter(is_late).count() as u32;
-        if let Some(capacity) = view.capacity.as_ref().filter(|_| late_count > 0) {
-            let kept_count = gerdt_types::count_kept_cores(late_count, capacity.core_count);
-            runtime.change_lease_ranks(|| {
-                create_late_rank_map(view.height, view.lending_blocks, kept_count)
-            });
+    fn lend_late_cores(&mut self) {
+        let Self { view, runtime, loan_meter, .. } = self;
+        view.now = Instant::now();
+        if let Some(order) = loan_meter.compute_order(view, |batch| runtime.find_owner(batch)) {
+            runtime.change_lease_ranks(|| order.create_rank_map());
         }
     }
 

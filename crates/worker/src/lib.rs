@@ -15,6 +15,7 @@ mod file_thread;
 mod game;
 mod independent;
 mod lease_permits;
+mod lending;
 mod plan;
 mod progress;
 mod requests;

@@ -297,4 +297,4 @@ fn get_wait_reason(view: &View) -> WaitReason {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

@@ -9,7 +9,7 @@ use gerdt_engine::{
     ComputePool, Engine, EngineError, Execution, ExecutionCache, JobDefinition, LoadedProgram,
     Priority, SnapshotCache,
 };
-use gerdt_types::{BatchNumber, Hash, JobId, JobSpec};
+use gerdt_types::{AccountId, BatchNumber, Hash, JobId, JobSpec};
 use gerdt_vm::{DataCommitment, MachineVersion, SharedData, dataset::Dataset};
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -34,6 +34,8 @@ const MAX_CACHED_DATA_FILE_COUNT: usize = 2;
 const MAX_CACHED_DATASET_COUNT: usize = 4;
 /// A job's snapshots outlive its claim, so that a later challenge finds them.
 const MAX_CACHED_EXECUTION_COUNT: NonZeroUsize = NonZeroUsize::new(128).unwrap();
+/// Far more batches than start on one worker while a lease waits to lend its core.
+const MAX_CACHED_OWNER_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 /// A job of more steps keeps its snapshots between disputes, because running it again takes long.
 const MAX_DISCARDED_STEPS: u64 = 1 << 32;
 /// Loads start in order of arrival.
@@ -85,6 +87,7 @@ pub struct WorkerRuntime {
     snapshots: Arc<SnapshotCache>,
     programs: SharedCache<(Hash, MachineVersion), Arc<LoadedProgram>>,
     machine_versions: SharedCache<BatchNumber, MachineVersion>,
+    owners: Mutex<LruCache<BatchNumber, AccountId>>,
     data_files: SharedCache<DataCommitment, Arc<SharedData>>,
     datasets: SharedCache<Hash, Arc<Dataset>>,
     dataset_cache: Option<DiskCache>,
@@ -126,6 +129,7 @@ impl WorkerRuntime {
             snapshots: SnapshotCache::new(snapshot_cache_bytes).into(),
             programs: LruCache::unbounded().into(),
             machine_versions: LruCache::new(MAX_CACHED_EXECUTION_COUNT).into(),
+            owners: LruCache::new(MAX_CACHED_OWNER_COUNT).into(),
             executions: LruCache::new(MAX_CACHED_EXECUTION_COUNT).into(),
             data_files: LruCache::unbounded().into(),
             datasets: LruCache::unbounded().into(),
@@ -232,11 +236,16 @@ impl WorkerRuntime {
     ) -> Result<MachineVersion, WorkerError> {
         let cell = self.machine_versions.lock().get_or_insert(batch, Arc::default).clone();
         let initialize_cell = || async {
-            Ok(MachineVersion::for_batch(
-                self.client.fetch_batch(batch).await?.spec.machine_version,
-            ))
+            let record = self.client.fetch_batch(batch).await?;
+            self.owners.lock().put(batch, record.owner);
+            Ok(MachineVersion::for_batch(record.spec.machine_version))
         };
         cell.get_or_try_init(initialize_cell).await.copied()
+    }
+
+    /// Returns the owner of `batch`, which is known once one of its jobs has been loaded.
+    pub(crate) fn find_owner(&self, batch: BatchNumber) -> Option<AccountId> {
+        self.owners.lock().get(&batch).copied()
     }
 
     /// Keeps the most recent unused programs that fit [`MAX_UNUSED_PROGRAM_BYTES`].

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use gerdt_client::Signer;
 use gerdt_engine::{Cancellation, EngineError, Execution, Priority};
 use gerdt_types::storage::ShardCommitment;
-use gerdt_types::{Action, Height, Interval, JobId, JobSpec, ReplayTarget, Task, Trace};
+use gerdt_types::{Action, Interval, JobId, JobSpec, ReplayTarget, Task, Trace};
 
 use crate::results::{execute_job, store_result};
 use crate::sweep::{get_prepared_rank, is_move_prepared};
@@ -85,28 +85,6 @@ pub(crate) fn get_lease_rank(task: &Task, spec: &JobSpec) -> Option<[u64; 3]> {
     Some([assigned_height, late_height, u64::MAX - spec.expected_steps])
 }
 
-/// Returns the map of ranks that moves the executions whose leases are late or older than `lending_blocks`
-/// at `height`, except the first `kept_count`, behind the others (L4).
-pub(crate) fn create_late_rank_map(
-    height: Height,
-    lending_blocks: u64,
-    mut kept_count: u32,
-) -> impl FnMut([u64; 3]) -> [u64; 3] {
-    const LATE_RANK: u64 = u64::MAX - 1;
-    move |rank| {
-        let ([LATE_RANK, assigned_height, late_height] | [assigned_height, late_height, _]) = rank;
-        let lending_height = late_height.min(assigned_height.saturating_add(lending_blocks));
-        if !(assigned_height..height).contains(&lending_height) {
-            rank
-        } else if kept_count > 0 {
-            kept_count -= 1;
-            [assigned_height, late_height, 0]
-        } else {
-            [LATE_RANK, assigned_height, late_height]
-        }
-    }
-}
-
 impl TaskContext {
     /// Runs `work` on a core: executions in the order of their leases, and start states ahead of them.
     pub async fn run_engine<T: Send + 'static>(
@@ -165,28 +143,5 @@ impl TaskContext {
 
     fn get_start_step(&self, segment_index: u32) -> u64 {
         u64::from(segment_index) * self.execution.get_job().stride
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_late_executions_beyond_the_kept_ones_follow_those_on_time() {
-        let ranks = [[1, 8, 5], [2, 9, 5], [3, 10, 5], [4, 0, 0]];
-        let [kept, lent, on_time, other] = ranks.map(create_late_rank_map(10, 100, 1));
-        assert!(kept < on_time && on_time < lent && lent < [u64::MAX; 3]);
-        assert_eq!([on_time, other], ranks[2..]);
-        assert!(create_late_rank_map(10, 100, 1)(lent) < on_time);
-    }
-
-    #[test]
-    fn an_execution_that_is_older_than_lending_blocks_follows_a_later_one_although_it_is_on_time() {
-        let ranks = [[1, 5000, 5], [100, 150, 5]];
-        for (height, expected) in [(101, true), (102, false)] {
-            let [long, short] = ranks.map(create_late_rank_map(height, 100, 0));
-            assert_eq!(long < short, expected, "height {height}");
-        }
     }
 }

@@ -47,7 +47,7 @@ fn create_trace() -> Box<Trace> {
 }
 
 /// Returns the view of a registered worker whose job `index` has `tasks[index]`.
-fn create_view(tasks: impl IntoIterator<Item = Task>) -> View {
+pub(crate) fn create_view(tasks: impl IntoIterator<Item = Task>) -> View {
     let mut view = View::new(Some(CAPACITY), &Parameters::default());
     view.registration_height = Some(0);
     (view.is_version_checked, view.has_read_rows) = (true, true);

@@ -123,7 +123,8 @@ async fn late_leases_with_data_files_yield_one_permit_to_the_leases_that_are_on_
     assert!((&mut late_leases).now_or_never().is_none());
     assert!((&mut short_leases).now_or_never().is_none());
 
-    runtime.change_lease_ranks(|| crate::task::create_late_rank_map(10, 100, 0));
+    let order = crate::lending::LendingOrder { leases: vec![(5, 8); 2], kept_count: 0 };
+    runtime.change_lease_ranks(|| order.create_rank_map());
     assert!((&mut late_leases).now_or_never().is_none());
     // The test, the cache and a loaded execution each have a reference.
     let is_loaded = |index: usize| Arc::strong_count(&files[index]) > 2;
