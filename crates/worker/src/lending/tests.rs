@@ -155,3 +155,23 @@ fn an_execution_that_is_older_than_lending_blocks_follows_a_later_one_although_i
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue overrunning-borrowers-exceed-half-of-only-core")]
+fn borrowers_that_overrun_by_a_part_of_their_declared_time_get_half_of_the_only_core() {
+    const DECLARED_BLOCKS: u64 = 320;
+    let mut simulation = Simulation::new(1);
+    let long_job = simulation.add_lease(0, (1, NEVER), 0);
+    let start_height = simulation.view.height;
+    for _ in 0..20 {
+        let held_blocks = simulation.run_borrower(DECLARED_BLOCKS, 13 * DECLARED_BLOCKS / 8);
+        // The ledger grants one loan in twice the declared time.
+        simulation.run_for((2 * DECLARED_BLOCKS).saturating_sub(held_blocks));
+    }
+    let percent = 100 * simulation.run_blocks[&long_job] / (simulation.view.height - start_height);
+    assert!(percent > 100 / 6, "{percent}% is below the documented share");
+    assert!(
+        percent >= 45,
+        "known issue overrunning-borrowers-exceed-half-of-only-core: {percent}%"
+    );
+}
