@@ -40,9 +40,9 @@ pub enum Question {
     )]
     ChangedTerms,
     #[error(
-        "was paid there under another policy or period, and a payment cannot move to another aggregate limit. \
-         Submit it again with --corrects and the policy_id and period of that payment, or run `payment hold \
-         --all-ambiguous`"
+        "was paid under another policy or period, which its row there states, and a payment cannot move to \
+         another aggregate limit. Submit it again with --corrects and the policy_id and period of that payment, \
+         or run `payment hold --all-ambiguous`"
     )]
     ChangedPolicy,
     #[error(
@@ -56,6 +56,15 @@ pub enum Question {
          `payment declare` with --corrects and that batch. To leave it unpaid, run `payment hold --all-ambiguous`"
     )]
     UnknownVersion,
+    #[error(
+        "would be cut, because another payer has paid another beneficiary there under the same policy_id and \
+         period. If the payers share one limit, confirm it: run `payment release` with the jobs' ids and the \
+         options of any earlier release. If these are two policies, submit the jobs as a correction (--corrects) \
+         with a policy_id that no other payer uses, and with what is left of their own aggregate_limit. A job \
+         that has a payment keeps its policy_id, so add the other payer's payments to its aggregate_limit. To \
+         leave them unpaid, run `payment hold --all-ambiguous`"
+    )]
+    SharedPolicy,
     // It comes last, because a declaration changes what its answer means.
     #[error(
         "has another beneficiary there, for the same event. `payment release --all-ambiguous` pays this \
@@ -73,7 +82,8 @@ pub enum PaymentError {
         match question {
             Question::UnknownVersion => "corrected",
             Question::ChangedBeneficiary | Question::ChangedReading => "a result for",
-            Question::ChangedTerms => "a row for",
+            Question::ChangedTerms | Question::ChangedPolicy => "a row for",
+            Question::SharedPolicy => "used the aggregate limit of",
             _ => "paid",
         },
         match other_batch_ids.is_empty() {

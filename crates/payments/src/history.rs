@@ -1,6 +1,6 @@
 //! The proven rows from which the payments of one batch follow.
 
-use crate::{BankState, JobFacts, JobOutcome, PaymentError};
+use crate::{BankState, JobFacts, JobOutcome, PaymentError, PolicyPayer};
 use gerdt_types::{
     AccountDigests, Amount, BankReply, BatchEvent, BatchNumber, ChainId, Height, PaidKey,
     PaymentDecision, PaymentEntry, PaymentRun, PaymentSequence, PublicKey, RunPayment,
@@ -79,7 +79,7 @@ pub struct EventHistory {
     pub first_payers: HashMap<PaidKey, BatchNumber>,
     /// By their content keys, the batches that have paid one, and have not declared this event distinct.
     pub content_payers: HashMap<PaidKey, Vec<BatchNumber>>,
-    /// The ids of those batches.
+    /// The ids of those batches, and of the ones in `policy_payers`.
     pub payer_names: HashMap<BatchNumber, String>,
     /// The first payers whose event has no name, and that are newer than this event's first batch.
     pub unnamed_payers: BTreeSet<BatchNumber>,
@@ -87,6 +87,8 @@ pub struct EventHistory {
     pub policy_totals: HashMap<PaidKey, Amount>,
     /// By [`Self::list_exhausted_policies`], the limit in the newest later batch that has paid one.
     pub newer_limits: HashMap<PaidKey, Amount>,
+    /// By the same policies and by payer, what [`Self::add_policy_payments`] has added.
+    pub policy_payers: HashMap<PaidKey, BTreeMap<Option<String>, PolicyPayer>>,
 }
 
 impl BatchHistory {

@@ -24,6 +24,7 @@ mod replies;
 mod review;
 mod run;
 mod scheme;
+mod shared_policies;
 mod similar_ids;
 mod split;
 mod statement;
@@ -50,6 +51,7 @@ pub use replies::{
 pub use review::{IndexRows, RunFindings};
 pub use run::{PaymentExport, derive_message_id, derive_payment_id};
 pub use scheme::{SchemeViolation, validate_debtor_agent, validate_party};
+pub use shared_policies::{PolicyPayer, PolicyPayment};
 pub use split::{FileLimits, FileTotals, SplitError};
 pub use statement::PayerStatement;
 pub use states::{OpenReason, Overpayment, Payment, PaymentState, validate_unambiguous};

@@ -52,9 +52,9 @@ impl Key<'_> {
         (has_changed && is_owed()).then_some(first.batch)
     }
 
-    /// Returns what its beneficiary has been paid under the policy of `attempt`, and a batch that has paid
+    /// Returns what its beneficiary has been paid under the policy of `attempt`, and an attempt that has paid
     /// a part of its payout under another. The index row of a payment never moves.
-    fn find_other_policy(&self, attempt: &Attempt) -> Option<(Amount, BatchNumber)> {
+    fn find_other_policy(&self, attempt: &Attempt) -> Option<(Amount, &Attempt<'_>)> {
         let (policy_key, _) = attempt.policy?;
         let payers = self
             .attempts
@@ -66,16 +66,19 @@ impl Key<'_> {
         let (other, _) = payers.filter(|(_, is_own)| !is_own).find(|(row, _)| {
             row.version < attempt.version || self.compute_shortfall(attempt) > Amount::ZERO
         })?;
-        (own_total < attempt.job.get_payout()).then_some((own_total, other.batch))
+        (own_total < attempt.job.get_payout()).then_some((own_total, other))
     }
 
+    /// Returns a batch whose own row has the policy of the payment, which the payer may have inherited.
     fn find_changed_policy(&self, attempt: &Attempt) -> Option<BatchNumber> {
-        self.find_other_policy(attempt).filter(|row| row.0 == Amount::ZERO).map(|row| row.1)
+        let (_, payer) = self.find_other_policy(attempt).filter(|row| row.0 == Amount::ZERO)?;
+        let mut sources = std::iter::once(payer).chain(&self.attempts);
+        Some(sources.find(|row| row.job.policy == payer.policy).unwrap_or(payer).batch)
     }
 
     /// Two paid events have joined, so no correction can have the policy of every payment.
     fn find_mixed_policies(&self, attempt: &Attempt) -> Option<BatchNumber> {
-        self.find_other_policy(attempt).filter(|row| row.0 > Amount::ZERO).map(|row| row.1)
+        self.find_other_policy(attempt).filter(|row| row.0 > Amount::ZERO).map(|row| row.1.batch)
     }
 
     /// Finds a result for another beneficiary, in whose version or a later one the owner has neither

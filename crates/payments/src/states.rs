@@ -353,7 +353,10 @@ impl<'a> Judge<'a> {
             let is_first_payment = payout > Amount::ZERO && key.find_payer().is_none();
             let foreign_payer =
                 self.copies.find_question(job).filter(|_| is_first_payment && !is_answered);
-            if let Some(question) = key.find_question(attempt).or(foreign_payer) {
+            let find_shared_policy =
+                || Some((Question::SharedPolicy, self.history.find_shared_policy(key, attempt)?));
+            let question = key.find_question(attempt).or(foreign_payer);
+            if let Some(question) = question.or_else(find_shared_policy) {
                 return Verdict::create_ambiguous(question);
             }
         }

@@ -82,9 +82,7 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         let mut keys = history.list_policy_keys();
         keys.retain(|key| !history.policy_totals.contains_key(key));
         history.policy_totals.extend(self.read_policy_totals(keys).await?);
-        let keys = history.list_exhausted_policies();
-        let limits = self.read_policy_limits(keys, |(batch, _)| batch > number).await?;
-        history.newer_limits = limits.into_iter().collect();
+        self.add_policy_jobs(&mut history).await?;
         Ok(history)
     }
 
@@ -210,6 +208,7 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         let mut history = EventHistory {
             policy_totals: HashMap::new(),
             newer_limits: HashMap::new(),
+            policy_payers: HashMap::new(),
             chain_id,
             sequence,
             number,

@@ -2,7 +2,9 @@
 
 use super::{LogReader, RowSource, RunLocation, SavedJob, create_job_facts, source::LiveSource};
 use crate::{BatchError, Client};
-use gerdt_payments::{EventHistory, PaymentError, PolicyStatement, derive_policy_key};
+use gerdt_payments::{
+    EventBatches, EventHistory, PaymentError, PolicyPayment, PolicyStatement, derive_policy_key,
+};
 use gerdt_types::{
     AccountId, Amount, ChainId, JobId, JobSpec, MAX_CHUNK_PAYMENT_COUNT, PaidKey, PolicyLimit,
     hash_name, normalize_id,
@@ -25,6 +27,15 @@ pub struct StatementBuilder {
     policy_dues: BTreeMap<PaidKey, Amount>,
     /// The newest row of each policy, whatever its beneficiary.
     policies: HashMap<PaidKey, PolicyLimit>,
+}
+
+/// A payment under a policy, with the terms of its job.
+struct PolicyJob {
+    payment: PolicyPayment,
+    /// The policy and the aggregate limit of the job's own row.
+    limit: Option<(PaidKey, Amount)>,
+    /// False if the bank has rejected or returned the payment.
+    is_instructed: bool,
 }
 
 impl<S: RowSource> LogReader<'_, S> {
@@ -61,32 +72,81 @@ impl<S: RowSource> LogReader<'_, S> {
         keys: BTreeSet<PaidKey>,
         is_selected: impl Fn(RunLocation) -> bool,
     ) -> Result<Vec<(PaidKey, Amount)>, S::Error> {
+        let (jobs, _) = self.read_policy_jobs(keys, is_selected).await?;
+        Ok(jobs.into_iter().filter_map(|job| job.limit).collect())
+    }
+
+    /// Adds what other batches have paid under the policies whose limits cut a job of `history`.
+    pub(super) async fn add_policy_jobs(
+        &mut self,
+        history: &mut EventHistory,
+    ) -> Result<(), S::Error> {
+        let (keys, number) = (history.list_exhausted_policies(), history.number);
+        let (jobs, batches) = self.read_policy_jobs(keys, |(batch, _)| batch != number).await?;
+        let newer_jobs = jobs.iter().filter(|job| job.payment.job.batch > number);
+        history.newer_limits = newer_jobs.filter_map(|job| job.limit).collect();
+        history.payer_names.extend(batches.into_iter().map(|(number, batch)| (number, batch.name)));
+        let jobs = jobs.into_iter().filter(|job| job.is_instructed);
+        history.add_policy_payments(jobs.map(|job| job.payment).collect());
+        Ok(())
+    }
+
+    /// Returns each payment of the selected runs to one of `keys`, in order of job, and their batches.
+    /// It omits cancelled runs.
+    async fn read_policy_jobs(
+        &mut self,
+        keys: BTreeSet<PaidKey>,
+        is_selected: impl Fn(RunLocation) -> bool,
+    ) -> Result<(Vec<PolicyJob>, EventBatches), S::Error> {
+        let mut runs = BTreeMap::<_, Vec<_>>::new();
         let rows = self.read_policy_payments(keys).await?.into_iter();
-        let rows = rows.filter(|row| is_selected(row.0));
-        let mut positions = Vec::from_iter(rows.map(|(run, row)| (run, row.1)));
-        let numbers = Vec::from_iter(BTreeSet::from_iter(positions.iter().map(|row| row.0.0)));
-        let batches = self.read_all_entries(&numbers).await?;
-        positions.retain(|((number, sequence), _)| {
-            let mut runs = batches.get(number).into_iter().flat_map(|batch| &batch.runs);
-            runs.any(|run| run.sequence == *sequence && !run.is_cancelled())
-        });
+        for (run, payment) in rows.filter(|row| is_selected(row.0)) {
+            runs.entry(run).or_default().push(payment);
+        }
+        let numbers = Vec::from_iter(BTreeSet::from_iter(runs.keys().map(|run| run.0)));
+        let (mut batches, mut payments) = (self.read_all_entries(&numbers).await?, Vec::new());
         let chunk_size = MAX_CHUNK_PAYMENT_COUNT as u32;
-        let locate_chunk = |(number, sequence), position| (number, sequence, position / chunk_size);
-        let chunk_keys = positions.iter().map(|&(run, position)| locate_chunk(run, position));
-        let chunk_keys = Vec::from_iter(BTreeSet::from_iter(chunk_keys));
+        for (&number, batch) in &mut batches {
+            for run in batch.runs.iter_mut().filter(|run| !run.is_cancelled()) {
+                let rows = runs.remove(&(number, run.sequence)).unwrap_or_default();
+                if run.may_release(rows.iter().map(|row| row.1).collect()) {
+                    self.read_payments(number, run).await?;
+                }
+                let states = run.list_bank_states();
+                payments.extend(rows.into_iter().map(|(key, position, amount)| {
+                    let state = states.get(position as usize).copied().unwrap_or_default();
+                    let is_instructed = state.compute_instructed(amount) > Amount::ZERO;
+                    let chunk_key = (number, run.sequence, position / chunk_size);
+                    (chunk_key, (position % chunk_size) as usize, key, is_instructed)
+                }));
+            }
+        }
+        let chunk_keys = Vec::from_iter(BTreeSet::from_iter(payments.iter().map(|row| row.0)));
         let chunks = self.source.get_rows::<RunPayments>(&chunk_keys).await?;
         let chunks = BTreeMap::from_iter(chunk_keys.into_iter().zip(chunks));
-        let ids = positions.into_iter().filter_map(|(run, position)| {
-            let chunk = chunks[&locate_chunk(run, position)].as_ref()?;
-            Some(JobId {
-                batch: run.0,
-                index: chunk.get((position % chunk_size) as usize)?.job_index,
-            })
-        });
-        let ids = Vec::from_iter(BTreeSet::from_iter(ids));
-        let specs = self.source.get_rows::<JobSpecs>(&ids).await?.into_iter();
-        let policies = specs.filter_map(|spec| spec?.policy);
-        Ok(policies.map(|policy| (derive_policy_key(&policy), policy.aggregate_limit)).collect())
+        let payments =
+            payments.into_iter().filter_map(|(chunk_key, offset, key, is_instructed)| {
+                let index = chunks[&chunk_key].as_ref()?.get(offset)?.job_index;
+                Some((JobId { batch: chunk_key.0, index }, chunk_key.1, key, is_instructed))
+            });
+        let payments = BTreeSet::from_iter(payments);
+        let ids = Vec::from_iter(BTreeSet::from_iter(payments.iter().map(|row| row.0)));
+        let specs = self.source.get_rows::<JobSpecs>(&ids).await?;
+        let specs = BTreeMap::from_iter(ids.into_iter().zip(specs));
+        let jobs =
+            payments.into_iter().filter_map(|(job, run_sequence, policy_key, is_instructed)| {
+                let spec = specs[&job].as_ref()?;
+                let (payer, beneficiary) = (spec.payer.clone(), spec.beneficiary.clone());
+                Some(PolicyJob {
+                    payment: PolicyPayment { policy_key, run_sequence, job, payer, beneficiary },
+                    limit: spec
+                        .policy
+                        .as_deref()
+                        .map(|row| (derive_policy_key(row), row.aggregate_limit)),
+                    is_instructed,
+                })
+            });
+        Ok((jobs.collect(), batches))
     }
 }
 

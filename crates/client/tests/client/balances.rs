@@ -510,7 +510,6 @@ async fn a_late_booking_beyond_an_aggregate_limit_is_recoverable() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue policy-question-omits-inherited-policy")]
 async fn the_question_about_a_changed_policy_names_the_one_that_its_payment_has_inherited() {
     let exchange = start_night(add_policy(create_flood(&[("acme", 10)]), "2026", 90)).await;
     exchange.settle_retry("again", &[("acme", 10)], "night").await;
@@ -519,5 +518,5 @@ async fn the_question_about_a_changed_policy_names_the_one_that_its_payment_has_
     exchange.settle_batch(&add_policy(correction, "2027", 90)).await.unwrap();
     let error = exchange.export_rows("fix", "run").await.unwrap_err().to_string();
     let has_source = error.contains("2026") || error.contains("\"night\"");
-    assert!(has_source, "known issue policy-question-omits-inherited-policy");
+    assert!(has_source, "{error}");
 }

@@ -45,23 +45,70 @@ async fn no_runs_together_pay_more_than_the_limit_of_a_period() {
     );
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue insurers-share-policy-limit-across-batches")]
-async fn the_policies_of_two_payers_share_no_limit_without_a_question() {
+/// Returns a batch with a payout of 60 for each payer and beneficiary, under an aggregate limit of 100.
+fn create_insured_night(name: &str, parties: &[(&str, &str)]) -> BatchRequest {
+    let mut request = create_limited_night(name, &vec![60; parties.len()], "2027", 100);
+    for (job, &(payer, beneficiary)) in request.jobs.iter_mut().zip(parties) {
+        (job.payer, job.beneficiary) = (Some(payer.into()), beneficiary.into());
+    }
+    request
+}
+
+/// Exports a batch `first` with `first_parties`, and settles `second`.
+async fn start_insurers(first_parties: &[(&str, &str)], second: &BatchRequest) -> Exchange {
     let exchange = Exchange::start(create_genesis()).await;
-    let [first, second] = [("nord", "acme"), ("sued", "polder")].map(|(payer, beneficiary)| {
-        let mut request = create_limited_night(payer, &[60], "2027", 100);
-        (request.jobs[0].payer, request.jobs[0].beneficiary) =
-            (Some(payer.into()), beneficiary.into());
-        request
-    });
-    exchange.settle_batch(&first).await.unwrap();
-    exchange.export_run(&exchange.create_export("nord", "run")).await.unwrap();
-    if exchange.settle_batch(&second).await.is_ok() {
-        let result = exchange.export_run(&exchange.create_export("sued", "run")).await;
-        let is_cut =
-            result.is_ok_and(|summary| summary.is_complete && summary.over_limit_count > 0);
-        assert!(!is_cut, "known issue insurers-share-policy-limit-across-batches");
+    exchange.settle_batch(&create_insured_night("first", first_parties)).await.unwrap();
+    exchange.export_run(&exchange.create_export("first", "run")).await.unwrap();
+    exchange.settle_batch(second).await.unwrap();
+    exchange
+}
+
+async fn export_total(exchange: &Exchange, batch_id: &str) -> String {
+    let summary = exchange.export_run(&exchange.create_export(batch_id, "run")).await.unwrap();
+    assert!(summary.is_complete, "{summary:?}");
+    summary.total
+}
+
+const SHARED_POLICY_QUESTION: &str = "batch \"first\" has used the aggregate limit of";
+
+#[tokio::test]
+async fn the_policies_of_two_payers_share_no_limit_without_a_question() {
+    let second = create_insured_night("second", &[("sued", "polder")]);
+    let exchange = start_insurers(&[("nord", "acme")], &second).await;
+    exchange.assert_stops("second", SHARED_POLICY_QUESTION).await;
+    let mut correction = create_insured_night("fix", &[("sued", "polder")]);
+    correction.event = create_correction("second");
+    correction.jobs[0].policy.as_mut().unwrap().policy_id = "sued-P-1".into();
+    exchange.settle_batch(&correction).await.unwrap();
+    assert_eq!(export_total(&exchange, "fix").await, "0.60");
+    assert_eq!(export_total(&exchange, "second").await, "0.00");
+}
+
+#[tokio::test]
+async fn only_a_release_with_no_other_effect_confirms_a_shared_limit() {
+    use PaymentDecision::{Hold, Release, ReleaseUnverified};
+    let second = create_insured_night("second", &[("sued", "polder")]);
+    let exchange = start_insurers(&[("nord", "acme")], &second).await;
+    for decision in [Hold, Release, ReleaseUnverified] {
+        exchange.decide_payments(1, select_jobs(&[0]), decision).await.unwrap();
+    }
+    exchange.assert_stops("second", SHARED_POLICY_QUESTION).await;
+    exchange.decide_payments(1, select_jobs(&[0]), Release).await.unwrap();
+    assert_eq!(export_total(&exchange, "second").await, "0.40");
+}
+
+#[tokio::test]
+async fn co_insurers_and_one_payers_beneficiaries_share_a_limit_without_a_question() {
+    let (nord, sued) = (("nord", "acme"), ("sued", "polder"));
+    for (first_parties, second_parties, expected) in [
+        (&[nord][..], &[("sued", "acme")][..], "0.40"),
+        (&[nord], &[("nord", "polder")], "0.40"),
+        (&[nord], &[sued, nord], "0.40"),
+        (&[nord, sued], &[sued], "0.00"),
+    ] {
+        let second = create_insured_night("second", second_parties);
+        let exchange = start_insurers(first_parties, &second).await;
+        assert_eq!(export_total(&exchange, "second").await, expected, "{second_parties:?}");
     }
 }
 

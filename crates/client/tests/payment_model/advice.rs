@@ -1,6 +1,7 @@
 //! An owner who knows only the text of each message, and does what it says.
 
 use crate::{
+    books::Truth,
     owner::Owner,
     properties::{Verdict, Violation},
     require,
@@ -25,9 +26,11 @@ enum Answer {
     NameOtherEvent,
     RestorePolicy,
     RaiseLimit,
+    ShareLimit,
 }
 
-const ANSWER_PHRASES: [(&str, Answer); 12] = [
+const ANSWER_PHRASES: [(&str, Answer); 13] = [
+    ("share one limit, confirm it", Answer::ShareLimit),
     ("release --all-ambiguous", Answer::Release(Release::AllAmbiguous)),
     ("--all-finished", Answer::Release(Release::AllFinished)),
     ("--all-unverified", Answer::Release(Release::AllUnverified)),
@@ -123,6 +126,24 @@ impl Owner<'_> {
             Answer::Release(release) => {
                 let has_succeeded = self.release_jobs(batch, release).await?;
                 require!(has_succeeded, Advice, "an advised release succeeds", "{question}");
+                return Ok(());
+            }
+            Answer::ShareLimit => {
+                for index in self.list_jobs_in_state(batch, PaymentState::Ambiguous).await? {
+                    let attempt = &self.books.attempts[index];
+                    let is_unverified = !attempt.job.is_verified;
+                    let is_duplicate = attempt.is_released_as_duplicate == Truth::Yes;
+                    let release = Release::Id { id: attempt.job.id, is_unverified, is_duplicate };
+                    if question.contains(&format!("{:?}", attempt.job.format_id())) {
+                        let has_succeeded = self.release_jobs(batch, release).await?;
+                        require!(
+                            has_succeeded,
+                            Advice,
+                            "an advised release succeeds",
+                            "{question}"
+                        );
+                    }
+                }
                 return Ok(());
             }
             Answer::HoldAmbiguous => {

@@ -202,6 +202,23 @@ impl Key<'_> {
         })
     }
 
+    /// Returns whether a limit may cut `attempt`, and another batch's payer has paid another beneficiary from it.
+    fn may_share_policy(&self, attempt: &Attempt) -> bool {
+        let (books, job) = (self.books, &attempt.job);
+        self.list_policies(attempt).into_iter().any(|policy| {
+            let payouts = books.list_attempts(attempt.batch).map(|other| other.job.get_payout());
+            books.sum_possible_policy(policy.key) + payouts.sum::<u64>() > policy.limit
+                && books.list_limits(policy.key, 0).any(|(row, _)| {
+                    books.get_key(row).attempts.iter().any(|other| {
+                        other.batch != attempt.batch
+                            && other.job.payer != job.payer
+                            && other.job.beneficiary != job.beneficiary
+                            && books.sum_instructed(other) > 0
+                    })
+                })
+        })
+    }
+
     /// Returns whether the rows of the key, or those of another event with its id, give cause for a question.
     fn may_be_ambiguous(&self, attempt: &Attempt) -> bool {
         let (books, job) = (self.books, &attempt.job);
@@ -392,7 +409,9 @@ impl Books {
     pub fn check_refused_export(&self, batch: BatchLabel) -> Verdict {
         let has_cause = self.list_attempts(batch).any(|attempt| {
             let key = self.get_key(attempt);
-            key.is_held_by_abort(attempt) != Truth::No || key.may_be_ambiguous(attempt)
+            key.is_held_by_abort(attempt) != Truth::No
+                || key.may_be_ambiguous(attempt)
+                || key.may_share_policy(attempt)
         });
         require!(has_cause, Liveness, "an ordinary export succeeds", "{}", format_batch(batch));
         Ok(())
