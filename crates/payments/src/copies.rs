@@ -53,6 +53,15 @@ impl<'a> CopyFinder<'a> {
             .or_else(find_similar)
     }
 
+    /// Like [`Self::find_question`], for a job whose key has paid only other beneficiaries.
+    pub fn find_content_question(&self, job: &JobFacts) -> Option<(Question, BatchNumber)> {
+        let question = match self.has_event_name {
+            true => Question::RepeatedReading,
+            false => Question::UndeclaredEvent,
+        };
+        Some((question, *self.list_content_payers(job).first()?))
+    }
+
     /// Returns the batches of other events that have paid an equal of `job`, and that no answer covers.
     /// This event's own payment may have been rejected, returned or cancelled.
     pub fn list_content_payers(&self, job: &JobFacts) -> Vec<BatchNumber> {
@@ -143,7 +152,8 @@ impl EventHistory {
         let keys = collect_keys(self);
         let is_new_correction = |job: &JobFacts| {
             let attempt = keys[job].get_attempt(self.number, job.index);
-            attempt.version.is_some() && attempt.is_result() && !attempt.is_applied
+            let is_new = attempt.is_result() && !attempt.is_applied;
+            attempt.version.is_some() && is_new && keys[job].find_hold(attempt).is_none()
         };
         self.get_batch().jobs.iter().any(is_new_correction) || !self.list_new_keys(&[]).is_empty()
     }

@@ -166,9 +166,9 @@ pub enum PaymentError {
     )]
     InvalidRun { batch_id: String, run_id: String },
     #[error(
-        "the ledger's rows do not give the payments of run {0:?}, so cancel it and export a new run. Unless \
-         another release of gerdt has recorded it, or a retry or correction of its batch has changed since, \
-         another program has: revoke that key"
+        "the ledger's rows do not give the payments of run {0:?}, so cancel it and export a new run with \
+         this release of gerdt. Unless another release has recorded it, or a retry or correction of its batch \
+         has changed since, another program has: revoke that key"
     )]
     UnplannedRun(String),
     #[error(

@@ -1,7 +1,7 @@
 //! Events: the batches that declarations connect, and the rules for a new declaration.
 
 use crate::{BatchHistory, JobFacts, PaymentError};
-use gerdt_types::{BatchEvent, BatchNumber};
+use gerdt_types::{BatchEvent, BatchNumber, PaymentSequence};
 use std::collections::{BTreeMap, HashSet};
 
 /// The batches of one event.
@@ -15,6 +15,22 @@ pub fn list_lineage(
     let get_original =
         |number: &BatchNumber| batches.get(number)?.declaration.as_ref()?.get_original();
     std::iter::successors(Some(number), get_original).take(batches.len())
+}
+
+/// Returns what identified the event of batch `number` just before the entry `sequence`: its name, its first
+/// batch, or an original that is no longer among `batches`.
+pub(crate) fn find_past_event(
+    batches: &EventBatches,
+    number: BatchNumber,
+    sequence: PaymentSequence,
+) -> BatchEvent {
+    let get_declaration = |event: &BatchEvent| {
+        let log = &batches.get(&event.get_original()?)?.declaration_log;
+        let (_, event) = log.iter().rfind(|row| row.0 < sequence)?;
+        Some(event.get_original().map_or_else(|| event.clone(), BatchEvent::RetryOf))
+    };
+    let events = std::iter::successors(Some(BatchEvent::RetryOf(number)), get_declaration);
+    events.take(batches.len() + 1).last().expect("the first event is given")
 }
 
 /// Returns the corrections that batch `number` is or repeats, the nearest first.

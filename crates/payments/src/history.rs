@@ -31,6 +31,8 @@ pub struct BatchHistory {
     pub execution_counts: HashMap<u32, u8>,
     /// An executor and each verifier.
     pub usual_execution_count: u8,
+    /// Each declaration that differs from the previous one, oldest first.
+    pub(crate) declaration_log: Vec<(PaymentSequence, BatchEvent)>,
     /// The latest of `decision_log`, for the jobs from each index up to the next one.
     decisions: BTreeMap<u32, JobDecision>,
     /// Oldest first, each with its ascending, disjoint ranges of indexes.
@@ -105,6 +107,9 @@ impl BatchHistory {
             match entry {
                 PaymentEntry::Declaration { event, distinct_batches } => {
                     history.first_declaration.get_or_insert_with(|| event.clone());
+                    if history.declaration.as_ref() != Some(&event) {
+                        history.declaration_log.push((sequence, event.clone()));
+                    }
                     history.declaration = Some(event);
                     history.distinct_batches.extend(distinct_batches);
                 }
@@ -210,14 +215,19 @@ impl BatchHistory {
     }
 
     /// Returns whether a run that is not cancelled was planned with the payout of `job` as a result.
-    pub(crate) fn has_observed(&self, job: &JobFacts) -> bool {
+    /// `is_held` says whether, at the given entry, a hold of its key covers a job with the given decision.
+    pub(crate) fn has_observed(
+        &self,
+        job: &JobFacts,
+        is_held: impl Fn(PaymentSequence, JobDecision) -> bool,
+    ) -> bool {
         let JobOutcome::Settled { payout: Some(_), is_verified, .. } = job.outcome else {
             return false;
         };
         self.runs.iter().filter(|run| !run.is_cancelled()).any(|run| {
             let decision = self.get_decision_before(job, run.sequence);
             job.settled_height <= run.header.observed_height
-                && !decision.is_held
+                && !is_held(run.sequence, decision)
                 && (is_verified || decision.allows_unverified)
                 && (!run.header.is_batch_aborted || decision.allows_abort)
         })

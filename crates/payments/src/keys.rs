@@ -2,7 +2,9 @@
 
 use crate::{
     BankState, BankStatus, BatchHistory, EventHistory, JobFacts, JobOutcome, RecordedRun, RunState,
-    event::list_corrections, history::JobDecision, list_lineage,
+    event::{find_past_event, list_corrections},
+    history::JobDecision,
+    list_lineage,
 };
 use gerdt_types::{Amount, BatchNumber, PaidKey, PaymentSequence, RunPayment, normalize_id};
 use hashbrown::HashMap;
@@ -115,6 +117,7 @@ pub(crate) fn collect_keys(history: &EventHistory) -> Keys<'_> {
     }
     let mut past_states = PastStates::new();
     for key in &mut rows {
+        key.mark_observed(history);
         key.assign_versions(&lineages);
         key.assign_roles(history, &mut past_states);
     }
@@ -228,7 +231,7 @@ impl<'a> Key<'a> {
             role: Role::Ordinary,
             decision,
             lacks_release: batch.is_aborted && !decision.allows_abort,
-            is_applied: batch.has_observed(job),
+            is_applied: false,
             policy: job.policy,
             remaining_limit: None,
             instructions: Vec::new(),
@@ -241,6 +244,21 @@ impl<'a> Key<'a> {
             attempt.instructions.reserve_exact(1);
             attempt.instructions.push(instruction);
             attempt.is_applied |= instruction.state.status != BankStatus::Cancelled;
+        }
+    }
+
+    /// Marks the results that a run has observed while no hold of the key covered them.
+    fn mark_observed(&mut self, history: &EventHistory) {
+        for position in 0..self.attempts.len() {
+            let is_held = |sequence, decision: JobDecision| {
+                self.attempts.iter().any(|row| {
+                    let other = history.batches[&row.batch].get_decision_before(row.job, sequence);
+                    other.is_held && other.sequence >= decision.sequence
+                })
+            };
+            let Attempt { batch, job, is_applied, .. } = self.attempts[position];
+            self.attempts[position].is_applied =
+                is_applied || history.batches[&batch].has_observed(job, is_held);
         }
     }
 
@@ -286,12 +304,17 @@ impl<'a> Key<'a> {
                     .or(row.is_migrated().then_some(row.get_sequence()))
             });
             let latest = attempt.decision.allows_duplicate.then_some(attempt.decision.sequence);
-            releases.extend(sequences.chain(latest).map(|sequence| (sequence, position)));
+            releases.extend(sequences.map(|sequence| (sequence, position, true)));
+            releases.extend(latest.map(|sequence| (sequence, position, false)));
         }
         releases.sort_unstable();
-        for (sequence, position) in releases {
+        for (sequence, position, has_payment) in releases {
             let attempt = &self.attempts[position];
-            let mut copies = self.attempts.iter().filter(|row| row.is_copy_of(attempt));
+            // A release says nothing about a copy that a later declaration has brought into the event.
+            let find_event = |row: &Attempt| find_past_event(&history.batches, row.batch, sequence);
+            let mut copies = self.attempts.iter().filter(|row| {
+                row.is_copy_of(attempt) && (has_payment || find_event(row) == find_event(attempt))
+            });
             if copies.any(|row| row.role != Role::Extra && row.was_paid(sequence, past_states))
                 && !attempt.was_paid(sequence, past_states)
             {

@@ -4,10 +4,11 @@ use crate::{
     BankState, BankStatus, EventHistory, JobFacts, JobOutcome, PaymentError, Question,
     balance::subtract_amount,
     copies::CopyFinder,
+    event::find_past_event,
     keys::{Attempt, Instruction, Key, Role, collect_keys},
     run::derive_payment_id,
 };
-use gerdt_types::{Amount, BatchNumber, JobId, RunPayment};
+use gerdt_types::{Amount, BatchNumber, JobId, PaymentSequence, RunPayment};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -349,10 +350,18 @@ impl<'a> Judge<'a> {
         }
         if !attempt.is_paid() {
             // The release of a key with several beneficiaries is the answer about those.
-            let is_answered = decision.allows_duplicate && !key.has_other_payee(attempt);
-            let is_first_payment = payout > Amount::ZERO && key.find_payer().is_none();
-            let foreign_payer =
-                self.copies.find_question(job).filter(|_| is_first_payment && !is_answered);
+            // So may be one that precedes a move to another event.
+            let find_event =
+                |sequence| find_past_event(&self.history.batches, attempt.batch, sequence);
+            let is_answered = decision.allows_duplicate
+                && !key.has_other_payee(attempt)
+                && find_event(decision.sequence) == find_event(PaymentSequence::MAX);
+            let foreign_payer = match key.find_payer() {
+                _ if payout == Amount::ZERO || is_answered => None,
+                None => self.copies.find_question(job),
+                Some(_) if key.compute_balance(attempt.payee).instructed > Amount::ZERO => None,
+                Some(_) => self.copies.find_content_question(job),
+            };
             let find_shared_policy =
                 || Some((Question::SharedPolicy, self.history.find_shared_policy(key, attempt)?));
             let question = key.find_question(attempt).or(foreign_payer);

@@ -83,8 +83,8 @@ impl<S: RowSource> LogReader<'_, S> {
     ) -> Result<(), S::Error> {
         let (keys, number) = (history.list_exhausted_policies(), history.number);
         let (jobs, batches) = self.read_policy_jobs(keys, |(batch, _)| batch != number).await?;
-        let newer_jobs = jobs.iter().filter(|job| job.payment.job.batch > number);
-        history.newer_limits = newer_jobs.filter_map(|job| job.limit).collect();
+        let limits = jobs.iter().filter_map(|job| Some((job.payment.job.batch, job.limit?)));
+        history.set_newer_limits(limits.collect());
         history.payer_names.extend(batches.into_iter().map(|(number, batch)| (number, batch.name)));
         let jobs = jobs.into_iter().filter(|job| job.is_instructed);
         history.add_policy_payments(jobs.map(|job| job.payment).collect());

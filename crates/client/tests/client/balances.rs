@@ -520,3 +520,72 @@ async fn the_question_about_a_changed_policy_names_the_one_that_its_payment_has_
     let has_source = error.contains("2026") || error.contains("\"night\"");
     assert!(has_source, "{error}");
 }
+
+#[tokio::test]
+async fn an_export_applies_no_correction_that_is_held_through_another_batch() {
+    let exchange = start_night(create_flood(&[("acme", 90), ("polder", 10)])).await;
+    exchange.decide_payments(0, select_jobs(&[0]), Hold).await.unwrap();
+    exchange.settle_correction("fix", &[("acme", 0), ("polder", 20)]).await;
+    assert_eq!(exchange.export_amounts("fix", "run").await, [20]);
+    exchange.abort_batch(1).await;
+    exchange.decide_payments(0, select_jobs(&[0]), Release).await.unwrap();
+    assert_eq!(exchange.export_amounts("night", "run").await, [90]);
+}
+
+/// `night` has paid acme and `storm` polder. `again` copies `night` as a retry of `storm`, and is released.
+async fn start_released_copy() -> Exchange {
+    let exchange = start_paid_night(&[("acme", 100)]).await;
+    let storm = create_batch("storm", &[("polder", 50)], create_event("storm"));
+    exchange.settle_batch(&storm).await.unwrap();
+    exchange.export_amounts("storm", "run").await;
+    exchange.settle_retry("again", &[("acme", 100)], "storm").await;
+    let summary = exchange.decide_payments(2, AMBIGUOUS, ReleaseDuplicate).await.unwrap();
+    assert_eq!(summary.payment_count, 1);
+    exchange
+}
+
+#[tokio::test]
+async fn the_release_of_a_changed_beneficiary_pays_no_copy_of_another_event() {
+    let exchange = start_released_copy().await;
+    exchange.assert_stops("again", "batch \"night\" has paid").await;
+    exchange.declare_event(2, create_retry("storm"), &["night"]).await.unwrap();
+    assert_eq!(exchange.export_amounts("again", "run").await, [100]);
+}
+
+#[tokio::test]
+async fn a_release_answers_nothing_about_the_event_that_its_batch_joins_later() {
+    let exchange = start_released_copy().await;
+    exchange.declare_event(2, create_retry("night"), &["storm"]).await.unwrap();
+    assert_eq!(exchange.fetch_states(2).await, [Duplicate]);
+    let exchange = start_released_copy().await;
+    exchange.declare_event(2, create_event("hail"), &["storm"]).await.unwrap_err();
+    exchange.assert_stops("again", "batch \"night\" has paid").await;
+}
+
+/// `storm` has raised the limit of `night` and exceeded the former one, which the retry `again` repeats.
+async fn start_retry_with_former_limit() -> Exchange {
+    let exchange = start_night(add_policy(create_flood(&[("acme", 90)]), "2027", 100)).await;
+    let storm = create_batch("storm", &[("acme", 150)], create_event("storm"));
+    exchange.settle_batch(&add_policy(storm, "2027", 500)).await.unwrap();
+    assert_eq!(exchange.export_amounts("storm", "run").await, [150]);
+    let retry = create_batch("again", &[("acme", 90)], create_retry("night"));
+    exchange.settle_batch(&add_policy(retry, "2027", 100)).await.unwrap();
+    exchange
+}
+
+#[tokio::test]
+async fn a_retry_hides_no_raised_limit_from_an_export() {
+    let exchange = start_retry_with_former_limit().await;
+    assert!(!exchange.is_export_complete("again", "run").await);
+    let correction = create_batch("fix", &[("acme", 90)], create_correction("night"));
+    exchange.settle_batch(&add_policy(correction, "2027", 500)).await.unwrap();
+    assert_eq!(exchange.export_amounts("fix", "run").await, [90]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue statement-shows-limit-of-retry")]
+async fn a_retry_hides_no_raised_limit_from_a_statement() {
+    let statement = start_retry_with_former_limit().await.fetch_statement("acme").await;
+    let limit = statement.limits[0].policy.aggregate_limit;
+    assert_eq!(limit, Amount(500), "known issue statement-shows-limit-of-retry");
+}

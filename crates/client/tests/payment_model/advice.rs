@@ -224,7 +224,11 @@ impl Owner<'_> {
             let policy = match answer {
                 Answer::RaiseLimit if row.over_limit.0 > 0 => {
                     let key = key.find_inherited_policy(attempt)?.key;
-                    let limit = self.books.list_limits(key, batch).map(|row| row.1).max()?;
+                    let limit = self
+                        .books
+                        .list_limits(key, self.books.get_event(batch).min(batch))
+                        .map(|row| row.1)
+                        .max()?;
                     Policy { key, limit }
                 }
                 Answer::RestorePolicy
