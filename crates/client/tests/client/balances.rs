@@ -589,3 +589,17 @@ async fn a_retry_hides_no_raised_limit_from_a_statement() {
     let limit = statement.limits[0].policy.aggregate_limit;
     assert_eq!(limit, Amount(500), "known issue statement-shows-limit-of-retry");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue added-beneficiary-correction-indebts-first")]
+async fn a_correction_of_an_added_beneficiary_makes_no_debtor_of_the_first() {
+    let exchange = start_paid_night(&[("acme", 100)]).await;
+    exchange.settle_retry("again", &[("polder", 100)], "night").await;
+    exchange.decide_payments(1, AMBIGUOUS, ReleaseDuplicate).await.unwrap();
+    assert_eq!(exchange.export_amounts("again", "run").await, [100]);
+    let correction = create_batch("fix", &[("polder", 120)], create_correction("again"));
+    exchange.settle_batch(&correction).await.unwrap();
+    let is_exported = exchange.export_rows("fix", "run").await.is_ok();
+    let has_debt = is_exported && !exchange.list_debts(2).await.is_empty();
+    assert!(!has_debt, "known issue added-beneficiary-correction-indebts-first");
+}
