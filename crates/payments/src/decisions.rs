@@ -99,9 +99,14 @@ impl EventHistory {
                 JobSelection::State(PaymentState::Ambiguous | PaymentState::Duplicate) => false,
                 _ => matches!(decision, ReleaseUnverified | ReleaseUnverifiedDuplicate),
             } || (!is_named && attempt.decision.allows_unverified);
-            let allows_duplicate =
-                matches!(decision, ReleaseDuplicate | ReleaseUnverifiedDuplicate)
-                    && Self::has_duplicate_question(key, attempt, &copies);
+            // The confirmation of a shared limit keeps the answer about a changed beneficiary.
+            let keeps_answer = row.question == Some(Question::SharedPolicy)
+                && attempt.decision.allows_duplicate
+                && key.has_other_payee(attempt)
+                && !key.attempts.iter().any(|other| other.is_copy_of(attempt) && other.is_paid());
+            let allows_duplicate = keeps_answer
+                || (matches!(decision, ReleaseDuplicate | ReleaseUnverifiedDuplicate)
+                    && Self::has_duplicate_question(key, attempt, &copies));
             let recorded = match (allows_unverified, allows_duplicate) {
                 _ if decision == Hold => Hold,
                 (false, false) => Release,
