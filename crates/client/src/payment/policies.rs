@@ -65,15 +65,26 @@ impl<S: RowSource> LogReader<'_, S> {
         Ok(totals)
     }
 
-    /// Returns the aggregate limit of each payment of the selected runs to one of `keys`, in order of batch.
-    /// It omits cancelled runs, and the limits that jobs inherit.
+    /// Returns the aggregate limit of each payment of the selected runs to one of `keys`.
+    /// It omits cancelled runs.
     pub async fn read_policy_limits(
         &mut self,
         keys: BTreeSet<PaidKey>,
         is_selected: impl Fn(RunLocation) -> bool,
     ) -> Result<Vec<(PaidKey, Amount)>, S::Error> {
         let (jobs, _) = self.read_policy_jobs(keys, is_selected).await?;
-        Ok(jobs.into_iter().filter_map(|job| job.limit).collect())
+        let mut limits = Vec::from_iter(jobs.iter().filter_map(|job| job.limit));
+        let inheriting_jobs = jobs.iter().filter(|job| job.limit.is_none());
+        let ids = Vec::from_iter(inheriting_jobs.map(|job| job.payment.job));
+        for ids in ids.chunk_by(|left, right| left.batch == right.batch) {
+            let number = ids[0].batch;
+            let jobs = create_job_facts(&self.read_jobs(number).await?);
+            let batches = self.read_event(number).await?;
+            let history = self.read_batches(number, batches, jobs).await?;
+            limits
+                .extend(history.list_policies(ids.iter().map(|id| id.index)).into_iter().flatten());
+        }
+        Ok(limits)
     }
 
     /// Adds what other batches have paid under the policies whose limits cut a job of `history`.

@@ -434,6 +434,20 @@ async fn an_approval_fails_once_a_booking_has_exhausted_the_limit_and_not_after_
 }
 
 #[tokio::test]
+async fn an_approval_counts_the_higher_limit_that_a_later_run_inherits() {
+    let exchange = start_exchange().await;
+    for (name, payout, limit) in [("flood", 80, 100), ("storm", 10, 500)] {
+        let batch = create_batch(name, &[("acme", payout)], create_event(name));
+        exchange.settle_batch(&add_policy(batch, "2027", limit)).await.unwrap();
+    }
+    let correction = create_batch("fix", &[("acme", 110)], create_correction("storm"));
+    exchange.settle_batch(&correction).await.unwrap();
+    let request = record_run(&exchange, "flood").await;
+    record_run(&exchange, "fix").await;
+    submit_vote(&exchange, APPROVERS[0], &create_vote(&request, Approve)).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_run_that_lacks_approvals_makes_no_debtor() {
     let exchange = start_exchange().await;
     let request = record_run(&exchange, "night").await;
