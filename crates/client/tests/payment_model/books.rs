@@ -48,7 +48,7 @@ pub struct Attempt {
 /// A run of a job's batch has found the job settled.
 pub struct Observation {
     pub run: usize,
-    /// Whether the job may then have been verified or released.
+    /// Whether the job may then have been verified or released, and was not held.
     pub is_accepted: bool,
     pub is_in_force: bool,
 }
@@ -267,8 +267,8 @@ impl Books {
             {
                 continue;
             }
-            let (is_in_force, is_accepted) =
-                (key.is_in_force(attempt), key.is_accepted(attempt) != Truth::No);
+            let is_in_force = key.is_in_force(attempt);
+            let is_accepted = key.is_accepted(attempt) != Truth::No && !key.is_held(attempt);
             // A correction that no export has questioned moves its beneficiary's payments to its policy.
             if let Some(policy) = attempt.job.policy
                 && is_in_force

@@ -78,9 +78,7 @@ impl<'a> Key<'a> {
     pub fn is_accepted(&self, attempt: &Attempt) -> Truth {
         match attempt.progress {
             Progress::Settled if attempt.job.is_verified => Truth::Yes,
-            Progress::Settled
-                if self.has_transfer(attempt) || self.was_accepted_in_run(attempt) =>
-            {
+            Progress::Settled if self.was_accepted_in_run(attempt) => {
                 attempt.is_accepted_unverified.max(Truth::Maybe)
             }
             Progress::Settled => attempt.is_accepted_unverified,
@@ -88,8 +86,17 @@ impl<'a> Key<'a> {
         }
     }
 
+    /// Returns whether a run that the owner has not cancelled may have applied its result.
     fn was_accepted_in_run(&self, attempt: &Attempt) -> bool {
-        attempt.observations.iter().any(|row| row.is_accepted)
+        let books = self.books;
+        // A `settle` that has found no payment also has this state, and the owner never cancels it.
+        let is_cancelled = |run: usize| {
+            books.runs[run].state == RunState::Cancelled
+                && books.transfers.iter().any(|transfer| transfer.run == run)
+        };
+        let observations = attempt.observations.iter().filter(|row| row.is_accepted);
+        let paying_runs = books.list_transfers(attempt).map(|transfer| transfer.run);
+        observations.map(|row| row.run).chain(paying_runs).any(|run| !is_cancelled(run))
     }
 
     /// Returns whether an export has applied it, with a payment or without.
@@ -292,6 +299,12 @@ impl<'a> Key<'a> {
     pub fn find_inherited_policy(&self, attempt: &Attempt) -> Option<Policy> {
         let earlier = self.attempts.iter().rev().filter(|other| other.batch <= attempt.batch);
         earlier.filter_map(|other| other.job.policy).next()
+    }
+
+    /// Returns the policy of its own row, or else that of its nearest original that has one.
+    pub fn find_lineage_policy(&self, attempt: &Attempt) -> Option<Policy> {
+        let mut lineage = self.books.list_lineage(attempt.batch);
+        lineage.find_map(|label| self.books.find_attempt(label, attempt.job.id)?.job.policy)
     }
 
     /// Returns the policy that certainly applies to `attempt`, with the highest limit that it may inherit.

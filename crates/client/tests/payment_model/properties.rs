@@ -235,12 +235,12 @@ impl Key<'_> {
             let is_correction = self.get_version(other) < self.get_version(attempt)
                 || (self.get_version(other) > self.get_version(attempt)
                     && other.batch > attempt.batch);
-            let other_key = other.job.policy.map(|policy| policy.key);
+            let [policy, other_policy] = [attempt, other].map(|row| self.find_lineage_policy(row));
             other.job.beneficiary != job.beneficiary
-                || self.list_policies(attempt).iter().any(|policy| Some(policy.key) != other_key)
+                || other_policy.map(|row| row.key) != policy.map(|row| row.key)
                 || (!is_correction
-                    && (other.job.reading, other.job.payer, other.job.policy)
-                        != (job.reading, job.payer, job.policy))
+                    && (other.job.reading, other.job.payer, other_policy)
+                        != (job.reading, job.payer, policy))
         })
     }
 }
@@ -427,8 +427,13 @@ impl Books {
                 let is_retry = declaration == Declaration::RetryOf(label);
                 let is_unnamed =
                     self.batches[&self.get_event(label)].declaration == Declaration::Unnamed;
+                let is_paid_by_other_event = self.attempts.iter().any(|other| {
+                    other.job.id == job.id
+                        && self.get_event(other.batch) != self.get_event(label)
+                        && self.sum_instructed(other) > 0
+                });
                 self.find_attempt(label, job.id).is_none_or(|original| {
-                    (is_unnamed && !self.runs.is_empty())
+                    (is_unnamed && is_paid_by_other_event)
                         || original.job.is_id_respelled != job.is_id_respelled
                         || self.get_key(original).attempts.iter().any(|other| {
                             let get_key = |job: &Job| job.policy.map(|policy| policy.key);
