@@ -6,7 +6,7 @@
 
 use super::support::*;
 use super::{Fault, PLANTED_FAULT};
-use crate::scheduler::{LeaseStage, Run, RunLease};
+use crate::scheduler::{LeaseStage, Run, RunLease, Schedule};
 use crate::schema::Reputations;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -55,6 +55,10 @@ struct Simulation {
     false_claims: BTreeSet<(JobId, ClaimIndex)>,
     /// By key, the length and the end of its latest exclusion.
     exclusions: BTreeMap<WorkerId, (u64, Height)>,
+    /// The hostile jobs' schedules after the previous block.
+    hostile_schedules: BTreeMap<JobId, Schedule>,
+    /// The job, key and start of each lease that has started while its job was unserved.
+    unserved_leases: BTreeSet<(JobId, WorkerId, Height)>,
 }
 
 fn create_jobs(program: Hash, job_count: usize) -> Vec<JobSpec> {
@@ -94,6 +98,8 @@ impl Simulation {
             is_executor_trusted: false,
             false_claims: BTreeSet::new(),
             exclusions: BTreeMap::new(),
+            hostile_schedules: BTreeMap::new(),
+            unserved_leases: BTreeSet::new(),
         }
     }
 
@@ -220,6 +226,30 @@ impl Simulation {
         is_cut_short
     }
 
+    /// Records the latest block's leases of unserved jobs without a verifier, which are the hostile ones.
+    fn record_unserved_leases(&mut self) {
+        let states =
+            self.chain.list_job_states().into_iter().filter(|row| row.0.batch != HONEST_BATCH);
+        let schedules = BTreeMap::from_iter(states.map(|(id, state)| (id, state.schedule)));
+        for (&(id, worker), held) in &self.leases {
+            let (Some(old), Some(new)) = (self.hostile_schedules.get(&id), schedules.get(&id))
+            else {
+                continue;
+            };
+            // A lease clears `is_unserved`, even in the block that sets it. That block opens the claims.
+            let is_opened_without_failure = !old.is_claimable
+                && new.is_claimable
+                && old.runs[0].failure_count == new.runs[0].failure_count;
+            let start_height = held.lease.start_height;
+            if start_height + 1 == self.chain.height
+                && (old.is_unserved || is_opened_without_failure)
+            {
+                self.unserved_leases.insert((id, worker, start_height));
+            }
+        }
+        self.hostile_schedules = schedules;
+    }
+
     /// Checks that exactly the keys with a recently eliminated claim get no leases.
     fn find_exclusion_violation(&mut self) -> Option<&'static str> {
         let (height, (min_blocks, max_blocks)) = (self.chain.height - 1, EXCLUSION_BLOCKS);
@@ -231,12 +261,12 @@ impl Simulation {
                 *end_height = height + *blocks;
             }
         }
+        self.record_unserved_leases();
         let is_excluded = |id| self.exclusions.get(&id).is_some_and(|row| height < row.1);
-        // A hostile job has no verifier, so an excluded key may take it once it is open to any claim.
-        let is_unserved = |id: JobId| {
-            id.batch != HONEST_BATCH && self.chain.get_job_state(id).schedule.is_claimable
-        };
-        if self.leases.keys().any(|&(id, worker)| is_excluded(worker) && !is_unserved(id)) {
+        if self.leases.iter().any(|(&(id, worker), held)| {
+            is_excluded(worker)
+                && !self.unserved_leases.contains(&(id, worker, held.lease.start_height))
+        }) {
             return Some("L5: lease");
         }
         let states = self.chain.list_rows::<WorkerStates>(&());
