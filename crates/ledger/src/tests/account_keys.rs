@@ -249,7 +249,7 @@ fn the_largest_policy_and_run_cost_no_more_than_estimated() {
 struct Checker {
     proposals: BTreeMap<PublicKey, KeyPolicy>,
     votes: BTreeMap<(PaymentSequence, PublicKey), RunVote>,
-    /// What each submitter or reviewer has cost the account while it was no admin, apart from votes.
+    /// What each submitter or reviewer has cost the account while it was no admin, apart from its votes as an approver.
     losses: BTreeMap<PublicKey, Amount>,
     /// The kinds of change that were checked.
     events: BTreeSet<&'static str>,
@@ -275,6 +275,12 @@ impl Checker {
             self.events.insert(event);
         };
         let is_vote = matches!(action, Action::ApproveKeys(_) | Action::VoteOnRun(_));
+        // Without a required approval, the admins vote.
+        let voter_role = if policy.approval_count == 0 { Admin } else { Approver };
+        assert!(
+            !is_vote || has_role(signer, voter_role),
+            "unauthorized vote by {signer} under {policy:?}"
+        );
         let is_limited = has_role(signer, Submitter) || has_role(signer, Reviewer);
         if is_limited && !has_role(signer, Admin) && !is_vote {
             *self.losses.entry(signer).or_default() += loss;
