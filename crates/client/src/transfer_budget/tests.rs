@@ -1,5 +1,6 @@
 //! Every kind of bulk transfer, over one shared link.
 
+use super::TransferStatus;
 use crate::simulation::{FAST_BYTES_PER_S, SimulatedNetwork};
 use crate::{Client, ShardSender, compute_shard_commitment, encode_result};
 use futures::{StreamExt, stream};
@@ -273,4 +274,25 @@ async fn downloads_that_are_not_polled_do_not_block_another() {
     assert!(timeout(Duration::from_millis(10), downloads.next()).await.is_err());
     let item = timeout(Duration::from_secs(60), fixture.download_item(Operation::Chunk)).await;
     assert!(item.is_ok_and(|item| item.is_some()));
+}
+
+/// A budget that grew with each success would start the whole burst.
+#[tokio::test(start_paused = true)]
+async fn sequential_requests_do_not_grow_the_budget_of_a_later_burst() {
+    let fixture = Fixture::start(4, ITEM_BYTES);
+    let count_started_requests = || {
+        let budget = &fixture.client.shared.download_budget;
+        let permits =
+            Vec::from_iter((0..256).map(|_| budget.request_permit(Instant::now(), ITEM_BYTES)));
+        let statuses = permits.iter().map(|permit| *permit.watch_status().borrow());
+        statuses.filter(|&status| status == TransferStatus::Running).count()
+    };
+    let initial_count = count_started_requests();
+    assert!((2..256).contains(&initial_count), "{initial_count} requests have started");
+    // The budget follows the goodput, and three seconds of this rate are below its initial value.
+    fixture.network.downlink.lock().bytes_per_s = ITEM_BYTES / 2;
+    for _ in 0..64 {
+        assert!(fixture.download_item(Operation::Part).await.is_some());
+    }
+    assert_eq!(count_started_requests(), initial_count);
 }
