@@ -30,6 +30,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [The settlement protocol](protocol.md)
 - [One rule set, and a frozen copy of the others](one-rule-set.md)
 - [Migrating a released chain to one rule set](migration.md)
+- [Protocol version 7 on the rows of version 6](protocol-7.md)
 - [The schemas of jobs, payments and the archive](schemas.md)
 - [The archive](archive.md)
 - [Watermarks instead of drained bits](watermarks.md)
@@ -39,6 +40,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [What a conviction costs an executor](convicted-executors.md)
 - [The end of a night](checking-order.md)
 - [The cores of late leases, and the search of a queue](late-leases.md)
+- [What a job may wait for](waiting-jobs.md)
 - [Scheduling and windows of version 4](scheduling.md)
 - [The cheapest ways to stall a payout or fine a worker](cheapest-stalls.md)
 - [Leasing: prefetch against stragglers](protocol-scheduler.md) â€ 
@@ -58,6 +60,8 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [Replays outside the validator's process](replay-isolation.md)
 - [A watcher that is not a verifier](independent-watcher.md)
 - [What an independent watcher can protect](watcher-reserves.md)
+- [One queue of challenges for each validator](challenge-queue.md)
+- [A job whose only challenge is void](void-challenges.md)
 - [The order of a storm's replays](storm-order.md)
 - [Large storms](large-storms.md) â€ 
 - [Ordinary jobs beside a playing storm](storm-throttle.md) â€ 
@@ -67,11 +71,14 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 
 - [Exactly-once payment export](payments.md)
 - [One payment per job across batches](duplicate-payments.md)
+- [The index of paid jobs says who has paid, not only that someone has](duplicate-checks.md)
+- [One balance per key and beneficiary](payment-balance.md)
 - [Which payouts are valid](payout-validity.md)
 - [A job as a command line](command-lines.md)
 - [Machine version 4: rules in the machine instead of the compiler](machine-4.md)
 - [Absent and rewritten inputs](absent-inputs.md)
 - [Rules for jobs files](jobs-file-rules.md)
+- [A table's cell is exact or refused](exact-tables.md)
 - [The payment log](payment-log.md)
 - [The bank's replies](bank-replies.md)
 - [The speed of an export](export-speed.md)
@@ -124,6 +131,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [The machine: instruction set, layout and state hash](machine.md)
 - [Machine version 2: floating point, system calls and compatibility](machine-2.md)
 - [System calls for stock programs](runtime.md)
+- [Machine 5: the runtime against qemu-user](machine-5.md)
 - [Translating RV64IM to x86-64](engine-translator.md)
 - [Redesigning the translator around trees](engine-trees.md)
 - [Proving each translation](engine-equivalence.md)
@@ -139,7 +147,9 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [The worker daemon](worker.md)
 - [The workers' roofline in a night](worker-roofline.md)
 - [Workers that share cores](shared-cores.md)
+- [Permits for leases follow the pool's order](lease-permits.md)
 - [The verifying client](client.md)
+- [One transfer budget for each direction](transfer-budget.md)
 - [Serving readers](serving-readers.md)
 - [TLS for the API](https.md)
 - [Authenticated connections](authenticated-connections.md)
@@ -149,6 +159,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 ## Testing
 
 - [The independent check](independent-check.md)
+- [An independent model of what is owed](payment-model.md)
 - [The earlier bug reports under protocol version 6](old-bugs.md)
 - [The time of CI](ci-time.md)
 - [Fuzzing, and assumptions about libraries](fuzzing-and-libraries.md)
