@@ -98,7 +98,8 @@ async fn a_wait_for_stored_results_ends_although_the_watcher_of_a_second_verifie
     let submitter = network.devnet.load_submitter().unwrap().get_account();
     let verifier = create_funded_account(&network).await;
     let authorization = Action::AuthorizeSubmitter { submitter, is_authorized: true };
-    let (role, slot_count, core_count, machine_version) = (Role::Watcher, 1, 1, 4);
+    let (role, slot_count, core_count, machine_version) =
+        (Role::Watcher, 1, 1, gerdt_vm::MACHINE_VERSION);
     let registration =
         Action::RegisterWorker(Registration::new(role, slot_count, core_count, machine_version));
     let client = network.devnet.create_client().unwrap();
