@@ -127,11 +127,20 @@ long list_directory(unsigned descriptor, void *buffer, unsigned capacity_bytes) 
     return used_bytes;
 }
 
-/* mkdir -p starts with the deepest directory, so an absent parent needs no declaration. */
+/* Whether Linux may have the parent of the absolute path `name`, although the job lacks it. */
+static bool is_in_linux_directory(const char *name) {
+    static const char *const prefixes[] = {"dev/", "home/", "mnt/", "opt/", "root/", "run/", "usr/", "var/"};
+    for (size_t index = 0; index < sizeof prefixes / sizeof *prefixes; index++)
+        if (strip_prefix(name, prefixes[index]))
+            return true;
+    return false;
+}
+
+/* mkdir -p starts with the deepest directory, so an absent parent needs no declaration, unless Linux may have it. */
 long create_directory(int directory, const char *path, unsigned mode) {
     struct lookup lookup;
     long error = resolve_path(directory, path, &lookup);
-    if ((error = lookup.file.kind != ABSENT ? -EEXIST : error ?: prepare_creation(&lookup, false)))
+    if ((error = lookup.file.kind != ABSENT ? -EEXIST : error ?: prepare_creation(&lookup, *path == '/' && is_in_linux_directory(lookup.name))))
         return error;
     update_parent_time(lookup.name);
     advance_time(&create_node(lookup.name, true, mode)->modification_time);

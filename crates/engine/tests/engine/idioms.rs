@@ -264,3 +264,99 @@ fn files_of_two_cpp_standards_agree_on_a_char_above_127() {
     let elf = compile_guest("gerdt-c++", &objects.each_ref().map(|path| path.to_str().unwrap()));
     assert_eq!(run_model(&elf, "").as_deref(), Ok("1 1"));
 }
+
+/// Returns the model that `compiler` builds from `source`, in the language of `extension`.
+fn compile_source(compiler: &str, extension: &str, source: &str) -> Vec<u8> {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join(format!("model.{extension}"));
+    fs::write(&path, source).unwrap();
+    compile_guest(compiler, &[path.to_str().unwrap()])
+}
+
+fn agrees_with_qemu(elf: &[u8]) -> bool {
+    let [files, _] = list_job_files(&create_data());
+    get_text(elf, "", files) == Ok(run_under_qemu(elf, ""))
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_directory_below_one_of_linux_fails_the_job() {
+    let source = "#include <sys/stat.h>\nint main(void) { mkdir(\"PATH\", 0700); return 0; }";
+    for (path, is_valid) in
+        [("/dev/shm/model", false), ("/var/tmp/model", false), ("/out/model", true)]
+    {
+        let elf = compile_source("gerdt-cc", "c", &source.replace("PATH", path));
+        assert_eq!(get_text(&elf, "", JobFiles::default()).is_ok(), is_valid, "{path}");
+    }
+}
+
+#[test]
+#[ignore = "needs g++-riscv64-linux-gnu and qemu-riscv64"]
+#[should_panic(expected = "known issue created-tmp-directory-vanishes")]
+fn a_directory_tmp_that_is_created_by_its_absolute_path_stays() {
+    let source = r#"#include <filesystem>
+        #include <iostream>
+        int main() {
+            std::filesystem::create_directories(std::filesystem::absolute("tmp"));
+            for (auto &entry : std::filesystem::directory_iterator("."))
+                if (entry.is_directory()) std::cout << entry.path();
+        }"#;
+    let elf = compile_source("gerdt-c++", "cpp", source);
+    assert!(agrees_with_qemu(&elf), "known issue created-tmp-directory-vanishes");
+}
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu and qemu-riscv64"]
+#[should_panic(expected = "known issue short-last-direct-record-fails-job")]
+fn a_model_reads_the_existing_bytes_of_a_short_last_record() {
+    let source = "real(4) :: cells(184)
+        open (10, file='data', access='direct', recl=1024, status='old', action='read')
+        read (10, rec=12) cells
+        print *, nint(sum(cells))
+        end";
+    let elf = compile_source("gerdt-fortran", "f90", source);
+    assert!(agrees_with_qemu(&elf), "known issue short-last-direct-record-fails-job");
+}
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu and qemu-riscv64"]
+#[should_panic(expected = "known issue restored-invalid-flag-fails-fortran-job")]
+fn a_saturating_conversion_beside_ieee_arithmetic_is_no_nan() {
+    let source = "real(8), volatile :: level = 1d30
+        print *, get_class(level)
+        contains
+        integer function get_class(level)
+          use ieee_arithmetic
+          real(8) :: level
+          get_class = 0
+          if (ieee_is_finite(level)) get_class = min(int(level), 5)
+        end function
+        end";
+    let elf = compile_source("gerdt-fortran", "f90", source);
+    assert!(agrees_with_qemu(&elf), "known issue restored-invalid-flag-fails-fortran-job");
+}
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu and qemu-riscv64"]
+#[should_panic(expected = "known issue classified-nan-fails-job")]
+fn a_fortran_model_classifies_a_nan_without_a_declaration() {
+    let source = "use ieee_arithmetic
+        integer(8), volatile :: bits = -1
+        print *, ieee_is_finite(transfer(bits, 1d0))
+        end";
+    let elf = compile_source("gerdt-fortran", "f90", source);
+    assert!(agrees_with_qemu(&elf), "known issue classified-nan-fails-job");
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue isinf-is-no-constant-in-c")]
+fn isinf_of_a_constant_initializes_a_static_variable() {
+    let source =
+        "#include <math.h>\nstatic const int flag = TEST(1.0);\nint main(void) { return flag; }";
+    compile_source("gerdt-cc", "c", &source.replace("TEST", "isfinite"));
+    let result = std::panic::catch_unwind(|| {
+        compile_source("gerdt-cc", "c", &source.replace("TEST", "isinf"))
+    });
+    assert!(result.is_ok(), "known issue isinf-is-no-constant-in-c");
+}
