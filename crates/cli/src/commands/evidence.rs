@@ -47,7 +47,7 @@ pub enum Command {
         /// A CSV or pain.001 file of `payment export`, which must equal its recorded run; repeatable
         #[arg(long, value_name = "FILE")]
         payments: Vec<PathBuf>,
-        /// Require the accounts of --payments to be those in this CSV file
+        /// Require the accounts of --payments to be those in this CSV, .xlsx or Parquet file
         #[arg(long, value_name = "FILE", requires = "payments")]
         bank_details: Option<PathBuf>,
         /// Require the paying account of --payments to be this row of --bank-details

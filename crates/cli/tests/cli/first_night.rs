@@ -1,4 +1,4 @@
-//! Runs the commands of docs/guides/first-night.md.
+//! Runs the commands of docs/guides/first-night.md, and on its chain the issuance of accounts.md.
 
 use crate::support::{BINARY, TIMEOUT, acquire_network_permit};
 use gerdt_client::files::read_key;
@@ -7,12 +7,26 @@ use std::{fs, os::unix::fs::symlink, path::Path};
 use tokio::process::Command;
 
 const GUIDE: &str = include_str!("../../../../docs/guides/first-night.md");
+const ACCOUNTS_GUIDE: &str = include_str!("../../../../docs/guides/accounts.md");
 const GUESTS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../guests");
+
+fn list_shell_blocks(guide: &str) -> impl Iterator<Item = &str> {
+    guide.split("```").filter_map(|block| block.strip_prefix("sh\n"))
+}
+
+/// Returns the guide's issuance for a quorum of validators, and a check of its effect.
+fn create_issuance_script() -> String {
+    let block = list_shell_blocks(ACCOUNTS_GUIDE).find(|block| block.contains("account issue"));
+    let commands = block.unwrap().replace("validator/", "alpha/").replace("TREASURY", "EXCHANGE");
+    let approvals = ["alpha", "beta", "gamma"].map(|name| commands.replace("alpha", name));
+    approvals.concat() + "gerdt account statement | grep refill-2027\n"
+}
 
 /// Returns the guide's shell blocks as one script, with a free port in place of each of its own.
 fn create_script(ports: &mut PortAllocator) -> String {
-    let blocks = GUIDE.split("```").filter_map(|block| block.strip_prefix("sh\n"));
-    let commands = String::from_iter(blocks);
+    let mut blocks = Vec::from_iter(list_shell_blocks(GUIDE).map(str::to_owned));
+    blocks.insert(blocks.len() - 1, create_issuance_script());
+    let commands = blocks.concat();
     let mut parts = commands.split("127.0.0.1:");
     let mut script = "trap 'kill -KILL $(jobs -rp) || true' EXIT\n".to_owned();
     script.extend(parts.next());

@@ -47,7 +47,7 @@ pub struct FileArguments {
     /// The file to write. It appears complete or not at all, and replaces only a preview
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
-    /// A local CSV file of beneficiary,name,iban and optionally bic and an address
+    /// A local CSV, .xlsx or Parquet file of beneficiary,name,iban and optionally bic and an address
     #[arg(long, value_name = "FILE")]
     bank_details: Option<PathBuf>,
     /// The row of --bank-details that holds the account that pays the jobs without a payer, for pain001
