@@ -8,6 +8,6 @@
 
 **Fix.** Totals, filters and rows use those columns. The part of a payment that was not kept counts as returned. A conflict blocks the batch. *Nights* reads no payments, so it is never green. Unsettled jobs have their limits, and the list of payments is not clipped.
 
-**Open.** An original does not name its correction, and the smaller faults of the same report remain: the age on *Nights* and the validators' health while no data arrives, a search's position on a phone, and a search for a dotted İ.
+The other faults of that report are in [dashboard-omits-corrections](dashboard-omits-corrections.md).
 
 **Test.** `each_total_and_row_has_the_amounts_of_the_commands`.

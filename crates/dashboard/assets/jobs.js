@@ -157,15 +157,24 @@ function createTransferItem({ run_id, amount, kept_amount, bank_status, bank_rea
   return createElement("div", {}, `${formatAmount(amount)} ${currency} in run ${run_id} `, badge);
 }
 
+function createAttemptItem({ batch_id, corrects, index, beneficiary, payout }, currency) {
+  const link = createLink({ batch: batch_id, job: index }, batch_id);
+  const relation = corrects === null ? "" : `, which corrects ${corrects}`;
+  const outcome = payout === null ? "no payout" : `${formatAmount(payout)} ${currency}`;
+  return createElement("div", {}, link, `${relation}: ${outcome} for ${beneficiary}`);
+}
+
 /** Every field that a running job will get is there from the start, so that its history stays put. */
 export function renderJob(details, currency) {
-  const { row, failure, settled_s, storage, transfers, timeline } = details;
+  const { row, failure, settled_s, storage, transfers, other_attempts, timeline } = details;
   const payout = row.payout === null ? "not settled" : formatAmount(row.payout);
   const fields = {
     Beneficiary: [row.beneficiary],
     Payout: [`${payout} (limit ${formatAmount(row.limit)} ${currency})`],
     Payment: [createPaymentBadge(row), ` ${describePaymentSource({ ...row, bank_status: null })}`],
     Bank: transfers.length > 0 ? transfers.map((row) => createTransferItem(row, currency)) : ["–"],
+    "Also in":
+      other_attempts.length > 0 && other_attempts.map((row) => createAttemptItem(row, currency)),
     Settled: [settled_s === null ? "–" : formatTime(settled_s)],
     Result: [storage],
     Failure: failure && [failure],

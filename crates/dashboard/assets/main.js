@@ -40,8 +40,10 @@ async function refreshNetwork(signal) {
   try {
     renderNetwork(await fetchJson("network", signal));
   } catch (error) {
-    setChildren("network-error", formatRefreshError(error));
+    setChildren("network-error", `Cannot read the network's state: ${error.message}`);
     setChildren("quorum", createBadge("warning", "unknown"));
+    setChildren("validator-summary", "health unknown");
+    setChildren("validators");
   }
 }
 

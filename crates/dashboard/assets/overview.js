@@ -157,6 +157,7 @@ function renderProjection(overview, formatValue) {
   }
   if (cutoff_s !== null) parts.push(`cut-off ${formatTime(cutoff_s)}`);
   if (overview.retry_of !== null) parts.push(`retry of ${overview.retry_of}`);
+  if (overview.corrects !== null) parts.push(`corrects ${overview.corrects}`);
   const problems = [];
   const unpaidTotals = { "are overdue": overdue, "were aborted": aborted };
   for (const [outcome, total] of Object.entries(unpaidTotals)) {

@@ -1,6 +1,7 @@
 //! Everything about one job: its outcome, its payments, its dispute and its history.
 
 use crate::{
+    attempts::{OtherAttempt, list_other_attempts},
     dispute::{DisputeSide, fetch_dispute_sides},
     error::ApiError,
     jobs::JobRow,
@@ -38,6 +39,8 @@ pub struct JobPanel {
     storage: String,
     /// Its payments in this batch's runs, oldest first.
     transfers: Vec<RunTransfer>,
+    /// Its original, retries and corrections.
+    other_attempts: Vec<OtherAttempt>,
     sides: Vec<DisputeSide>,
     claim_count: u32,
     eliminated_count: u32,
@@ -73,6 +76,9 @@ impl JobPanel {
             settled_s: settlement.and_then(|row| snapshot.records.get_time_s(row.height)),
             storage: details.storage.to_string(),
             transfers: transfers.collect(),
+            other_attempts: (snapshot.payments.iter())
+                .flat_map(|payments| list_other_attempts(&payments.history, id.index))
+                .collect(),
             sides,
             claim_count: details.job.claim_count,
             eliminated_count: details.job.eliminated_claim_count,

@@ -6,11 +6,13 @@
 
 mod account;
 mod assets;
+mod attempts;
 mod blockers;
 mod clock;
 mod dispute;
 mod error;
 pub mod events;
+mod hosts;
 mod job_panel;
 mod jobs;
 mod network;
@@ -40,6 +42,8 @@ pub struct DashboardOptions {
     /// The daily payment cut-off in UTC.
     pub cutoff: jiff::civil::Time,
     pub event_log: EventLog,
+    /// Whether requests for other hosts than this machine are served.
+    pub allows_remote: bool,
 }
 
 /// Starts to poll the network and to log events, and returns the routes of the page and the API.

@@ -1,6 +1,7 @@
 //! A batch's totals, and what keeps it from finishing.
 
 use crate::{
+    attempts::find_corrected_batch,
     blockers::{Blocker, BlockerSource},
     network::NetworkView,
     projection::Projection,
@@ -39,6 +40,8 @@ pub struct Overview {
     fraud_count: usize,
     /// The batch whose cut-off applies, because this one is its retry.
     retry_of: Option<String>,
+    /// The batch that this one corrects.
+    corrects: Option<String>,
     /// The limits of the jobs that a cancellation has dropped. The ledger does not keep their number.
     cancelled_limit: Option<Amount>,
     /// By status. The values are payouts for `final` and `unverified`, and otherwise limits.
@@ -72,6 +75,8 @@ impl Overview {
             age_s: records.fetch_time.elapsed().max(network.progress_time.elapsed()).as_secs_f64(),
             now_s: network.clock.get_time_s(),
             retry_of: records.header.first_attempt.as_ref().map(|(name, _)| name.clone()),
+            corrects: (snapshot.payments.as_ref())
+                .and_then(|row| find_corrected_batch(&row.history, records.header.number)),
             runs: snapshot.get_runs().iter().map(|run| run.summary.clone()).collect(),
             ..Self::default()
         };

@@ -6,6 +6,7 @@ use crate::{
     assets::add_asset_routes,
     error::{ApiError, ApiResult},
     events::routes::{list_events, stream_events},
+    hosts::require_loopback_host,
     job_panel::JobPanel,
     jobs::{JobPage, JobQuery},
     network::NetworkView,
@@ -23,6 +24,7 @@ use axum::{
     Json, Router,
     extract::{Path, Query, State},
     http::HeaderMap,
+    middleware::map_request,
     routing::get,
 };
 use gerdt_client::{BatchRow, Client, Payment, Verified};
@@ -162,8 +164,11 @@ fn create_api_router(document: &mut OpenApi) -> Router<Arc<Dashboard>> {
 impl Dashboard {
     pub fn into_router(self) -> Router {
         let mut document = OpenApi::default();
+        let allows_remote = self.options.allows_remote;
         let router = create_api_router(&mut document).with_state(Arc::new(self));
-        add_asset_routes(router.route("/api/openapi.json", get(Json(Arc::new(document)))))
+        let router =
+            add_asset_routes(router.route("/api/openapi.json", get(Json(Arc::new(document)))));
+        if allows_remote { router } else { router.layer(map_request(require_loopback_host)) }
     }
 
     async fn fetch_snapshot(

@@ -65,9 +65,16 @@ type JobNames = Vec<(u32, Box<str>, Box<str>)>;
 #[derive(Default)]
 pub struct NameCache(Mutex<VecDeque<(BatchNumber, Arc<JobNames>)>>);
 
+/// The lower case of a dotted İ is an i and a combining dot, which nobody types.
+fn fold_case(text: &str) -> String {
+    let mut lowercase = text.to_lowercase();
+    lowercase.retain(|character| character != '\u{307}');
+    lowercase
+}
+
 impl<'a> SearchText<'a> {
     pub fn new(text: &'a str) -> Self {
-        Self { text: text.trim(), lowercase: text.trim().to_lowercase() }
+        Self { text: text.trim(), lowercase: fold_case(text.trim()) }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -75,7 +82,7 @@ impl<'a> SearchText<'a> {
     }
 
     fn rank_name(&self, name: &str) -> Option<MatchRank> {
-        match name.to_lowercase() {
+        match fold_case(name) {
             _ if name == self.text => Some(MatchRank::Exact),
             name if name == self.lowercase => Some(MatchRank::OtherCase),
             name => name.contains(&self.lowercase).then_some(MatchRank::Partial),
@@ -163,4 +170,17 @@ async fn fetch_match(
     let (spec, job) = client.fetch_job(id).await?.value;
     let summary = JobSummary::new(id.index, &spec, &job);
     Ok(SearchMatch { batch_number: id.batch, batch_id, summary })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dotted_capital_i_matches_a_plain_one() {
+        for (text, name) in [("istanbul", "İstanbul-1"), ("İZMİR", "izmir-2")] {
+            assert!(SearchText::new(text).rank_job(name, "").is_some(), "{text}");
+        }
+        assert!(SearchText::new("istanbul").rank_job("İzmir-1", "").is_none());
+    }
 }

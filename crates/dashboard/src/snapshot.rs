@@ -47,7 +47,7 @@ pub struct JobView<'a> {
 
 /// The result of a lookup.
 pub struct BatchPayments {
-    history: EventHistory,
+    pub history: EventHistory,
     /// In the order of the jobs.
     pub rows: Vec<Payment>,
     /// Oldest first.

@@ -2,7 +2,7 @@
 
 use super::events::EventArguments;
 use crate::context::Context;
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use gerdt_dashboard::DashboardOptions;
 use gerdt_validator::serve_connections;
 use std::{net::SocketAddr, num::NonZeroUsize};
@@ -17,6 +17,9 @@ pub struct Arguments {
     /// Where to serve the page and the API
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7611")]
     listen: SocketAddr,
+    /// Serve other machines, directly or through a proxy. The dashboard has no TLS or login
+    #[arg(long)]
+    allow_remote: bool,
     /// The validator that the account's page shows [default: the one whose operator key is the account]
     #[arg(long, value_name = "NAME")]
     validator: Option<String>,
@@ -26,6 +29,12 @@ pub struct Arguments {
 
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
+        ensure!(
+            self.allow_remote || self.listen.ip().is_loopback(),
+            "--listen {} would show the payments to anyone who can reach it, without TLS or a \
+             login: restrict the access, and pass --allow-remote",
+            self.listen
+        );
         let config = context.load_client_config()?;
         let (client, owner) = (config.create_client()?, config.resolve_batch_owner()?);
         let key_account = config.load_signer().ok().map(|signer| signer.get_account());
@@ -35,6 +44,7 @@ impl Arguments {
             validator_name: self.validator,
             cutoff: self.events.cutoff,
             event_log: self.events.create_log(&config, &client, owner),
+            allows_remote: self.allow_remote,
         };
         let listener = TcpListener::bind(self.listen).await;
         let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;

@@ -308,13 +308,56 @@ async fn each_total_and_row_has_the_amounts_of_the_commands() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue dashboard-omits-corrections")]
 async fn a_corrected_job_names_its_correction() {
     let network = start_irregular_night().await;
     let (_server, url) = start_dashboard(&network, &format_cutoff(7200)).await;
     let panel = fetch_json(&url, "batches/0/jobs/3").await;
     assert_eq!(panel["row"]["job_id"], "d");
-    assert!(panel.to_string().contains("fixed"), "known issue dashboard-omits-corrections");
+    let correction = serde_json::json!([{
+        "batch_number": 1, "batch_id": "fixed", "corrects": "night", "index": 0,
+        "beneficiary": "acme", "payout": "0.35",
+    }]);
+    assert_eq!(panel["other_attempts"], correction);
+    let original = &fetch_json(&url, "batches/1/jobs/0").await["other_attempts"][0];
+    assert_eq!((&original["batch_id"], &original["payout"]), (&"night".into(), &"0.30".into()));
+    assert_eq!(fetch_json(&url, "batches/0/jobs/0").await["other_attempts"], serde_json::json!([]));
+    assert_eq!(fetch_json(&url, "batches/0").await["corrects"], Value::Null);
+    assert_eq!(fetch_json(&url, "batches/1").await["corrects"], "night");
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn the_page_links_corrections_and_forgets_outdated_health() {
+    let network = start_irregular_night().await;
+    let (mut server, url) = start_dashboard(&network, &format_cutoff(7200)).await;
+    let page_url = format!("{url}#batch=night&job=3");
+    let browser = Browser::open_page(&page_url, &network.get_file_path("")).await;
+    browser.wait_for_text("#job", "fixed, which corrects night: 0.35 EUR for acme").await;
+    browser.wait_for_text("#validator-summary", "healthy").await;
+    server.kill().await.unwrap();
+    browser.wait_for_text("#validator-summary", "health unknown").await;
+}
+
+#[tokio::test]
+async fn other_machines_are_served_only_with_consent() {
+    let network = TestNetwork::start(DevnetOptions::default()).await;
+    let error = network.run_failing_command("dashboard --listen 192.0.2.1:7611").await;
+    assert!(error.contains("--allow-remote"), "{error}");
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    for (option, remote_status) in [("", 403), (" --allow-remote", 200)] {
+        let command = network.create_command(&format!("dashboard --listen 127.0.0.1:0{option}"));
+        let (_server, url) = spawn_dashboard(command).await;
+        for (host, expected) in [
+            ("localhost:8000", 200),
+            ("[::1]:7611", 200),
+            ("127.0.0.1", 200),
+            ("127.0.0.1.example", remote_status),
+            ("localhost.example:7611", remote_status),
+        ] {
+            let request = http.get(format!("{url}api/batches")).header("host", host);
+            assert_eq!(request.send().await.unwrap().status(), expected, "{host}{option}");
+        }
+    }
 }
 
 #[tokio::test]
