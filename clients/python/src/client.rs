@@ -11,8 +11,8 @@ use gerdt_jobs_file::{
 use gerdt_payments::PayerStatement;
 use gerdt_sample::{build_migrated_model, build_model, choose_rates, validate_sample};
 use gerdt_settlement::{
-    SettleEvent, SettleRequest, Submission, export_payments, fetch_file_options,
-    reconcile_payments, settle_batch, vote_on_run, wait_for_validators,
+    SettleEvent, SettleRequest, Submission, create_waiting_client, export_payments,
+    fetch_file_options, reconcile_payments, settle_batch, vote_on_run,
 };
 use gerdt_types::{AmountFormat, BatchNumber, Genesis};
 use gerdt_vm::{DATA_PATH, Declarations, JobFiles, SharedData};
@@ -45,8 +45,13 @@ impl Context {
         Ok(self.client.find_batch(self.config.resolve_batch_owner()?, batch_id).await?)
     }
 
-    async fn prepare_submission(&self, name: String, table: JobTable) -> Result<Submission, Error> {
-        let (client, config) = (self.client.clone(), self.config.clone());
+    async fn prepare_submission(
+        &self,
+        client: &Client,
+        name: String,
+        table: JobTable,
+    ) -> Result<Submission, Error> {
+        let (genesis, config) = (client.get_genesis().clone(), self.config.clone());
         let JobTable { rate, no_verifier, allow_late_close: allows_late_close, .. } = table;
         let event = EventDeclaration::from_options(
             table.event.clone(),
@@ -55,15 +60,15 @@ impl Context {
         );
         let signer = run_computation(move || Ok(config.load_signer()?)).await?;
         let options =
-            fetch_file_options(&client, signer.get_account(), &name, event.as_ref()).await?;
+            fetch_file_options(client, signer.get_account(), &name, event.as_ref()).await?;
         let load_inputs = move || {
-            let jobs = table.parse_jobs(client.get_genesis(), options);
+            let jobs = table.parse_jobs(&genesis, options);
             jobs.map_err(Error::new::<InvalidInputError>)
         };
         let (list, files) = run_computation(load_inputs).await?;
         let verifiers =
             if no_verifier { Vec::new() } else { self.config.resolve_verifiers(&signer) };
-        let parameters = self.client.fetch_parameters().await?;
+        let parameters = client.fetch_parameters().await?;
         let create_request = move || {
             let rates = choose_rates(&list, &files, &parameters, rate);
             let rates = rates.map_err(Error::new::<InvalidInputError>)?;
@@ -243,7 +248,7 @@ impl NativeClient {
     fn plan_batch(&self, py: Python<'_>, batch_id: String, table: JobTable) -> PyResult<String> {
         let context = self.context.clone();
         self.runtime.run_future(py, async move {
-            let submission = context.prepare_submission(batch_id, table).await?;
+            let submission = context.prepare_submission(&context.client, batch_id, table).await?;
             Ok(encode_json(&submission.plan_jobs(&context.client).await?))
         })
     }
@@ -251,7 +256,7 @@ impl NativeClient {
     fn submit_batch(&self, py: Python<'_>, batch_id: String, table: JobTable) -> PyResult<String> {
         let context = self.context.clone();
         self.runtime.run_future(py, async move {
-            let submission = context.prepare_submission(batch_id, table).await?;
+            let submission = context.prepare_submission(&context.client, batch_id, table).await?;
             Ok(encode_json(&submission.submit_jobs(&context.client, |_| {}).await?))
         })
     }
@@ -363,9 +368,9 @@ impl NativeClient {
             }
         };
         let future = async move {
-            wait_for_validators(&context.client, request.cutoff, |_| {}).await?;
+            let client = create_waiting_client(&context.client, request.cutoff, |_| {});
             let submission =
-                context.prepare_submission(request.export.batch_id.clone(), table).await?;
+                context.prepare_submission(&client, request.export.batch_id.clone(), table).await?;
             Ok(encode_json(
                 &settle_batch(&context.client, &submission, &request, send_warning).await?,
             ))

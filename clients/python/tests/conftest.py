@@ -1,12 +1,16 @@
 """A devnet of separate processes, run by the executable that `cargo build` produces."""
 
 import contextlib
+import http.client
 import json
 import os
 import subprocess
 import tempfile
+import threading
 from decimal import Decimal
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -44,6 +48,45 @@ def start_devnet(*options):
             yield network
         finally:
             network.run_command("devnet", "down", "--dir", directory)
+
+
+@contextlib.contextmanager
+def start_proxy(devnet, choose_failure):
+    """Yield a configuration whose only URL is a proxy.
+
+    It forwards a request unless `choose_failure(path, body)` returns an HTTP status.
+    """
+    validator_url = devnet.list_nodes("validator")[0]["rpc_url"]
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            status, reply = choose_failure(self.path, body), b""
+            if status is None:
+                connection = http.client.HTTPConnection(urlsplit(validator_url).netloc)
+                with contextlib.closing(connection):
+                    connection.request(self.command, self.path, body, self.headers)
+                    response = connection.getresponse()
+                    status, reply = response.status, response.read()
+            with contextlib.suppress(ConnectionError):
+                self.send_response(status)
+                self.send_header("Content-Length", str(len(reply)))
+                self.end_headers()
+                self.wfile.write(reply)
+
+        do_GET = do_POST
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        config_path = devnet.directory / f"proxy-{server.server_port}.toml"
+        config_path.write_text(
+            f'validator_urls = ["http://127.0.0.1:{server.server_port}"]\n'
+            + devnet.config_path.read_text()
+        )
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield config_path
+        finally:
+            server.shutdown()
 
 
 @pytest.fixture(scope="session")

@@ -1,48 +1,13 @@
 """The plan and the cancellation of a batch whose submission is incomplete."""
 
-import contextlib
-import http.client
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from urllib.parse import urlsplit
 
 import pytest
-from conftest import REPOSITORY, TIMEOUT_S
+from conftest import REPOSITORY, TIMEOUT_S, start_proxy
 
 from gerdt import Client, ProgramJob, errors
-
-
-@contextlib.contextmanager
-def start_filtering_proxy(validator_url, job_id):
-    """Yield the URL of a proxy, and an event before which it rejects requests with `job_id`."""
-    is_unfiltered = threading.Event()
-
-    class Handler(BaseHTTPRequestHandler):
-        def do_POST(self):
-            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            status, reply = 503, b""
-            if is_unfiltered.is_set() or job_id.encode() not in body:
-                connection = http.client.HTTPConnection(urlsplit(validator_url).netloc)
-                with contextlib.closing(connection):
-                    connection.request(self.command, self.path, body, self.headers)
-                    response = connection.getresponse()
-                    status, reply = response.status, response.read()
-            with contextlib.suppress(ConnectionError):
-                self.send_response(status)
-                self.send_header("Content-Length", str(len(reply)))
-                self.end_headers()
-                self.wfile.write(reply)
-
-        do_GET = do_POST
-
-    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            yield f"http://127.0.0.1:{server.server_port}", is_unfiltered
-        finally:
-            server.shutdown()
 
 
 def test_partial_batch_has_an_added_count_and_reports_its_cancellation(client, devnet):
@@ -55,13 +20,12 @@ def test_partial_batch_has_an_added_count_and_reports_its_cancellation(client, d
     ]
     assert client.plan_batch("partial", jobs, **options).added_count is None
 
-    validator_url = devnet.list_nodes("validator")[0]["rpc_url"]
-    proxy = start_filtering_proxy(validator_url, "partial-missing")
-    with proxy as (proxy_url, is_unfiltered), ThreadPoolExecutor() as pool:
-        config_path = devnet.directory / "proxy.toml"
-        config_path.write_text(
-            f'validator_urls = ["{proxy_url}"]\n{devnet.config_path.read_text()}'
-        )
+    is_unfiltered = threading.Event()
+
+    def choose_failure(_path, body):
+        return 503 if b"partial-missing" in body and not is_unfiltered.is_set() else None
+
+    with start_proxy(devnet, choose_failure) as config_path, ThreadPoolExecutor() as pool:
         submission = pool.submit(Client(config_path).submit_batch, "partial", jobs, **options)
         try:
             deadline_s = time.monotonic() + TIMEOUT_S

@@ -1,11 +1,12 @@
 """The nightly job, its payers and its approvals."""
 
+from collections import Counter
 from datetime import UTC, datetime, time
 from pathlib import Path
 from zoneinfo import ZoneInfo
 
 import pytest
-from conftest import create_job, start_devnet
+from conftest import create_job, start_devnet, start_proxy
 
 from gerdt import Client, errors, verify_evidence
 
@@ -56,6 +57,29 @@ def test_a_night_gives_each_payer_its_files_and_a_proven_statement(client, devne
     assert client.settle_batch(*arguments, run_id="again").outcome == "nothing_to_pay"
     with pytest.raises(errors.NeedsDecisionError):
         client.settle_batch("copy-of-payers", *arguments[1:])
+
+
+def test_a_night_survives_an_outage_at_each_request(devnet, tmp_path):
+    request_counts = Counter()
+
+    def fail_first_attempt(path, body):
+        # A repetition has the same length, and may have another height.
+        request_counts[path, len(body)] += 1
+        return 502 if request_counts[path, len(body)] % 2 else None
+
+    with start_proxy(devnet, fail_first_attempt) as config_path:
+        night = Client(config_path).settle_batch(
+            "outages",
+            create_jobs("outages"),
+            tmp_path / "out.csv",
+            event="outages",
+            cutoff=datetime(2999, 1, 1, tzinfo=UTC),
+            evidence_path=tmp_path / "evidence",
+            min_executions=3,
+        )
+    assert (night.outcome, night.export.executed_count) == ("complete", 6)
+    assert Path(night.evidence_path).exists()
+    assert request_counts.total() > 100
 
 
 def test_missing_bank_details_give_a_warning(client, tmp_path):

@@ -14,7 +14,9 @@ impl Client {
         references: &[PageReference],
     ) -> Result<Vec<Vec<u8>>, ClientError> {
         let groups = group_downloads(references.to_vec()).into_iter();
-        let downloads = Vec::from_iter(groups.map(|group| self.download_page_group(group)));
+        let downloads = Vec::from_iter(groups.map(|group| {
+            self.retry_during_outage(move || self.download_page_group(group.clone()))
+        }));
         stream::iter(downloads).buffered(CONCURRENT_DOWNLOAD_COUNT).try_concat().await
     }
 

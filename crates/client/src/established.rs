@@ -99,7 +99,7 @@ async fn hold_connection(shared: Weak<SharedState>, factory: Arc<ClientFactory>,
     let (mut retry_interval, mut has_logged_refusal) = (MIN_RETRY_INTERVAL, false);
     // A failed request need not mean a failed connection, so only a failed probe drops `last_http`.
     let (mut refresh_time, mut last_http) = (Instant::now(), None);
-    while let Some(client) = shared.upgrade().map(|shared| Client { shared }) {
+    while let Some(client) = shared.upgrade().map(|shared| Client { shared, outage_policy: None }) {
         let Some(connections) = &client.shared.established else { return };
         let mut interval = MIN_RETRY_INTERVAL;
         let is_established = connections.clients.lock().contains_key(&rpc_url);

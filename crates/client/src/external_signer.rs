@@ -7,7 +7,7 @@ use std::{io, path::PathBuf, process::Stdio, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     process::Command,
-    sync::Mutex,
+    sync::{Mutex, MutexGuard},
 };
 
 /// Long enough to enter a PIN, and shorter than the lifetime of a transaction.
@@ -30,16 +30,28 @@ pub struct ExternalSigner {
     pub directory: PathBuf,
 }
 
-impl ExternalSigner {
-    pub async fn sign_digest(&self, digest: &Hash) -> Result<Signature, ClientError> {
-        let _guard = SIGNING_LOCK.lock().await;
-        let result = tokio::time::timeout(SIGNING_TIMEOUT, self.run_command(digest)).await;
+/// The exclusive use of a signer, for one signature.
+pub(crate) struct SigningSession<'a> {
+    signer: &'a ExternalSigner,
+    _guard: MutexGuard<'static, ()>,
+}
+
+impl SigningSession<'_> {
+    pub async fn sign_digest(self, digest: &Hash) -> Result<Signature, ClientError> {
+        let result = tokio::time::timeout(SIGNING_TIMEOUT, self.signer.run_command(digest)).await;
         let create_timeout = |_| Err(io::Error::other(format!("no result in {SIGNING_TIMEOUT:?}")));
         // The arguments may hold a PIN.
-        let program = self.command.first().map_or("", String::as_str);
+        let program = self.signer.command.first().map_or("", String::as_str);
         result.unwrap_or_else(create_timeout).map_err(|error| {
             ClientError::InvalidConfig(format!("the signer command {program:?} failed: {error}"))
         })
+    }
+}
+
+impl ExternalSigner {
+    /// Waits for the sessions that were requested earlier.
+    pub(crate) async fn open_session(&self) -> SigningSession<'_> {
+        SigningSession { signer: self, _guard: SIGNING_LOCK.lock().await }
     }
 
     async fn run_command(&self, digest: &Hash) -> io::Result<Signature> {

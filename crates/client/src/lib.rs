@@ -20,6 +20,7 @@ mod finality;
 mod hedging;
 mod height;
 mod nights;
+mod outage;
 mod payment;
 mod poller;
 mod program;
@@ -50,6 +51,7 @@ pub use error::{ClientError, ReplyError};
 pub use external_signer::ExternalSigner;
 pub use gerdt_payments::{JobSelection, Payment, PaymentError, PaymentState};
 pub use nights::{DatedEntry, NightRow, format_night, format_time};
+pub use outage::{MaybeOutage, WaitingClient};
 pub use payment::*;
 pub use progress::run_with_idle_timeout;
 pub use read::{RangeWatch, Verified, Watch, decode_rows};
@@ -108,6 +110,8 @@ impl Default for ClientOptions {
 #[derive(Clone)]
 pub struct Client {
     shared: Arc<SharedState>,
+    /// Present in the clones of a [`WaitingClient`].
+    outage_policy: Option<Arc<outage::OutagePolicy>>,
 }
 
 struct SharedState {
@@ -186,7 +190,7 @@ impl Client {
             timeout,
             retries_refused_reads,
         };
-        let client = Self { shared: Arc::new(shared) };
+        let client = Self { shared: Arc::new(shared), outage_policy: None };
         client.load_floor()?;
         Ok(client)
     }

@@ -1,13 +1,13 @@
 //! Reading successive states, and detection of a ledger that has stopped.
 
 use crate::{
-    Client, ClientError, Verified,
+    Client, ClientError, MaybeOutage, Verified,
     query::{RETRY_DELAY, WaitCondition},
 };
 use gerdt_types::{Height, KeyRange, Row};
 use tokio::time::{Duration, Instant, sleep_until};
 
-/// Reads from successive states. It retries until no block has been final for the client's timeout.
+/// Reads from successive states. If no block has been final for the client's timeout, that is an outage.
 pub(crate) struct BlockPoller<'a> {
     client: &'a Client,
     last_height: Option<Height>,
@@ -41,10 +41,10 @@ impl<'a> BlockPoller<'a> {
                     elapsed_s: start.elapsed().as_secs(),
                     quorum_count: self.client.get_validators().get_quorum_count(),
                 },
-                Err(error @ ClientError::Unavailable { .. }) => error,
+                Err(error) if error.is_outage() => error,
                 Err(error) => return Err(error),
             };
-            if start.elapsed() >= self.client.shared.timeout {
+            if start.elapsed() >= self.client.shared.timeout && !self.client.record_outage(&error) {
                 return Err(error);
             }
             sleep_until(retry_time).await;

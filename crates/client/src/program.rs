@@ -84,7 +84,9 @@ impl Client {
         actions: Vec<Action>,
         mut on_saved: impl FnMut(usize),
     ) -> Result<(), WriteError> {
-        let lengths = split_by_size(&actions, MAX_QUERY_RANGE_COUNT, CHUNK_BYTES).map(<[_]>::len);
+        // Chunks would take turns at an external signer, which loses the order of their actions.
+        let max_count = if signer.external.is_some() { 1 } else { MAX_QUERY_RANGE_COUNT };
+        let lengths = split_by_size(&actions, max_count, CHUNK_BYTES).map(<[_]>::len);
         let (lengths, mut actions) = (Vec::from_iter(lengths), actions.into_iter().enumerate());
         let (mut next_send_time, interval) = (Instant::now(), self.get_block_interval());
         let sizes = MIN_PENDING_CHUNK_COUNT..=MAX_PENDING_CHUNK_COUNT;

@@ -100,8 +100,20 @@ async fn run_check<T: Send + 'static>(
 }
 
 impl Client {
-    /// Fails if each validator URL answers, but as no validator of this chain would. No outage does that.
-    pub async fn validate_urls(&self) -> Result<(), ClientError> {
+    /// Returns whether `reason` is a reply that no validator of this chain, nor an outage, would give. A
+    /// proxy without a backend can reply like another service, so that counts only before the first height.
+    fn is_foreign_reply(&self, reason: &ReplyError) -> bool {
+        match reason {
+            ReplyError::InvalidCertificate(_) => true,
+            ReplyError::Status { status: 300..=407, .. } | ReplyError::Malformed(_) => {
+                self.get_height() == 0
+            }
+            _ => false,
+        }
+    }
+
+    /// Fails if each validator URL gives a foreign reply.
+    async fn validate_urls(&self) -> Result<(), ClientError> {
         let urls = self.shared.transport.choose_order();
         let probes = urls
             .iter()
@@ -109,16 +121,8 @@ impl Client {
         let mut probes = FuturesUnordered::from_iter(probes);
         let (deadline, mut failure) = (Instant::now() + self.shared.timeout, None);
         loop {
-            use ReplyError::{InvalidCertificate, Malformed, Status};
             match timeout_at(deadline, probes.next()).await {
-                Ok(Some((
-                    url,
-                    Err(
-                        reason @ (Status { status: 300..=407, .. }
-                        | Malformed(_)
-                        | InvalidCertificate(_)),
-                    ),
-                ))) => {
+                Ok(Some((url, Err(reason)))) if self.is_foreign_reply(&reason) => {
                     failure = Some(ClientError::InvalidConfig(format!(
                         "{url} is no validator of this genesis, nor is any other of `validator_urls`: {reason}"
                     )));
@@ -175,7 +179,7 @@ impl Client {
     ) -> Result<Page, ClientError> {
         self.refresh_floor().await?;
         self.shared.primary_choice.call_once(|| drop(tokio::spawn(self.clone().choose_primary())));
-        let page = self.query_with_failover(ranges, condition, complete_count).await?;
+        let page = self.query_with_retries(ranges, condition, complete_count).await?;
         let height = page.height;
         if self.is_stale(&page) {
             let last_start = *self.shared.last_cross_check.lock();
@@ -186,7 +190,7 @@ impl Client {
             if self.schedule_cross_check(STALE_PROBE_INTERVAL)
                 && self.cross_check_height(height, probe_count, HEDGE_DELAY).await?
             {
-                return self.query_with_failover(ranges, WaitCondition::None, complete_count).await;
+                return self.query_with_retries(ranges, WaitCondition::None, complete_count).await;
             }
         } else if self.schedule_cross_check(CROSS_CHECK_INTERVAL) {
             let (client, threshold) = (self.clone(), height + Height::from(MAX_LAG_BLOCKS));
@@ -279,6 +283,26 @@ impl Client {
         self.raise_floor(position).await?;
         self.shared.transport.replace_primary_validator(&order[0], url);
         Ok(true)
+    }
+
+    /// Repeats [`Client::query_with_failover`] during an outage through which this client waits.
+    async fn query_with_retries(
+        &self,
+        ranges: &[KeyRange],
+        condition: WaitCondition,
+        complete_count: usize,
+    ) -> Result<Page, ClientError> {
+        let attempt = || async {
+            let result = self.query_with_failover(ranges, condition, complete_count).await;
+            if let Err(ClientError::Unavailable { reason, .. }) = &result
+                && self.outage_policy.is_some()
+                && self.is_foreign_reply(reason)
+            {
+                self.validate_urls().await?;
+            }
+            result
+        };
+        self.retry_during_outage(attempt).await
     }
 
     /// Asks the primary validator, then one more validator after each failure or [`HEDGE_DELAY`] of

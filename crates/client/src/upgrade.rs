@@ -36,7 +36,7 @@ impl Client {
                 ChainPhase::Live => Ok(()),
             }
         };
-        self.validate_with_refresh(validate_phase).await?;
+        self.retry_during_outage(|| self.validate_with_refresh(validate_phase)).await?;
         self.shared.is_live.store(true, Ordering::Relaxed);
         Ok(())
     }

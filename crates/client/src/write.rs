@@ -1,6 +1,8 @@
 //! Writes whose outcome is decided only by proofs.
 
+use crate::program::MAX_PENDING_CHUNK_COUNT;
 use crate::{Client, ClientError, Delivery, ExternalSigner, decode_rows, poller::BlockPoller};
+use futures::{StreamExt, stream};
 use gerdt_types::{
     AccountId, Action, Claim, Expiry, Height, KeyRange, PublicKey, Refusal, Row, SecretKey,
     TraceReference, Transaction, TransactionBody,
@@ -9,7 +11,7 @@ use gerdt_types::{
     limits::{RECEIPT_RETENTION_BLOCKS, UNINDEXED_CLAIM_COUNT},
     tables::{AccountClaims, Claims, Receipts, Table},
 };
-use std::mem::discriminant;
+use std::{mem::discriminant, sync::OnceLock};
 
 /// Bounds how late an abandoned transaction can take effect.
 const TRANSACTION_LIFETIME_BLOCKS: u64 = 600;
@@ -125,26 +127,37 @@ impl Client {
         Expiry { height: self.get_height() + TRANSACTION_LIFETIME_BLOCKS, salt: rand::random() }
     }
 
-    /// Signs all of `actions`, also with an external signer, and then submits them.
+    /// Signs and submits `actions`. Each transaction of an external signer is sent once it is signed,
+    /// because it could expire before the last one is. After a failure, that signer is not run again.
     pub(crate) async fn sign_and_submit(
         &self,
         signer: &Signer,
         actions: Vec<Action>,
     ) -> Vec<WriteOutcome> {
-        let (action_count, mut transactions) = (actions.len(), Vec::new());
-        for action in actions {
-            let Some(external) = &signer.external else {
-                transactions.push(self.sign_action(signer, action));
-                continue;
+        let Some(external) = &signer.external else {
+            let transactions = actions.into_iter().map(|action| self.sign_action(signer, action));
+            return self.submit_transactions(&Vec::from_iter(transactions)).await;
+        };
+        let failure = &OnceLock::<ClientError>::new();
+        let writes = actions.into_iter().map(|action| async move {
+            let sign_action = || async {
+                let session = external.open_session().await;
+                failure.get().cloned().map_or(Ok(()), Err)?;
+                // Other transactions may have held the signer for long. An outage must not hold it.
+                self.without_outage_policy().fetch_height().await?;
+                let (principal, expiry) = (signer.principal, Some(self.create_expiry()));
+                let action = action.clone();
+                let body =
+                    TransactionBody { signer: external.public_key, principal, expiry, action };
+                let signature = session.sign_digest(&body.compute_id(&self.get_chain_id())).await?;
+                Ok(Transaction { body, signature })
             };
-            let (principal, expiry) = (signer.principal, Some(self.create_expiry()));
-            let body = TransactionBody { signer: external.public_key, principal, expiry, action };
-            match external.sign_digest(&body.compute_id(&self.get_chain_id())).await {
-                Ok(signature) => transactions.push(Transaction { body, signature }),
-                Err(error) => return vec![Err(WriteError::Unsigned(error)); action_count],
+            match self.retry_during_outage(sign_action).await {
+                Ok(transaction) => self.submit_transactions(&[transaction]).await.remove(0),
+                Err(error) => Err(WriteError::Unsigned(failure.get_or_init(|| error).clone())),
             }
-        }
-        self.submit_transactions(&transactions).await
+        });
+        stream::iter(Vec::from_iter(writes)).buffered(MAX_PENDING_CHUNK_COUNT).collect().await
     }
 
     /// Signs and submits one action. See [`Client::submit_actions`].
@@ -180,7 +193,14 @@ impl Client {
             Err(error) => UnknownCause::Read(error),
         };
         let unknown = Err(WriteError::Unknown(cause));
-        outcomes.into_iter().map(|outcome| outcome.unwrap_or_else(|| unknown.clone())).collect()
+        let outcomes =
+            outcomes.into_iter().map(|outcome| outcome.unwrap_or_else(|| unknown.clone()));
+        let outcomes = Vec::from_iter(outcomes);
+        // Only the caller knows whether it may sign the action again.
+        for error in outcomes.iter().filter_map(|outcome| outcome.as_ref().err()) {
+            self.record_outage(error);
+        }
+        outcomes
     }
 
     async fn resolve_outcomes(

@@ -1,7 +1,7 @@
 //! Sorts errors by what a caller can do about them.
 
 use crate::{ExportError, SubmissionError};
-use gerdt_client::{BatchError, ClientError, PaymentError, TransferError, WriteError};
+use gerdt_client::{BatchError, ClientError, MaybeOutage, PaymentError, TransferError, WriteError};
 use gerdt_evidence::EvidenceError;
 use gerdt_types::JobStatus;
 
@@ -24,17 +24,25 @@ pub enum ErrorKind {
     Verification,
 }
 
+impl ErrorKind {
+    /// Returns whether an outage that has ended can cause an error of this kind.
+    pub(crate) fn may_follow_outage(self) -> bool {
+        use ErrorKind::*;
+        match self {
+            Refused | Unavailable | UnknownOutcome => true,
+            Config | InvalidInput | NeedsApproval | NeedsDecision | NotFound | NotReady
+            | Verification => false,
+        }
+    }
+}
+
 pub trait HasErrorKind: std::error::Error {
     fn get_kind(&self) -> ErrorKind;
 }
 
 impl HasErrorKind for ClientError {
     fn get_kind(&self) -> ErrorKind {
-        use ClientError::*;
-        match self {
-            File(_) | InvalidConfig(_) | IncompatibleState(_) | OldProtocol(_) => ErrorKind::Config,
-            Unavailable { .. } | NoQuorum { .. } | Migrating => ErrorKind::Unavailable,
-        }
+        if self.is_outage() { ErrorKind::Unavailable } else { ErrorKind::Config }
     }
 }
 
@@ -72,11 +80,8 @@ impl HasErrorKind for BatchError {
                 ErrorKind::NotReady
             }
             DeclarationSaved(cause) if matches!(**cause, Payment(_)) => ErrorKind::NotReady,
-            DeclarationSaved(_)
-            | ReadAfterWrite {
-                cause: ClientError::Unavailable { .. } | ClientError::NoQuorum { .. },
-                ..
-            } => ErrorKind::UnknownOutcome,
+            DeclarationSaved(_) => ErrorKind::UnknownOutcome,
+            ReadAfterWrite { cause, .. } if cause.is_outage() => ErrorKind::UnknownOutcome,
             ReadAfterWrite { .. } => ErrorKind::Config,
             Conflict { .. }
             | OptionConflict { .. }
@@ -97,14 +102,22 @@ impl HasErrorKind for BatchError {
 
 impl HasErrorKind for TransferError {
     fn get_kind(&self) -> ErrorKind {
+        use TransferError::*;
         match self {
-            TransferError::Read(error) => error.get_kind(),
-            TransferError::Write(error) => error.get_kind(),
-            TransferError::Aborted(_) => ErrorKind::Refused,
-            TransferError::Chunk(_) | TransferError::Manifest(_) => ErrorKind::InvalidInput,
-            TransferError::UnknownData(_) => ErrorKind::NotFound,
-            TransferError::NotFinal(_) => ErrorKind::NotReady,
-            _ => ErrorKind::Unavailable,
+            Read(error) => error.get_kind(),
+            Write(error) => error.get_kind(),
+            Aborted(_) | TooFewHolders { .. } | TooFewDistinctShards { .. } => ErrorKind::Refused,
+            Chunk(_) | Manifest(_) => ErrorKind::InvalidInput,
+            UnknownData(_) => ErrorKind::NotFound,
+            NotFinal(_) => ErrorKind::NotReady,
+            MalformedData(_) => ErrorKind::Verification,
+            Download(_)
+            | NoEncoding
+            | MissingChunk { .. }
+            | UploadStalled(_)
+            | UploadDeleted(_)
+            | Interrupted
+            | RepairIncomplete { .. } => ErrorKind::Unavailable,
         }
     }
 }

@@ -25,7 +25,7 @@ pub use file_options::fetch_file_options;
 pub use reconcile::{ReconcileError, ReconcileRequest, ReconcileSummary, reconcile_payments};
 pub use settle::{
     MissingAccounts, SettleError, SettleEvent, SettleOutcome, SettleRequest, SettleSummary,
-    settle_batch, wait_for_validators,
+    create_waiting_client, settle_batch,
 };
 pub use submission::{Submission, SubmissionError, SubmissionEvent};
 pub use summary::{ExportSummary, FileSummary};

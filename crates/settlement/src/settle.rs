@@ -5,7 +5,7 @@ use crate::{
     SubmissionError, SubmissionEvent, export::Exporter, run_files::RunRenderer,
 };
 use gerdt_client::{
-    BatchError, Client, ClientError, PaymentError, TransferError, UnknownCause, WriteError,
+    BatchError, Client, ClientError, PaymentError, WaitingClient,
     files::{AtomicFile, FileError},
 };
 use gerdt_evidence::{EvidenceError, export_evidence, read_bundle, verify_evidence};
@@ -14,10 +14,12 @@ use gerdt_types::{
     AccountId, Batch, BatchNumber, JobSpec, MAX_RUN_FILE_COUNT, hash_jobs, validate_csv_name,
 };
 use jiff::{Timestamp, ZonedDateTime, tz::TimeZone};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::HashSet,
     path::{self, Path, PathBuf},
+    pin::pin,
     time::Duration,
 };
 
@@ -49,8 +51,8 @@ pub enum SettleEvent<'a> {
     MissingAccounts(MissingAccounts<'a>),
     Submission(SubmissionEvent<'a>),
     Cutoff(&'a ZonedDateTime),
-    /// The batch has changed, or the reason why there is no new block.
-    Progress(Result<&'a Batch, &'a ClientError>),
+    /// The batch has changed, or the description of an outage.
+    Progress(Result<&'a Batch, &'a str>),
     Exporting,
 }
 
@@ -94,29 +96,6 @@ impl From<ClientError> for SettleError {
     }
 }
 
-impl SettleError {
-    /// Returns the cause, if that is only that validators do not answer or have no quorum.
-    fn find_outage(&self) -> Option<&ClientError> {
-        let cause = match self {
-            Self::Submission(SubmissionError::Batch(error))
-            | Self::Export(ExportError::Batch(error) | ExportError::Unconfirmed(error)) => {
-                match error {
-                    BatchError::Read(cause)
-                    | BatchError::ReadAfterWrite { cause, .. }
-                    | BatchError::Write(WriteError::Unknown(UnknownCause::Read(cause))) => cause,
-                    _ => return None,
-                }
-            }
-            Self::Submission(SubmissionError::Transfer(
-                TransferError::Read(cause)
-                | TransferError::Write(WriteError::Unknown(UnknownCause::Read(cause))),
-            )) => cause,
-            _ => return None,
-        };
-        (cause.get_kind() == ErrorKind::Unavailable).then_some(cause)
-    }
-}
-
 impl HasErrorKind for SettleError {
     fn get_kind(&self) -> ErrorKind {
         let kind = match self {
@@ -138,47 +117,58 @@ impl HasErrorKind for SettleError {
 
 /// Submits the batch, waits for it until the cutoff, exports what is payable and writes the evidence.
 /// After an interruption or an error, the same call continues, and its run pays each job once.
-/// Until the cutoff, it does so itself after an outage.
+/// Until the cutoff, it waits through any outage.
 pub async fn settle_batch(
     client: &Client,
     submission: &Submission,
     request: &SettleRequest,
-    mut on_event: impl FnMut(SettleEvent),
+    on_event: impl FnMut(SettleEvent),
 ) -> Result<SettleSummary, SettleError> {
-    let mut deadline = compute_deadline(request.cutoff);
-    let mut renderer = RunRenderer::new(client.get_genesis(), &request.export)?;
+    let (sender, mut outages) = tokio::sync::mpsc::unbounded_channel();
+    let client = create_waiting_client(client, request.cutoff, move |reason| {
+        _ = sender.send(reason.to_owned())
+    });
+    let on_event = Mutex::new(on_event);
+    let report_event = |event: SettleEvent| on_event.lock()(event);
+    let mut night = pin!(repeat_night(&client, submission, request, report_event));
     loop {
-        renderer.reload_details()?;
-        let (renderer, on_event) = (renderer.clone(), &mut on_event);
-        let result =
-            attempt_night(client, submission, request, renderer, &mut deadline, on_event).await;
-        match result.as_ref().err().and_then(SettleError::find_outage) {
-            Some(outage) if Timestamp::now() < deadline => {
-                on_event(SettleEvent::Progress(Err(outage)))
-            }
-            _ => return result,
+        tokio::select! {
+            result = &mut night => return result,
+            Some(reason) = outages.recv() => report_event(SettleEvent::Progress(Err(&reason))),
         }
-        tokio::time::sleep(RETRY_DELAY).await;
     }
 }
 
-/// Waits until a validator answers, or until `cutoff`. Loading a [`Submission`] needs one. It fails if
-/// the URLs are not those of validators.
-pub async fn wait_for_validators(
+/// Returns a client that waits through outages until `cutoff`, with which to load the [`Submission`] of
+/// [`settle_batch`].
+pub fn create_waiting_client(
     client: &Client,
     cutoff: Option<Cutoff>,
-    mut on_outage: impl FnMut(&ClientError),
-) -> Result<(), ClientError> {
-    let deadline = compute_deadline(cutoff);
+    on_outage: impl Fn(&str) + Send + Sync + 'static,
+) -> WaitingClient {
+    WaitingClient::new(client, compute_deadline(cutoff), on_outage)
+}
+
+/// Each request waits for the end of an outage, but meanwhile a transaction or an upload can expire, or
+/// a watcher be suspended. So a failure is final only if its attempt has met no outage.
+async fn repeat_night(
+    client: &WaitingClient,
+    submission: &Submission,
+    request: &SettleRequest,
+    mut on_event: impl FnMut(SettleEvent),
+) -> Result<SettleSummary, SettleError> {
+    let mut renderer = RunRenderer::new(client.get_genesis(), &request.export)?;
     loop {
-        match client.fetch_height().await {
+        renderer.reload_details()?;
+        let outage_count = client.get_outage_count();
+        match attempt_night(client, submission, request, renderer.clone(), &mut on_event).await {
             Err(error)
-                if error.get_kind() == ErrorKind::Unavailable && Timestamp::now() < deadline =>
+                if error.get_kind().may_follow_outage()
+                    && client.get_outage_count() > outage_count =>
             {
-                client.validate_urls().await?;
-                on_outage(&error)
+                tracing::warn!("repeating the unfinished steps after an outage: {error}")
             }
-            result => return result.map(drop),
+            result => return result,
         }
         tokio::time::sleep(RETRY_DELAY).await;
     }
@@ -190,13 +180,12 @@ fn compute_deadline(cutoff: Option<Cutoff>) -> Timestamp {
     cutoff.map_or(Timestamp::MAX, |cutoff| cutoff.resolve_time(&now))
 }
 
-/// It sets `deadline` to the cutoff of the batch, once it knows that.
+/// It sets the deadline of `client` to the cutoff of the batch, once it knows that.
 async fn attempt_night(
-    client: &Client,
+    client: &WaitingClient,
     submission: &Submission,
     request: &SettleRequest,
     renderer: RunRenderer<'_>,
-    deadline: &mut Timestamp,
     on_event: &mut impl FnMut(SettleEvent),
 ) -> Result<SettleSummary, SettleError> {
     let (owner, export) = (submission.signer.get_account(), &request.export);
@@ -254,16 +243,18 @@ async fn attempt_night(
                 .number
         }
     };
+    let mut deadline = Timestamp::MAX;
     if let Some(cutoff) = request.cutoff {
         let time = fetch_cutoff_time(client, number, cutoff).await?;
         on_event(SettleEvent::Cutoff(&time));
-        *deadline = time.timestamp();
+        deadline = time.timestamp();
+        client.set_deadline(deadline);
     }
     if !has_run {
         let settlement = wait_for_jobs(client, number, &mut exporter, on_event);
         tokio::select! {
             result = settlement => result?,
-            () = wait_until_cutoff(client, *deadline), if request.cutoff.is_some() => {}
+            () = wait_until_cutoff(client, deadline), if request.cutoff.is_some() => {}
         }
     }
     on_event(SettleEvent::Exporting);
@@ -305,10 +296,11 @@ async fn wait_for_jobs(
 ) -> Result<(), ClientError> {
     let (sender, mut receiver) = tokio::sync::watch::channel(u32::MAX);
     let settlement = client.wait_for_batch(number, move |update| {
+        // The client reports an outage itself.
         if let Ok(batch) = update {
             sender.send_replace(batch.spec.job_count - batch.settled_count);
+            on_event(SettleEvent::Progress(Ok(batch)));
         }
-        on_event(SettleEvent::Progress(update));
     });
     let prefetches = async {
         let mut max_count = u32::MAX - 1;

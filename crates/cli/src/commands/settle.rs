@@ -8,10 +8,10 @@ use crate::{
     context::Context, exit_status::StatusError, output::print_message, progress::Progress,
 };
 use anyhow::Result;
-use gerdt_client::ClientError;
+use gerdt_client::{BatchError, ClientError};
 use gerdt_settlement::{
     Cutoff, ErrorKind, HasErrorKind, SettleError, SettleEvent, SettleOutcome, SettleRequest,
-    SettleSummary, settle_batch, wait_for_validators,
+    SettleSummary, create_waiting_client, settle_batch,
 };
 use serde_json::json;
 use std::path::PathBuf;
@@ -76,15 +76,15 @@ impl Arguments {
         let client = config.create_client()?;
         let export = self.files.into_request(&self.submission.batch_id, &self.run_id);
         let request = SettleRequest { export, cutoff: self.cutoff, evidence_path: self.evidence };
-        let print_outage = |error: &ClientError| {
+        let print_outage = |reason: &str| {
             print_message(format_args!(
-                "waiting: {error}; none has answered yet, so check `validator_urls`"
+                "waiting: {reason}; if none is down, check `validator_urls`"
             ))
         };
-        wait_for_validators(&client, self.cutoff, print_outage).await?;
-        let submission = self.submission.load_submission(&config, &client).await?;
+        let waiting_client = create_waiting_client(&client, self.cutoff, print_outage);
+        let submission = self.submission.load_submission(&config, &waiting_client).await?;
         let (mut print_submission, mut progress) =
-            (create_event_printer(&client, &submission), None);
+            (create_event_printer(&client, &submission), None::<Progress>);
         let job_count = submission.request.jobs.len() as u64;
         let create_progress = || Progress::new("jobs settled", job_count);
         let summary = settle_batch(&client, &submission, &request, |event| match event {
@@ -98,9 +98,10 @@ impl Arguments {
             SettleEvent::Progress(Ok(batch)) => {
                 progress.get_or_insert_with(create_progress).set_count(batch.settled_count.into())
             }
-            SettleEvent::Progress(Err(error)) => progress
-                .get_or_insert_with(create_progress)
-                .print_message(format_args!("waiting: {error}")),
+            SettleEvent::Progress(Err(reason)) => match &progress {
+                Some(progress) => progress.print_message(format_args!("waiting: {reason}")),
+                None => print_message(format_args!("waiting: {reason}")),
+            },
             SettleEvent::Exporting => {
                 progress = None;
                 print_message("exporting the payments");
@@ -116,7 +117,8 @@ impl Arguments {
 
 /// Any other error is about the jobs file, the program or the data.
 fn classify_error(error: &anyhow::Error) -> ErrorKind {
-    match error.downcast_ref::<ClientError>().map(HasErrorKind::get_kind) {
+    let kind = error.downcast_ref::<ClientError>().map(HasErrorKind::get_kind);
+    match kind.or(error.downcast_ref().map(BatchError::get_kind)) {
         Some(ErrorKind::Unavailable) => ErrorKind::UnknownOutcome,
         kind => kind
             .or(error.downcast_ref().map(SettleError::get_kind))

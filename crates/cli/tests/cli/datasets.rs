@@ -22,7 +22,7 @@ const TILE_BYTES: usize = 600_000;
 const DIGEST: &str = "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad";
 
 /// Returns a program that pays the dataset's byte at the offset in its input.
-fn create_program() -> Vec<u8> {
+pub fn create_program() -> Vec<u8> {
     let registers = [(A0, v2::STACK_BASE), (A1, INPUT_BASE), (A2, 1), (T0, v4::ENTRY + 4)];
     let code = [
         registers.map(|(register, value)| load_immediate(register, value)).concat(),
@@ -35,7 +35,7 @@ fn create_program() -> Vec<u8> {
     build_extended_elf(&code.concat(), &[])
 }
 
-fn write_terrain(directory: &Path) -> Arc<Dataset> {
+pub fn write_terrain(directory: &Path) -> Arc<Dataset> {
     fs::create_dir_all(directory.join("tiles")).unwrap();
     for tile in 1..=TILE_COUNT {
         fs::write(directory.join(format!("tiles/{tile}")), vec![tile; TILE_BYTES]).unwrap();
@@ -45,7 +45,7 @@ fn write_terrain(directory: &Path) -> Arc<Dataset> {
     Directory::scan(directory).unwrap().into_dataset().into()
 }
 
-fn create_job(dataset: &Dataset, tile: u8) -> JobSpec {
+pub fn create_job(dataset: &Dataset, tile: u8) -> JobSpec {
     let offset =
         dataset.read_manifest().unwrap().find_entry(&format!("tiles/{tile}")).unwrap().offset;
     JobSpec {

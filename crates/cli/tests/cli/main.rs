@@ -46,6 +46,7 @@ mod results;
 mod rules;
 mod scheduling;
 mod settle;
+mod settle_outages;
 mod settlement;
 mod support;
 mod upgrade;

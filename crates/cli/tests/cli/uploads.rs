@@ -301,7 +301,7 @@ async fn relay_bytes(
 }
 
 /// Returns a listener on the HTTP port of the stopped validator `name`, and that validator's new address.
-async fn bind_proxy(network: &TestNetwork, name: &str) -> (TcpListener, SocketAddr) {
+pub async fn bind_proxy(network: &TestNetwork, name: &str) -> (TcpListener, SocketAddr) {
     let config_path = network.devnet.get_node(name).unwrap().get_config_path();
     let mut config: ValidatorConfig = files::load_config(&config_path).unwrap();
     let listener = TcpListener::bind(config.rpc_address).await.unwrap();
@@ -309,6 +309,21 @@ async fn bind_proxy(network: &TestNetwork, name: &str) -> (TcpListener, SocketAd
     config.rpc_address = backend;
     files::write_config(&config_path, &config).unwrap();
     (listener, backend)
+}
+
+pub async fn forward_request(
+    client: &reqwest::Client,
+    backend: SocketAddr,
+    method: Method,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<(StatusCode, HeaderMap, Bytes), StatusCode> {
+    let url = format!("http://{backend}{}", uri.path_and_query().unwrap());
+    let reply = client.request(method, url).headers(headers).body(body).send().await;
+    let reply = reply.map_err(|_| StatusCode::BAD_GATEWAY)?;
+    let (status, headers) = (reply.status(), reply.headers().clone());
+    Ok((status, headers, reply.bytes().await.map_err(|_| StatusCode::BAD_GATEWAY)?))
 }
 
 /// Moves the HTTP port of the stopped validator `name` behind `link`, until the test ends.
@@ -340,17 +355,11 @@ async fn the_largest_result_is_stored_behind_a_proxy_with_the_documented_body_li
     for index in 0..4 {
         let (listener, backend) = bind_proxy(&network, &format!("validator-{index}")).await;
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
-        let forward_request =
-            async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
-                let url = format!("http://{backend}{}", uri.path_and_query().unwrap());
-                let reply = client.request(method, url).headers(headers).body(body).send().await;
-                let reply = reply.map_err(|_| StatusCode::BAD_GATEWAY)?;
-                let (status, headers) = (reply.status(), reply.headers().clone());
-                let body = reply.bytes().await.map_err(|_| StatusCode::BAD_GATEWAY)?;
-                Ok::<_, StatusCode>((status, headers, body))
-            };
+        let handle_request = async move |method, uri, headers, body| {
+            forward_request(&client, backend, method, uri, headers, body).await
+        };
         let router =
-            Router::new().fallback(forward_request).layer(DefaultBodyLimit::max(max_body_bytes));
+            Router::new().fallback(handle_request).layer(DefaultBodyLimit::max(max_body_bytes));
         tokio::spawn(axum::serve(listener, router).into_future());
     }
     network.devnet.start_network().await.unwrap();

@@ -54,7 +54,8 @@ impl Costs {
         verifier_count: usize,
     ) -> Self {
         let mut costs = Self::default();
-        let ranges = plan_index_ranges(jobs).into_iter();
+        // An external signer has fewer transactions, which cost no more.
+        let ranges = plan_index_ranges(jobs, false).into_iter();
         for range in ranges.flat_map(|range| list_missing_ranges(range, is_added)) {
             let jobs = &jobs[range];
             costs.transaction_sizes.push(get_encoded_length(&JobList(jobs)));

@@ -30,7 +30,7 @@ pub use submit::{BatchRequest, SubmittedBatch};
 pub use timeline::TimelineEntry;
 pub use waiting::WaitReason;
 
-use crate::{Client, ClientError, WriteError, decode_rows, poller::BlockPoller};
+use crate::{Client, ClientError, MaybeOutage, WriteError, decode_rows, poller::BlockPoller};
 use gerdt_types::{
     AccountId, Amount, Batch, BatchNumber, Hash, hash_name,
     tables::{BatchNames, Batches, Table},
@@ -206,7 +206,7 @@ impl Client {
         loop {
             let rows = match poller.read_next_state(&ranges, Duration::MAX).await {
                 Ok(reply) => decode_rows::<Batches>(&reply.value[0])?,
-                Err(error @ (ClientError::NoQuorum { .. } | ClientError::Unavailable { .. })) => {
+                Err(error) if error.is_outage() => {
                     on_progress(Err(&error));
                     continue;
                 }

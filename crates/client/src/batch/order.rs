@@ -14,11 +14,15 @@ use std::{cmp::Reverse, ops::Range};
 const LONG_JOB_DIVISOR: usize = 32;
 /// A job goes first only if it is more than this many times as long as the median.
 const LONG_JOB_FACTOR: u64 = 2;
+/// With an external signer, only this many go first for their length. Signing more would take longer
+/// than signing the rest of the largest batches.
+const MAX_EXTERNAL_LONG_JOB_COUNT: usize = 128;
 
 /// Returns the job indexes of each transaction, in order of submission. They depend only on
-/// `jobs`, so concurrent submissions send equal transactions.
-pub(super) fn plan_index_ranges(jobs: &[JobSpec]) -> Vec<Range<usize>> {
-    let mut long_indexes = list_long_jobs(jobs);
+/// the arguments, so concurrent submissions send equal transactions.
+pub(super) fn plan_index_ranges(jobs: &[JobSpec], has_external_signer: bool) -> Vec<Range<usize>> {
+    let max_long_count = if has_external_signer { MAX_EXTERNAL_LONG_JOB_COUNT } else { usize::MAX };
+    let mut long_indexes = list_long_jobs(jobs, max_long_count);
     let mut ranges = Vec::from_iter(long_indexes.iter().map(|&index| index..index + 1));
     long_indexes.sort_unstable();
     let mut start = 0;
@@ -35,8 +39,9 @@ pub(super) fn plan_index_ranges(jobs: &[JobSpec]) -> Vec<Range<usize>> {
     ranges
 }
 
-/// Returns the indexes of the jobs that go first: the most urgent, then the longest.
-fn list_long_jobs(jobs: &[JobSpec]) -> Vec<usize> {
+/// Returns the indexes of the jobs that go first: the most urgent, then up to `max_long_count` of
+/// the longest.
+fn list_long_jobs(jobs: &[JobSpec], max_long_count: usize) -> Vec<usize> {
     if get_encoded_length(&jobs) <= CHUNK_BYTES {
         return Vec::new();
     }
@@ -49,6 +54,8 @@ fn list_long_jobs(jobs: &[JobSpec]) -> Vec<usize> {
     indexes.retain(|&index| {
         jobs[index].priority > min_priority || jobs[index].expected_steps > min_steps
     });
+    let urgent_count = indexes.partition_point(|&index| jobs[index].priority > min_priority);
+    indexes.truncate(urgent_count.saturating_add(max_long_count));
     indexes
 }
 
@@ -91,10 +98,17 @@ mod tests {
             arguments: Vec::new(),
             dataset: None,
         };
-        let ranges = plan_index_ranges(&Vec::from_iter((0..5000).map(create_job)));
+        let ranges = plan_index_ranges(&Vec::from_iter((0..5000).map(create_job)), false);
         assert_eq!(ranges[..3], [4000..4001, 3000..3001, 7..8]);
         let mut indexes = Vec::from_iter(ranges.into_iter().flatten());
         indexes.sort_unstable();
         assert!(indexes.into_iter().eq(0..5000));
+
+        let mut jobs = Vec::from_iter((0..400_000).map(create_job));
+        jobs.iter_mut().step_by(25).for_each(|job| job.expected_steps = 100);
+        let ranges = plan_index_ranges(&jobs, true);
+        assert_eq!(ranges[..3], [4000..4001, 3000..3001, 7..8]);
+        assert!(ranges.len() < 1200, "{} signatures", ranges.len());
+        assert_eq!(ranges.iter().map(Range::len).sum::<usize>(), jobs.len());
     }
 }

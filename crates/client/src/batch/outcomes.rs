@@ -1,7 +1,7 @@
 //! The settled jobs of a batch that need the owner's attention.
 
 use super::{BatchError, RETRY_DELAY};
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, MaybeOutage};
 use gerdt_types::{AccountId, JobStatus};
 use serde::Serialize;
 
@@ -64,9 +64,7 @@ pub(super) async fn retry_through_outages<T, F: Future<Output = Result<T, BatchE
 ) -> Result<T, BatchError> {
     loop {
         match read().await {
-            Err(BatchError::Read(
-                error @ (ClientError::Unavailable { .. } | ClientError::NoQuorum { .. }),
-            )) => on_outage(&error),
+            Err(BatchError::Read(error)) if error.is_outage() => on_outage(&error),
             result => return result,
         }
         tokio::time::sleep(RETRY_DELAY).await;

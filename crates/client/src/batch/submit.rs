@@ -356,7 +356,8 @@ impl Client {
         on_progress: &mut impl FnMut(u32),
     ) -> Result<(), BatchError> {
         let is_added = self.fetch_added_flags(batch, jobs).await?;
-        let (actions, job_counts): (Vec<_>, Vec<_>) = (plan_index_ranges(jobs).into_iter())
+        let ranges = plan_index_ranges(jobs, signer.external.is_some());
+        let (actions, job_counts): (Vec<_>, Vec<_>) = (ranges.into_iter())
             .flat_map(|range| list_missing_ranges(range, &is_added))
             .map(|range| {
                 let (first_index, job_count) = (range.start as u32, range.len());

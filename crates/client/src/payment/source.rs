@@ -192,7 +192,9 @@ impl Client {
                 Err(error) if attempt_count == MAX_ATTEMPT_COUNT => {
                     let (url, reason) =
                         (self.get_primary_url(), ReplyError::InvalidCertificate(error));
-                    return Err(ClientError::Unavailable { attempt_count, url, reason });
+                    let error = ClientError::Unavailable { attempt_count, url, reason };
+                    self.record_outage(&error);
+                    return Err(error);
                 }
                 Err(_) => shared.transport.rotate_primary_validator(),
             }

@@ -130,7 +130,10 @@ impl Client {
         &self,
         row: (EncodingNumber, ResultEncoding),
     ) -> Result<Vec<u8>, TransferError> {
-        Ok(self.create_data_client().download_results(&[row]).await.remove(0)?)
+        let rows = [row];
+        let attempt =
+            || async { Ok(self.create_data_client().download_results(&rows).await.remove(0)?) };
+        self.retry_during_outage(attempt).await
     }
 
     /// Returns a client for the configured validators and every holder.
@@ -143,9 +146,11 @@ impl Client {
     async fn fetch_whole_file(&self, manifest: &DataManifest) -> Result<Vec<u8>, TransferError> {
         let DataCommitment { root, length_bytes } = manifest.commitment;
         let storage = &self.create_data_client();
-        let chunks = manifest.list_chunks().into_iter().map(|(id, hash)| async move {
-            let chunk = storage.download_chunk(id, hash).await;
-            chunk.ok_or(TransferError::MissingChunk { root, index: id.index })
+        let chunks = manifest.list_chunks().into_iter().map(|(id, hash)| {
+            self.retry_during_outage(move || async move {
+                let chunk = storage.download_chunk(id, hash).await;
+                chunk.ok_or(TransferError::MissingChunk { root, index: id.index })
+            })
         });
         concatenate_chunks(chunks, length_bytes as usize).await
     }

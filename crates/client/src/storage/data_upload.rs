@@ -223,7 +223,10 @@ impl<F: FnMut(UploadProgress)> Upload<'_, F> {
             if blobs.is_empty() {
                 return Ok(());
             } else if self.progress.lock().1.elapsed() > stall_time.max(MIN_STALL_TIME) {
-                return Err(TransferError::UploadStalled(self.last_refusal.lock().clone()));
+                let error = TransferError::UploadStalled(self.last_refusal.lock().clone());
+                if !self.client.record_outage(&error) {
+                    return Err(error);
+                }
             }
             self.validate_source()?;
             sleep(self.client.get_block_interval()).await;

@@ -179,8 +179,9 @@ impl StorageClient {
         let mut collected = vec![BTreeMap::new(); encodings.len()];
         let mut reply_count = 0;
         self.collect_replies(request, |reply| {
-            reply_count += 1;
-            let mut lists = decode::<Vec<Vec<Shard>>>(reply).unwrap_or_default().into_iter();
+            // Any other reply may be the page of a proxy whose validator is down.
+            let lists = decode::<Vec<Vec<Shard>>>(reply).inspect(|_| reply_count += 1);
+            let mut lists = lists.unwrap_or_default().into_iter();
             let mut missing_count = 0;
             for (encoding, shards) in encodings.iter().zip(&mut collected) {
                 let valid = lists

@@ -2,17 +2,29 @@
 
 use crate::settle::{create_settle_request, create_submission};
 use crate::{exchange::*, mock::*};
-use gerdt_client::{ExternalSigner, Signer};
-use gerdt_settlement::{SettleEvent, settle_batch, wait_for_validators};
+use gerdt_client::{
+    Client, ClientError, ClientOptions, ExternalSigner, MaybeOutage, Signer, WriteError,
+};
+use gerdt_settlement::{SettleEvent, Submission, create_waiting_client, settle_batch};
 use gerdt_types::*;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::{fs, sync::Arc, time::Duration};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::{collections::HashSet, fs, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
+/// Reads with a client that waits, and ends the faults of `network` once it reports an outage.
+pub async fn read_through_outage(
+    network: &Network,
+    client: &Client,
+) -> Result<Height, ClientError> {
+    let chain = network.chain.clone();
+    let client =
+        create_waiting_client(client, None, move |_| chain.lock().faults.fill(Fault::None));
+    run_with_timeout(client.fetch_height()).await
+}
+
 #[tokio::test]
-#[should_panic(expected = "known issue settle-exits-in-outage")]
 async fn an_outage_after_the_payment_file_only_delays_the_evidence() {
     let exchange = Exchange::start(create_genesis()).await;
     let night = create_night("night", 1, &[10], None);
@@ -32,20 +44,126 @@ async fn an_outage_after_the_payment_file_only_delays_the_evidence() {
         has_ended.fetch_or(matches!(event, SettleEvent::Progress(Err(_))), SeqCst);
     });
     let result = run_with_timeout(night).await;
-    assert!(request.export.output_path.exists(), "{result:?}");
-    assert!(result.is_ok(), "known issue settle-exits-in-outage");
+    assert!(result.unwrap().evidence_path.unwrap().exists() && has_ended.load(SeqCst));
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue proxy-404-ends-settle")]
 async fn a_foreign_reply_is_an_outage_once_the_urls_have_served_the_chain() {
     let network = Network::start().await;
     let client = network.create_client();
     client.submit_barrier(&create_signer(0)).await.unwrap();
     network.set_all_faults(Fault::Forge(Arc::new(|_, _| b"<html>".to_vec())));
-    let end_outage = |_: &_| network.set_all_faults(Fault::None);
-    let result = run_with_timeout(wait_for_validators(&client, None, end_outage)).await;
-    assert!(result.is_ok(), "known issue proxy-404-ends-settle");
+    read_through_outage(&network, &client).await.unwrap();
+}
+
+#[tokio::test]
+async fn dropping_a_waiting_client_ends_the_waits_of_its_clones() {
+    let network = Network::start().await;
+    network.set_all_faults(Fault::Unavailable);
+    let client = network.create_client();
+    let (sender, mut outages) = tokio::sync::mpsc::unbounded_channel();
+    let waiting_client = create_waiting_client(&client, None, move |_| _ = sender.send(()));
+    let clone = Client::clone(&waiting_client);
+    let read = tokio::spawn(async move { clone.fetch_height().await });
+    run_with_timeout(outages.recv()).await;
+    assert!(client.fetch_height().await.unwrap_err().is_outage() && !read.is_finished());
+    drop(waiting_client);
+    assert!(run_with_timeout(read).await.unwrap().unwrap_err().is_outage());
+}
+
+/// The quorum is lost at the first transaction of each kind. In the second night, that transaction then expires.
+#[tokio::test]
+async fn a_lost_quorum_or_transaction_at_each_write_only_delays_the_night() {
+    let payouts = Vec::from_iter(1..=MAX_CHUNK_PAYMENT_COUNT as u64 + 1);
+    let night = create_night("night", 1, &payouts, create_event("flood"));
+    for expires_writes in [false, true] {
+        let exchange = Exchange::start(create_genesis()).await;
+        let (chain, outage_count) = (&exchange.network.chain, AtomicUsize::new(0));
+        chain.lock().is_stopped = true;
+        let mut delayed_kinds = HashSet::new();
+        let run_chain = async {
+            loop {
+                sleep(POLL_INTERVAL).await;
+                let transaction = chain.lock().mempool.first().cloned();
+                if let Some(transaction) = transaction
+                    && delayed_kinds.insert(describe_kind(&transaction.body.action))
+                {
+                    let count = outage_count.load(SeqCst);
+                    while outage_count.load(SeqCst) == count {
+                        sleep(POLL_INTERVAL).await;
+                    }
+                    let chain = &mut *chain.lock();
+                    if expires_writes {
+                        let expiry_height = transaction.body.expiry.unwrap().height;
+                        chain.excluded_transactions.push(transaction);
+                        (chain.get_height()..expiry_height).for_each(|_| chain.produce_block());
+                    }
+                }
+                chain.lock().produce_block();
+                let batch = chain.lock().get_state().get_row::<tables::Batches>(&0).unwrap();
+                if let Some(batch) = batch
+                    && (batch.added_count, batch.settled_count) == (batch.spec.job_count, 0)
+                {
+                    exchange.settle_jobs(0, 0..batch.added_count, true);
+                }
+            }
+        };
+        let options = ClientOptions { timeout: Duration::from_secs(1), ..Default::default() };
+        let (client, request) = (
+            exchange.network.create_client_with(options),
+            create_settle_request(&exchange, "night", None),
+        );
+        let submission = create_submission(&night);
+        let settlement = settle_batch(&client, &submission, &request, |event| {
+            outage_count.fetch_add(matches!(event, SettleEvent::Progress(Err(_))).into(), SeqCst);
+        });
+        let summary = tokio::select! {
+            result = timeout(Duration::from_secs(600), settlement) => result.unwrap().unwrap(),
+            () = run_chain => unreachable!(),
+        };
+        assert_eq!(summary.export.payment_count, payouts.len());
+        let bundle = fs::read(summary.evidence_path.unwrap()).unwrap();
+        let evidence = gerdt_evidence::verify_evidence(&bundle, client.get_genesis()).unwrap();
+        assert_eq!(evidence.summary.runs.len(), 1);
+        // The program, the batch, its event, its jobs and the run's two chunks.
+        assert!(delayed_kinds.len() >= 6, "{delayed_kinds:?}");
+    }
+}
+
+/// Returns the name of the variant of `action`, or of its change of the payment log.
+fn describe_kind(action: &Action) -> String {
+    let text = format!("{action:?}");
+    let text = text.split_once("change: ").map_or(&*text, |parts| parts.1);
+    text.chars().take_while(char::is_ascii_alphabetic).collect()
+}
+
+/// The chain's servers store no shards. The test skips the time that the upload may take.
+#[tokio::test]
+async fn a_stalled_upload_is_an_outage() {
+    let exchange = Exchange::start(create_genesis()).await;
+    let dataset = gerdt_vm::dataset::Dataset::from_files([("tile", vec![1])]).unwrap();
+    let night = create_night("night", 1, &[10], None);
+    let submission = Submission { dataset: Some(dataset.into()), ..create_submission(&night) };
+    let (request, stall_count) =
+        (create_settle_request(&exchange, "night", None), AtomicUsize::new(0));
+    let settlement = settle_batch(&exchange.client, &submission, &request, |event| {
+        if matches!(event, SettleEvent::Progress(Err(reason)) if reason.contains("stopped storing"))
+        {
+            stall_count.fetch_add(1, SeqCst);
+        }
+    });
+    let wait_for_stalls = async {
+        while stall_count.load(SeqCst) < 2 {
+            sleep(Duration::from_secs(2)).await;
+            tokio::time::pause();
+            tokio::time::advance(Duration::from_secs(86_400)).await;
+            tokio::time::resume();
+        }
+    };
+    tokio::select! {
+        result = settlement => panic!("{result:?}"),
+        () = wait_for_stalls => {}
+    }
 }
 
 #[tokio::test]
@@ -111,7 +229,6 @@ async fn a_submitters_key_repeats_a_declaration_that_another_copy_has_saved() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue slow-signer-expires-transactions")]
 async fn each_transaction_of_a_slow_signer_is_sent_before_it_expires() {
     let (network, directory) = (Network::start().await, tempfile::tempdir().unwrap());
     let script = "cat > new; mv new digest; until [ -f signature ]; do sleep 0.01; done; cat signature; rm signature";
@@ -135,13 +252,36 @@ async fn each_transaction_of_a_slow_signer_is_sent_before_it_expires() {
     };
     let (client, signer) =
         (network.create_client(), Signer { external: Some(external), ..create_signer(0) });
-    let outcomes = tokio::select! {
-        outcomes = run_with_timeout(client.submit_actions(&signer, vec![TRANSFER; 4])) => outcomes,
+    // No two of these jobs fit in one transaction.
+    let mut night = create_night("night", 1, &[10; 4], None);
+    for job in &mut night.jobs {
+        job.input = Vec::from_iter((0..40_000).map(|_| rand::random()));
+    }
+    let submit_writes = async {
+        let outcomes = client.submit_actions(&signer, vec![TRANSFER; 4]).await;
+        (outcomes, client.submit_batch(&signer, &night, drop).await)
+    };
+    let (outcomes, batch) = tokio::select! {
+        results = run_with_timeout(submit_writes) => results,
         () = sign_digests => unreachable!(),
     };
-    let is_expired = |outcome: &_| matches!(outcome, Err(gerdt_client::WriteError::Expired(_)));
-    assert!(!outcomes.iter().any(is_expired), "known issue slow-signer-expires-transactions");
     assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
+    assert_eq!(batch.unwrap().job_count, 4);
+}
+
+/// A token locks itself after a few wrong PINs.
+#[tokio::test]
+async fn a_signer_that_fails_runs_once() {
+    let (network, directory) = (Network::start().await, tempfile::tempdir().unwrap());
+    let external = ExternalSigner {
+        public_key: create_signer(0).get_public_key(),
+        command: ["sh", "-c", "echo >> runs; exit 1"].map(String::from).into(),
+        directory: directory.path().into(),
+    };
+    let signer = Signer { external: Some(external), ..create_signer(0) };
+    let outcomes = network.create_client().submit_actions(&signer, vec![TRANSFER; 200]).await;
+    assert!(outcomes.iter().all(|outcome| matches!(outcome, Err(WriteError::Unsigned(_)))));
+    assert_eq!(fs::read(directory.path().join("runs")).unwrap().len(), 1);
 }
 
 /// A lane's fee rises with each block that leaves some of its transactions waiting.

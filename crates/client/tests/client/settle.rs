@@ -4,7 +4,7 @@ use crate::{batches::compute_trace, exchange::*, mock::*};
 use gerdt_client::{BatchRequest, JobSelection, PaymentState};
 use gerdt_settlement::{
     ErrorKind, ExportRequest, HasErrorKind, SettleError, SettleEvent, SettleOutcome, SettleRequest,
-    SettleSummary, Submission, settle_batch, wait_for_validators,
+    SettleSummary, Submission, settle_batch,
 };
 use gerdt_types::{tables::*, *};
 use std::{fs, sync::Arc, time::Duration};
@@ -73,13 +73,12 @@ async fn urls_of_another_service_are_no_outage() {
     let (client, foreign_reply) =
         (network.create_client(), Fault::Forge(Arc::new(|_, _| b"<html>".to_vec())));
     network.set_all_faults(foreign_reply.clone());
-    let error = run_with_timeout(wait_for_validators(&client, None, |_| {})).await.unwrap_err();
+    let error = crate::outages::read_through_outage(&network, &client).await.unwrap_err();
     assert_eq!(error.get_kind(), ErrorKind::Config);
     assert!(error.to_string().contains("is no validator of this genesis"), "{error}");
     // One Byzantine validator must not end the wait for the others.
     network.set_faults(&client, foreign_reply, Fault::Unavailable);
-    let end_outage = |_: &_| network.set_all_faults(Fault::None);
-    run_with_timeout(wait_for_validators(&client, None, end_outage)).await.unwrap();
+    crate::outages::read_through_outage(&network, &client).await.unwrap();
 }
 
 #[tokio::test]
