@@ -18,6 +18,7 @@ mod spending;
 mod status;
 mod trace_writer;
 mod traces;
+mod upgrade;
 mod windows;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,6 +43,7 @@ use spending::Spender;
 pub use status::{Coverage, Shortage, UncoveredJob, WatchStatus};
 use trace_writer::{StateFile, TraceWriter};
 use traces::TraceStore;
+pub use upgrade::UnsavedVerdicts;
 
 /// Polls within the shortest window, so that most of it remains for the challenge.
 const POLLS_PER_WINDOW: u64 = 6;
@@ -81,6 +83,7 @@ struct Watcher {
     executions: ExecutionQueue,
     spender: Spender,
     traces: TraceWriter,
+    unsaved_verdicts: UnsavedVerdicts,
     status: WatchStatus,
     contradicted_batches: BTreeSet<BatchNumber>,
     /// Present once all batches have been polled.
@@ -100,6 +103,7 @@ pub async fn run_independent_watcher(
     let (signer, runtime) = (config.load_signer()?, config.create_runtime()?);
     gerdt_engine::run_self_test(config.engine)?;
     let (client, chain_id) = (runtime.client.clone(), runtime.client.get_chain_id());
+    let unsaved_verdicts = UnsavedVerdicts::open(&config.data_dir, &client);
     let store = TraceStore::open(&config.data_dir, chain_id, config.engine)?;
     let traces = TraceWriter::start(store.clone());
     let [resume_path, reserve_path] = ["progress", "reserves"]
@@ -117,6 +121,7 @@ pub async fn run_independent_watcher(
         executions: ExecutionQueue::start(runtime.clone(), traces.clone(), core_count),
         spender: Spender::start(client.clone(), signer.clone(), core_count, reserve_path),
         traces: traces.clone(),
+        unsaved_verdicts,
         status: WatchStatus::default(),
         contradicted_batches: BTreeSet::new(),
         unread_batches: None,
@@ -319,6 +324,7 @@ impl Watcher {
         }
         let job = self.jobs.remove(&id).expect("the caller found the job");
         let Some(settlement) = &record.settlement else {
+            tracing::warn!(job = %id, name = job.spec.fields.name, "the job is aborted");
             self.status.aborted_count += 1;
             return self.traces.delete_trace(id);
         };
@@ -341,6 +347,12 @@ impl Watcher {
                 self.contradicted_batches.insert(id.batch);
             }
             None if record.extension_count == MAX_EXTENSION_COUNT => counts.replayed_count += 1,
+            None if self
+                .unsaved_verdicts
+                .includes_job(settlement.height, job.spec.machine_version) =>
+            {
+                counts.unknown_count += 1;
+            }
             None => {
                 tracing::warn!(job = %id, name, "the job settled before its check");
                 counts.missed_count += 1;

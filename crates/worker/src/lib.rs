@@ -31,7 +31,8 @@ pub use daemon::run_daemon;
 pub use error::WorkerError;
 pub use game::{GameChannel, play_game};
 pub use independent::{
-    Coverage, JobSelection, Shortage, UncoveredJob, WatchStatus, run_independent_watcher,
+    Coverage, JobSelection, Shortage, UncoveredJob, UnsavedVerdicts, WatchStatus,
+    run_independent_watcher,
 };
 pub use requests::{RETRY_DELAY, skip_outage, validate_credential};
 pub use runtime::WorkerRuntime;

@@ -7,7 +7,7 @@ use gerdt_client::files;
 use gerdt_types::tables::{Accounts, Authorizations};
 use gerdt_types::{AccountId, Amount, JobId, Refusal, escape_text};
 use gerdt_worker::{Coverage, JobSelection, RETRY_DELAY, Shortage, UncoveredJob, WatchStatus};
-use gerdt_worker::{run_independent_watcher, skip_outage, validate_credential};
+use gerdt_worker::{UnsavedVerdicts, run_independent_watcher, skip_outage, validate_credential};
 use serde::Serialize;
 use std::io::{self, Write};
 use tokio::sync::{oneshot, watch};
@@ -43,6 +43,7 @@ struct Update<'a> {
     coverage: Coverage,
     uncovered_count: usize,
     settled_uncovered_count: usize,
+    aborted_count: usize,
     needed_funds: Amount,
     /// The jobs that have become uncovered since the previous update, or whose details have changed.
     new_uncovered_jobs: Vec<NamedJob<'a>>,
@@ -59,6 +60,7 @@ impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let config = files::load_config(context.get_config_path()?)?;
         let reader = WorkerReader::new(&config)?;
+        UnsavedVerdicts::open(&config.data_dir, &reader.client);
         while let Err(error) =
             reader.client.validate_with_refresh(|| self.validate_accounts(&reader)).await
         {
@@ -90,6 +92,11 @@ impl Arguments {
         ensure!(
             missed_count + contradicted_count == 0,
             "{missed_count} job(s) settled before this watcher executed them, and {contradicted_count} on another trace"
+        );
+        ensure!(
+            coverage.unknown_count == 0,
+            "data_dir has no verdict on {} job(s) that settled under an earlier process; check them with `gerdt evidence rerun`",
+            coverage.unknown_count
         );
         ensure!(
             confirmed_count + replayed_count + aborted_count > 0,
@@ -139,6 +146,7 @@ fn print_updates(mut receiver: watch::Receiver<WatchStatus>, is_json: bool) {
             coverage: status.coverage,
             uncovered_count: status.uncovered_jobs.len(),
             settled_uncovered_count: status.settled_uncovered_count,
+            aborted_count: status.aborted_count,
             needed_funds: status.needed_funds,
             new_uncovered_jobs: new_jobs.map(|(&job, details)| NamedJob { job, details }).collect(),
         };
@@ -172,10 +180,13 @@ fn write_update(output: &mut dyn Write, update: &Update, is_json: bool) -> io::R
         );
     }
     let Update { coverage, uncovered_count, needed_funds, .. } = update;
+    let rare_counts = [(", unknown", coverage.unknown_count), ("; aborted", update.aborted_count)];
+    let rare_counts = rare_counts.iter().filter(|(_, count)| *count > 0);
+    let suffix = String::from_iter(rare_counts.map(|(name, count)| format!("{name} {count}")));
     writeln!(
         output,
         "queued {}, backlog {}, checked {}, challenged {}; uncovered {uncovered_count}, needed funds \
-         {needed_funds}; settled: replayed {}, confirmed {}, missed {}, contradicted {}",
+         {needed_funds}; settled: replayed {}, confirmed {}, missed {}, contradicted {}{suffix}",
         coverage.queued_count,
         coverage.backlog_count,
         coverage.checked_count,

@@ -181,6 +181,7 @@ fn add_watch_gauges(metrics: &mut Metrics, status: &WatchStatus) {
         ("replayed", coverage.replayed_count),
         ("confirmed", coverage.confirmed_count),
         ("missed", coverage.missed_count),
+        ("unknown", coverage.unknown_count),
         ("contradicted", coverage.contradicted_count),
     ];
     let samples = samples.map(|(state, count)| (state.into(), count as u64));

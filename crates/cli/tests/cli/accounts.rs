@@ -247,7 +247,7 @@ async fn independent_watcher_succeeds_for_an_aborted_batch() {
     network.run_command("batch abort night").await;
     let watch = format!("watch --config worker/worker.toml --owner {owner} --batch-id night");
     let coverage = network.run_command(&watch).await;
-    assert!(coverage.ends_with("confirmed 0, missed 0, contradicted 0\n"), "{coverage}");
+    assert!(coverage.ends_with("confirmed 0, missed 0, contradicted 0; aborted 1\n"), "{coverage}");
 }
 
 #[tokio::test]

@@ -22,6 +22,8 @@ pub struct Coverage {
     pub confirmed_count: usize,
     /// Settled in any other way before this watcher had executed it.
     pub missed_count: usize,
+    /// Settled under a release that saved no verdict, so either confirmed or missed.
+    pub unknown_count: usize,
     /// Settled on another trace than this watcher's.
     pub contradicted_count: usize,
 }

@@ -16,9 +16,9 @@ use super::Verdict;
 
 /// Versions the files. Each holds a checksum and a trace.
 const FORMAT_TAG: &str = "saved trace v2";
-const DIRECTORY_NAME: &str = "traces";
+pub(super) const DIRECTORY_NAME: &str = "traces";
 /// Each line of its files holds a job's index and one of [`VERDICT_NAMES`] or [`MARK_NAMES`].
-const VERDICT_DIRECTORY_NAME: &str = "verdicts";
+pub(super) const VERDICT_DIRECTORY_NAME: &str = "verdicts";
 const VERDICT_NAMES: [(Verdict, &str); 2] =
     [(Verdict::Confirmed, "confirmed"), (Verdict::Contradicted, "contradicted")];
 /// By whether the job is uncovered. A job's last mark counts.

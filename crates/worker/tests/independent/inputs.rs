@@ -67,28 +67,37 @@ async fn a_job_that_is_admitted_during_a_poll_is_read_without_its_input() {
     assert!(!is_input_read.load(Ordering::Relaxed));
 }
 
+/// The second job settles after that release's last poll, so it is known to be missed.
 #[tokio::test]
-#[should_panic(expected = "known issue upgrade-counts-confirmed-as-missed")]
 async fn a_job_that_release_0_4_0_has_confirmed_is_not_missed() {
     let fixture = Fixture::start().await;
-    fixture.submit_batches(0..1, 1, SELECTED_BENEFICIARY);
+    fixture.submit_batches(0..1, 2, SELECTED_BENEFICIARY);
     let mut watcher = fixture.start_watcher(&["night-0"]).await;
-    watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
-    drop(watcher);
-
+    watcher.wait_for_coverage(|coverage| coverage.checked_count == 2).await;
     let data_dir = fixture.directory.path().join("data");
-    let trace_path = data_dir.join("traces/0-0");
-    let (_, trace): (Hash, Trace) = decode(&std::fs::read(&trace_path).unwrap()).unwrap();
-    let trace = TraceReference::Full(trace.into());
-    fixture.apply_actions(EXECUTOR, [Action::Claim { job: JOB, trace, shards: None }]);
-    fixture.settle_job(JOB);
+    let settle_job = |index| {
+        let bytes = std::fs::read(data_dir.join(format!("traces/0-{index}"))).unwrap();
+        let (job, (_, trace)) = (JobId { index, ..JOB }, decode::<(Hash, Trace)>(&bytes).unwrap());
+        let trace = TraceReference::Full(trace.into());
+        fixture.apply_actions(EXECUTOR, [Action::Claim { job, trace, shards: None }]);
+        fixture.settle_job(job);
+    };
+    settle_job(0);
+    watcher.wait_for_coverage(|coverage| coverage.confirmed_count == 1).await;
+    while data_dir.join("traces/0-0").exists() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    drop(watcher);
+    settle_job(1);
+    std::fs::remove_file(data_dir.join("traces/0-1")).unwrap();
     // At a confirmation, release 0.4.0 deletes the trace and saves no verdict.
-    std::fs::remove_file(trace_path).unwrap();
     std::fs::remove_dir_all(data_dir.join("verdicts")).unwrap();
-    let mut watcher = fixture.start_watcher(&["night-0"]).await;
-    let is_settled = |coverage: &Coverage| coverage.confirmed_count + coverage.missed_count > 0;
-    let missed_count = watcher.wait_for_coverage(is_settled).await.missed_count;
-    assert_eq!(missed_count, 0, "known issue upgrade-counts-confirmed-as-missed");
+    for _ in 0..2 {
+        let mut watcher = fixture.start_watcher(&["night-0"]).await;
+        let is_settled = |coverage: &Coverage| coverage.unknown_count + coverage.missed_count == 2;
+        let expected = Coverage { unknown_count: 1, missed_count: 1, ..Coverage::default() };
+        assert_eq!(watcher.wait_for_coverage(is_settled).await, expected);
+    }
 }
 
 #[tokio::test]
