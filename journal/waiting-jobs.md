@@ -47,13 +47,26 @@ The simulations missed both, because their borrowers were short and declared the
 | Option | Outcome |
 |---|---|
 | Rotate the owners every second | Not built. The pool cancels a third execution on a core, so three owners would lose all work since their last save |
-| **Interleave the owners, and rotate them once per lending age (chosen)** | Exactly equal shares for 2 or 3 owners on 1 to 8 cores |
+| Interleave the owners, and rotate them once per lending age | Equal shares for 2 or 3 owners whose leases never change. An owner whose jobs borrow in one hour and lend in the next leaves the other nothing |
 | The ledger charges a borrower's held time | Not built. That includes round trips and the wait behind prefetched leases, and a worker's row has no field to separate them |
 | The worker halves all time between lending leases and borrowers | Not built. An honest borrower would take twice its declared time, and be late |
-| **The worker repays the time beyond 1.25 x the declared time (chosen)** | The long job gets 45 to 50% beside jobs that declare nothing, and honest borrowers are never paused |
+| The worker repays the time beyond 1.25 x the declared time | 45 to 50% beside jobs that declare nothing, but 18% beside jobs that take 1.625 times their declared time |
 
-By calculation, borrowers that take 1.625 times their declared time leave 19%, because the repayment overlaps the ledger's gap between loans.
-The ledger's simulations still model a worker that orders lending leases by age.
+Each of those patches answered one workload. `a_long_job_gets_its_share_beside_any_jobs_of_other_owners` instead draws the other owners' declared times, run times, gaps and phases,
+assumes nothing of the ledger, and includes the planner's returns and the pool's cancellations. The patched rules failed 215 of its 300 seeds, many with a share of 0. It showed three more faults:
+
+- The planner returned a long job that had become late through lending, if another owner had an older lease. Each owner now keeps one lending lease per core.
+- Two owners' leases with equal heights were ordered by arrival. A rank now contains its batch.
+- The rotation followed the height and the number of owners, both of which another owner can exploit.
+
+| Option | Outcome |
+|---|---|
+| Round robin, with new owners at the back | Not built. An owner that both borrows and lends gets three quarters of an only core |
+| Order by the time that each owner has had, in whole hours | All 300 seeds pass, but two owners on three cores differ by 5% after six hours |
+| **Order by that time once per hour, and count all borrowed time as debt (chosen)** | All seeds pass, with exactly equal shares. The declared time only bounds the debt at which a borrower is paused |
+
+Two tests changed with the rules. Twenty borrowers in a row were never paused, which left the long job nothing; they now have gaps as long as themselves.
+And the lease that the planner returns is now its owner's second. The ledger's simulations model those returns, but still order lending leases by age.
 
 ## Jobs that no executor takes
 
@@ -70,6 +83,8 @@ An excluded key gets the jobs that have opened this way and have no verifier. En
 ## Remaining costs
 
 - A long job that is paused for another owner can become late, and is then also leased to a second worker.
+- On an only core, borrowers that take over half of it are paused, and can become late although their declared time is right.
+- There an owner's own urgent jobs can use its whole half, so that its long job waits for as long as they and another owner's long job last.
 - A verifier that is over four days behind still lets a job settle as unverified.
 - A job without a claim waits for as long as its own owner's urgent jobs fill both pools.
 - An excluded key's claim on a job without a verifier is unchecked, like any other on such a job.

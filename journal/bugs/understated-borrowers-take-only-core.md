@@ -8,6 +8,6 @@
 
 **Fix.** The worker measures the time that borrowers run beyond 1.25 x their declared time, and returns it to the lending lease. See [waiting-jobs](../waiting-jobs.md).
 
-**Cost.** Such a borrower takes up to twice as long. By calculation, the worst declaration still reduces the long job's share to 19%.
+**Cost.** Such a borrower takes up to twice as long. The worst declaration still left the long job 18%, until [the rule was replaced](overrunning-borrowers-exceed-half-of-only-core.md).
 
 **Test.** `borrowers_that_declare_no_time_get_half_of_the_only_core`.

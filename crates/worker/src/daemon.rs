@@ -1,6 +1,6 @@
 //! The event loop: it feeds the [`View`] and carries out the planner's effects.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -143,7 +143,13 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
     fn lend_late_cores(&mut self) {
         let Self { view, runtime, loan_meter, .. } = self;
         view.now = Instant::now();
-        if let Some(order) = loan_meter.compute_order(view, |batch| runtime.find_owner(batch)) {
+        view.owners.clear();
+        if view.tasks.values().any(|state| view.lends_core(state)) {
+            let batches = BTreeSet::from_iter(view.tasks.keys().map(|id| id.0.batch));
+            let find_entry = |batch| Some((batch, runtime.find_owner(batch)?));
+            view.owners.extend(batches.into_iter().filter_map(find_entry));
+        }
+        if let Some(order) = loan_meter.compute_order(view) {
             runtime.change_lease_ranks(|| order.create_rank_map());
         }
     }
@@ -332,8 +338,11 @@ pub(crate) async fn run_task(
     // Leases that share an open dataset need no permit, or one owner's would exclude another's (L4).
     let loads_data =
         spec.data.is_some() || spec.dataset.is_some_and(|root| !runtime.has_dataset(root));
+    let _progress = (runtime.progress.as_ref())
+        .filter(|_| matches!(task, Task::Execute { .. }))
+        .map(|directory| directory.retain_file(job));
     let run_attempts = || retry_task(runtime, signer, hooks, job, &spec, &task);
-    match get_lease_rank(&task, &spec).filter(|_| loads_data) {
+    match get_lease_rank(job, &task, &spec).filter(|_| loads_data) {
         Some(rank) => runtime.data_lease_permits.run_with_permit(rank, run_attempts).await,
         None => run_attempts().await,
     }

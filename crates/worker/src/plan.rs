@@ -6,6 +6,8 @@
 
 mod claim_groups;
 
+use std::collections::BTreeMap;
+
 use gerdt_types::limits::{MAX_LEASE_UPDATE_COUNT, MAX_QUERY_ROW_COUNT};
 use gerdt_types::{Action, Height, JobId, Role, Task, TraceReference, Worker};
 
@@ -123,7 +125,7 @@ fn plan_task_starts(view: &View) -> impl Iterator<Item = Effect> {
     let new_tasks = view.tasks.iter().filter(|(_, state)| state.progress == Progress::New);
     let mut starts = Vec::from_iter(new_tasks.filter_map(|(&id, state)| {
         let spec = view.specs.get(&id.0)?;
-        Some((get_lease_rank(&state.task, spec), id))
+        Some((get_lease_rank(id.0, &state.task, spec), id))
     }));
     starts.sort_unstable();
     starts.into_iter().map(|(_, id)| Effect::StartTask(id))
@@ -231,8 +233,8 @@ fn create_lease_updates(
 const RETURN_MARGIN_BLOCKS: Height = 8;
 
 /// Returns the leases that this worker will not finish in time, so that others get them at once: those
-/// that outlast its drain, and those that are overdue while they wait behind another owner's jobs.
-fn plan_return(view: &View) -> Vec<Effect> {
+/// that outlast its drain, and those that are overdue while they wait on a shared worker.
+pub(crate) fn plan_return(view: &View) -> Vec<Effect> {
     let Some(capacity) = &view.capacity else { return Vec::new() };
     let is_shared = view.worker.as_ref().is_some_and(|worker| worker.is_shared);
     let end_height = (view.drain_deadline)
@@ -259,11 +261,12 @@ fn plan_return(view: &View) -> Vec<Effect> {
     }));
     leases.sort_unstable();
     let (mut tasks, mut attempt) = (Vec::new(), 0);
-    // Late leases and the others each have the cores in turn.
-    let mut lease_counts = [0; 2];
+    // The leases that are on time, and each owner's lending ones, have the cores in turn.
+    let mut lease_counts = BTreeMap::<_, u32>::new();
     for (.., id, finish_height) in leases {
         let state = &view.tasks[&id];
-        let lease_count = &mut lease_counts[usize::from(view.lends_core(state))];
+        let group = view.lends_core(state).then(|| view.find_owner(id.0));
+        let lease_count = lease_counts.entry(group).or_default();
         *lease_count += 1;
         let finish_height = finish_height.max(view.estimate_height(view.now));
         if (view.is_barred

@@ -1,6 +1,6 @@
 //! Saves each running job's progress in `data_dir`, so that a killed worker resumes it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
@@ -26,8 +26,10 @@ pub(crate) struct ProgressDirectory {
     interval: Duration,
     file_thread: FileThread,
     /// The files that belong to no running job: those of an earlier process, and of cancelled jobs.
-    /// The next save deletes them.
+    /// The next save deletes those that are not retained.
     unused_paths: Mutex<BTreeSet<PathBuf>>,
+    /// The number of each job's [`RetainedFile`]s.
+    retained_counts: Mutex<HashMap<JobId, u32>>,
     /// Held while a file is in memory, so that a restart needs memory for only one.
     load_lock: Mutex<()>,
 }
@@ -39,6 +41,9 @@ pub(crate) struct ProgressFile<'a> {
     save_time: Instant,
     may_exist: bool,
 }
+
+/// Keeps the file of a lease whose execution waits, or is cancelled and starts again.
+pub(crate) struct RetainedFile<'a>(&'a ProgressDirectory, JobId);
 
 struct TimedWriter<'a>(&'a FileThread, Arc<File>);
 
@@ -52,14 +57,32 @@ impl ProgressDirectory {
             interval,
             file_thread: FileThread::new(),
             unused_paths,
+            retained_counts: Mutex::default(),
             load_lock: ().into(),
         })
     }
 
+    fn get_path(&self, job: JobId) -> PathBuf {
+        self.path.join(format!("{}-{}", job.batch, job.index))
+    }
+
+    pub fn retain_file(&self, job: JobId) -> RetainedFile<'_> {
+        *self.retained_counts.lock().entry(job).or_default() += 1;
+        RetainedFile(self, job)
+    }
+
     pub fn open_file(&self, job: JobId) -> ProgressFile<'_> {
-        let path = self.path.join(format!("{}-{}", job.batch, job.index));
+        let path = self.get_path(job);
         let may_exist = self.unused_paths.lock().remove(&path);
         ProgressFile { directory: self, path, save_time: Instant::now() + self.interval, may_exist }
+    }
+
+    fn remove_unused_files(&self) {
+        let jobs = self.retained_counts.lock();
+        let retained_paths = BTreeSet::from_iter(jobs.keys().map(|&job| self.get_path(job)));
+        let mut paths = self.unused_paths.lock();
+        let paths = paths.extract_if(.., |path| !retained_paths.contains(path));
+        paths.for_each(|path| self.remove_file(path));
     }
 
     fn remove_file(&self, path: PathBuf) {
@@ -118,8 +141,7 @@ impl ProgressStore for ProgressFile<'_> {
         if start_time < self.save_time {
             return;
         }
-        let unused_paths = std::mem::take(&mut *self.directory.unused_paths.lock());
-        unused_paths.into_iter().for_each(|path| self.directory.remove_file(path));
+        self.directory.remove_unused_files();
         self.may_exist = true;
         if let Err(error) = self.write_file(write_bytes) {
             tracing::warn!(%error, path = ?self.path, "cannot save a job's progress");
@@ -134,6 +156,15 @@ impl Drop for ProgressFile<'_> {
     fn drop(&mut self) {
         if self.may_exist {
             self.directory.unused_paths.lock().insert(self.path.clone());
+        }
+    }
+}
+
+impl Drop for RetainedFile<'_> {
+    fn drop(&mut self) {
+        let mut counts = self.0.retained_counts.lock();
+        if let Some(count @ 2..) = counts.remove(&self.1) {
+            counts.insert(self.1, count - 1);
         }
     }
 }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use gerdt_client::Signer;
 use gerdt_engine::{Cancellation, EngineError, Execution, Priority};
 use gerdt_types::storage::ShardCommitment;
-use gerdt_types::{Action, Interval, JobId, JobSpec, ReplayTarget, Task, Trace};
+use gerdt_types::{Action, BatchNumber, Interval, JobId, JobSpec, ReplayTarget, Task, Trace};
 
 use crate::results::{execute_job, store_result};
 use crate::sweep::{get_prepared_rank, is_move_prepared};
@@ -80,9 +80,12 @@ pub async fn perform_task(context: TaskContext) -> Result<TaskOutput, WorkerErro
 }
 
 /// Returns a lease's position in the order from which the ledger computed the deadlines.
-pub(crate) fn get_lease_rank(task: &Task, spec: &JobSpec) -> Option<[u64; 3]> {
+///
+/// The last field has the job's length, whose bits as a float keep their order, and then its batch.
+pub(crate) fn get_lease_rank(job: JobId, task: &Task, spec: &JobSpec) -> Option<[u64; 3]> {
     let &Task::Execute { assigned_height, late_height, .. } = task else { return None };
-    Some([assigned_height, late_height, u64::MAX - spec.expected_steps])
+    let length_rank = u64::from(!(spec.expected_steps as f32).to_bits());
+    Some([assigned_height, late_height, length_rank << BatchNumber::BITS | u64::from(job.batch)])
 }
 
 impl TaskContext {
@@ -96,11 +99,13 @@ impl TaskContext {
                 let step = self.get_start_step(segment_index);
                 Priority::Urgent(self.runtime.sweep.compute_rank(self.job, step))
             }
-            _ => Priority::Background(get_lease_rank(&self.task, &self.spec).unwrap_or([
-                self.runtime.client.get_height(),
-                0,
-                0,
-            ])),
+            _ => {
+                Priority::Background(get_lease_rank(self.job, &self.task, &self.spec).unwrap_or([
+                    self.runtime.client.get_height(),
+                    0,
+                    0,
+                ]))
+            }
         };
         self.run_with_priority(priority, work).await
     }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use gerdt_types::api::MAX_RESEND_INTERVAL_MS;
-use gerdt_types::{AccountId, Height, JobId, JobSpec, Parameters, Role, Task, TaskKey, Worker};
+use gerdt_types::{
+    AccountId, BatchNumber, Height, JobId, JobSpec, Parameters, Role, Task, TaskKey, Worker,
+};
 
 use crate::TaskOutput;
 
@@ -60,6 +62,8 @@ pub(crate) struct View {
     pub worker: Option<Worker>,
     pub tasks: BTreeMap<TaskId, TaskState>,
     pub specs: BTreeMap<JobId, Arc<JobSpec>>,
+    /// The known owners of the batches of `tasks`, while a lease lends its core.
+    pub owners: BTreeMap<BatchNumber, AccountId>,
     /// Calls to validators that have not returned, each with any number of transactions.
     pub active_send_count: usize,
     pub is_refreshing: bool,
@@ -117,6 +121,7 @@ impl View {
             worker: None,
             tasks: BTreeMap::new(),
             specs: BTreeMap::new(),
+            owners: BTreeMap::new(),
             active_send_count: 0,
             is_refreshing: false,
             refresh_time: Instant::now(),
@@ -178,6 +183,10 @@ impl View {
         self.height + (age_ms / self.block_interval.as_millis().max(1)) as Height
     }
 
+    pub fn compute_duration(&self, block_count: u64) -> Duration {
+        self.block_interval.saturating_mul(block_count.try_into().unwrap_or(u32::MAX))
+    }
+
     /// Returns the record of a first send at `self.now`.
     pub fn create_send_record(&self, attempt: u32) -> SendRecord {
         let height =
@@ -220,6 +229,11 @@ impl View {
         self.worker.as_ref().is_some_and(|worker| worker.is_shared)
             && matches!(state.task, Task::Execute { assigned_height, late_height, .. }
                 if late_height.min(assigned_height + self.lending_blocks) < self.height)
+    }
+
+    /// Returns the owner of `job`, which is known once a job of its batch has been loaded.
+    pub fn find_owner(&self, job: JobId) -> Option<AccountId> {
+        self.owners.get(&job.batch).copied()
     }
 
     /// Whether an executor's lease needs the whole core. With a quarter of it until the lease is overdue,

@@ -15,11 +15,24 @@ const ENDLESS_STEPS: u64 = 1 << 44;
 
 /// Also returns the socket of the runtime's only validator, which never answers.
 fn create_runtime() -> (Arc<WorkerRuntime>, std::net::TcpListener) {
+    create_runtime_with_progress(None)
+}
+
+fn create_runtime_with_progress(
+    progress: Option<ProgressDirectory>,
+) -> (Arc<WorkerRuntime>, std::net::TcpListener) {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let validator_urls = vec![format!("http://{}", listener.local_addr().unwrap())];
     let options = ClientOptions { validator_urls, ..ClientOptions::default() };
     let client = Client::new(create_genesis(1, 1000), options).unwrap();
-    let runtime = WorkerRuntime::new(client, Engine::Interpreter, NonZeroUsize::MIN, 0);
+    let runtime = WorkerRuntime::with_files(
+        client,
+        Engine::Interpreter,
+        NonZeroUsize::MIN,
+        0,
+        progress,
+        None,
+    );
     let version = MachineVersion::V1;
     let program = LoadedProgram::load(Workload::default().get_elf(), runtime.engine).unwrap();
     runtime.machine_versions.lock().put(0, Arc::new(version.into()));
@@ -79,6 +92,29 @@ async fn a_lease_preempts_the_recomputation_of_a_result() {
     assert_lease_preempts(Task::Store { number: 0 }).await;
 }
 
+/// The third lease on the only core cancels the first, and then saves its own progress.
+#[tokio::test]
+async fn a_cancelled_lease_keeps_its_saved_progress_until_it_ends() {
+    let directory = tempfile::tempdir().unwrap();
+    let progress = ProgressDirectory::open(directory.path().into(), Duration::ZERO).unwrap();
+    let (runtime, _listener) = create_runtime_with_progress(Some(progress));
+    let has_save = |index: u32| directory.path().join(format!("0-{index}")).exists();
+    let mut leases = Vec::new();
+    for index in 0..5 {
+        if index == 4 {
+            assert_eq!([0, 1, 2, 3].map(has_save), [true; 4]);
+            drop(leases.remove(0));
+        }
+        let lease = create_lease(9 - u64::from(index));
+        leases.push(run_job(&runtime, index, create_spec(1 << 33), lease).boxed_local());
+        while !has_save(index) {
+            let tasks = join_all(leases.iter_mut());
+            tokio::time::timeout(Duration::from_millis(10), tasks).await.unwrap_err();
+        }
+    }
+    assert_eq!([0, 1].map(has_save), [false, true]);
+}
+
 #[tokio::test]
 async fn ended_jobs_do_not_retain_their_data_files() {
     let (runtime, _listener) = create_runtime();
@@ -123,7 +159,7 @@ async fn late_leases_with_data_files_yield_one_permit_to_the_leases_that_are_on_
     assert!((&mut late_leases).now_or_never().is_none());
     assert!((&mut short_leases).now_or_never().is_none());
 
-    let order = crate::lending::LendingOrder { leases: vec![(5, 8); 2], kept_count: 0 };
+    let order = crate::lending::LendingOrder { leases: vec![(5, 8, 0); 2], kept_count: 0 };
     runtime.change_lease_ranks(|| order.create_rank_map());
     assert!((&mut late_leases).now_or_never().is_none());
     // The test, the cache and a loaded execution each have a reference.

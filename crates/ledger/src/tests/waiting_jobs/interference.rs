@@ -85,8 +85,13 @@ impl Daemon {
             }
         }
         leases.sort();
-        let classes = leases.chunk_by(|left, right| left.0 == right.0);
-        let waiting = classes.flat_map(|class| class.iter().skip(core_count));
+        let mut lease_counts = BTreeMap::<_, usize>::new();
+        let waiting = leases.iter().filter(|lease| {
+            let group = lease.0.then(|| chain.get_row::<Batches>(&lease.3.batch).owner);
+            let count = lease_counts.entry(group).or_default();
+            *count += 1;
+            *count > core_count
+        });
         let overdue =
             waiting.filter(|lease| worker.is_shared && lease.2 <= height + renewal_blocks);
         actions.extend(overdue.map(|lease| create_return(&[lease.3])));
