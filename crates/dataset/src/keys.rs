@@ -1,8 +1,16 @@
 //! Finds a secret key in bytes that are about to become public.
 
-/// Every key has one of these: Gerdt's two kinds, and PEM's.
-const KEY_MARKERS: [&str; 3] =
-    ["gerdt-secret-v1:", "gerdt-consensus-secret-v1:", " PRIVATE KEY-----"];
+/// Every key has one of these.
+const KEY_MARKERS: [&str; 7] = [
+    "gerdt-secret-v1:",
+    "gerdt-consensus-secret-v1:",
+    // The armor of PEM, OpenSSH, OpenPGP and SSH2.
+    " PRIVATE KEY-----",
+    " PRIVATE KEY BLOCK-----",
+    " PRIVATE KEY ----",
+    "PGP SECRET KEY BLOCK-----",
+    "PuTTY-User-Key-File-",
+];
 /// No marker is longer.
 const OVERLAP_BYTES: usize = 32;
 /// A block fits the processor's cache.
@@ -38,6 +46,23 @@ impl KeyDetector {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_first_line_tells_a_private_key_from_a_public_one() {
+        for (line, is_private) in [
+            ("-----BEGIN OPENSSH PRIVATE KEY-----", true),
+            ("-----BEGIN PGP PRIVATE KEY BLOCK-----", true),
+            ("-----BEGIN PGP SECRET KEY BLOCK-----", true),
+            ("---- BEGIN SSH2 ENCRYPTED PRIVATE KEY ----", true),
+            ("PuTTY-User-Key-File-3: ssh-ed25519", true),
+            ("-----BEGIN PGP PUBLIC KEY BLOCK-----", false),
+            ("KEEP YOUR PRIVATE KEY SAFE", false),
+        ] {
+            let mut detector = KeyDetector::default();
+            detector.append_bytes(line.as_bytes());
+            assert_eq!(detector.has_key, is_private, "{line}");
+        }
+    }
 
     #[test]
     fn a_marker_is_found_across_any_boundary_and_in_utf_16() {
