@@ -12,6 +12,6 @@ int main(void) {
     printf("%.0Lf ", expl(level * level) + remainder(7, level));
     int count = 0;
     for (int index = 20000; index >= 0; index--)
-        count += sqrtl((long double)level + index) / 3 < 2;
+        count += sqrtl(level + index) / 3 < 2;
     printf("%d", count);
 }

@@ -5,10 +5,13 @@ use gerdt_vm::{Instruction, MachineVersion, Program};
 
 /// Bounds a program's memory and loading time. Linkers put constants after the instructions.
 const MAX_LISTED_BYTES: u64 = 8 << 20;
+/// Bounds a listed run of illegal instructions. A branch can lead to a few, but a tiny file can have megabytes of zeros.
+const MAX_ILLEGAL_COUNT: usize = 64;
 
 /// The code range without its final constants, decoded from its start. The next instruction has the next index.
 ///
-/// An instruction that overlaps or follows these has no index, and only [`gerdt_vm::execute_step`] runs it.
+/// An instruction that overlaps or follows these has no index, nor has the rest of a long run of illegal ones.
+/// Only [`gerdt_vm::execute_step`] runs it.
 pub(crate) struct Listing {
     /// The offset of a jump or a branch is 4 times the distance between the indices.
     /// One whose target has no index is [`Instruction::Illegal`] here, which leaves it to the reference too.
@@ -43,6 +46,7 @@ impl Listing {
             Some((program.read_code(pc, length as usize)? as u32, length))
         };
         let end = program.get_text_end().min(MAX_LISTED_BYTES);
+        let mut illegal_count = 0;
         while pc < end && program.read_code(pc, 2).is_some() {
             let (mut instruction, length) = match fetch_encoding(pc) {
                 Some((bits, length)) => (version.decode_instruction(bits), length),
@@ -60,11 +64,14 @@ impl Listing {
             {
                 csr.operation = CsrOperation::CheckedSet;
             }
-            listing
-                .indices
-                .extend(&[listing.addresses.len() as u32, u32::MAX][..length as usize / 2]);
-            listing.addresses.push(pc as u32);
-            listing.instructions.push(instruction);
+            let mut indices = [u32::MAX; 2];
+            illegal_count = if instruction == Instruction::Illegal { illegal_count + 1 } else { 0 };
+            if illegal_count <= MAX_ILLEGAL_COUNT {
+                indices[0] = listing.addresses.len() as u32;
+                listing.addresses.push(pc as u32);
+                listing.instructions.push(instruction);
+            }
+            listing.indices.extend(&indices[..length as usize / 2]);
             pc += length;
         }
         listing.addresses.push(pc as u32);
@@ -84,6 +91,11 @@ impl Listing {
             *offset = 4 * (target_index as i32 - index as i32);
         }
         Some(instruction)
+    }
+
+    /// Returns the size of the table that [`Self::find_index`] uses.
+    pub fn count_index_bytes(&self) -> u64 {
+        size_of_val(&self.indices[..]) as u64
     }
 
     /// Returns the address of the instruction at `index`, which may be the instruction count.

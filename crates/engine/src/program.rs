@@ -77,7 +77,8 @@ impl LoadedProgram {
 
     /// Returns the approximate memory of the program and its routine, without translations.
     pub fn estimate_size_bytes(&self) -> u64 {
-        self.interpreter.listing.instructions.len() as u64 * BYTES_PER_INSTRUCTION
+        let listing = &self.interpreter.listing;
+        (listing.instructions.len() as u64 * BYTES_PER_INSTRUCTION).max(listing.count_index_bytes())
             + 2 * self.image.get_pages().count() as u64 * PAGE_BYTES
             + self.routine.as_ref().map_or(0, |routine| routine.estimate_size_bytes())
     }

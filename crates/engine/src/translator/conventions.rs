@@ -170,7 +170,8 @@ fn assign_registers(
 /// Emits `moves` as if all read their source before any wrote its destination. The destinations differ.
 fn emit_parallel_moves(assembler: &mut Assembler, mut moves: Vec<(Location, Source)>) {
     let mut finished_mask = 0;
-    loop {
+    // A round emits a move, or breaks a cycle so that the next can. The proof would reject unfinished moves.
+    for _ in 0..2 * moves.len() {
         for (_, source) in
             moves.extract_if(.., |(destination, source)| *source == (*destination).into())
         {

@@ -54,7 +54,7 @@ fn flip_random_bit(
 }
 
 /// Returns the output and the number of rejected translations.
-fn run_program(elf: &[u8], engine: Engine, skips_baseline_tier: bool) -> (JobOutput, u64) {
+pub fn run_program(elf: &[u8], engine: Engine, skips_baseline_tier: bool) -> (JobOutput, u64) {
     let program = LoadedProgram::load(elf, engine).unwrap();
     program.translate_eagerly(skips_baseline_tier);
     let config = MachineConfig {

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use gerdt_vm::Instruction;
 use gerdt_vm::instruction::Register;
 
+use super::budget::WorkBudget;
 use super::ir::{PC, REGISTER_COUNT, RegisterMask, Target, Tree, list_bits};
 use crate::listing::get_target_index;
 
@@ -88,7 +89,10 @@ pub fn get_accessed_mask(instruction: Instruction) -> RegisterMask {
 }
 
 /// Removes the arguments on which no exit, memory access or branch depends.
-pub fn remove_dead_arguments(trees: &mut [Tree]) {
+pub fn remove_dead_arguments(
+    trees: &mut [Tree],
+    mut budget: WorkBudget,
+) -> Result<(), &'static str> {
     let mut predecessors = vec![Vec::new(); trees.len()];
     for (index, tree) in trees.iter().enumerate() {
         tree.list_jumps().for_each(|(target, edge)| predecessors[target].push((index, edge)));
@@ -96,6 +100,7 @@ pub fn remove_dead_arguments(trees: &mut [Tree]) {
     let (dependencies, mut masks): (Vec<_>, Vec<_>) = trees.iter().map(find_dependencies).unzip();
     let mut pending_indices = BTreeSet::from_iter(0..trees.len());
     while let Some(target) = pending_indices.pop_last() {
+        budget.charge_work(1 + predecessors[target].len())?;
         for &(index, edge) in &predecessors[target] {
             let arguments =
                 list_bits(masks[target]).filter_map(|register| edge.arguments[register]);
@@ -113,6 +118,7 @@ pub fn remove_dead_arguments(trees: &mut [Tree]) {
             edge.retain_arguments(masks[target]);
         }
     }
+    Ok(())
 }
 
 /// Returns the parameters on which each value depends, and those that `tree` needs whatever other trees need.

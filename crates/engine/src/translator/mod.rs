@@ -2,7 +2,7 @@
 //!
 //! The interpreter runs new code and samples the rest into a [`profile`], and [`tiering`] decides when
 //! to translate which part of it. A [`run`] alternates between the interpreter and those translations.
-//! The passes run in this order, each in time linear in that code:
+//! The passes run in this order, each in time linear in that code or within a [`budget`]:
 //!
 //! 1. [`graph`], with [`inlining`], [`if_conversion`] and [`duplication`], and its [`partition`];
 //! 2. [`lowering`] to the [`ir`] through the [`simplifier`], until the [`signatures`] are stable;
@@ -19,6 +19,9 @@ mod addressing;
 mod allocator;
 mod atomics;
 mod bounded_accesses;
+mod budget;
+#[cfg(test)]
+mod budget_tests;
 mod byte_fusion;
 mod constant_division;
 mod conventions;
@@ -243,14 +246,23 @@ impl Translator {
         self.tiering.lock().eager_tier = Some(tier);
     }
 
-    /// Returns the number of translations that have failed their proof.
+    /// Returns the number of translations that have failed their proof or exceeded a budget.
     pub fn get_rejection_count(&self) -> u64 {
         self.tiering.lock().rejection_count
     }
 
     fn translate_profile(&self, profile: &Profile, tier: Tier) -> io::Result<()> {
         let start_time = ThreadTime::now();
-        let plan = TranslationPlan::new(&self.code, profile, tier);
+        let plan = match TranslationPlan::new(&self.code, profile, tier) {
+            Ok(plan) => plan,
+            Err(reason) => {
+                tracing::warn!(program = ?self.code.program, reason, "a translation was abandoned");
+                let mut tiering = self.tiering.lock();
+                tiering.record_rejection(tier, profile.list_executed_indices());
+                tiering.finish_translation(tier, None, 0);
+                return Ok(());
+            }
+        };
         let (translation, result) = match Translation::new(&plan) {
             Ok(outcome) => (
                 outcome.inspect_err(|rejections| self.record_rejections(&plan, rejections)).ok(),

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use super::bounded_accesses::BoundedAccesses;
+use super::budget::{Pass, WorkBudget};
 use super::float::load_folding::fold_loads;
 use super::float::nan_checks::insert_nan_checks;
 use super::graph::{Node, build_graph};
@@ -39,7 +40,8 @@ pub struct TranslationPlan<'a> {
 }
 
 impl<'a> TranslationPlan<'a> {
-    pub fn new(code: &'a Code, profile: &Profile, tier: Tier) -> Self {
+    /// The error names the pass that has exceeded its budget.
+    pub fn new(code: &'a Code, profile: &Profile, tier: Tier) -> Result<Self, &'static str> {
         let mut nodes = build_graph(&code.instructions, code.listing.checks_nans, profile, tier);
         if tier == Tier::Optimized {
             (0..duplication::ROUND_COUNT)
@@ -58,8 +60,8 @@ impl<'a> TranslationPlan<'a> {
             partition: &partition,
             register_mask,
             assumes_numbers,
-        });
-        liveness::remove_dead_arguments(&mut trees);
+        })?;
+        liveness::remove_dead_arguments(&mut trees, WorkBudget::new(Pass::Liveness, &nodes))?;
         // They would slow down each entry to a patch.
         let uses_upper_registers = tier == Tier::Optimized
             && register_mask != INTEGER_REGISTERS
@@ -75,7 +77,7 @@ impl<'a> TranslationPlan<'a> {
             }
         }
         let (usages, block_usages) = estimate_usages(&trees, tier);
-        Self {
+        Ok(Self {
             code,
             tier,
             register_mask,
@@ -89,7 +91,7 @@ impl<'a> TranslationPlan<'a> {
             roots: partition.roots,
             trees,
             signatures,
-        }
+        })
     }
 
     pub fn get_node(&self, tree_index: usize) -> &Node {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use gerdt_vm::instruction::register::F0;
 
+use super::budget::{Pass, WorkBudget};
 use super::float::forms::FloatForm;
 use super::ir::{KnownBits, REGISTER_COUNT, RegisterMask, Target, Tree, Value, is_float_register};
 use super::lowering::{Lowering, lower_tree};
@@ -119,7 +120,8 @@ impl RootState {
 }
 
 /// Returns every tree with the signature that it assumes.
-pub fn lower_trees(lowering: &Lowering) -> (Vec<Tree>, Vec<Signature>) {
+pub fn lower_trees(lowering: &Lowering) -> Result<(Vec<Tree>, Vec<Signature>), &'static str> {
+    let mut budget = WorkBudget::new(Pass::Lowering, lowering.nodes);
     let roots = &lowering.partition.roots;
     let mut trees: Vec<_> = roots.iter().map(|_| Tree::default()).collect();
     let mut signatures = vec![Signature::UNKNOWN; roots.len()];
@@ -139,13 +141,14 @@ pub fn lower_trees(lowering: &Lowering) -> (Vec<Tree>, Vec<Signature>) {
         }
         add_extension_weights(&trees[index], -1.0, &mut states);
         (trees[index], signatures[index]) = (lower_tree(lowering, index, &signature), signature);
+        budget.charge_work(trees[index].expressions.len() + trees[index].list_edges().count())?;
         add_extension_weights(&trees[index], 1.0, &mut states);
         states[index].lowering_count += 1;
         merge_facts(&trees[index], &mut states);
         pending_indices.extend(trees[index].list_jumps().map(|(target, _)| target));
     }
     trees.iter_mut().for_each(|tree| adapt_arguments(tree, &signatures));
-    (trees, signatures)
+    Ok((trees, signatures))
 }
 
 fn add_extension_weights(tree: &Tree, factor: f32, states: &mut [RootState]) {

@@ -119,6 +119,38 @@ fn largest_trees_agree() {
     }
 }
 
+/// The translator replaces the result of a comparison by a constant after a branch on it, but no other bit.
+#[test]
+fn branches_on_one_bit_of_a_floating_point_result_agree() {
+    let encode_double = |funct5: u32, funct3: u32, rd: u8, rs1: u8, rs2: u32| {
+        funct5 << 27
+            | 1 << 25
+            | rs2 << 20
+            | u32::from(rs1) << 15
+            | funct3 << 12
+            | u32::from(rd) << 7
+            | 0x53
+    };
+    let [convert_from_integer, add] =
+        [encode_double(0x1a, 7, 1, A0, 2), encode_double(0, 7, 2, 1, 1)];
+    let [move_bits, classify, convert_to_integer, compare] =
+        [(0x1c, 0, 0), (0x1c, 1, 0), (0x18, 1, 2), (0x14, 1, 3)]
+            .map(|(funct5, funct3, rs2)| encode_double(funct5, funct3, A1, 2, rs2));
+    for bit_test in [
+        [move_bits, srli(A1, A1, 63)],
+        [move_bits, andi(A1, A1, 1)],
+        [classify, andi(A1, A1, 1)],
+        [convert_to_integer, srli(A1, A1, 63)],
+        [compare, andi(A1, A1, 1)],
+    ] {
+        let count =
+            [addi(A0, A0, 1), sub(A0, ZERO, A0), addi(A0, A0, 3), convert_from_integer, add];
+        let branch = [beq(A1, ZERO, 8), sd(A1, SP, -8), sd(A1, SP, -16), jal(ZERO, -40)];
+        let code = [&count[..], &bit_test, &branch].concat();
+        compare_traces(&build_extended_elf(&code, &[]), 4, 100_001);
+    }
+}
+
 /// Each thread enters code that was translated from the others' states.
 #[test]
 fn threads_that_share_a_translation_agree() {
@@ -208,4 +240,17 @@ fn sections_change_the_size_of_a_loaded_program_but_not_its_trace() {
     });
     assert!(short.0 < actual.0 && actual.0 < long.0, "{:?}", [short.0, actual.0, long.0]);
     assert_eq!([&short.1, &long.1], [&actual.1; 2]);
+}
+
+/// The loader fills a segment with zeros beyond its bytes in the file.
+#[test]
+fn code_that_is_absent_from_the_file_takes_no_tables() {
+    let mut elf = build_extended_elf(&[addi(A0, A0, 1), jal(ZERO, -4)], &[]);
+    let table_offset = u64::from_le_bytes(elf[0x20..][..8].try_into().unwrap()) as usize;
+    // These are `e_phnum` and the first `p_memsz`.
+    elf[0x38] = 1;
+    elf[table_offset + 40..][..8].copy_from_slice(&(8u64 << 20).to_le_bytes());
+    let size_bytes = load_program(&elf, Engine::default()).estimate_size_bytes();
+    assert!(size_bytes < 20 << 20, "{size_bytes}");
+    compare_traces(&elf, 4, 100_001);
 }

@@ -84,6 +84,12 @@ impl Terms {
         }
     }
 
+    /// Whether `bit` is the result of a comparison or its negation, unlike a bit of any other result.
+    pub fn is_comparison(&self, bit: Bit) -> bool {
+        use FloatOperation::{Eq, Le, Lt};
+        matches!(self.get_atom(bit), Atom::Float(index) if matches!(self.float_terms[index].operation, Eq | Lt | Le))
+    }
+
     fn create_float_atom(&mut self, term: FloatTerm) -> Atom {
         Atom::Float(self.float_terms.insert_full(term).0)
     }

@@ -76,6 +76,7 @@ impl Guest {
         while let Some(index) =
             self.get_index(code.code).filter(|_| self.effects.step_count < step_count)
         {
+            terms.pending_work += 1;
             if let Some(branch) = self.execute_instruction(index, code, terms)? {
                 let Some(&join_index) = code.join_indices.get(&index).filter(|_| !branch.is_guard)
                 else {
@@ -291,7 +292,7 @@ impl Guest {
         let word = self.read_register(rs1);
         let is_flag = self.read_register(rs2) == ZERO
             && terms.get_mask(word) == 1
-            && matches!(terms.get_atom(terms.get_bits(word)[0]), Atom::Float(_));
+            && terms.is_comparison(terms.get_bits(word)[0]);
         let values =
             [Condition::Ne, Condition::Eq].map(|taken| Word::Constant((condition == taken).into()));
         is_flag.then_some((rs1.into(), values))

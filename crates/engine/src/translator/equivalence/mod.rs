@@ -38,6 +38,7 @@ use self::guest::GuestCode;
 use self::host::HostCode;
 use self::paths::{Annotations, Prover};
 pub use self::templates::{Template, TemplateKind};
+use super::budget::{Pass, WorkBudget};
 use super::conventions::Convention;
 use super::emitter::MachineCode;
 use super::graph::Transfer;
@@ -113,7 +114,8 @@ pub fn list_rejections(
         }
     }
     let stack_bottom = get_address(trampoline.stack_bottom);
-    let mut prover = Prover::new(create_guest_code(plan), host_code, &annotations);
+    let budget = WorkBudget::new(Pass::Proof, &plan.nodes);
+    let mut prover = Prover::new(create_guest_code(plan), host_code, &annotations, budget);
     let trampoline_proof = prover.prove_trampoline(stack_bottom);
     let tree_proofs = (contracts.iter().zip(&starts)).map(|((index, contract), addresses)| {
         (Some(*index), prover.prove_contract(contract, addresses))

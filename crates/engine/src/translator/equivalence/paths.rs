@@ -13,6 +13,7 @@ use super::jump_table::{TableCall, TableLookup};
 use super::templates::execute_template;
 use super::terms::{Bit, FALSE, TRUE, Terms, Word, invert_bit};
 use super::{Hint, Proof, require};
+use crate::translator::budget::WorkBudget;
 use crate::translator::ir::PC;
 use crate::translator::partition::MAX_OVERRUN_STEPS;
 use crate::translator::x86::{HostRegister, RAX};
@@ -57,6 +58,7 @@ pub struct Prover<'a> {
     host_code: HostCode<'a>,
     annotations: &'a Annotations<'a>,
     terms: Terms,
+    budget: WorkBudget,
     variables: Variables,
     pending_paths: Vec<Path>,
     obligations: IndexSet<Obligation, RandomState>,
@@ -96,6 +98,7 @@ impl<'a> Prover<'a> {
         guest_code: GuestCode<'a>,
         host_code: HostCode<'a>,
         annotations: &'a Annotations<'a>,
+        budget: WorkBudget,
     ) -> Self {
         let (terms, variables) = create_terms(&guest_code);
         let (pending_paths, obligations, previous_switch) = Default::default();
@@ -104,6 +107,7 @@ impl<'a> Prover<'a> {
             host_code,
             annotations,
             terms,
+            budget,
             variables,
             pending_paths,
             obligations,
@@ -113,6 +117,7 @@ impl<'a> Prover<'a> {
 
     /// Proves the paths from `contract` at each of `addresses`, and then the new obligations.
     pub fn prove_contract(&mut self, contract: &Contract, addresses: &[u64]) -> Proof {
+        self.budget.charge_work(std::mem::take(&mut self.terms.pending_work))?;
         if self.terms.get_size() > MAX_SHARED_TERM_COUNT {
             (self.terms, self.variables) = create_terms(&self.guest_code);
         }
@@ -177,6 +182,7 @@ impl<'a> Prover<'a> {
     fn prove_pending_paths(&mut self) -> Proof {
         while let Some(mut path) = self.pending_paths.pop() {
             loop {
+                self.budget.charge_work(std::mem::take(&mut self.terms.pending_work))?;
                 if let Some(contract) = self.annotations.contracts.get(&path.host.address) {
                     break self.prove_end(&mut path, contract)?;
                 } else if !self.execute_instruction(&mut path)? {

@@ -157,7 +157,9 @@ impl Terms {
         mut constant: u64,
         width: u32,
     ) -> LinearForm {
+        // Each round replaces atoms by older ones.
         loop {
+            self.pending_work += summands.len();
             summands = collect_summands(summands, width);
             let mut inner_summands = Vec::new();
             summands.retain(|summand| {

@@ -100,6 +100,8 @@ pub struct Terms {
     pub flag_states: IndexSet<(u32, BTreeSet<Bit>), RandomState>,
     /// Whether the invalid flag of the host is a fault, and the guest traps where it would raise that flag.
     pub checks_nans: bool,
+    /// The work that the prover has not yet charged to its budget.
+    pub pending_work: usize,
 }
 
 impl Default for Terms {
@@ -113,6 +115,7 @@ impl Default for Terms {
             float_terms: IndexSet::default(),
             flag_states: IndexSet::default(),
             checks_nans: false,
+            pending_work: 0,
         }
     }
 }
@@ -169,6 +172,7 @@ impl Terms {
     }
 
     pub fn intern_bits(&mut self, bits: &Bits) -> Word {
+        self.pending_work += 1;
         let compute_mask = || pack_bits(bits, |bit| bit != FALSE);
         if bits.iter().fold(0, |union, bit| union | bit) <= TRUE {
             return Word::Constant(compute_mask());
