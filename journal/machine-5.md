@@ -9,17 +9,21 @@ The runtime is part of every state hash, so each later fix would cost another ve
 ## The test
 
 `linux_equivalence.rs` generates a tree or a data file, and 300 operations for a model and perhaps a routine. The same binaries run under qemu-user.
-The logs and the payouts must be equal. The only excused failures are a payout in a subdirectory, and three absolute paths that both Linux and the job could mean.
+The logs and the payouts must be equal. The only excused failure is a payout in a subdirectory.
 
 On machine 4, its 200 seeds find six of the reported bugs by themselves: `directory-access-denied`, `probe-prefix-hides-dataset-files`, `listing-omits-data-file`,
 `payout-after-chdir-is-ignored`, `routine-inherits-model-stack` and `directory-idioms-fail-job`. They also find the file times. A test keeps that so.
 We did not see them reach `repeated-munmap-destroys-files`, which has a fixed script. Long logs, stale outputs and truncation are outside the generator, in `idioms.rs`.
 
+It missed `created-tmp-directory-vanishes`, because it kept absolute paths away from `tmp` and `dev`, and a rewritten file's time, because it only compared times with 0.
+It now has both, and files in Linux's `/tmp`. That changed what its 200 seeds reach: one version lost the nested payout of machine 4, and the next the stack.
+So each operation now also has a case of its own.
+
 It also found these, which nobody had reported. All are fixed:
 
 - `O_CREAT` with a final slash gave `EISDIR` before it had resolved the parent, and `rename` gave `ENOTDIR` likewise.
 - An empty `readv` of a directory gave `EISDIR`.
-- `tmpfile` returned NULL if the dataset had a file `tmp`. The job now fails.
+- `tmpfile` returned NULL if the dataset had a file `tmp`.
 - A removed file stayed mapped after its `munmap`, in the first version of that fix.
 
 **Wrong guess.** The first generator enabled 10 to 60% of the operations, and gave every case odd paths. Frequent differences in modes and error numbers then ended each
@@ -29,39 +33,73 @@ comparison early, and it found neither the payout, the stack nor the times. Now 
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| The working directory | It stays `/`. A path that could mean both Linux's file and the job's fails the job | `/job` would separate the two, but programs and declarations may rely on `/data` and on `tmp/x` for `/tmp/x` |
 | The routine's stack | Its first step replaces that subtree by zeros, with one more proof | Clearing or scanning 16 MiB takes over two million steps. Stopping at a gap of zeros misses a sparse frame |
 | A long log | The first 32 MiB are stored | Storing none would break a routine that reads the model's standard output |
 | The payout | It keeps its own buffer | As an ordinary file it would take a slab of 256 KiB from every job's heap |
-| A short direct-access record | The SDK wraps the statement | Unbuffered reads need a variable in every job's environment, cost a system call for each item, and still excuse records of 4,096 and 8,192 bytes and formatted ones |
 | The invalid flag in translated code | A `csrs` also writes the flag at bit 9. That never equals the cached flags, so the existing slow path traps | Leaving translated code at each `csrs` would do so for each inexact 128-bit operation |
 
-None of the rejected options was built or timed. The runtime grew from 19 to 23 KB.
-SWMM 5.2.4 ran one synthetic network of 150 conduits, with the same declarations and the same result root on both machines. It took 7,971,651,252 steps on machine 4,
-and 6,791 more with the new SDK on machine 5. It was not timed. LISFLOOD-FP and SFINCS were not run, so neither their outputs nor their speed are confirmed.
+None of these rejected options was built or timed. The runtime grew from 19 to 24 KB.
+
+### The working directory
+
+We first kept it at `/`, because programs may rely on `/data`, and declarations on `tmp/x` for `/tmp/x`. That was wrong: `getcwd` plus `tmp` is then `/tmp`, and no rule can tell which a program means.
+
+| Option | Result |
+|---|---|
+| `/tmp` is the job's `tmp`, and vanishes while it is empty | Built first. A model's own `tmp` vanished too, and three kinds of path failed valid jobs |
+| Keep it once the job has called `getcwd`, or fail the job then | `realpath` beside `tmpfile` is ordinary, and would list or fail wrongly |
+| **`getcwd` gives `/gerdt`, and `/tmp` is a tree of its own** | Chosen. Other absolute paths still mean the job's files, and declarations still say `tmp/x`. Only listing `/tmp` beside a dataset's `tmp`, and two outputs with one name, fail |
+
+### Libraries that hide the end
+
+**glibc's mode `m`** maps the file, and calls `fstat` both at the end and after every `fseek`, so that call shows nothing. But it reads the file normally if its first `lseek` gives another offset.
+The runtime answers that one call with 0, and fails the job unless glibc's `munmap` follows. That replaced the SDK's wrappers, and covers every build.
+
+**Fortran's direct access** has no such fallback. One stock binary that takes its record length from its input makes the same 36 system calls for a whole record of 3,000 bytes and
+for a record of 4,000 that is cut to 3,000: the only read is of 131,072 bytes. qemu-user pays the same for both. So no rule on system calls can fail only the second.
+
+| Attempt | Records of 4,000, 4,096 and 8,192 bytes, cut to 3,000 | Cost |
+|---|---|---|
+| None | All pay | |
+| `GFORTRAN_UNFORMATTED_BUFFER_SIZE=1` in every job | The first fails. The others pay, because their reads look like glibc's and Rust's buffers | A strided read of 100,000 values takes 51.0 million steps instead of 17.4. `getenv` differs from Linux |
+| No excuse for a short read of 131,072 bytes | All fail, and so does every whole file | Each such model declares `--read-to-end`, and loses all checks. Not built |
+| **The SDK wraps libgfortran's reads** | All fail | Chosen. A build without the SDK stays `stock-libraries-hide-truncation` |
+
+## Real models
+
+Each has unchanged sources, and was built by the SDK of the release that ran it. SFINCS has binary output, and was linked without netCDF's C library. The inputs are synthetic.
+Both machines needed only `--output-file` and a default payout, and gave the same result root. The builds of 0.6.0 give it on machine 5 too. Nothing was timed.
+
+| Model | Steps with 0.6.0 | On machine 5 |
+|---|--:|--:|
+| SWMM, 150 conduits | 2,786,426,647 | 2,244 more |
+| LISFLOOD-FP 5.9, 14,400 cells, acceleration solver | 2,512,973,092 | 10,442 more |
+| The same, Roe solver | 3,543,192,911 | 13,082 more |
+| The same, diffusive solver | 2,201,402,581 | 14,012 more |
+| SFINCS, 14,400 cells | 15,325,079,477 | 178,558 more |
+
+A Rust model that uses `/tmp`, listings, `canonicalize`, file times and a `BufReader` printed and paid what it does under qemu-user, and failed on a truncated file.
 
 ## What no rule can catch
 
 In each of these, qemu-user pays the same, and a valid model executes the same instructions or system calls.
 
-| Case | The valid model that looks the same |
-|---|---|
-| The order of a call's arguments, and the other differences from x86-64 | Any. The binary has one order, which the language allows |
-| A `scanf` that converts too few values, or an ignored `iostat` | One that reads values until the text ends |
-| A floating-point division by zero | One that bounds a time step by `fmin(limit, distance / speed)` in still water |
-| A quiet NaN that only meets `==`, printing or `pow(x, 0)` | One that skips or copies a raster's missing cells |
-| A conversion that saturates | One that converts a raster's missing value, -3.4e38, and then skips the cell |
-| `--handles-nans` disables all checks, and a discarded NaN fails without it | Whether a NaN matters depends on later instructions. Neither the harmless nor the harmful one is marked |
-| A text that is cut after a line break, or an ignored short read of a buffer's size | One that reads the whole of a shorter file. Only the digest tells them apart |
-| An unflushed output that reaches the routine | One that writes exactly those bytes and calls `_exit` |
-| glibc's `memcpy` at the end of a mapped file | Here it is the valid one: its load of a whole word equals that of a truncated 64-bit number. It stays an expected failure |
+| Admitted failure of 0.6.0 | Case | The valid model that looks the same |
+|---|---|---|
+| `argument-order-changes-payout`, `other-x86-divergences` | The order of a call's arguments, `ilogb(0)`, `ranlux`, and narrow integers between Fortran and C | Any. The binary has one behaviour, which the language allows |
+| `unchecked-short-input-pays` | A `scanf` that converts too few values, or an ignored `iostat` | One that reads values until the text ends |
+| `float-division-by-zero-pays-limit` | A floating-point division by zero | One that bounds a time step by `fmin(limit, distance / speed)` in still water |
+| `quiet-nan-pays` | A quiet NaN that only meets `==`, printing or `pow(x, 0)` | One that skips or copies a raster's missing cells |
+| `saturating-conversion-pays` | A conversion that saturates | One that converts a raster's missing value, -3.4e38, and then skips the cell |
+| `handles-nans-disables-checks`, `discarded-nan-fails-valid-job` | `--handles-nans` disables all checks, and a discarded NaN fails without it | Whether a NaN matters depends on later instructions. Neither the harmless nor the harmful one is marked |
+| `truncated-data-still-pays` | A text that is cut after a line break, or an ignored short read of a buffer's size | One that reads the whole of a shorter file. Only the digest tells them apart |
+| `partial-output-reaches-routine` | An unflushed output that reaches the routine | One that writes exactly those bytes and calls `_exit` |
+| `stock-memcpy-fails-at-file-end` | glibc's `memcpy` at the end of a mapped file | Here it is the valid one: its load of a whole word equals that of a truncated 64-bit number. It stays an expected failure |
 
-Stored batches of machines 2 to 4 keep their runtimes, because their claims and hashes are final.
+Two more rows were about models. `translator-may-not-terminate` has [its own entry](translator-budgets.md). `old-batches-keep-unsafe-runtime` stays:
+stored batches of machines 2 to 4 keep their runtimes, because their claims and hashes are final.
 
 ## Leads that remain
 
-- A trampoline, `setlocale` and `iconv_open` fail, as runtime.md now says. A slab in the middle of the heap can make a routine need more `memory_bytes`.
-- The proof rejects a translation of `fadd.d; fmv.x.d; srli 63` inside libgcc's conversion to 128 bits, with "a register differs". The code is then interpreted, and the result is right.
-  `guests/tests/invalid_flag.c` shows it if the sum is a `double`. The rejected tree has no `csrs`, and a tester saw the same on machine 4. We have not found which side errs.
-- The translator's passes have no common budget. The loops that we read are bounded by the sizes of the graph, a tree and a proof, or grow a finite mask, but that is no proof.
-  A panic aborts the process, so a budget needs an error path through every pass, or a child process as validators have.
+- A trampoline needs executable memory, and the code of a job is immutable. `setlocale` and `iconv_open` load files of the host, which a job has not. They fail visibly, as runtime.md says.
+- A formatted direct-access read with `x` in the last 80 bytes of a file makes libgfortran read at the end. The job fails visibly without `--read-to-end`.

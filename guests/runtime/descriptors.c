@@ -102,6 +102,7 @@ long open_file(int directory, const char *path, int flags, unsigned mode) {
     if (is_new && is_equal(lookup.name, PAYOUT_NAME)) {
         *file = (struct file){.kind = PAYOUT};
         has_payout_file = true;
+        update_parent_time(lookup.name);
         resize_file(file, 0);
     } else if (is_new) {
         if ((error = prepare_creation(&lookup, true)))
@@ -329,6 +330,7 @@ long describe_file(const struct file *file, struct stat *status) {
     status->st_mode = file->kind == DIRECTORY ? S_IFDIR : is_seekable(file) ? S_IFREG : S_IFCHR;
     status->st_mode |= has_node(file) ? file->node->permissions : is_seekable(file) ? 0666 & ~FILE_MODE_MASK : 0666;
     status->st_mtime = has_node(file) ? file->node->modification_time : file->kind == PAYOUT ? payout_modification_time : 0;
+    is_latest_time_observed = true;
     status->st_atime = status->st_ctime = status->st_mtime;
     status->st_nlink = !has_node(file) || !file->node->is_removed;
     status->st_size = get_size(file);

@@ -77,7 +77,8 @@ static bool find_child(struct node *directory, size_t offset, struct child *chil
         set_child_file(child, (struct file){.kind = DIRECTORY});
     } else if (offset < FIRST_ENTRY_OFFSET && !*directory->name) {
         copy_text(child->path, offset == DATA_OFFSET ? DATA_NAME : PAYOUT_NAME);
-        struct file file = find_file(child->path);
+        /* The sample would take find_file() for a use of an absent data file. */
+        struct file file = offset == DATA_OFFSET && !GERDT_INPUT->has_data_file ? (struct file){.kind = ABSENT} : find_file(child->path);
         child->name = file.kind == DATA || file.kind == PAYOUT ? child->path : NULL;
         set_child_file(child, file);
     } else if (offset < FIRST_ENTRY_OFFSET) {
@@ -108,7 +109,10 @@ long list_directory(unsigned descriptor, void *buffer, unsigned capacity_bytes) 
         return open_file ? -ENOTDIR : -EBADF;
     if (open_file->file.node->is_removed)
         return -ENOENT;
-    remove_unused_temporary_directory();
+    /* The program may expect the dataset's files there. */
+    char name[sizeof TEMPORARY_DIRECTORY + 1] = TEMPORARY_DIRECTORY;
+    if (is_equal(open_file->file.node->name, TEMPORARY_DIRECTORY) && find_dataset_file(name + 1).kind == DIRECTORY)
+        fail_on_file(UNSUPPORTED_ARGUMENTS, __NR_getdents64, AMBIGUOUS_PATH_MESSAGE, name);
     size_t used_bytes = 0;
     for (struct child child; find_child(open_file->file.node, open_file->offset, &child); open_file->offset = child.next_offset) {
         if (!child.name)
@@ -140,7 +144,7 @@ static bool is_in_linux_directory(const char *name) {
 long create_directory(int directory, const char *path, unsigned mode) {
     struct lookup lookup;
     long error = resolve_path(directory, path, &lookup);
-    if ((error = lookup.file.kind != ABSENT ? -EEXIST : error ?: prepare_creation(&lookup, *path == '/' && is_in_linux_directory(lookup.name))))
+    if ((error = lookup.file.kind != ABSENT ? -EEXIST : error ?: prepare_creation(&lookup, lookup.is_in_linux_tree && is_in_linux_directory(lookup.name))))
         return error;
     update_parent_time(lookup.name);
     advance_time(&create_node(lookup.name, true, mode)->modification_time);

@@ -13,7 +13,10 @@
 #define MAX_FILE_BYTES (1ul << 30)
 #define DATA_NAME "data"
 #define PAYOUT_NAME "payout_minor_units"
+/* The only names that start with a slash are this one and those below it, which no relative path from the root reaches. */
+#define TEMPORARY_DIRECTORY "/tmp"
 #define ABSENT_PATH_MESSAGE "a job has no file named "
+#define AMBIGUOUS_PATH_MESSAGE "both Linux and the job have a file named "
 
 /* The first three equal their descriptors. */
 enum file_kind { STANDARD_INPUT, STANDARD_OUTPUT, STANDARD_ERROR, DATA, PAYOUT, NULL_DEVICE, DATASET_FILE, SCRATCH_FILE, DIRECTORY, ABSENT };
@@ -29,8 +32,6 @@ struct node {
     uint32_t mapping_start, mapping_end;
     uint16_t permissions;
     bool is_directory, is_in_dataset, is_removed, has_been_written;
-    /* Whether this is the /tmp that the runtime has created. */
-    bool is_implicit;
     char name[MAX_PATH_BYTES + 1];
     /* Each is zero, or the address of a page with the addresses of the file's pages. */
     uint32_t tables[MAX_FILE_BYTES / PAGE_BYTES / POINTERS_PER_PAGE];
@@ -62,6 +63,8 @@ struct lookup {
     struct file file;
     /* Whether the path may be absent without a declaration. Only an absent one can be a probe. */
     bool is_probe;
+    /* Whether the path is absolute, and does not start with the job's root. */
+    bool is_in_linux_tree;
     /* Relative to the root, which is the empty name. There is space for one more slash. */
     char name[MAX_PATH_BYTES + 2];
 };
@@ -72,6 +75,7 @@ const char *strip_prefix(const char *text, const char *prefix);
 bool is_equal(const char *left, const char *right);
 void copy_text(char *destination, const char *source);
 bool matches_pattern(const char *pattern, const char *name);
+const char *get_declared_name(const char *name);
 bool is_declared(enum declaration_kind kind, const char *name);
 
 /* streams.c */
@@ -95,6 +99,7 @@ struct file find_dataset_file(char *name);
 
 /* scratch.c */
 extern struct node *first_node;
+extern bool is_latest_time_observed;
 struct node *find_node(const char *name);
 struct node *create_node(const char *name, bool is_directory, unsigned mode);
 void advance_time(uint64_t *time);
@@ -111,7 +116,6 @@ void validate_dataset_path(const char *name);
 /* paths.c */
 struct file find_file(char *name);
 void remove_last_component(char *name);
-void remove_unused_temporary_directory(void);
 void update_parent_time(const char *name);
 long resolve_path(int directory, const char *path, struct lookup *lookup);
 long get_absence_error(const struct lookup *lookup);

@@ -198,6 +198,38 @@ void free_file_page(void *page) {
     free_file_pages = page;
 }
 
+static uintptr_t get_compact_address(size_t slab_index) { return GERDT_INPUT->ram_end - (slab_count - slab_index) * SLAB_BYTES; }
+
+/* Returns where compact_slabs() moves `page`. */
+void *relocate_file_page(void *page) {
+    size_t start = 0, end = slab_count;
+    while (end - start > 1) {
+        size_t middle = (start + end) / 2;
+        *(slabs[middle] <= (uintptr_t)page ? &start : &end) = middle;
+    }
+    return page + (get_compact_address(start) - slabs[start]);
+}
+
+/* Moves the slabs to the end of RAM, over the memory of the model, which has exited. The routine then has all other
+ * memory in one range. */
+void compact_slabs(void) {
+    if (!slab_count || slabs[0] == get_compact_address(0))
+        return;
+    relocate_nodes();
+    for (void **link = (void **)&free_file_pages, **page; (page = *link); link = page)
+        *link = relocate_file_page(page);
+    uintptr_t start = (uintptr_t)relocate_file_page((void *)(uintptr_t)slab_range.start);
+    slab_range = (struct range){start, start + (slab_range.end - slab_range.start)};
+    for (size_t index = slab_count; index--;) {
+        uintptr_t source = slabs[index], destination = slabs[index] = get_compact_address(index);
+        /* The two may overlap, by whole pages. */
+        for (size_t end = SLAB_BYTES; end && source != destination; end -= PAGE_BYTES)
+            copy_bytes((void *)(destination + end - PAGE_BYTES), (void *)(source + end - PAGE_BYTES), PAGE_BYTES);
+    }
+    unused_range.end = get_minimum(unused_range.end, slabs[0]);
+    unused_range.start = get_minimum(unused_range.start, unused_range.end);
+}
+
 long map_memory(size_t byte_count, int protection, int flags, int descriptor, size_t offset) {
     if (byte_count == 0 || offset % PAGE_BYTES || !(flags & MAP_TYPE))
         return -EINVAL;

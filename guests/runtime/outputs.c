@@ -52,7 +52,7 @@ void validate_dataset_path(const char *name) {
 
 static void validate_output(const char *pattern) {
     for (struct node *node = first_node; node; node = node->next)
-        if (!node->is_directory && matches_pattern(pattern, node->name))
+        if (!node->is_directory && matches_pattern(pattern, get_declared_name(node->name)))
             return;
     if (!is_declared(OPTIONAL_PATH, pattern))
         fail_on_file(ABSENT_OUTPUT, 0, "the job has written no file named ", pattern);
@@ -72,10 +72,13 @@ void archive_outputs(void) {
     for (struct node *node = first_node; node; node = node->next) {
         if (node->is_directory || !is_declared(OUTPUT_PATH, node->name))
             continue;
-        size_t name_bytes = get_length(node->name) + 1;
+        const char *name = get_declared_name(node->name);
+        if (name != node->name && find_node(name))
+            fail_on_file(UNSUPPORTED_ARGUMENTS, __NR_exit, AMBIGUOUS_PATH_MESSAGE, node->name);
+        size_t name_bytes = get_length(name) + 1;
         if (name_bytes > sizeof ((struct header *)0)->name)
-            copy_text(append_member("././@LongLink", 'L', name_bytes), node->name);
-        transfer_node_bytes(node, 0, append_member(node->name, '0', node->length), node->length, false);
+            copy_text(append_member("././@LongLink", 'L', name_bytes), name);
+        transfer_node_bytes(node, 0, append_member(name, '0', node->length), node->length, false);
     }
     extend_result(2 * BLOCK_BYTES);
 }

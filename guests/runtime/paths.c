@@ -4,7 +4,8 @@
 
 #include <asm/stat.h>
 
-#define AMBIGUOUS_PATH_MESSAGE "both Linux and the job have a file named "
+/* What getcwd() calls the job's root. A path that a program builds from it cannot be taken for /tmp, /dev or /proc. */
+#define ROOT_NAME "gerdt"
 
 /* NULL for the root. */
 static struct node *working_directory;
@@ -20,7 +21,7 @@ struct file find_file(char *name) {
     struct node *node = find_node(name);
     if (node)
         return wrap_node(node);
-    struct file file = *name ? find_dataset_file(name) : (struct file){.kind = DIRECTORY};
+    struct file file = *name && !is_equal(name, TEMPORARY_DIRECTORY) ? find_dataset_file(name) : (struct file){.kind = DIRECTORY};
     if (file.kind == DIRECTORY)
         (file.node = create_node(name, true, 0777))->is_in_dataset = true;
     return file;
@@ -51,36 +52,21 @@ static bool find_device(const char *name, struct file *file) {
     return true;
 }
 
-/* Whether the absent, absolute path `name` is one that language runtimes probe, and for which they have defaults.
- * If the job has a directory proc or sys, any other path in it is a missing input. */
+/* Whether the absolute path `name` is one of Linux that language runtimes probe, and for which they have defaults. */
 static bool is_system_path(const char *name) {
     static const char *const patterns[] = {"etc/localtime", "proc/cpuinfo", "proc/meminfo", "proc/self", "proc/stat",
                                            "proc/sys", "sys/devices", "sys/fs", "sys/kernel"};
     for (size_t index = 0; index < sizeof patterns / sizeof *patterns; index++)
         if (matches_pattern(patterns[index], name))
             return true;
+    return false;
+}
+
+/* Whether the absolute path `name` is in /proc or /sys. If the job has that directory, the path is a missing input. */
+static bool is_in_system_directory(const char *name) {
     char directory[sizeof "proc/"];
     copy_text(directory, strip_prefix(name, "proc/") ? "proc" : strip_prefix(name, "sys/") ? "sys" : "");
     return *directory && find_file(directory).kind == ABSENT;
-}
-
-static bool may_have_implicit_directory;
-
-static void create_temporary_directory(void) {
-    char name[sizeof "tmp/"] = "tmp";
-    enum file_kind kind = find_file(name).kind;
-    if (kind == ABSENT)
-        may_have_implicit_directory = create_node(name, true, 0777)->is_implicit = true;
-    else if (kind != DIRECTORY)
-        fail_on_file(UNSUPPORTED_ARGUMENTS, __NR_openat, AMBIGUOUS_PATH_MESSAGE, "/tmp");
-}
-
-/* On Linux, /tmp is not in the working directory. So a relative path or a listing sees it only while it is in use. */
-void remove_unused_temporary_directory(void) {
-    struct node *node = may_have_implicit_directory ? find_node("tmp") : NULL;
-    may_have_implicit_directory = node && node->is_implicit;
-    if (may_have_implicit_directory && !node->open_count && !has_children(node))
-        remove_node(node);
 }
 
 void remove_last_component(char *name) {
@@ -98,9 +84,21 @@ void update_parent_time(const char *name) {
         advance_time(&parent->modification_time);
 }
 
+/* Translates a `name` that has just gained a component, if that is one of Linux's tree. Clears `*is_in_linux_tree` when
+ * the path enters the job's root. */
+static void translate_name(char *name, bool *is_in_linux_tree) {
+    if (*is_in_linux_tree && is_equal(name, ROOT_NAME))
+        *name = 0, *is_in_linux_tree = false;
+    else if (*is_in_linux_tree && is_equal(name, get_declared_name(TEMPORARY_DIRECTORY)))
+        copy_text(name, TEMPORARY_DIRECTORY);
+    /* Like any other absolute path, one below /tmp finds the dataset's file. */
+    else if (strip_prefix(name, TEMPORARY_DIRECTORY "/") && find_dataset_file(name + 1).kind != ABSENT)
+        copy_text(name, name + 1);
+}
+
 /* Appends the components of `path` to `name`. It stops early, and returns false, if .. follows no directory.
  * The root is its own parent only at the end of the path, if `allows_root_parent` is set: ../x must not open x. */
-static bool append_path(char *name, const char *path, bool allows_root_parent) {
+static bool append_path(char *name, const char *path, bool allows_root_parent, bool *is_in_linux_tree) {
     for (size_t length; *path; path += length + (path[length] == '/')) {
         for (length = 0; path[length] && path[length] != '/';)
             length++;
@@ -118,6 +116,7 @@ static bool append_path(char *name, const char *path, bool allows_root_parent) {
                 fail_on_file(UNSUPPORTED_ARGUMENTS, __NR_openat, "this path exceeds 1024 bytes: ", path);
             copy_bytes(name + start, path, length);
             name[start + length] = 0;
+            translate_name(name, is_in_linux_tree);
         }
     }
     return true;
@@ -137,24 +136,20 @@ static long look_up_path(int directory, const char *path, struct lookup *lookup,
     if (start && start->is_removed)
         return -ENOENT;
     copy_text(lookup->name, start ? start->name : "");
-    if (*path != '/')
-        remove_unused_temporary_directory();
-    else if (strip_prefix(path, "/tmp/") || is_equal(path, "/tmp"))
-        create_temporary_directory();
-    bool is_complete = append_path(lookup->name, path, allows_root_parent);
-    struct file file = find_file(lookup->name);
-    lookup->is_probe = file.kind == ABSENT && (is_equal(lookup->name, PAYOUT_NAME) || (*path == '/' && is_system_path(lookup->name)));
+    lookup->is_in_linux_tree = *path == '/';
+    bool is_complete = append_path(lookup->name, path, allows_root_parent, &lookup->is_in_linux_tree);
+    struct file file = {.kind = ABSENT};
+    /* glibc probes /proc/self/exe in every job, and a search of the dataset would cost a fetch. */
+    bool is_linux_file = lookup->is_in_linux_tree && (find_device(lookup->name, &file) || is_system_path(lookup->name));
+    if (!is_linux_file)
+        file = find_file(lookup->name);
+    lookup->is_probe = file.kind == ABSENT && (is_linux_file || is_equal(lookup->name, PAYOUT_NAME)
+                                               || (lookup->is_in_linux_tree && is_in_system_directory(lookup->name)));
     if (!is_complete)
         return file.kind == ABSENT ? report_absent_path(lookup) : -ENOTDIR;
-    if (file.kind == DATASET_FILE)
+    if (!is_linux_file && file.kind == DATASET_FILE)
         validate_dataset_path(lookup->name);
     lookup->file = file;
-    if (*path == '/' && find_device(lookup->name, &lookup->file)) {
-        /* The program may have built the path from its working directory. */
-        if (file.kind != ABSENT)
-            fail_on_file(UNSUPPORTED_ARGUMENTS, __NR_openat, AMBIGUOUS_PATH_MESSAGE, path);
-        lookup->is_probe = lookup->file.kind == ABSENT;
-    }
     return lookup->file.kind < DIRECTORY && path[get_length(path) - 1] == '/' ? -ENOTDIR : 0;
 }
 
@@ -165,7 +160,7 @@ long resolve_path(int directory, const char *path, struct lookup *lookup) { retu
  * A pattern or a directory proves nothing: it can match an input besides the outputs. */
 static bool is_named_output(const char *name) {
     const char *path = NULL;
-    while ((path = find_declaration(OUTPUT_PATH, path)) && !is_equal(path, name)) {}
+    while ((path = find_declaration(OUTPUT_PATH, path)) && !is_equal(path, get_declared_name(name))) {}
     return path;
 }
 
@@ -173,11 +168,13 @@ void validate_absence(const struct lookup *lookup) {
     if (lookup->is_probe || is_declared(OPTIONAL_PATH, lookup->name) || is_named_output(lookup->name))
         return;
     bool is_data = is_equal(lookup->name, DATA_NAME) && !GERDT_INPUT->has_dataset;
-    fail_on_file(is_data ? MISSING_DATA_FILE : UNKNOWN_FILE, 0, ABSENT_PATH_MESSAGE, lookup->name);
+    fail_on_file(is_data ? MISSING_DATA_FILE : UNKNOWN_FILE, 0, ABSENT_PATH_MESSAGE, get_declared_name(lookup->name));
 }
 
 /* Returns ENOTDIR if a file stands where the absent path needs a directory. */
 long get_absence_error(const struct lookup *lookup) {
+    if (lookup->is_probe)
+        return -ENOENT;
     struct lookup parent = *lookup;
     do
         remove_last_component(parent.name);
@@ -239,9 +236,11 @@ long get_working_directory(char *buffer, size_t capacity_bytes) {
     const char *name = working_directory ? working_directory->name : "";
     if (working_directory && working_directory->is_removed)
         return -ENOENT;
-    if (capacity_bytes < get_length(name) + 2)
+    const char *prefix = *name == '/' ? "" : *name ? "/" ROOT_NAME "/" : "/" ROOT_NAME;
+    size_t byte_count = get_length(prefix) + get_length(name) + 1;
+    if (capacity_bytes < byte_count)
         return -ERANGE;
-    *buffer = '/';
-    copy_text(buffer + 1, name);
-    return get_length(name) + 2;
+    copy_text(buffer, prefix);
+    copy_text(buffer + get_length(prefix), name);
+    return byte_count;
 }

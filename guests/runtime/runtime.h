@@ -84,11 +84,16 @@ void zero_bytes(void *destination, size_t byte_count);
 void initialize_heap(uintptr_t image_end, size_t replaced_bytes);
 void *allocate_file_page(void);
 void free_file_page(void *page);
+void *relocate_file_page(void *page);
+void compact_slabs(void);
 long set_break(uintptr_t address);
 long map_memory(size_t byte_count, int protection, int flags, int descriptor, size_t offset);
 long unmap_memory(uintptr_t address, size_t byte_count);
 long protect_memory(uintptr_t address, int protection);
 long advise_memory(uintptr_t address, size_t byte_count, int advice);
+
+/* scratch.c */
+void relocate_nodes(void);
 
 /* descriptors.c */
 struct stat;

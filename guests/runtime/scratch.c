@@ -4,13 +4,16 @@
 _Static_assert(sizeof(struct node) <= PAGE_BYTES);
 
 struct node *first_node;
+bool is_latest_time_observed;
 static uint32_t node_count;
 
-/* Makes `*time` later than every other time, in seconds. The dataset's files and the clock have the time 0. */
+/* Makes `*time` later than every other time, and than any that the program has seen, in seconds. Consecutive writes
+ * share one, so that it fits Fortran's 32 bits. The dataset's files and the clock have the time 0. */
 void advance_time(uint64_t *time) {
     static uint64_t latest_time;
-    if (!*time || *time < latest_time)
+    if (!*time || *time < latest_time || is_latest_time_observed)
         *time = ++latest_time;
+    is_latest_time_observed = false;
 }
 
 /* Returns the part of `path` below `directory`, or NULL. */
@@ -105,6 +108,23 @@ void resize_node(struct node *node, size_t length) {
     node->length = length;
     node->has_been_written = true;
     advance_time(&node->modification_time);
+}
+
+static void relocate_pointers(uint32_t *pointers, size_t pointer_count, bool are_tables) {
+    for (; pointer_count--; pointers++) {
+        if (*pointers && are_tables)
+            relocate_pointers(follow_pointer(pointers, false), POINTERS_PER_PAGE, false);
+        if (*pointers)
+            *pointers = (uintptr_t)relocate_file_page(follow_pointer(pointers, false));
+    }
+}
+
+/* Applies relocate_file_page() to every pointer. No file may be open. */
+void relocate_nodes(void) {
+    for (struct node **link = &first_node, *node; (node = *link); link = &node->next) {
+        relocate_pointers(node->tables, sizeof node->tables / sizeof *node->tables, true);
+        *link = relocate_file_page(node);
+    }
 }
 
 /* The bytes must lie within the file's length. */

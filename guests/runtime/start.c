@@ -72,6 +72,7 @@ void finish_process(int exit_code) {
         replaced_bytes = routine_bytes;
         close_all_files();
         reset_working_directory();
+        compact_slabs();
         __asm__ volatile("csrw 3, zero");
         /* This also clears the stack. */
         call_machine(START_ROUTINE_CALL, 0);

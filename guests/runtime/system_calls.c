@@ -4,7 +4,9 @@
 #include <asm/stat.h>
 #include <asm/unistd.h>
 #include <linux/fcntl.h>
+#include <linux/fs.h>
 #include <linux/futex.h>
+#include <linux/mman.h>
 #include <linux/poll.h>
 #include <linux/resource.h>
 #include <linux/stat.h>
@@ -126,7 +128,35 @@ static long truncate_path(const char *path, long length) {
     return result;
 }
 
+/* With the mode `m`, glibc maps a whole file, seeks to its end, and never reads, so that it would hide a truncation.
+ * If that seek returns another offset, it unmaps the file and reads it as in any other mode. */
+static struct {
+    enum { NO_STREAM, MAPPED, SEEK_SKIPPED } state;
+    long descriptor, length;
+} mapped_stream;
+
+static long map_possible_stream(size_t byte_count, int protection, int flags, int descriptor, size_t offset) {
+    struct stat status;
+    long address = map_memory(byte_count, protection, flags, descriptor, offset);
+    if (address > 0 && flags == MAP_SHARED && !offset && has_exact_end(descriptor) && !describe_descriptor(descriptor, &status)
+        && status.st_size == (long)byte_count)
+        mapped_stream = (typeof(mapped_stream)){MAPPED, descriptor, byte_count};
+    return address;
+}
+
+/* Returns whether the call is that seek. Any program but glibc's would notice the offset, so its job fails. */
+static bool skips_stream_seek(long number, const long *arguments) {
+    if (mapped_stream.state == SEEK_SKIPPED && number != __NR_munmap)
+        fail_job(UNSUPPORTED_ARGUMENTS, __NR_lseek);
+    bool is_seek = number == __NR_lseek && arguments[0] == mapped_stream.descriptor && arguments[1] == mapped_stream.length
+                   && arguments[2] == SEEK_SET;
+    mapped_stream.state = is_seek ? SEEK_SKIPPED : NO_STREAM;
+    return is_seek;
+}
+
 long handle_system_call(long number, const long *arguments) {
+    if (mapped_stream.state && skips_stream_seek(number, arguments))
+        return 0;
     long first = arguments[0], second = arguments[1], third = arguments[2];
     size_t offset = arguments[3];
     struct stat status;
@@ -174,7 +204,7 @@ long handle_system_call(long number, const long *arguments) {
     case GERDT_DIVERT_STANDARD_OUTPUT: divert_standard_output(); return 0;
 
     case __NR_brk: return set_break(first);
-    case __NR_mmap: return map_memory(second, third, arguments[3], arguments[4], arguments[5]);
+    case __NR_mmap: return map_possible_stream(second, third, arguments[3], arguments[4], arguments[5]);
     case __NR_munmap: return unmap_memory(remove_bound(first), second);
     /* realloc() then allocates and copies. */
     case __NR_mremap: return -ENOMEM;

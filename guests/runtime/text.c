@@ -43,8 +43,11 @@ const char *find_declaration(enum declaration_kind kind, const char *previous) {
     return *entry ? entry + 1 : NULL;
 }
 
+/* Declarations and the result have only relative paths, so tmp/x also stands for /tmp/x. */
+const char *get_declared_name(const char *name) { return name + (*name == '/'); }
+
 bool is_declared(enum declaration_kind kind, const char *name) {
     const char *pattern = NULL;
-    while ((pattern = find_declaration(kind, pattern)) && !matches_pattern(pattern, name)) {}
+    while ((pattern = find_declaration(kind, pattern)) && !matches_pattern(pattern, get_declared_name(name))) {}
     return pattern;
 }

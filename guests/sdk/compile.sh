@@ -11,7 +11,7 @@ if [ "${1-}" = --allow-nan ]; then
 fi
 
 # As on x86-64, char is signed and nothing is contracted to FMA.
-options=(-O2 -ffp-contract=off -fno-pie -ffunction-sections -I "$sdk_directory")
+options=(-O2 -ffp-contract=off -fno-pie -ffunction-sections -I "$sdk_directory" -isystem "$sdk_directory/include")
 if [ "$compiler" = gfortran ]; then options+=("-specs=$sdk_directory/fortran.specs"); else options+=(-fsigned-char); fi
 if [ "$compiler" = clang ]; then
     # By itself, clang may select the libraries of riscv64-unknown-elf-gcc.
@@ -29,8 +29,8 @@ fi
 # Compilers would classify a number by ordering it, which fails the job for a NaN. fpclassify tests for a NaN first.
 options+=('-D__builtin_isfinite(number)=__builtin_fpclassify(0, 0, 1, 1, 1, (number))'
     '-D__builtin_isnormal(number)=__builtin_fpclassify(0, 0, 1, 0, 0, (number))'
-    '-D__builtin_isinf(number)=__builtin_fpclassify(0, 1, 0, 0, 0, (number))'
-    '-D__builtin_isinf_sign(number)=(__extension__({ __typeof__(number) __gerdt_value = (number); __builtin_isinf(__gerdt_value) ? __builtin_signbit(__gerdt_value) ? -1 : 1 : 0; }))')
+    '-D__builtin_isinf(number)=__builtin_fpclassify(0, 1, 0, 0, 0, (number))')
+if [ "$compiler" != gfortran ]; then options+=(-fno-builtin-{finite,isinf}{,f,l}); fi
 if [ "$compiler" != clang ] && ! command -v "${command[0]}" >/dev/null; then
     echo "error: ${command[0]} is not installed; run: sudo apt-get install $compiler-riscv64-linux-gnu" >&2
     exit 1
@@ -41,8 +41,9 @@ done
 
 object_directory=$(mktemp -d)
 trap 'rm -r "$object_directory"' EXIT
-sources=("$sdk_directory"/{memory,bits,float_traps,signed_char,stream_modes}.c)
-link_options=(-static -s -Xlinker --gc-sections "-Wl,--wrap="{localeconv,_IO_file_fopen,fdopen})
+sources=("$sdk_directory"/{memory,bits,float_traps,signed_char,direct_access,invalid_flag}.c)
+link_options=(-static -s -Xlinker --gc-sections "-Wl,--wrap="{localeconv,feupdateenv,fesetexceptflag}
+    "-Wl,--wrap=_gfortran_"{ieee_procedure_exit,st_read_done} "-Wl,--wrap=_gfortrani_"{open_external,fbuf_read,generate_error})
 if [[ "$compiler $*" =~ ^g\+\+|-lstdc\+\+ ]]; then
     bash "$sdk_directory/wrap_chars.sh" >"$object_directory/char_wrappers.s"
     sources+=("$object_directory/char_wrappers.s")
@@ -57,10 +58,6 @@ fi
 # libgfortran calls these through weak references once OpenMP has linked any part of the thread library.
 # Any driver may link it, also through a response file.
 link_options+=("-Wl,-u,pthread_"{mutex_{init,destroy,trylock},cond_{init,destroy,wait,broadcast}})
-if [[ "$compiler $*" =~ ^gfortran|-l\ ?gfortran|libgfortran\.a ]]; then
-    riscv64-linux-gnu-gfortran -O2 -fno-pie -ffunction-sections -c "$sdk_directory/direct_access.f90" -o "$object_directory/direct_access.o"
-    link_options+=("-Wl,--wrap=_gfortran_st_read")
-fi
 
 # The SDK's sources are compiled apart, so that the model's language and options do not apply to them.
 # g++ would compile them as C++, even with -x c.

@@ -23,7 +23,8 @@ struct gerdt_input_region {
     uint64_t ram_end;
     uint64_t has_dataset;
     uint64_t argument_count;
-    uint64_t reserved[7];
+    uint64_t has_data_file;
+    uint64_t reserved[6];
     char arguments[4000];
 };
 

@@ -24,6 +24,13 @@ subroutine read_in_fortran(idiom, values) bind(c)
     do record = 3, 1, -1
       read (10, '(1000a4)', rec=record, iostat=status) values(1000*record - 999:1000*record)
     end do
+  case ('direct_partial')
+    open (10, file='data', access='direct', recl=8192, status='old', action='read')
+    read (10, rec=2, iostat=status) values(2049:)
+    read (10, rec=1, iostat=status) values(:2048)
+  case ('direct_items')
+    open (10, file='data', access='direct', recl=2**20, status='old', action='read')
+    read (10, rec=1, iostat=status) values(3000:1:-1)
   case ('direct_scratch')
     open (10, file='data', access='stream', status='old', action='read')
     read (10) values

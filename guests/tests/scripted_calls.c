@@ -1,6 +1,7 @@
 /* Executes the lines of its input, each an operation with two paths and three numbers, and logs one line for each.
  * The build with -DROUTINE executes those after the operation `then`, and the other those before it.
- * A path that starts with @ is absolute, and continues the initial working directory. */
+ * A path that starts with @ is absolute, and continues the initial working directory.
+ * One that starts with % continues a directory outside it, which is in /tmp unless SCRATCH_DIRECTORY names another. */
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <errno.h>
@@ -75,6 +76,21 @@ static void read_file(const char *path) {
         log_checksum(buffer, report(read(descriptor, buffer, sizeof buffer))), close(descriptor);
 }
 
+static long get_modification_time(const char *path) {
+    struct stat status;
+    return stat(path, &status) || !S_ISREG(status.st_mode) ? -1 : status.st_mtim.tv_sec * 1000000000 + status.st_mtim.tv_nsec;
+}
+
+/* The sleep exceeds a tick of Linux's clock for files. */
+static void rewrite_file(const char *path, const char *other_path) {
+    long old_time = get_modification_time(path), other_time = get_modification_time(other_path);
+    if (old_time < 0)
+        return;
+    usleep(11000);
+    write_file(path, buffer, 1);
+    LOG(" %d %d", get_modification_time(path) > old_time, get_modification_time(path) > other_time);
+}
+
 static void forget_unmapped_ranges(void) {
     for (int slot = 0; slot < SLOT_COUNT; slot++)
         mappings[slot].bytes = mappings[slot].is_mapped ? mappings[slot].bytes : NULL;
@@ -127,11 +143,13 @@ static void execute_operation(const char *operation, const char *path, const cha
     else if (IS("list_parent")) list_directory(path, 2);
     else if (IS("chdir")) report(chdir(path)), LOG(" %s", getcwd(text, sizeof text) ? text + strlen(root) + (text[strlen(root)] == '/') : "?");
     else if (IS("write_file")) write_file(path, buffer + choice, size);
+    else if (IS("rewrite")) rewrite_file(path, other_path);
     else if (IS("read_file")) read_file(path);
     else if (IS("tmpfile")) report(fclose(tmpfile()));
     else if (IS("pay")) write_file("payout_minor_units", text, sprintf(text, "%d", choice + 1));
     else if (IS("pay_atomically")) write_file("draft", text, sprintf(text, "%d", choice + 1)), report(rename("draft", "payout_minor_units"));
     else if (IS("stack")) use_stack(choice | 1);
+    else if (IS("map_half") || IS("map_most")) log_checksum(calloc(IS("map_half") ? 32 : 60, 1 << 20), 4096);
     else if (IS("map") && !mappings[slot].is_mapped) {
         forget_unmapped_ranges();
         char *bytes = mmap(NULL, MAPPING_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -148,7 +166,13 @@ static void execute_operation(const char *operation, const char *path, const cha
 }
 
 static const char *expand_path(const char *path, char *absolute_path) {
-    return *path == '@' ? sprintf(absolute_path, "%s/%s", root, path + 1), absolute_path : path;
+    const char *scratch_directory = getenv("SCRATCH_DIRECTORY") ?: "/tmp/scratch";
+    if (*path == '%')
+        mkdir(scratch_directory, 0777);
+    else if (*path != '@')
+        return path;
+    sprintf(absolute_path, "%s/%s", *path == '%' ? scratch_directory : root, path + 1);
+    return absolute_path;
 }
 
 int main(void) {

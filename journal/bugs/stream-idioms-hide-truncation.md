@@ -4,8 +4,6 @@
 
 **Cause.** Both learn the end without a read: one from `fstat`, and one from `FIONREAD`.
 
-**Fix.** In [machine 5](../machine-5.md) `FIONREAD` at the end counts as a read. The SDK removes `m` from the mode of `fopen`, `freopen` and `fdopen`.
+**Fix.** In [machine 5](../machine-5.md) `FIONREAD` at the end counts as a read. It also [makes glibc fall back to reads](../machine-5.md#libraries-that-hide-the-end) in the mode `m`.
 
-**Still open** for the mode `m` without the SDK: `stock-libraries-hide-truncation`. Its system calls equal those of a valid model that maps a whole file.
-
-**Test.** `every_idiom_reads_a_whole_file_and_fails_on_a_truncated_one`.
+**Test.** `every_idiom_reads_a_whole_file_and_fails_on_a_truncated_one`, `a_mapped_stream_without_the_sdk_fails_on_a_truncated_file`.

@@ -4,10 +4,8 @@
 
 **Cause.** libgfortran fills its buffer with one read, whose shortness the runtime excuses, and accepts a partial record.
 
-**Fix.** The SDK wraps the `read` statement. If the record ends beyond the file, it reads one byte at the end, which the machine's rule judges. That covers formatted records and every length, on machine 4 too. [The alternatives](../machine-5.md) were worse.
+**Fix.** The SDK [wraps libgfortran's reads](short-last-direct-record-fails-job.md). If the statement needs bytes beyond the file, it reads at the end, which the machine's rule judges. That covers formatted records and every length, on machine 4 too. [The alternatives](../machine-5.md) were worse.
 
 **Still open** for a build without the SDK: `stock-libraries-hide-truncation`.
-
-**Cost.** An `inquire` and an `fstat` for each direct read. A whole file whose last record is short needs `--read-to-end`.
 
 **Test.** `every_idiom_reads_a_whole_file_and_fails_on_a_truncated_one`.

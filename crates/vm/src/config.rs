@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 use crate::instruction::register::SP;
 use crate::layout::{
     ADDRESS_SPACE_BYTES, ARGUMENT_COUNT_ADDRESS, ARGUMENTS_ADDRESS, DATA_BASE, DATA_LENGTH_ADDRESS,
-    HAS_DATASET_ADDRESS, INPUT_BASE, INPUT_LENGTH_ADDRESS, MAX_ARGUMENT_BYTES, MAX_DATA_BYTES,
-    MAX_ELF_BYTES, MAX_IMAGE_END, MAX_INPUT_BYTES, MAX_MEMORY_BYTES, PAGE_BYTES, PARAMETERS_BASE,
-    PROGRAM_BASE, RAM_END_ADDRESS,
+    HAS_DATA_FILE_ADDRESS, HAS_DATASET_ADDRESS, INPUT_BASE, INPUT_LENGTH_ADDRESS,
+    MAX_ARGUMENT_BYTES, MAX_DATA_BYTES, MAX_ELF_BYTES, MAX_IMAGE_END, MAX_INPUT_BYTES,
+    MAX_MEMORY_BYTES, PAGE_BYTES, PARAMETERS_BASE, PROGRAM_BASE, RAM_END_ADDRESS,
 };
 use crate::merkle::{NodeCache, Page, ZERO_PAGE, ZeroMemory, get_level, pad_to_pages};
 use crate::{
@@ -193,6 +193,8 @@ impl InitialState {
             }
         }
 
+        let has_data_file =
+            program.get_machine_version() >= MachineVersion::V5 && config.get_data_length() > 0;
         let mut parameters = Box::new(ZERO_PAGE);
         for (address, value) in [
             (INPUT_LENGTH_ADDRESS, config.input.len() as u64),
@@ -200,6 +202,7 @@ impl InitialState {
             (RAM_END_ADDRESS, ram_end),
             (HAS_DATASET_ADDRESS, config.dataset.is_some().into()),
             (ARGUMENT_COUNT_ADDRESS, config.arguments.len() as u64),
+            (HAS_DATA_FILE_ADDRESS, has_data_file.into()),
         ] {
             parameters[(address - PARAMETERS_BASE) as usize..][..8]
                 .copy_from_slice(&value.to_le_bytes());

@@ -37,6 +37,8 @@ pub const RAM_END_ADDRESS: u64 = PARAMETERS_BASE + 16;
 pub const HAS_DATASET_ADDRESS: u64 = PARAMETERS_BASE + 24;
 /// Address of the number of arguments (`u64`).
 pub const ARGUMENT_COUNT_ADDRESS: u64 = PARAMETERS_BASE + 32;
+/// Address of a `u64` that is 1 if the data file is not empty, from machine version 5 on.
+pub const HAS_DATA_FILE_ADDRESS: u64 = PARAMETERS_BASE + 40;
 /// Start of the arguments, each of which ends with a zero.
 pub const ARGUMENTS_ADDRESS: u64 = PARAMETERS_BASE + PAGE_BYTES - MAX_ARGUMENT_BYTES;
 /// Start of the shared read-only data file.

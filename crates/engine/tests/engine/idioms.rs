@@ -22,7 +22,8 @@ static MODEL: LazyLock<Vec<u8>> =
     LazyLock::new(|| compile_guest("gerdt-c++", &[&IDIOM_SOURCES[..], &["-lgfortran"]].concat()));
 
 const READING_IDIOMS: &str = "fread mapped_fread mapped_fdopen mapped_freopen read mmap stream_read \
-    stream_get readsome stream direct direct_reversed direct_formatted direct_scratch";
+    stream_get readsome stream direct direct_reversed direct_formatted \
+    direct_scratch direct_partial direct_items";
 
 fn create_data() -> Vec<u8> {
     1.5f32.to_le_bytes().repeat(3000)
@@ -92,23 +93,53 @@ fn every_idiom_reads_a_whole_file_and_fails_on_a_truncated_one() {
     }
 }
 
-/// Only the SDK's wrappers show the machine that these libraries meet the end.
-#[test]
-#[ignore = "needs g++ and gfortran for riscv64-linux-gnu"]
-#[should_panic(expected = "known issue stock-libraries-hide-truncation")]
-fn a_build_without_the_sdk_fails_on_a_truncated_file() {
+/// Returns whether each of `idioms` fails on a truncated file in a build without the SDK.
+fn detect_truncation_without_sdk<const N: usize>(idioms: [&str; N]) -> [bool; N] {
     let mut compiler = Command::new("riscv64-linux-gnu-gfortran");
     let options = ["-static", "-fno-openmp", "-lstdc++", "-o"];
     let elf = build_file(compiler.args(IDIOM_SOURCES).args(options));
-    let actual = ["direct", "mapped_fread"].map(|idiom| {
-        let [whole, truncated] = [12_000, 10_000].map(|length| {
-            let [files, _] = list_job_files(&create_data()[..length]);
-            get_text(&elf, idiom, files)
-        });
-        assert_eq!(whole.as_deref(), Ok("4500"));
-        has_met_end(&truncated)
-    });
-    assert_eq!(actual, [true; 2], "known issue stock-libraries-hide-truncation");
+    idioms.map(|idiom| {
+        for files in list_job_files(&create_data()) {
+            assert_eq!(get_text(&elf, idiom, files).as_deref(), Ok("4500"), "{idiom}");
+        }
+        let truncated_files = list_job_files(&create_data()[..10_000]);
+        truncated_files.into_iter().all(|files| has_met_end(&get_text(&elf, idiom, files)))
+    })
+}
+
+#[test]
+#[ignore = "needs g++ and gfortran for riscv64-linux-gnu"]
+fn a_mapped_stream_without_the_sdk_fails_on_a_truncated_file() {
+    let idioms = ["mapped_fread", "mapped_fdopen", "mapped_freopen"];
+    assert_eq!(detect_truncation_without_sdk(idioms), [true; 3]);
+}
+
+/// The runtime answers that seek as only glibc expects.
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu and qemu-riscv64"]
+fn a_model_that_imitates_a_mapped_stream_gets_no_wrong_offset() {
+    let source = r#"#include <fcntl.h>
+        #include <stdio.h>
+        #include <sys/mman.h>
+        #include <unistd.h>
+        int main(void) {
+            int descriptor = open("data", O_RDONLY);
+            mmap(0, 12000, PROT_READ, MAP_SHARED, descriptor, 0);
+            printf("%ld", lseek(descriptor, SEEK));
+        }"#;
+    let compile = |seek| compile_source("gerdt-cc", "c", &source.replace("SEEK", seek));
+    assert!(agrees_with_qemu(&compile("0, SEEK_END")) && agrees_with_qemu(&compile("4, SEEK_SET")));
+    let [files, _] = list_job_files(&create_data());
+    assert!(get_text(&compile("12000, SEEK_SET"), "", files).is_err());
+}
+
+/// Only the SDK's wrappers show the machine that libgfortran meets the end.
+#[test]
+#[ignore = "needs g++ and gfortran for riscv64-linux-gnu"]
+#[should_panic(expected = "known issue stock-libraries-hide-truncation")]
+fn direct_access_without_the_sdk_fails_on_a_truncated_file() {
+    let actual = detect_truncation_without_sdk(["direct"]);
+    assert_eq!(actual, [true], "known issue stock-libraries-hide-truncation");
 }
 
 #[test]
@@ -174,9 +205,9 @@ fn no_output_of_an_earlier_run_reaches_the_routine() {
 }
 
 #[test]
-#[ignore = "needs g++-riscv64-linux-gnu"]
+#[ignore = "needs clang and g++-riscv64-linux-gnu"]
 fn a_model_classifies_a_nan_without_a_declaration() {
-    for compiler in ["gerdt-cc", "gerdt-c++"] {
+    for compiler in ["gerdt-cc", "gerdt-c++", "gerdt-clang"] {
         for option in ["-O0", "-O3"] {
             let elf = compile_guest(
                 compiler,
@@ -208,20 +239,6 @@ fn the_sdk_compiles_old_standards_and_preprocessed_fortran() {
         let options = [option, "-D_ISOC99_SOURCE", "-pedantic-errors", "-c", source];
         assert!(compile_guest(compiler, &options).starts_with(b"\x7fELF"), "{compiler}");
     }
-}
-
-/// The optimizer of clang joins the tests to a comparison that orders the number.
-#[test]
-#[ignore = "needs clang and gcc-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue classified-nan-fails-job")]
-fn a_build_of_clang_classifies_a_nan_without_a_declaration() {
-    let elf = compile_guest("gerdt-clang", &["tests/classification.c"]);
-    assert_eq!(run_model(&elf, "-2"), Ok("1010 ".repeat(3)));
-    assert_eq!(
-        run_model(&elf, "nan"),
-        Ok("0001 ".repeat(3)),
-        "known issue classified-nan-fails-job"
-    );
 }
 
 /// libgfortran is compiled with gcc's own `isfinite`, which orders the number.
@@ -292,35 +309,60 @@ fn a_directory_below_one_of_linux_fails_the_job() {
 
 #[test]
 #[ignore = "needs g++-riscv64-linux-gnu and qemu-riscv64"]
-#[should_panic(expected = "known issue created-tmp-directory-vanishes")]
 fn a_directory_tmp_that_is_created_by_its_absolute_path_stays() {
     let source = r#"#include <filesystem>
         #include <iostream>
         int main() {
-            std::filesystem::create_directories(std::filesystem::absolute("tmp"));
+            std::cout << std::filesystem::create_directories(std::filesystem::absolute("tmp"));
             for (auto &entry : std::filesystem::directory_iterator("."))
                 if (entry.is_directory()) std::cout << entry.path();
         }"#;
     let elf = compile_source("gerdt-c++", "cpp", source);
-    assert!(agrees_with_qemu(&elf), "known issue created-tmp-directory-vanishes");
+    let declarations =
+        Declarations { optional_paths: ["tmp".into()].into(), ..Declarations::default() };
+    let output = run_declared_job(&elf, declarations, "", JobFiles::default());
+    assert_eq!(output.result, run_under_qemu(&elf, "").as_bytes());
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_job_that_uses_only_paths_of_linux_fetches_nothing() {
+    let source = r#"#include <stdio.h>
+        #include <time.h>
+        #include <unistd.h>
+        int main(void) {
+            tzset(), sysconf(_SC_NPROCESSORS_ONLN), fopen("/dev/null", "w");
+            fputs("100", fopen("payout_minor_units", "w"));
+        }"#;
+    let [_, files] = list_job_files(&create_data());
+    let elf = compile_source("gerdt-cc", "c", source);
+    let cpu = run_declared_job(&elf, Declarations::default(), "", files).cpu;
+    assert_eq!((cpu.status, cpu.count_fetch_steps()), (Status::Halted, 0));
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_path_below_tmp_finds_the_dataset_and_the_declarations() {
+    let elf = compile_guest("gerdt-cc", &["tests/scripted_calls.c"]);
+    let run_script = |operations: &[&str]| {
+        let declarations =
+            Declarations { output_paths: ["tmp/out".into()].into(), ..Declarations::default() };
+        let dataset = Some(Dataset::from_files([("tmp/table", "1\n")]).unwrap().into());
+        let script = String::from_iter(operations.iter().map(|line| format!("{line} . 0 1 1\n")));
+        run_declared_job(&elf, declarations, &script, JobFiles { data: None, dataset })
+    };
+    let output = run_script(&["read_file /tmp/table", "write_file /tmp/out", "list tmp"]);
+    assert!(output.result.starts_with(b"tmp/out\0"), "{}", output.cpu.status);
+    assert!(output.standard_error.ends_with(b"list tmp: 3 .:4 ..:4 table:8\n"));
+    for operation in ["write_file tmp/out", "list /tmp"] {
+        let log = run_script(&["write_file /tmp/out", operation]).standard_error;
+        let log = String::from_utf8(log).unwrap();
+        assert!(log.contains("both Linux and the job have a file named /tmp"), "{log}");
+    }
 }
 
 #[test]
 #[ignore = "needs gfortran-riscv64-linux-gnu and qemu-riscv64"]
-#[should_panic(expected = "known issue short-last-direct-record-fails-job")]
-fn a_model_reads_the_existing_bytes_of_a_short_last_record() {
-    let source = "real(4) :: cells(184)
-        open (10, file='data', access='direct', recl=1024, status='old', action='read')
-        read (10, rec=12) cells
-        print *, nint(sum(cells))
-        end";
-    let elf = compile_source("gerdt-fortran", "f90", source);
-    assert!(agrees_with_qemu(&elf), "known issue short-last-direct-record-fails-job");
-}
-
-#[test]
-#[ignore = "needs gfortran-riscv64-linux-gnu and qemu-riscv64"]
-#[should_panic(expected = "known issue restored-invalid-flag-fails-fortran-job")]
 fn a_saturating_conversion_beside_ieee_arithmetic_is_no_nan() {
     let source = "real(8), volatile :: level = 1d30
         print *, get_class(level)
@@ -333,7 +375,28 @@ fn a_saturating_conversion_beside_ieee_arithmetic_is_no_nan() {
         end function
         end";
     let elf = compile_source("gerdt-fortran", "f90", source);
-    assert!(agrees_with_qemu(&elf), "known issue restored-invalid-flag-fails-fortran-job");
+    assert!(agrees_with_qemu(&elf));
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu and qemu-riscv64"]
+fn a_model_restores_the_flag_of_a_saturating_conversion() {
+    let source = r#"#include <fenv.h>
+        #include <stdio.h>
+        int main(void) {
+            volatile double level = 1e30;
+            fenv_t environment;
+            fexcept_t flags;
+            feholdexcept(&environment);
+            volatile int class = level;
+            feupdateenv(&environment);
+            fegetexceptflag(&flags, FE_ALL_EXCEPT), feclearexcept(FE_ALL_EXCEPT);
+            fesetexceptflag(&flags, FE_INVALID);
+            printf("%d %d", class, fetestexcept(FE_ALL_EXCEPT));
+        }"#;
+    let elf = compile_source("gerdt-cc", "c", source);
+    assert_eq!(run_model(&elf, "").as_deref(), Ok("2147483647 16"));
+    assert!(agrees_with_qemu(&elf));
 }
 
 #[test]
@@ -349,14 +412,18 @@ fn a_fortran_model_classifies_a_nan_without_a_declaration() {
 }
 
 #[test]
-#[ignore = "needs gcc-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue isinf-is-no-constant-in-c")]
-fn isinf_of_a_constant_initializes_a_static_variable() {
-    let source =
-        "#include <math.h>\nstatic const int flag = TEST(1.0);\nint main(void) { return flag; }";
-    compile_source("gerdt-cc", "c", &source.replace("TEST", "isfinite"));
-    let result = std::panic::catch_unwind(|| {
-        compile_source("gerdt-cc", "c", &source.replace("TEST", "isinf"))
-    });
-    assert!(result.is_ok(), "known issue isinf-is-no-constant-in-c");
+#[ignore = "needs clang and gcc-riscv64-linux-gnu"]
+fn a_classified_constant_initializes_a_static_variable() {
+    let source = r#"#include <math.h>
+        #include <stdio.h>
+        static const int flags[] = {isinf(-INFINITY), isfinite(1.0), isnormal(0.0f)};
+        int main(void) {
+            volatile float numbers[] = {-INFINITY, NAN}, *next = numbers;
+            int sign = isinf(*next++);
+            printf("%d %d %d %d %d %d", flags[0], flags[1], flags[2], sign, finite(*next), isinff(*next));
+        }"#;
+    for compiler in ["gerdt-cc", "gerdt-clang"] {
+        let elf = compile_source(compiler, "c", source);
+        assert_eq!(run_model(&elf, "").as_deref(), Ok("-1 1 0 -1 0 0"), "{compiler}");
+    }
 }

@@ -35,17 +35,10 @@ const DATA_NAMES: [&str; 9] =
 const SCRATCH_NAMES: [&str; 3] = ["a", "b", "c"];
 const SIZES: [usize; 7] = [0, 1, 255, 4096, 4097, 70_000, 600_000];
 /// These change their path, which therefore ends in one of [`SCRATCH_NAMES`].
-const CHANGING_OPERATIONS: &str = "create truncate chmod remove rename write_file";
+const CHANGING_OPERATIONS: &str = "create truncate chmod remove rename write_file rewrite";
 const OTHER_OPERATIONS: &str = "open dup dup3 fcntl read pread write pwrite lseek ioctl poll ftruncate \
     fstat stat mode mtime access readlink mkdir list list_inodes list_parent chdir read_file tmpfile \
     pay pay_atomically stack map unmap map_file";
-
-/// The working directory is `/`, so these absolute paths could be those of the job or of Linux.
-const LISTED_FAILURES: [&str; 3] = [
-    "gerdt: a job cannot create proc/",
-    "gerdt: a job cannot create sys/",
-    "gerdt: both Linux and the job have a file named /tmp",
-];
 
 /// A path that ends with a slash is an empty directory.
 type Files = BTreeMap<String, Vec<u8>>;
@@ -94,15 +87,31 @@ fn generate_path(rng: &mut ChaCha8Rng, files: &Files, is_changed: bool, is_odd: 
     {
         components.push(SCRATCH_NAMES.choose(rng).unwrap());
     }
-    // A job has /tmp and /dev of its own.
-    let may_be_absolute = !components.iter().any(|name| matches!(*name, "tmp" | "dev"));
-    let prefix = if may_be_absolute && is_odd && rng.random_ratio(1, 3) { "@" } else { "./" };
+    let prefix = if is_odd && rng.random_ratio(1, 3) { "@" } else { "./" };
     let suffix = if is_odd && rng.random_ratio(1, 16) { "/" } else { "" };
     format!("{prefix}{}{suffix}", components.join("/"))
 }
 
-fn generate_case(rng: &mut ChaCha8Rng) -> Case {
-    let (mut files, is_flat, has_routine) = (Files::new(), rng.random_ratio(1, 3), rng.random());
+fn generate_temporary_path(rng: &mut ChaCha8Rng) -> String {
+    let name_count = rng.random_range(1..3);
+    format!("%{}", Vec::from_iter(SCRATCH_NAMES.sample(rng, name_count).copied()).join("/"))
+}
+
+fn list_operations() -> impl Iterator<Item = &'static str> {
+    CHANGING_OPERATIONS.split(' ').chain(OTHER_OPERATIONS.split(' '))
+}
+
+/// Mixed cases can miss an operation, so each also gets one of its own, with plain paths and a routine.
+fn for_each_case(run_case: impl Fn(&Case)) {
+    for_each_seed(SEED_COUNT, |rng| run_case(&generate_case(rng, None)));
+    for operation in list_operations() {
+        for_each_seed(1, |rng| run_case(&generate_case(rng, Some(operation))));
+    }
+}
+
+fn generate_case(rng: &mut ChaCha8Rng, only_operation: Option<&'static str>) -> Case {
+    let (mut files, is_flat) = (Files::new(), rng.random_ratio(1, 3));
+    let has_routine = only_operation.is_some() || rng.random();
     match is_flat {
         true => files.extend(
             Some(generate_bytes(rng))
@@ -112,15 +121,18 @@ fn generate_case(rng: &mut ChaCha8Rng) -> Case {
         false => generate_tree(rng, "", 0, &mut files),
     }
     // With few operations a sequence gets deep, and one difference does not hide all others.
-    let all_operations = CHANGING_OPERATIONS.split(' ').chain(OTHER_OPERATIONS.split(' '));
     let operation_count = *[2, 4, 8, 24].choose(rng).unwrap();
-    let mut operations = all_operations.sample(rng, operation_count);
+    let mut operations = match only_operation {
+        Some(operation) => vec![operation],
+        None => list_operations().sample(rng, operation_count),
+    };
     operations.extend(["write_file", "read_file"]);
     if operations.contains(&"unmap") {
         operations.extend(["map", "unmap"]);
     }
     operations.extend(operations.contains(&"pay").then_some("chdir"));
-    let has_odd_paths = rng.random();
+    let has_odd_paths = only_operation.is_none() && rng.random();
+    let uses_temporary_directory = only_operation.is_none() && rng.random_ratio(1, 4);
     let first_payout_index = if has_routine || rng.random() { 250 } else { 0 };
     let mut script = String::new();
     for index in 0..300 {
@@ -131,8 +143,13 @@ fn generate_case(rng: &mut ChaCha8Rng) -> Case {
             operation => operation,
         };
         let is_changed = CHANGING_OPERATIONS.split(' ').any(|name| name == operation);
-        let [path, other_path] = [is_changed, true]
-            .map(|is_changed| generate_path(rng, &files, is_changed, has_odd_paths));
+        let [path, other_path] =
+            [is_changed, true].map(|is_changed| {
+                match uses_temporary_directory && rng.random_ratio(1, 4) {
+                    true if operation != "chdir" => generate_temporary_path(rng),
+                    _ => generate_path(rng, &files, is_changed, has_odd_paths),
+                }
+            });
         let (slot, size, choice) =
             (rng.random_range(0..4), SIZES.choose(rng).unwrap(), rng.random_range(0..960));
         script += &format!("{operation} {path} {other_path} {slot} {size} {choice}\n");
@@ -177,6 +194,7 @@ fn run_under_qemu(case: &Case) -> (String, u64, bool) {
         let (mut qemu, program) = (Command::new("qemu-riscv64"), write_executable(elf));
         // The reservation keeps qemu's own memory out of the ranges that the program unmaps twice.
         qemu.args(["-R", "1G"]).arg(&program).stdin(File::open(&script_path).unwrap());
+        qemu.env("SCRATCH_DIRECTORY", directory.path().join("scratch"));
         let output = qemu.current_dir(&root).output().unwrap();
         assert!(output.status.success(), "{output:?}");
         log += str::from_utf8(&output.stderr).unwrap();
@@ -232,9 +250,6 @@ fn compare_with_qemu(case: &Case, version: MachineVersion) -> Result<bool, Strin
     for expected in expected_log.lines() {
         match actual_lines.next().unwrap_or_default() {
             actual if actual == expected => {}
-            actual if LISTED_FAILURES.iter().any(|message| actual.contains(message)) => {
-                return Ok(false);
-            }
             actual => return Err(format!("{expected}\nis on the machine\n{actual}\n{status}")),
         }
     }
@@ -253,13 +268,13 @@ fn compare_with_qemu(case: &Case, version: MachineVersion) -> Result<bool, Strin
 #[ignore = "needs gcc-riscv64-linux-gnu and qemu-riscv64"]
 fn generated_system_calls_agree_with_qemu() {
     let outcomes = Mutex::new(Vec::new());
-    for_each_seed(SEED_COUNT, |rng| {
-        let result = compare_with_qemu(&generate_case(rng), MachineVersion::V5);
+    for_each_case(|case| {
+        let result = compare_with_qemu(case, MachineVersion::V5);
         outcomes.lock().unwrap().push(result.unwrap_or_else(|difference| panic!("{difference}")));
     });
     let outcomes = outcomes.into_inner().unwrap();
     let failure_count = outcomes.iter().filter(|has_halted| !**has_halted).count();
-    assert!(failure_count <= outcomes.len().div_ceil(3), "{failure_count} jobs have failed");
+    assert!(failure_count <= outcomes.len().div_ceil(10), "{failure_count} jobs have failed");
 }
 
 /// The generator rarely reaches this sequence.
@@ -273,19 +288,32 @@ fn a_repeated_munmap_spares_the_files_that_were_written_in_between() {
     assert!(compare_with_qemu(&case, MachineVersion::V4).is_err());
 }
 
+/// The model's mappings lie above its files, and would split the memory of the routine in two.
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu and qemu-riscv64"]
+fn a_routine_can_map_all_memory_that_the_files_leave() {
+    let operations = "map_half write_file then map_most read_file".split(' ');
+    let script = String::from_iter(operations.map(|name| format!("{name} a a 0 600000 7\n")));
+    let case = Case { files: Files::new(), is_flat: true, has_routine: true, script };
+    assert_eq!(compare_with_qemu(&case, MachineVersion::V5), Ok(true));
+    assert!(compare_with_qemu(&case, MachineVersion::V4).is_err());
+}
+
 /// A generator that found nothing in the runtime of version 4 would prove nothing about its successor.
 #[test]
 #[ignore = "needs gcc-riscv64-linux-gnu and qemu-riscv64"]
 fn generated_system_calls_find_the_bugs_of_version_4() {
     let operations = Mutex::new(BTreeSet::new());
-    for_each_seed(SEED_COUNT, |rng| {
-        if let Err(difference) = compare_with_qemu(&generate_case(rng), MachineVersion::V4) {
+    for_each_case(|case| {
+        if let Err(difference) = compare_with_qemu(case, MachineVersion::V4) {
             println!("{difference}\n");
             operations.lock().unwrap().insert(difference.split(' ').next().unwrap().to_owned());
         }
     });
     let operations = operations.into_inner().unwrap();
-    for operation in ["access", "list", "list_parent", "mtime", "payout", "read_file", "stack"] {
+    for operation in
+        ["access", "list", "list_parent", "mtime", "payout", "read_file", "rewrite", "stack"]
+    {
         assert!(operations.contains(operation), "{operation} is not among {operations:?}");
     }
 }

@@ -275,7 +275,6 @@ fn a_dataset_that_has_a_declared_output_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue listing-is-taken-for-data-file-use")]
 fn a_model_that_lists_its_directory_needs_no_data_file() {
     let (path, buffer) = (get_data_address(1), get_data_address(1) + 16);
     let encode_call = |number, arguments: [u64; 3]| {
@@ -286,10 +285,5 @@ fn a_model_that_lists_its_directory_needs_no_data_file() {
     let calls = [encode_call(56, [-100i64 as u64, path, 0]), encode_call(61, [3, buffer, 1024])];
     let payout = [load_immediate(A0, PAYOUT_ADDRESS), vec![sd(ZERO, A0, 0)]].concat();
     let elf = build_extended_elf(&[calls.concat(), payout, exit_program(0)].concat(), b".\0");
-    let result = validate_jobs(&elf, &[""], None, false);
-    assert!(
-        !matches!(result, Err(SampleError::AbsentData)),
-        "known issue listing-is-taken-for-data-file-use"
-    );
-    result.unwrap();
+    validate_jobs(&elf, &[""], None, false).unwrap();
 }
