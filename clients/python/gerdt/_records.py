@@ -104,6 +104,8 @@ class BatchPlan:
     duration_s: float
     limited_by: Literal["window", "executor_cores", "verifier_cores", "watch_cores"]
     machine_version: int
+    export_fees: Decimal
+    max_fees: Decimal
     added_count: int | None = None
 
 

@@ -21,6 +21,7 @@ mod hedging;
 mod height;
 mod nights;
 mod outage;
+mod pacing;
 mod payment;
 mod poller;
 mod program;

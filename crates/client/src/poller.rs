@@ -25,9 +25,23 @@ impl<'a> BlockPoller<'a> {
         ranges: &[KeyRange],
         max_wait: Duration,
     ) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
-        let condition = self
-            .last_height
-            .map_or(WaitCondition::None, |height| WaitCondition::ChangeAfter(height, max_wait));
+        self.read_after(ranges, |height| WaitCondition::ChangeAfter(height, max_wait)).await
+    }
+
+    /// Like [`Self::read_next_state`], whether or not `ranges` have changed.
+    pub async fn read_next_block(
+        &mut self,
+        ranges: &[KeyRange],
+    ) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
+        self.read_after(ranges, |height| WaitCondition::BlockAfter(height, Duration::MAX)).await
+    }
+
+    async fn read_after(
+        &mut self,
+        ranges: &[KeyRange],
+        create_condition: impl FnOnce(Height) -> WaitCondition,
+    ) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
+        let condition = self.last_height.map_or(WaitCondition::None, create_condition);
         let start = Instant::now();
         loop {
             let retry_time = Instant::now() + RETRY_DELAY;

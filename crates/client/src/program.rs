@@ -1,27 +1,34 @@
 //! Programs on the ledger.
 
+use crate::pacing::Pacer;
 use crate::transfer_window::TransferWindow;
 use crate::{BatchError, Client, Signer, WriteError, split_by_size};
 use futures::{StreamExt, stream};
 use gerdt_types::{
-    Action, Hash, Refusal, hash_program,
+    Action, Hash, Refusal, get_encoded_length, hash_program,
     limits::MAX_QUERY_RANGE_COUNT,
     tables::{ProgramChunks, Programs},
 };
-use tokio::time::{Duration, Instant, sleep_until};
+use std::{pin::pin, time::Duration};
 
 /// The payload of one transaction of an upload.
 pub(crate) const CHUNK_BYTES: usize = 64 << 10;
+/// A bound on the size of a transaction of a submission without its payload.
+pub(crate) const ENVELOPE_BYTES: usize = 160;
 /// The chunks that await their receipts. Leaders take up to 16 per block, and a receipt takes
 /// up to eight blocks on a wide-area network.
 pub(crate) const MAX_PENDING_CHUNK_COUNT: usize = 128;
-const MIN_PENDING_CHUNK_COUNT: usize = 24;
+pub(crate) const MIN_PENDING_CHUNK_COUNT: usize = 24;
 /// Fewer chunks are pending while receipts take longer. A chunk that waits for 12 blocks is sent
 /// to ten validators, and later to all, each of which then checks it.
-const TARGET_RECEIPT_BLOCKS: u32 = 9;
+pub(crate) const TARGET_RECEIPT_BLOCKS: u32 = 9;
 /// Jobs are sent at about the rate at which leaders take them. A backlog would be forwarded to
 /// each new leader, raise the lane's fee (B3), and lose the order of concurrent requests.
 const JOB_SEND_INTERVAL: Duration = Duration::from_micros(50);
+
+fn compute_max_bytes(action: &Action) -> usize {
+    get_encoded_length(action) + ENVELOPE_BYTES
+}
 
 impl Client {
     /// Stores the ELF file on the ledger unless it is there, and returns its hash.
@@ -87,32 +94,36 @@ impl Client {
         // Chunks would take turns at an external signer, which loses the order of their actions.
         let max_count = if signer.external.is_some() { 1 } else { MAX_QUERY_RANGE_COUNT };
         let lengths = split_by_size(&actions, max_count, CHUNK_BYTES).map(<[_]>::len);
-        let (lengths, mut actions) = (Vec::from_iter(lengths), actions.into_iter().enumerate());
-        let (mut next_send_time, interval) = (Instant::now(), self.get_block_interval());
+        let lengths = Vec::from_iter(lengths);
+        let total_bytes: usize = actions.iter().map(compute_max_bytes).sum();
+        let (mut actions, interval) = (actions.into_iter().enumerate(), self.get_block_interval());
         let sizes = MIN_PENDING_CHUNK_COUNT..=MAX_PENDING_CHUNK_COUNT;
         let window = &TransferWindow::new(sizes, interval * TARGET_RECEIPT_BLOCKS);
+        let pacer = &Pacer::new(self);
         let mut chunk_outcomes = stream::iter(lengths)
             .map(|length| {
-                let send_time = next_send_time.max(Instant::now());
-                next_send_time = send_time;
-                let (mut indexes, mut chunk) = (Vec::new(), Vec::new());
-                for (index, action) in actions.by_ref().take(length) {
-                    if let Action::AddJobs { jobs, .. } = &action {
-                        next_send_time += JOB_SEND_INTERVAL * jobs.len() as u32;
-                    }
-                    indexes.push(index);
-                    chunk.push(action);
-                }
+                let (indexes, chunk): (Vec<_>, Vec<_>) = actions.by_ref().take(length).unzip();
+                let job_counts = chunk.iter().map(|action| match action {
+                    Action::AddJobs { jobs, .. } => jobs.len() as u32,
+                    _ => 0,
+                });
+                let min_duration = JOB_SEND_INTERVAL * job_counts.sum();
+                let size_bytes = chunk.iter().map(compute_max_bytes).sum();
                 async move {
-                    sleep_until(send_time).await;
-                    let (permit, start_height) = (window.acquire_permit().await, self.get_height());
+                    let permit = window.acquire_permit().await;
+                    let _send = pacer.start_send(size_bytes, min_duration).await;
+                    let start_height = self.get_height();
                     let outcomes = self.sign_and_submit(signer, chunk).await;
                     permit.record_latency(interval * (self.get_height() - start_height) as u32);
                     indexes.into_iter().zip(outcomes)
                 }
             })
             .buffer_unordered(MAX_PENDING_CHUNK_COUNT);
-        while let Some(outcomes) = chunk_outcomes.next().await {
+        let mut polls = pin!(pacer.poll_blocks(total_bytes));
+        while let Some(outcomes) = tokio::select! {
+            outcomes = chunk_outcomes.next() => outcomes,
+            error = &mut polls => return Err(error.into()),
+        } {
             for (index, outcome) in outcomes {
                 match outcome {
                     Err(error) if error.get_refusal() != Some(&Refusal::Duplicate) => {

@@ -13,9 +13,6 @@ use gerdt_types::{
     validate_range,
 };
 
-/// What a row of an index pays for beyond the bytes of its key (B3).
-const KEY_WORK_BYTES: u64 = 20;
-
 impl Ledger<'_> {
     pub fn plan_payment_action<'t>(
         &self,
@@ -51,7 +48,7 @@ impl Ledger<'_> {
             ledger.add_run_chunk(owner, sequence, pending, chunk_index, chunk);
             Ok(())
         });
-        let work_bytes = KEY_WORK_BYTES * chunk.count_index_rows();
+        let work_bytes = gerdt_types::PAID_KEY_WORK_BYTES * chunk.count_index_rows();
         let conflict_key = Some(hash_value("run chunk slot", &(owner, sequence, chunk_index)));
         Ok(Plan { work_bytes, conflict_key, ..plan })
     }

@@ -15,26 +15,13 @@ use crate::timers::TimerGroup;
 use crate::traces::RivalTrace;
 use crate::verifier_bonds::VerifierKey;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+pub use gerdt_types::tables::{ChainState, ChainStates};
 use gerdt_types::{
-    AccountId, Amount, BatchNumber, ClaimIndex, Hash, Height, JobId, Lane, ReplayTarget, WorkerId,
+    AccountId, Amount, BatchNumber, ClaimIndex, Hash, Height, JobId, ReplayTarget, WorkerId,
     define_tables, storage,
 };
 
-/// The values of which a chain has only one.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct ChainState {
-    pub batch_count: BatchNumber,
-    /// Fees, penalties and the burned part of slashed bonds.
-    pub burned: Amount,
-    /// Where the next replay committee starts (D7).
-    pub rotation_offset: u64,
-    /// What each lane charges per KiB above the minimum fee (B3).
-    pub fee_surcharges: [Amount; Lane::ALL.len()],
-}
-
 define_tables! {
-    ChainStates = 128: () => ChainState;
     /// Incomplete programs by hash and uploader.
     Uploads = 131: (Hash, AccountId) => Upload;
     /// The escrow of an incomplete batch that no job's limit has taken yet.

@@ -26,6 +26,8 @@ pub const MAX_CHUNK_KEY_COUNT: usize = 2 * MAX_CHUNK_PAYMENT_COUNT;
 pub const MAX_RUN_CHUNK_COUNT: u32 =
     crate::limits::MAX_BATCH_JOB_COUNT.div_ceil(MAX_CHUNK_PAYMENT_COUNT as u32);
 pub const MAX_RUN_FILE_COUNT: usize = 500;
+/// What a row of an index pays for beyond the bytes of its key (B3).
+pub const PAID_KEY_WORK_BYTES: u64 = 20;
 /// Ranges of consecutive jobs in one hold or release.
 pub const MAX_DECISION_RANGE_COUNT: usize = 8192;
 /// The replies in one entry. Together they have at most [`MAX_DECISION_RANGE_COUNT`] ranges, and as many debit ids.

@@ -4,7 +4,8 @@
 
 use super::order::{list_missing_ranges, plan_index_ranges};
 use super::{BatchError, BatchRequest, pricing::Pricing};
-use crate::{Client, ClientError, EventDeclaration, Signer, UploadPlan, program::CHUNK_BYTES};
+use crate::program::{CHUNK_BYTES, ENVELOPE_BYTES};
+use crate::{Client, ClientError, EventDeclaration, Signer, UploadPlan, pacing::FEE_DECAY_BLOCKS};
 
 use gerdt_types::data::{DataEncoding, MAX_REGISTERED_COUNT};
 use gerdt_types::tables::{Accounts, Programs};
@@ -13,11 +14,12 @@ use gerdt_types::{
     LogChange, PaymentAction, PaymentEntry, Refusal, compute_upload_work_bytes, get_encoded_length,
     hash_program, limits::MAX_FEE_MULTIPLIER,
 };
+use gerdt_types::{MAX_CHUNK_KEY_COUNT, MAX_CHUNK_PAYMENT_COUNT, MAX_RUN_FILE_COUNT};
+use gerdt_types::{PAID_KEY_WORK_BYTES, PaidKey, PaymentRun, RunFile, RunPayment};
 
-/// A bound on the size of a transaction of a submission without its payload.
-const ENVELOPE_BYTES: usize = 160;
-/// A fee falls from its cap to the minimum within this many blocks that have capacity (B3).
-const FEE_DECAY_BLOCKS: u64 = 64;
+/// A run indexes each job's id and content, and the latter in a second spelling if that differs.
+const JOB_KEY_COUNT: usize = 2;
+const MAX_JOB_KEY_COUNT: usize = 3;
 /// A validator that lags can repeat the refusal of a late close, or hide its cause.
 const MAX_LATE_REFUSAL_COUNT: u32 = 8;
 
@@ -27,6 +29,10 @@ pub struct FundsEstimate {
     pub total_limit: Amount,
     /// Execution, data and transaction fees, at the minimum fee.
     pub total_fees: Amount,
+    /// The fees of one run that pays every job of the batch, at the minimum fee.
+    pub export_fees: Amount,
+    /// A bound on the sum of those two, with transaction fees at their cap.
+    pub max_fees: Amount,
     /// The largest bond, and the sum of those that executors post for the jobs.
     pub max_bond: Amount,
     pub total_bond: Amount,
@@ -63,6 +69,29 @@ impl Costs {
                 costs.add_fixed(pricing.compute_job_fees(job, verifier_count));
             }
         }
+        costs
+    }
+
+    /// Returns the usual costs of a run that pays all of `jobs`, or with `is_bound` the highest.
+    fn for_export(pricing: &Pricing, jobs: &[JobSpec], is_bound: bool) -> Self {
+        let (mut costs, job_count) = (Self::default(), jobs.len());
+        let key_count = job_count * if is_bound { MAX_JOB_KEY_COUNT } else { JOB_KEY_COUNT };
+        // Many keys usually share one row of the index.
+        let (file_count, row_count) =
+            if is_bound { (job_count.min(MAX_RUN_FILE_COUNT), key_count) } else { (1, 0) };
+        let policy_count = jobs.iter().filter(|job| job.policy.is_some()).count();
+        let chunk_count = (job_count.div_ceil(MAX_CHUNK_PAYMENT_COUNT))
+            .max(key_count.div_ceil(MAX_CHUNK_KEY_COUNT))
+            .max(1);
+        let run_bytes = job_count * size_of::<RunPayment>()
+            + key_count * size_of::<PaidKey>()
+            + policy_count * size_of::<(PaidKey, u32, Amount)>();
+        let header_bytes = size_of::<PaymentRun>() + file_count * size_of::<RunFile>();
+        // A barrier precedes the run, and another follows local executions.
+        costs.transaction_sizes = vec![run_bytes.div_ceil(chunk_count); chunk_count];
+        costs.transaction_sizes.extend([0, 0, header_bytes]);
+        let work_bytes = PAID_KEY_WORK_BYTES * (row_count + policy_count) as u64;
+        costs.add_fixed(pricing.parameters.compute_work_fee(work_bytes));
         costs
     }
 
@@ -108,10 +137,12 @@ impl Client {
     }
 
     /// Sums the limits and every fee of a new batch, with its missing programs and data file.
+    /// `exported_jobs` also has the jobs that an earlier submission has added.
     pub(super) async fn estimate_funds(
         &self,
         account: AccountId,
         BatchRequest { jobs, programs, rates, event, .. }: &BatchRequest,
+        exported_jobs: &[JobSpec],
         spec: &BatchSpec,
         upload: Option<&UploadPlan>,
     ) -> Result<FundsEstimate, ClientError> {
@@ -152,11 +183,17 @@ impl Client {
         }
         upload.inspect(|upload| costs.add_upload(upload, &pricing));
         let total_fees = costs.compute_total(&pricing, 1);
+        let [export, max_export] =
+            [false, true].map(|is_bound| Costs::for_export(&pricing, exported_jobs, is_bound));
+        let [max_fees, max_export_fees] =
+            [&costs, &max_export].map(|costs| costs.compute_total(&pricing, MAX_FEE_MULTIPLIER).0);
         costs.add_fixed(spec.total_limit);
 
         Ok(FundsEstimate {
             total_limit: spec.total_limit,
             total_fees,
+            export_fees: export.compute_total(&pricing, 1),
+            max_fees: Amount(max_fees.saturating_add(max_export_fees)),
             max_bond,
             total_bond,
             min_required: costs.compute_total(&pricing, 1),

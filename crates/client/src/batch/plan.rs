@@ -233,8 +233,9 @@ impl Client {
             ..Default::default()
         };
         let spec = BatchSpec { total_limit: Amount::ZERO, ..batch.spec };
-        let estimate_funds =
-            async { Ok(Some(self.estimate_funds(account, &remainder, &spec, None).await?)) };
+        let estimate_funds = async {
+            Ok(Some(self.estimate_funds(account, &remainder, &request.jobs, &spec, None).await?))
+        };
         let plan = self.project_jobs(account, &remainder, spec.machine_version, estimate_funds);
         let added_count = Some((request.jobs.len() - remainder.jobs.len()) as u32);
         Ok(plan.await?.map(|plan| BatchPlan { added_count, ..plan }))

@@ -29,7 +29,16 @@ impl SubmissionState {
         jobs: impl IntoIterator<Item = (&'a JobSpec, &'a Job)>,
     ) -> Self {
         let (specs, jobs): (Vec<_>, Vec<_>) = jobs.into_iter().unzip();
-        if batch.is_aborted() || jobs.iter().any(|job| job.status == JobStatus::Aborted) {
+        match jobs.iter().any(|job| job.status == JobStatus::Aborted) {
+            true => Self::Aborted,
+            false => Self::classify_specs(batch, specs),
+        }
+    }
+
+    /// Ignores the jobs that a void challenge has aborted (W5), which does not mark their batch.
+    fn classify_specs<'a>(batch: &Batch, specs: impl IntoIterator<Item = &'a JobSpec>) -> Self {
+        let specs = Vec::from_iter(specs);
+        if batch.is_aborted() {
             Self::Aborted
         } else if batch.is_cancelled() {
             Self::Cancelled
@@ -57,15 +66,20 @@ impl Client {
         Ok(Verified { height: jobs.height, value: join_jobs(specs.value, jobs.value) })
     }
 
-    /// Refuses a batch of which some jobs will never run.
+    /// Refuses a batch that its owner has cancelled or aborted.
     pub(super) async fn validate_not_withdrawn(
         &self,
         number: BatchNumber,
     ) -> Result<(), BatchError> {
         let batch = self.fetch_batch(number).await?;
         let rows = self.fetch_saved_jobs(number, &batch).await?.value;
-        let jobs = rows.iter().map(|(_, (spec, job))| (spec, job));
-        let cause = match SubmissionState::classify_batch(&batch, jobs) {
+        // An owner aborts only jobs without a claim.
+        let is_withdrawn = |job: &Job| job.status == JobStatus::Aborted && job.claim_count == 0;
+        let state = match rows.iter().any(|(_, (_, job))| is_withdrawn(job)) {
+            true => SubmissionState::Aborted,
+            false => SubmissionState::classify_specs(&batch, rows.iter().map(|(_, row)| &row.0)),
+        };
+        let cause = match state {
             SubmissionState::Complete | SubmissionState::Partial => return Ok(()),
             SubmissionState::Cancelled => "cancelled",
             SubmissionState::Aborted => "aborted",

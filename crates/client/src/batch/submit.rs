@@ -21,9 +21,9 @@ use std::{
 };
 
 const CREATED_BATCH: &str = "a batch with this id, perhaps without all of its jobs,";
-/// A running watcher that is suspended registers again within this many polls (S4).
-const SUSPENSION_POLL_COUNT: usize = 8;
-const SUSPENSION_POLL_BLOCKS: u32 = 4;
+/// A running watcher that is suspended (S4), or has just been upgraded, registers again within this many polls.
+const WATCHER_POLL_COUNT: usize = 8;
+const WATCHER_POLL_BLOCKS: u32 = 4;
 
 /// A batch to submit.
 #[derive(Clone, Debug, Default)]
@@ -198,7 +198,7 @@ impl Client {
             let (capacities, consents, estimate) = tokio::try_join!(
                 self.fetch_verifier_capacities(&spec.verifiers, machine_version),
                 self.get_rows::<SubmitterAuthorizations>(&consents),
-                self.estimate_funds(account, request, spec, upload)
+                self.estimate_funds(account, request, &request.jobs, spec, upload)
             )?;
             if !spec.verifiers.is_empty() {
                 self.fetch_pricing(request.rates.clone())
@@ -220,9 +220,12 @@ impl Client {
             Ok(())
         };
         let mut verdict = self.validate_with_refresh(validate_state).await;
-        for _ in 0..SUSPENSION_POLL_COUNT {
-            if matches!(verdict, Err(BatchError::SuspendedWatchers(_))) {
-                tokio::time::sleep(self.get_block_interval() * SUSPENSION_POLL_BLOCKS).await;
+        for _ in 0..WATCHER_POLL_COUNT {
+            if matches!(
+                verdict,
+                Err(BatchError::SuspendedWatchers(_) | BatchError::OutdatedWatchers { .. })
+            ) {
+                tokio::time::sleep(self.get_block_interval() * WATCHER_POLL_BLOCKS).await;
                 verdict = self.validate_with_refresh(validate_state).await;
             }
         }

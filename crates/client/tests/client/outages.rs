@@ -286,7 +286,6 @@ async fn a_signer_that_fails_runs_once() {
 
 /// A lane's fee rises with each block that leaves some of its transactions waiting.
 #[tokio::test]
-#[should_panic(expected = "known issue submission-pays-hundredfold-planned-fee")]
 async fn a_lone_submitter_sends_no_more_than_a_block_takes() {
     let exchange = Exchange::start(create_genesis()).await;
     let mut night = create_night("night", 1, &[10; 500], None);
@@ -315,5 +314,29 @@ async fn a_lone_submitter_sends_no_more_than_a_block_takes() {
         result = timeout(Duration::from_secs(60), wait_for_backlog) => result.is_ok(),
         _ = exchange.submit_batch(&night) => false,
     };
-    assert!(!has_backlog, "known issue submission-pays-hundredfold-planned-fee");
+    assert!(!has_backlog);
+}
+
+#[tokio::test]
+async fn the_plan_states_the_fees_of_the_export() {
+    let (exchange, owner) =
+        (Exchange::start(create_genesis()).await, create_signer(0).get_account());
+    for (name, job_count) in [("small", 1), ("large", 3000)] {
+        let mut night = create_night(name, 1, &vec![10; job_count], create_event(name));
+        for job in &mut night.jobs {
+            job.name = format!("{name}-{}", job.name);
+            job.input = job.name.clone().into();
+        }
+        let funds = exchange.client.plan_batch(owner, &night, None).await.unwrap().unwrap().funds;
+        exchange.settle_batch(&night).await.unwrap();
+        let balance = exchange.network.get_balance(owner);
+        exchange.export_run(&exchange.create_export(name, "run")).await.unwrap();
+        let paid = balance - exchange.network.get_balance(owner);
+        assert!(
+            (paid..=Amount(paid.0 * 5 / 4 + 5)).contains(&funds.export_fees),
+            "{paid}, {funds:?}"
+        );
+        let max_submission_fees = funds.max_required - funds.total_limit;
+        assert!(funds.max_fees > max_submission_fees + Amount(300 * paid.0), "{paid}, {funds:?}");
+    }
 }

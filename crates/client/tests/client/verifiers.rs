@@ -3,9 +3,13 @@
 use crate::batches::{compute_trace, create_request, register_worker};
 use crate::mock::*;
 use gerdt_client::{BatchError, BatchRequest, WaitReason};
-use gerdt_types::{tables::Workers, *};
+use gerdt_types::{
+    tables::{Table, Workers},
+    *,
+};
 use gerdt_vm::assembler::{build_extended_elf, exit_program};
-use std::time::Duration;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::{sync::Arc, time::Duration};
 
 #[tokio::test]
 async fn workers_of_an_earlier_machine_version_count_only_for_the_programs_that_they_run() {
@@ -36,6 +40,42 @@ async fn workers_of_an_earlier_machine_version_count_only_for_the_programs_that_
     register_worker(&client, &owner, Role::Watcher).await;
     let plan = client.plan_batch(verifier, &request, None).await.unwrap().unwrap();
     assert_eq!(plan.executor_core_count, 0);
+}
+
+#[tokio::test]
+async fn a_submission_waits_for_an_upgraded_watcher_to_register() {
+    let network = Network::start().await;
+    let (client, owner) = (network.create_client(), create_signer(0));
+    let create_registration =
+        |version| Action::RegisterWorker(Registration::new(Role::Watcher, 2, 2, version));
+    client.submit_action(&owner, create_registration(4)).await.unwrap();
+    let verifier = owner.get_account();
+    let mut request = BatchRequest { verifiers: vec![verifier], ..create_request(1) };
+    request.programs = vec![build_extended_elf(&exit_program(0), &[7; 100])];
+    request.jobs[0].program = hash_program(&request.programs[0]);
+
+    // The ledger has no later state until the submission has read the old registration twice.
+    network.chain.lock().is_stopped = true;
+    let read_count = Arc::new(AtomicUsize::new(0));
+    let counter = read_count.clone();
+    network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
+        let is_read = query.ranges.iter().any(|range| range.start[0] == tables::WorkerStates::ID);
+        counter.fetch_add(is_read.into(), SeqCst);
+        encode(&chain.create_reply(chain.get_height(), query))
+    })));
+    let upgrade_watcher = async {
+        while read_count.load(SeqCst) < 2 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let registration = create_registration(gerdt_vm::MACHINE_VERSION);
+        network.chain.lock().mempool.push(client.sign_action(&owner, registration));
+        network.chain.lock().produce_block();
+        std::future::pending().await
+    };
+    tokio::select! {
+        outcome = client.validate_submission(verifier, &request, None) => assert!(outcome.unwrap().is_some()),
+        () = upgrade_watcher => {}
+    }
 }
 
 #[tokio::test]

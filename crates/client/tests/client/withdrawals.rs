@@ -7,6 +7,7 @@ use crate::{
     mock::*,
 };
 use gerdt_client::{BatchError, BatchRequest, Client};
+use gerdt_types::tables::{Batches, Jobs, Table};
 use gerdt_types::*;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
@@ -44,6 +45,30 @@ async fn a_cancelled_batch_cannot_be_submitted_again() {
         client.cancel_batch(&create_signer(0), 0).await.unwrap();
         assert_withdrawn(&client, &request, "cancelled").await;
     }
+}
+
+#[tokio::test]
+async fn a_job_that_a_void_challenge_has_aborted_stops_neither_a_submission_nor_a_night() {
+    let exchange = Exchange::start(create_genesis()).await;
+    let night = crate::exchange::create_night("night", 1, &[10, 20], None);
+    create_partial_batch(&exchange.client, &night, &[0]).await;
+    {
+        let (mut chain, id) = (exchange.network.chain.lock(), JobId { batch: 0, index: 0 });
+        let job = chain.get_state().get_row::<Jobs>(&id).unwrap().unwrap();
+        let batch = chain.get_state().get_row::<Batches>(&0).unwrap().unwrap();
+        let job = Job { status: JobStatus::Aborted, claim_count: 2, ..job };
+        chain.commit_state(&Changes::from([
+            (Jobs::encode_key(&id), Some(encode(&job))),
+            (Batches::encode_key(&0), Some(encode(&Batch { settled_count: 1, ..batch }))),
+        ]));
+    }
+    exchange.client.submit_barrier(&create_signer(0)).await.unwrap();
+    exchange.submit_batch(&night).await.unwrap();
+    exchange.settle_jobs(0, [1], true);
+    let request = crate::settle::create_settle_request(&exchange, "night", None);
+    let request = gerdt_settlement::SettleRequest { evidence_path: None, ..request };
+    let export = crate::settle::settle_night(&exchange, &night, &request).await.unwrap().export;
+    assert_eq!((&*export.total, export.aborted_count, export.is_complete), ("0.20", 1, false));
 }
 
 /// The migration keeps the placeholders that are unsettled.

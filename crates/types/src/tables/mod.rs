@@ -180,7 +180,21 @@ define_tables! {
     IssuedTotals = 79: () => Amount;
 }
 
+/// The values of which a chain has only one.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct ChainState {
+    pub batch_count: BatchNumber,
+    /// Fees, penalties and the burned part of slashed bonds.
+    pub burned: Amount,
+    /// Where the next replay committee starts (D7).
+    pub rotation_offset: u64,
+    /// What each lane charges per KiB above the minimum fee (B3).
+    pub fee_surcharges: [Amount; crate::Lane::ALL.len()],
+}
+
 define_tables! {
+    /// Clients read the fees. Its identifier dates from when none did.
+    ChainStates = 128: () => ChainState;
     /// The end heights of each validator's watermarks (T4). Its identifier dates from when no client read it.
     LaneHeights = 129: () => HeightsByLane;
     /// It has rows from protocol version 4 on. Its identifier also dates from when no client read it.

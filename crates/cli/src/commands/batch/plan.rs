@@ -6,7 +6,8 @@ use std::io::{self, Write};
 
 pub fn write_plan(output: &mut dyn Write, plan: &BatchPlan, currency: &str) -> io::Result<()> {
     let FundsEstimate { total_limit, total_fees, max_bond, total_bond, .. } = plan.funds;
-    let FundsEstimate { min_required, max_required, available, .. } = plan.funds;
+    let FundsEstimate { min_required, max_required, available, export_fees, max_fees, .. } =
+        plan.funds;
     writeln!(output, "jobs    {}, {} on one core", plan.job_count, format_duration(plan.work_s))?;
     writeln!(output, "machine version {}", plan.machine_version)?;
     for &PlannedRate { program, rate, cap } in &plan.rates {
@@ -17,7 +18,10 @@ pub fn write_plan(output: &mut dyn Write, plan: &BatchPlan, currency: &str) -> i
         }
     }
     writeln!(output, "escrow  {total_limit} {currency}, of a balance of {available}")?;
-    writeln!(output, "fees    {total_fees} {currency}")?;
+    writeln!(
+        output,
+        "fees    {total_fees} {currency}, and about {export_fees} for the export; at most {max_fees} in all if others fill the blocks"
+    )?;
     writeln!(
         output,
         "bonds   up to {max_bond} {currency} a job and {total_bond} in all, from the executors"

@@ -1,0 +1,37 @@
+# How a bulk write avoids raising its own fee
+
+**Problem.** 20,000 jobs with inputs of 4 KB were planned at 1,204.84 and burned 412,335.27. The client kept at least 24 chunks of 64 KiB pending, a block takes 16,
+and the fee rises with each block that leaves transactions waiting. At a minimum fee of 0.01 the rounding makes the first such block double it.
+
+| Option | Result |
+|---|---|
+| At most one block of bytes unconfirmed | Not built. A receipt takes 4 to 8 blocks, so an ordinary night would take several times as long |
+| A maximum fee in the transaction, or a pause until the fee is low | Rejected. A rival that fills blocks would stop the night |
+| Bytes by the wall clock alone | Not enough. Sends pile up while blocks are late, or while other lanes or execution time leave less than a block |
+| Bytes for each observed block, and a pause at a surcharge | Chosen |
+
+The sender gets 768 KiB for each block that it sees. At a surcharge it pauses and halves that rate, down to 128 KiB, which cannot fill a block.
+If the fee does not fall while it has nothing pending, or rises near that lowest rate, others are the cause. It then sends at the full rate for 64 blocks, and checks again.
+A write below 768 KiB reads nothing for this.
+
+**The simulation** in `pacing.rs` sends 80 MiB. The table has the mean multiple of the minimum fee, at a minimum of 0.01.
+
+| Chunks that a block takes | State seen after 2 blocks | 4 | 8 |
+|---|--:|--:|--:|
+| 12 or more | 1.00 | 1.00 | 1.00 |
+| 8 | 1.12 | 1.26 | 1.81 |
+| 6 | 1.17 | 1.36 | 1.98 |
+| 4 | 1.27 | 1.62 | 2.53 |
+
+So twice the minimum holds while the lane gets three eighths of a block. The test starts there: with less, the sender is not alone.
+A rival that fills every block slows it by 4%, and it then pays 735 times the minimum. The worst periodic rival, which fills 2 blocks in 11, slows it 5.4 times. The test allows 6, the ratio of the rates.
+
+**Wrong guesses.** The first version took only the exact lowest rate for others' load. Each free block raised the rate a little, so a rival that filled every second block
+held the sender near it for good. A step of 8 KiB a block also paid more than one of 4 KiB, and finished no sooner.
+
+**Measured** on four validators with blocks of 400 ms, on a busy machine:
+
+| Batch | Before | After |
+|---|---|---|
+| 20,000 jobs of 4 KB | 412,335.27 in 25 s, with blocks of 250 ms | 1,004.94, the minimum, in 62 s |
+| 40,000 jobs of 30 bytes, three times | 7.4, 5.6 and 5.7 s | 7.7, 5.6 and 5.7 s, at the same fees |
