@@ -11,7 +11,7 @@ if [ "${1-}" = --allow-nan ]; then
 fi
 
 # As on x86-64, char is signed and nothing is contracted to FMA.
-options=(-O2 -ffp-contract=off -fno-pie -ffunction-sections -I "$sdk_directory" -isystem "$sdk_directory/include")
+options=(-O2 -ffp-contract=off -fno-pie -ffunction-sections -I "$sdk_directory")
 if [ "$compiler" = gfortran ]; then options+=("-specs=$sdk_directory/fortran.specs"); else options+=(-fsigned-char); fi
 if [ "$compiler" = clang ]; then
     # By itself, clang may select the libraries of riscv64-unknown-elf-gcc.
@@ -26,10 +26,23 @@ else
     # allocation and hoisting constants out of loops would use more registers than x86-64 has.
     options+=(-mno-strict-align -mtune=thead-c906 -fno-schedule-insns -fno-move-loop-invariants)
 fi
-# Compilers would classify a number by ordering it, which fails the job for a NaN. fpclassify tests for a NaN first.
-options+=('-D__builtin_isfinite(number)=__builtin_fpclassify(0, 0, 1, 1, 1, (number))'
-    '-D__builtin_isnormal(number)=__builtin_fpclassify(0, 0, 1, 0, 0, (number))'
-    '-D__builtin_isinf(number)=__builtin_fpclassify(0, 1, 0, 0, 0, (number))')
+# Compilers would classify a number by ordering it, which fails the job for a NaN. A header of the SDK cannot prevent
+# that: a dependency file would name it, although it may be temporary. __gerdt_call evaluates its `builtin` only for a
+# constant or without math.h, which defines _MATH_H as 1. Otherwise it calls glibc's `function`, which uses fclass.
+options+=('-D__gerdt_paste(left, right)=left##right' '-D__gerdt_expand(left, right)=__gerdt_paste(left, right)'
+    '-D__gerdt_call(function, builtin, number)=__gerdt_expand(__gerdt_call, _MATH_H)(function, builtin, number)'
+    '-D__gerdt_call_MATH_H(function, builtin, number)=builtin'
+    '-D__gerdt_call1(function, builtin, number)=(__builtin_constant_p(number) ? builtin : __MATH_TG((number), function, (number)))'
+    '-D__builtin_isinf_sign(number)=__gerdt_call(__isinf, __builtin_isinf_sign(number), number)')
+# fpclassify tests for a NaN first, but the optimizer of clang joins its tests to an ordering again.
+if [ "$compiler" = clang ]; then
+    class='__gerdt_call(__fpclassify, __builtin_fpclassify(0, 1, 4, 3, 2, (number)), number)'
+    options+=("-D__builtin_isfinite(number)=($class > 1)" "-D__builtin_isnormal(number)=($class == 4)")
+else
+    options+=('-D__builtin_isfinite(number)=__builtin_fpclassify(0, 0, 1, 1, 1, (number))'
+        '-D__builtin_isnormal(number)=__builtin_fpclassify(0, 0, 1, 0, 0, (number))'
+        '-D__builtin_isinf(number)=__builtin_fpclassify(0, 1, 0, 0, 0, (number))')
+fi
 if [ "$compiler" != gfortran ]; then options+=(-fno-builtin-{finite,isinf}{,f,l}); fi
 if [ "$compiler" != clang ] && ! command -v "${command[0]}" >/dev/null; then
     echo "error: ${command[0]} is not installed; run: sudo apt-get install $compiler-riscv64-linux-gnu" >&2

@@ -4,6 +4,7 @@
 
 **Cause.** The SDK defined `__builtin_isinf_sign` as a statement expression, to evaluate its argument once.
 
-**Fix.** The SDK's `math.h` keeps the builtin for a constant, and otherwise calls glibc's function.
+**Fix.** The macro keeps the builtin for a constant, and otherwise calls glibc's function. Our first fix was a `math.h` in the SDK,
+but `-MD` then named a temporary file, on which the next `make` would stop.
 
-**Test.** `a_classified_constant_initializes_a_static_variable`.
+**Test.** `a_classified_constant_initializes_a_static_variable`, `a_model_that_includes_only_standard_headers_depends_on_no_file_of_the_sdk`.

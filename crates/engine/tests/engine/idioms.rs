@@ -241,6 +241,15 @@ fn the_sdk_compiles_old_standards_and_preprocessed_fortran() {
     }
 }
 
+/// `gerdt cc` removes its copy of the SDK, and `make` would then miss a file of it.
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_model_that_includes_only_standard_headers_depends_on_no_file_of_the_sdk() {
+    let rule = compile_guest("gerdt-cc", &["-M", "tests/classification.c"]);
+    let rule = String::from_utf8(rule).unwrap();
+    assert!(rule.contains("math.h") && !rule.contains("/sdk/"), "{rule}");
+}
+
 /// libgfortran is compiled with gcc's own `isfinite`, which orders the number.
 #[test]
 #[ignore = "needs g++ and gfortran for riscv64-linux-gnu"]
