@@ -5,13 +5,14 @@ use crate::{
     SubmissionError, SubmissionEvent, export::Exporter, run_files::RunRenderer,
 };
 use gerdt_client::{
-    BatchError, Client, ClientError, PaymentError, WaitingClient,
+    BatchError, Client, ClientError, PaymentError, TransferError, WaitingClient,
     files::{AtomicFile, FileError},
 };
 use gerdt_evidence::{EvidenceError, export_evidence, read_bundle, verify_evidence};
 use gerdt_payments::DetailRules;
 use gerdt_types::{
-    AccountId, Batch, BatchNumber, JobSpec, MAX_RUN_FILE_COUNT, hash_jobs, validate_csv_name,
+    AccountId, Batch, BatchNumber, JobSpec, MAX_RUN_FILE_COUNT, Refusal, hash_jobs,
+    validate_csv_name,
 };
 use jiff::{Timestamp, ZonedDateTime, tz::TimeZone};
 use parking_lot::Mutex;
@@ -104,6 +105,21 @@ impl HasErrorKind for SettleError {
             | Self::Export(ExportError::Batch(BatchError::Payment(PaymentError::AbortedBatch(
                 _,
             )))) => ErrorKind::NeedsDecision,
+            // No file is written, and no repetition succeeds until somebody acts.
+            Self::Submission(
+                SubmissionError::Batch(BatchError::Write(error))
+                | SubmissionError::Transfer(TransferError::Write(error)),
+            )
+            | Self::Export(
+                ExportError::Batch(BatchError::Write(error))
+                | ExportError::Unconfirmed(BatchError::Write(error)),
+            ) if matches!(
+                error.get_refusal(),
+                Some(Refusal::Key(_) | Refusal::InsufficientFunds { .. })
+            ) =>
+            {
+                ErrorKind::Refused
+            }
             Self::Submission(error) => error.get_kind(),
             Self::Export(error) => error.get_kind(),
             Self::NeedsApproval(_) => ErrorKind::NeedsApproval,
@@ -238,7 +254,9 @@ async fn attempt_night(
         }
         None => {
             submission
-                .submit_jobs(client, |event| on_event(SettleEvent::Submission(event)))
+                .submit_within_fee_limit(client, true, |event| {
+                    on_event(SettleEvent::Submission(event))
+                })
                 .await?
                 .number
         }

@@ -4,7 +4,7 @@ use gerdt_client::{
     BatchError, BatchPlan, BatchRequest, Client, Signer, SubmittedBatch, TransferError, UploadPlan,
     UploadProgress,
 };
-use gerdt_types::KeyRole;
+use gerdt_types::{Amount, KeyRole};
 use gerdt_vm::SharedData;
 use gerdt_vm::dataset::{CHUNK_BYTES, Dataset, compute_chunk_root};
 use std::{fs::File, io::Read, path::Path, sync::Arc};
@@ -51,6 +51,16 @@ impl Submission {
     pub async fn submit_jobs(
         &self,
         client: &Client,
+        on_event: impl FnMut(SubmissionEvent),
+    ) -> Result<SubmittedBatch, SubmissionError> {
+        self.submit_within_fee_limit(client, false, on_event).await
+    }
+
+    /// With `includes_export`, the key's daily fee limit must also cover the export of a new batch.
+    pub(crate) async fn submit_within_fee_limit(
+        &self,
+        client: &Client,
+        includes_export: bool,
         mut on_event: impl FnMut(SubmissionEvent),
     ) -> Result<SubmittedBatch, SubmissionError> {
         let Self { signer, request, allows_late_close, .. } = self;
@@ -59,7 +69,9 @@ impl Submission {
         let plan = self.plan_new_batch(client, upload.as_ref()).await?;
         if let Some(plan) = &plan {
             on_event(SubmissionEvent::Planned(plan));
-            client.validate_key_fees(signer, plan.funds.total_fees).await?;
+            let export_fees = if includes_export { plan.funds.export_fees.0 } else { 0 };
+            let fees = Amount(plan.funds.total_fees.0.saturating_add(export_fees));
+            client.validate_key_fees(signer, fees).await?;
         }
         match plan {
             _ if *allows_late_close => {}

@@ -68,6 +68,37 @@ async fn a_dataset_with_the_bank_details_is_not_uploaded() {
 }
 
 #[tokio::test]
+async fn a_fee_limit_that_excludes_the_export_refuses_the_night() {
+    let (exchange, owner) = (Exchange::start(create_genesis()).await, create_signer(0));
+    let (client, account) = (&exchange.client, owner.get_account());
+    let night = create_night("night", 1, &[10; 300], None);
+    let signer = gerdt_client::Signer { principal: Some(account), ..create_signer(20) };
+    let submission = Submission { signer, ..create_submission(&night) };
+    let set_fee_limit = async |limit| {
+        let mut policy = client.fetch_key_policy(account).await.unwrap();
+        let previous_digest = policy.compute_digest();
+        policy.keys.insert(submission.signer.get_public_key(), [KeyRole::Submitter].into());
+        policy.daily_fee_limit = limit;
+        client.submit_action(&owner, Action::SetKeys { previous_digest, policy }).await.unwrap();
+    };
+    let request = create_settle_request(&exchange, "night", None);
+    let settle_jobs = || run_with_timeout(settle_batch(client, &submission, &request, |_| {}));
+    let funds = submission.plan_jobs(client).await.unwrap().unwrap().funds;
+    set_fee_limit(funds.total_fees).await;
+    let balance = exchange.network.get_balance(account);
+    assert_eq!(settle_jobs().await.unwrap_err().get_kind(), ErrorKind::Refused);
+    assert_eq!(exchange.network.get_balance(account), balance);
+
+    submission.submit_jobs(client, |_| {}).await.unwrap();
+    exchange.settle_jobs(0, 0..300, true);
+    let error = settle_jobs().await.unwrap_err();
+    assert!(error.to_string().contains("daily_fee_limit"), "{error}");
+    assert_eq!(error.get_kind(), ErrorKind::Refused);
+    set_fee_limit(funds.total_fees + funds.export_fees).await;
+    assert_eq!(settle_jobs().await.unwrap().outcome, SettleOutcome::Complete);
+}
+
+#[tokio::test]
 async fn urls_of_another_service_are_no_outage() {
     let network = Network::start().await;
     let (client, foreign_reply) =

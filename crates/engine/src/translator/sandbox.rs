@@ -239,6 +239,9 @@ unsafe extern "C" fn handle_fault(signal: c_int, info: *mut libc::siginfo_t, con
     unsafe {
         let context = &mut (*context.cast::<libc::ucontext_t>()).uc_mcontext;
         let is_resolved = ACTIVE_STATE.get().as_ref().is_some_and(|state| match signal {
+            // A handler from another thread, such as Python's `faulthandler`, has restored this one and
+            // raised the signal again. The instruction repeats its fault once both have returned.
+            _ if (*info).si_code == libc::SI_TKILL && (*info).si_pid() == libc::getpid() => true,
             libc::SIGFPE if (*info).si_code == FPE_INTDIV => {
                 state.leave_translated_code(&mut context.gregs[libc::REG_RIP as usize])
             }

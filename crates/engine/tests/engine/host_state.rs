@@ -80,6 +80,59 @@ fn a_later_signal_handler_or_a_blocked_signal_stops_no_job() {
     }
 }
 
+/// Like Python's `faulthandler`, the new handler restores the previous one and raises the signal again.
+#[test]
+fn a_crash_reporter_that_another_thread_installs_during_a_run_stops_no_job() {
+    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+    static PREVIOUS_ACTION: std::sync::OnceLock<libc::sigaction> = std::sync::OnceLock::new();
+    static HAS_REPORTED: AtomicBool = AtomicBool::new(false);
+    extern "C" fn report_crash(signal: libc::c_int) {
+        HAS_REPORTED.store(true, SeqCst);
+        // SAFETY: The process has had this action.
+        unsafe {
+            libc::sigaction(signal, PREVIOUS_ACTION.get().unwrap(), std::ptr::null_mut());
+            libc::raise(signal);
+        }
+    }
+    if !enter_child_process(
+        "a_crash_reporter_that_another_thread_installs_during_a_run_stops_no_job",
+    ) {
+        return;
+    }
+    // Writes one word every 4 MiB, 100 times, with a delay before each.
+    let code = [
+        load_immediate(A0, get_data_address(1)),
+        load_immediate(A1, 4 << 20),
+        vec![addi(A2, ZERO, 100), addi(A3, ZERO, 1000), addi(A3, A3, -1), bne(A3, ZERO, -4)],
+        vec![sd(A2, A0, 0), add(A0, A0, A1), addi(A2, A2, -1), bne(A2, ZERO, -24), jal(ZERO, 0)],
+    ];
+    let elf = build_elf(&code.concat(), &[]);
+    let [mut job, _] = create_jobs(&elf, 400_000);
+    job.config.memory_bytes = MAX_MEMORY_BYTES / 2;
+    let job = JobDefinition { program: load_program(&elf, Engine::default()), ..job };
+    let expected = compute_output(job.clone()).trace;
+    // SAFETY: All-zero bytes are a valid action, and `report_crash` is async-signal-safe.
+    let install_reporter = || unsafe {
+        let [mut action, mut current]: [libc::sigaction; 2] = std::mem::zeroed();
+        (action.sa_sigaction, action.sa_flags) =
+            (report_crash as *const () as usize, libc::SA_NODEFER | libc::SA_ONSTACK);
+        while !HAS_REPORTED.load(SeqCst) {
+            libc::sigaction(libc::SIGSEGV, std::ptr::null(), &mut current);
+            if ![libc::SIG_DFL, action.sa_sigaction].contains(&current.sa_sigaction) {
+                PREVIOUS_ACTION.get_or_init(|| current);
+                libc::sigaction(libc::SIGSEGV, &action, std::ptr::null_mut());
+                std::thread::sleep(std::time::Duration::from_millis(100));
+            }
+        }
+    };
+    // SAFETY: This is the default action.
+    unsafe { libc::signal(libc::SIGSEGV, libc::SIG_DFL) };
+    std::thread::spawn(install_reporter);
+    while Engine::default() == Engine::Translator && !HAS_REPORTED.load(SeqCst) {
+        assert_eq!(compute_output(job.clone()).trace, expected);
+    }
+}
+
 /// Creates mappings until the process may add only about `spare_count`.
 fn exhaust_mappings(spare_count: usize) {
     const PAGE_BYTES: usize = 4096;
