@@ -16,12 +16,13 @@ On machine 4, its 200 seeds find six of the reported bugs by themselves: `direct
 We did not see them reach `repeated-munmap-destroys-files`, which has a fixed script. Long logs, stale outputs and truncation are outside the generator, in `idioms.rs`.
 
 It missed `created-tmp-directory-vanishes`, because it kept absolute paths away from `tmp` and `dev`, and a rewritten file's time, because it only compared times with 0.
-It now has both, and files in Linux's `/tmp`. That changed what its 200 seeds reach: one version lost the nested payout of machine 4, and the next the stack.
+It now has both, and files in Linux's `/tmp`, and finds both bugs in the runtime that had them. That changed what its 200 seeds reach: one version lost the nested payout of machine 4, and the next the stack.
 So each operation now also has a case of its own.
 
 It also found these, which nobody had reported. All are fixed:
 
 - `O_CREAT` with a final slash gave `EISDIR` before it had resolved the parent, and `rename` gave `ENOTDIR` likewise.
+- `stat(".")` in a removed directory gave `ENOENT` (seed 489). `rmdir(".")`, which we read beside it, succeeded.
 - An empty `readv` of a directory gave `EISDIR`.
 - `tmpfile` returned NULL if the dataset had a file `tmp`.
 - A removed file stayed mapped after its `munmap`, in the first version of that fix.

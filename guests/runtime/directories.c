@@ -158,6 +158,14 @@ static struct node *get_changeable_node(const struct lookup *lookup) {
     return lookup->file.node;
 }
 
+/* Whether the last component of `path` is a dot. */
+static bool ends_with_dot(const char *path) {
+    size_t end = get_length(path);
+    while (end && path[end - 1] == '/')
+        end--;
+    return end && path[end - 1] == '.' && (end == 1 || path[end - 2] == '/');
+}
+
 /* Programs delete the outputs of an earlier run, so an absent path needs no declaration here. */
 long remove_path(int directory, const char *path, int flags) {
     struct lookup lookup;
@@ -166,6 +174,8 @@ long remove_path(int directory, const char *path, int flags) {
         return error ?: get_absence_error(&lookup);
     if ((lookup.file.kind == DIRECTORY) != (flags == AT_REMOVEDIR))
         return flags ? -ENOTDIR : -EISDIR;
+    if (flags && ends_with_dot(path))
+        return -EINVAL;
     if (lookup.file.kind == PAYOUT) {
         validate_closed_payout();
         has_payout_file = false;

@@ -122,6 +122,18 @@ static bool append_path(char *name, const char *path, bool allows_root_parent, b
     return true;
 }
 
+/* Such a directory has no children, and its name may belong to another one by now. */
+static long look_up_removed_directory(struct node *directory, const char *path, struct lookup *lookup) {
+    while (*path == '/' || is_equal(path, ".") || strip_prefix(path, "./"))
+        path++;
+    if (matches_pattern("..", path))
+        fail_on_file(UNSUPPORTED_ARGUMENTS, __NR_openat, "a job cannot leave the removed directory ", directory->name);
+    if (*path)
+        return -ENOENT;
+    lookup->file = wrap_node(directory);
+    return 0;
+}
+
 static long look_up_path(int directory, const char *path, struct lookup *lookup, bool allows_root_parent) {
     struct node *start = *path == '/' ? NULL : working_directory;
     lookup->file.kind = ABSENT;
@@ -133,9 +145,9 @@ static long look_up_path(int directory, const char *path, struct lookup *lookup,
             return file.kind == ABSENT ? -EBADF : -ENOTDIR;
         start = file.node;
     }
-    if (start && start->is_removed)
-        return -ENOENT;
     copy_text(lookup->name, start ? start->name : "");
+    if (start && start->is_removed)
+        return look_up_removed_directory(start, path, lookup);
     lookup->is_in_linux_tree = *path == '/';
     bool is_complete = append_path(lookup->name, path, allows_root_parent, &lookup->is_in_linux_tree);
     struct file file = {.kind = ABSENT};

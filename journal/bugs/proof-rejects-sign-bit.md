@@ -8,3 +8,4 @@ The checker also did so for a single bit of any other floating-point result, suc
 **Fix.** It tests that the bit is that of a comparison. `guests/tests/invalid_flag.c`, which had been changed to avoid the rejection, adds two `double`s again.
 
 **Test.** `branches_on_one_bit_of_a_floating_point_result_agree`, `a_saturating_conversion_changes_no_rule_for_128_bit_numbers`.
+The first at first passed without the fix, because its stride of 100,001 steps was too short to be translated.

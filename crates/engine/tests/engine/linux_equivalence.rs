@@ -13,8 +13,8 @@ use gerdt_vm::dataset::Dataset;
 use gerdt_vm::{
     Declarations, JobFiles, MachineConfig, MachineVersion, SharedData, Status, Violation,
 };
-use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::command_lines::write_executable;
@@ -105,7 +105,7 @@ fn list_operations() -> impl Iterator<Item = &'static str> {
 fn for_each_case(run_case: impl Fn(&Case)) {
     for_each_seed(SEED_COUNT, |rng| run_case(&generate_case(rng, None)));
     for operation in list_operations() {
-        for_each_seed(1, |rng| run_case(&generate_case(rng, Some(operation))));
+        run_case(&generate_case(&mut ChaCha8Rng::seed_from_u64(0), Some(operation)));
     }
 }
 
@@ -286,6 +286,17 @@ fn a_repeated_munmap_spares_the_files_that_were_written_in_between() {
     let case = Case { files: Files::new(), is_flat: true, has_routine: false, script };
     assert_eq!(compare_with_qemu(&case, MachineVersion::V5), Ok(true));
     assert!(compare_with_qemu(&case, MachineVersion::V4).is_err());
+}
+
+/// The generator reaches the first `stat` once in hundreds of cases.
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu and qemu-riscv64"]
+fn a_dot_names_a_removed_directory_and_removes_none() {
+    let operations = "mkdir a,chdir a,remove .,remove @a/./,remove @a,mkdir @a,stat ./,list .,\
+        write_file b,mkdir .,remove .,list @a";
+    let script = String::from_iter(operations.split(',').map(|line| format!("{line} a 0 1 2\n")));
+    let case = Case { files: Files::new(), is_flat: true, has_routine: false, script };
+    assert_eq!(compare_with_qemu(&case, MachineVersion::V5), Ok(true));
 }
 
 /// The model's mappings lie above its files, and would split the memory of the routine in two.

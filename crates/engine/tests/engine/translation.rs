@@ -143,11 +143,11 @@ fn branches_on_one_bit_of_a_floating_point_result_agree() {
         [convert_to_integer, srli(A1, A1, 63)],
         [compare, andi(A1, A1, 1)],
     ] {
-        let count =
-            [addi(A0, A0, 1), sub(A0, ZERO, A0), addi(A0, A0, 3), convert_from_integer, add];
-        let branch = [beq(A1, ZERO, 8), sd(A1, SP, -8), sd(A1, SP, -16), jal(ZERO, -40)];
-        let code = [&count[..], &bit_test, &branch].concat();
-        compare_traces(&build_extended_elf(&code, &[]), 4, 100_001);
+        let count = [xori(A0, A0, -1), convert_from_integer, add];
+        let branch = [beq(A1, ZERO, 8), sd(A1, SP, -8), sd(A1, SP, -16)];
+        let mut code = [&count[..], &bit_test, &branch].concat().repeat(4);
+        code.push(jal(ZERO, -4 * code.len() as i32));
+        compare_traces(&build_extended_elf(&code, &[]), 4, 200_001);
     }
 }
 
@@ -252,5 +252,5 @@ fn code_that_is_absent_from_the_file_takes_no_tables() {
     elf[table_offset + 40..][..8].copy_from_slice(&(8u64 << 20).to_le_bytes());
     let size_bytes = load_program(&elf, Engine::default()).estimate_size_bytes();
     assert!(size_bytes < 20 << 20, "{size_bytes}");
-    compare_traces(&elf, 4, 100_001);
+    compare_traces(&elf, 4, 200_001);
 }
