@@ -34,4 +34,16 @@ One lying executor and one watcher with two threads each, production windows, on
 
 The watcher's executions set the pace in both, so it extended most windows first, and probably never reached the limit on pending traces.
 
+Later runs continued until every job was final, at load averages of 50 to 235 on 32 cores. In a *burst* the watcher has executed every job before the liar starts.
+The slow link has 400 kB/s each way, from the liar's start.
+
+| Lies | Validators | Link | Ended after | Final on a lie | Warnings |
+|---|---|---|---|---|---|
+| 40,000 with tiny traces | 31 | Fast | 420 s | 0 | None. The watcher took 1,442 MiB |
+| 48 with traces of 27 kB, in a burst | 4 | Slow | Under 200 s | 0 | None |
+| 4,000 with traces of 27 kB, in a burst | 4 | Slow | Stopped after 1,200 s, with 475 still extended or disputed | 0 | 3,474 jobs were named. The link carried 3.6 traces a second |
+| 40,000 with tiny traces, all claimed within 30 s | 4 | Slow | 309 s | 38,645 | `no job is protected`, from before the first was final. The watcher had read only 1,502 jobs, and named 960 |
+
+40,000 of the largest traces with 31 validators would need over 80 GB of disk on one machine, and were not run.
+
 **Wrong guess.** The timeout of a request first doubled up to 20 s. In virtual time, a claim then had no quorum 12 s after a partition had healed. It stops at 10 s.

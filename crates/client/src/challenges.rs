@@ -44,8 +44,9 @@ pub struct Challenge {
 struct Entry {
     challenge: Challenge,
     size_bytes: usize,
-    /// The validators of the current set that have admitted it, and those whose first reply was a refusal.
-    admission_count: AtomicUsize,
+    /// The URLs of each of the [`Targets::url_lists`] that have admitted it.
+    admission_counts: [AtomicUsize; 2],
+    /// The URLs whose first reply was a refusal.
     refusal_count: AtomicUsize,
     has_quorum: AtomicBool,
 }
@@ -79,10 +80,10 @@ impl ChallengeQueue {
         let mut handles = Vec::new();
         self.entries.send_if_modified(|entries| {
             for challenge in challenges {
-                let (admission_count, refusal_count, has_quorum) = Default::default();
+                let (admission_counts, refusal_count, has_quorum) = Default::default();
                 let size_bytes = get_encoded_length(&challenge.transaction);
                 let entry =
-                    Entry { challenge, size_bytes, admission_count, refusal_count, has_quorum };
+                    Entry { challenge, size_bytes, admission_counts, refusal_count, has_quorum };
                 let (number, entry) = (self.next_number.fetch_add(1, Relaxed), Arc::new(entry));
                 entries.insert(number, entry.clone());
                 handles.push(QueuedChallenge { number, entry, entries: self.entries.clone() });
@@ -98,7 +99,7 @@ impl QueuedChallenge {
         &self.entry.challenge.transaction
     }
 
-    /// Whether over two thirds of the client's validators say that they have admitted it.
+    /// Whether a quorum of the current validators say that they have admitted it.
     pub fn has_quorum(&self) -> bool {
         self.entry.has_quorum.load(Relaxed)
     }
@@ -113,24 +114,42 @@ impl Drop for QueuedChallenge {
     }
 }
 
+#[derive(PartialEq)]
+struct Targets {
+    /// The client's URLs, and each `rpc_url` if those are fewer than the validators, because they may all censor.
+    url_lists: Vec<BTreeSet<String>>,
+    quorum_count: usize,
+    max_faulty_count: usize,
+}
+
+impl Targets {
+    fn new(client: &Client) -> Self {
+        let validators = client.get_validators();
+        let (quorum_count, max_faulty_count, count) =
+            (validators.get_quorum_count(), validators.get_max_faulty_count(), validators.0.len());
+        let url_lists = client.list_independent_urls(validators, count);
+        Self { url_lists, quorum_count, max_faulty_count }
+    }
+}
+
 /// Runs a [`Sender`] for each URL of the changing validator set, while `entries` has any.
 async fn run_senders(client: Client, mut entries: watch::Receiver<Entries>) {
     while entries.wait_for(|entries| !entries.is_empty()).await.is_ok() {
-        let (urls, mut senders) = (client.shared.transport.get_urls(), JoinSet::new());
-        for url in &urls {
+        let (targets, mut senders) = (Arc::new(Targets::new(&client)), JoinSet::new());
+        for url in BTreeSet::from_iter(targets.url_lists.iter().flatten()) {
             let (client, url, entries) = (client.clone(), url.clone(), entries.clone());
             let (ready, delayed, next_number) = Default::default();
-            let url_count = urls.len();
+            let targets = targets.clone();
             senders.spawn(
-                Sender { client, url, url_count, entries, ready, delayed, next_number }.run_loop(),
+                Sender { client, url, targets, entries, ready, delayed, next_number }.run_loop(),
             );
         }
-        while !entries.borrow().is_empty() && client.shared.transport.get_urls() == urls {
+        while !entries.borrow().is_empty() && Targets::new(&client) == *targets {
             sleep(RETRY_DELAY).await;
         }
         senders.shutdown().await;
         for entry in entries.borrow().values() {
-            entry.admission_count.store(0, Relaxed);
+            entry.admission_counts.iter().for_each(|count| count.store(0, Relaxed));
             entry.has_quorum.store(false, Relaxed);
         }
     }
@@ -153,7 +172,7 @@ type Batch = Vec<(SendKey, Arc<Entry>)>;
 struct Sender {
     client: Client,
     url: String,
-    url_count: usize,
+    targets: Arc<Targets>,
     entries: watch::Receiver<Entries>,
     ready: BTreeSet<SendKey>,
     /// With the time at which each is ready again.
@@ -243,13 +262,16 @@ impl Sender {
     }
 
     fn record_admissions(&mut self, batch: Batch, admissions: Vec<Admission>) {
-        let (now, max_faulty_count) = (Instant::now(), (self.url_count - 1) / 3);
+        let (now, max_faulty_count) = (Instant::now(), self.targets.max_faulty_count);
         for ((mut key, entry), admission) in batch.into_iter().zip(admissions) {
             let mut delay = RESEND_INTERVAL;
             match admission {
                 Admission::Pending if !key.is_admitted => {
-                    let count = entry.admission_count.fetch_add(1, Relaxed) + 1;
-                    entry.has_quorum.fetch_or(count >= self.url_count - max_faulty_count, Relaxed);
+                    let lists = self.targets.url_lists.iter().zip(&entry.admission_counts);
+                    for (_, count) in lists.filter(|(urls, _)| urls.contains(&self.url)) {
+                        let count = count.fetch_add(1, Relaxed) + 1;
+                        entry.has_quorum.fetch_or(count >= self.targets.quorum_count, Relaxed);
+                    }
                     (key.is_admitted, key.reply_count) = (true, 0);
                 }
                 Admission::Pending if entry.challenge.is_durable => {

@@ -7,11 +7,17 @@ use gerdt_types::certificate::ConsensusKey;
 use gerdt_types::{Genesis, PROTOCOL_VERSION, Parameters, SecretKey, ValidatorInfo, ValidatorSet};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const STEP: Duration = Duration::from_millis(20);
 const ROUND_TRIP: Duration = Duration::from_millis(40);
 pub const FAST_BYTES_PER_S: usize = 100_000_000;
+/// 300 kbit/s, the slowest link that the manual names.
+pub const DOCUMENTED_BYTES_PER_S: usize = 37_500;
+const POLL_REQUEST_BYTES: usize = 512;
+const POLL_REPLY_BYTES: usize = 2 << 10;
+const POLL_INTERVAL: Duration = Duration::from_secs(4);
+const MAX_POLL_DURATION: Duration = Duration::from_secs(3);
 
 type Handler = Box<dyn Fn(usize, &str, &[u8]) -> Vec<u8> + Send + Sync>;
 
@@ -76,13 +82,73 @@ impl SimulatedNetwork {
             requests: Mutex::default(),
             handler: Box::new(handler),
         });
-        let mut client =
-            Client::new(create_genesis(validator_count), ClientOptions::default()).unwrap();
+        let client = network.create_client(Vec::new());
+        (network, client)
+    }
+
+    /// Each of `validator_urls` ends with the index of its validator.
+    pub fn create_client(self: &Arc<Self>, validator_urls: Vec<String>) -> Client {
+        let genesis = create_genesis(self.validator_rates.lock().len());
+        let options = ClientOptions { validator_urls, ..ClientOptions::default() };
+        let mut client = Client::new(genesis, options).unwrap();
         let seed: u64 = std::env::var("GERDT_LINK_SEED").map_or(0, |text| text.parse().unwrap());
         Arc::get_mut(&mut client.shared).unwrap().archive_seed =
             gerdt_types::hash_value("seed", &seed);
-        assert!(client.shared.transport.simulated_network.set(network.clone()).is_ok());
-        (network, client)
+        assert!(client.shared.transport.simulated_network.set(self.clone()).is_ok());
+        client
+    }
+
+    /// Returns the rate of a third of the validators, and whether the link is fast at first, for each case of a test.
+    pub fn list_cases() -> impl Iterator<Item = (usize, bool)> {
+        [FAST_BYTES_PER_S, 5000, 0].into_iter().flat_map(|rate| [(rate, false), (rate, true)])
+    }
+
+    pub fn slow_down_third(&self, bytes_per_s: usize) {
+        let mut rates = self.validator_rates.lock();
+        let count = (rates.len() - 1) / 3;
+        rates[1..=count].fill(bytes_per_s);
+    }
+
+    /// Slows `link` to `bytes_per_s`, and runs `task` beside polls. It must succeed with at most twice
+    /// `fast_bytes`, in the time that those take, and leave the polls prompt. Returns the measurements.
+    pub async fn check_slow_transfer(
+        &self,
+        link: &Mutex<Link>,
+        bytes_per_s: usize,
+        fast_bytes: usize,
+        task: impl Future<Output = bool>,
+    ) -> Result<String, String> {
+        let (start, start_bytes) = (Instant::now(), link.lock().total_bytes);
+        link.lock().bytes_per_s = bytes_per_s;
+        let (mut max_poll_duration, mut poll_bytes) = (Duration::ZERO, 0);
+        let polls = async {
+            loop {
+                sleep(POLL_INTERVAL).await;
+                let start = Instant::now();
+                for (direction, size_bytes) in
+                    [(&self.uplink, POLL_REQUEST_BYTES), (&self.downlink, POLL_REPLY_BYTES)]
+                {
+                    transfer_bytes(direction, FAST_BYTES_PER_S, size_bytes, |_| {}).await;
+                    poll_bytes += if std::ptr::eq(direction, link) { size_bytes } else { 0 };
+                }
+                max_poll_duration = max_poll_duration.max(start.elapsed());
+            }
+        };
+        let max_duration = Duration::from_secs_f64(2.0 * fast_bytes as f64 / bytes_per_s as f64);
+        let is_complete = tokio::select! {
+            biased;
+            is_complete = task => is_complete,
+            () = sleep(max_duration) => false,
+            never = polls => never,
+        };
+        let factor =
+            (link.lock().total_bytes - start_bytes - poll_bytes) as f64 / fast_bytes as f64;
+        let text = format!(
+            "complete: {is_complete}, {:.0?} of {max_duration:.0?}, {factor:.2} times the bytes, polls of up to {max_poll_duration:.1?}",
+            start.elapsed()
+        );
+        let is_ok = is_complete && factor <= 2.0 && max_poll_duration <= MAX_POLL_DURATION;
+        if is_ok { Ok(text) } else { Err(text) }
     }
 
     pub async fn post_bytes(
@@ -145,7 +211,7 @@ fn create_genesis(validator_count: usize) -> Genesis {
             consensus_key: key.get_public_key(),
             proof_of_possession: key.create_proof_of_possession(&operator_key),
             peer_address: format!("127.0.0.1:1{index}"),
-            rpc_url: format!("http://127.0.0.1:0/{index}"),
+            rpc_url: format!("http://validator.invalid/{index}"),
         }
     });
     Genesis {

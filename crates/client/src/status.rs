@@ -125,7 +125,7 @@ impl Client {
 
     /// Returns the client's URLs, and each `rpc_url` if those are fewer than `min_count`. Two URLs may
     /// name one validator, so each list needs its own count.
-    fn list_independent_urls(
+    pub(crate) fn list_independent_urls(
         &self,
         validators: ValidatorSet,
         min_count: usize,

@@ -112,3 +112,21 @@ async fn a_quorum_needs_distinct_validators_and_forms_after_an_outage() {
     sleep(Duration::from_secs(12)).await;
     assert!(handles[0].has_quorum());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_client_with_few_urls_needs_the_quorum_of_the_whole_set() {
+    // The first is an alias of validator 0, and the second its `rpc_url`.
+    for urls in
+        [&["http://alias.invalid/0"][..], &["http://alias.invalid/0", "http://validator.invalid/0"]]
+    {
+        for (reachable_count, expected) in [(1, false), (2, false), (3, true)] {
+            let (network, ..) = start_network(4, |_| Admission::Pending);
+            network.validator_rates.lock()[reachable_count..].fill(0);
+            let client = network.create_client(urls.iter().map(|&url| url.into()).collect());
+            let queue = ChallengeQueue::start(client);
+            let handles = queue.push_challenges(create_claims(1, true));
+            sleep(Duration::from_secs(10)).await;
+            assert_eq!(handles[0].has_quorum(), expected, "{urls:?}, {reachable_count}");
+        }
+    }
+}
