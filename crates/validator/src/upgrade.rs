@@ -134,6 +134,10 @@ pub(crate) fn validate_frozen_block(
     if activated_version >= Some(LIVE_ROW_VERSION) && find_migration_version(block).is_none() {
         return Err("refusing an activation block that has other transactions".into());
     }
+    // Such a block is executed if it wins without this vote, but that migration loses former event names.
+    if let Some(version @ LIVE_ROW_VERSION..PROTOCOL_VERSION) = activated_version {
+        return Err(format!("refusing an activation block: version {version} is superseded"));
+    }
     // The release of `active_version` could not decode such a block.
     if frozen.get_min_protocol_version() > active_version {
         return Err(format!("refusing a block with an action after version {active_version}"));

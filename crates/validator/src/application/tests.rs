@@ -130,7 +130,7 @@ fn an_old_block_gets_a_vote_only_if_its_release_would_vote_and_only_before_the_a
             (vec![], vec![retired.clone()], true),
             (vec![], vec![abort.clone()], false),
             (vec![activate(4), retired.clone()], vec![abort.clone()], true),
-            (vec![], vec![activate(LIVE_ROW_VERSION)], true),
+            (vec![], vec![activate(LIVE_ROW_VERSION)], false),
             (vec![], vec![activate(LIVE_ROW_VERSION), retired.clone()], false),
             (vec![activate(LIVE_ROW_VERSION)], vec![retired.clone()], false),
             (vec![], vec![activate(PROTOCOL_VERSION)], true),
