@@ -3,7 +3,7 @@
 use super::{HolderPosition, ShardStore};
 use gerdt_store::Snapshot;
 use gerdt_types::storage::{
-    EncodingNumber, GROUP_SIZE, ShardCommitment, get_group_bit, load_number_ranges,
+    EncodingNumber, EncodingSubject, GROUP_SIZE, ShardCommitment, get_group_bit, load_number_ranges,
 };
 use gerdt_types::tables::{AcknowledgementGroups, Encodings, Table};
 use gerdt_types::{Height, KeyRange, StateRead, TableRead};
@@ -106,7 +106,10 @@ impl RepairPlanner {
                 continue;
             }
             self.incomplete_numbers.insert(number);
+            let is_index = matches!(encoding.subject, EncodingSubject::Index { .. });
             let is_due = match encoding.dispersed_height {
+                // It is invalid until its packs are stored, and a repair gives up on a bad encoding.
+                Some(_) if is_index && !encoding.is_stored() => false,
                 Some(height) => height + GRACE_BLOCKS <= state.get_height(),
                 // Its uploader stopped part-way, and the repair completes the quorum (R8).
                 None if encoding.is_overdue => true,
@@ -118,5 +121,39 @@ impl RepairPlanner {
             plan.due_numbers.extend(is_due.then_some(number));
         }
         Ok(plan)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gerdt_store::{MemoryDisk, Store, StoreConfig};
+    use gerdt_types::data::{DataEncoding, DataName, FIRST_DATA_NUMBER};
+    use gerdt_types::{Changes, Hash, PublicKey, encode, tables::NextDataNumbers};
+    use std::sync::Arc;
+
+    #[test]
+    fn an_index_is_repaired_only_once_it_is_stored() {
+        let store = Store::open_on_disk(MemoryDisk::default(), StoreConfig::default()).unwrap();
+        let shards = ShardStore::open(Arc::new(MemoryDisk::default())).unwrap();
+        let mut planner = RepairPlanner::new(HolderPosition { index: 0, holder_count: 4 });
+        let index = DataEncoding {
+            indexed_name: Some(DataName::Dataset(Hash([1; 32]))),
+            content_root: Hash([2; 32]),
+            size_bytes: 100,
+            shards: ShardCommitment { shard_count: 4, root: Hash([3; 32]) },
+        };
+        let mut row = index.create_row(PublicKey([0; 32]), 0);
+        for height in 0..=GRACE_BLOCKS + 1 {
+            let is_stored = height > GRACE_BLOCKS;
+            (row.dispersed_height, row.validated_height) = (Some(0), is_stored.then_some(height));
+            let rows = Changes::from([
+                (Encodings::encode_key(&FIRST_DATA_NUMBER), Some(encode(&row))),
+                (NextDataNumbers::encode_key(&()), Some(encode(&(FIRST_DATA_NUMBER + 1)))),
+            ]);
+            store.commit(height, &rows, &Changes::new()).unwrap();
+            let plan = planner.plan_pass(&shards, &store.get_snapshot()).unwrap();
+            assert_eq!((plan.missing_count, plan.due_numbers.len()), (1, usize::from(is_stored)));
+        }
     }
 }
