@@ -1,9 +1,10 @@
 //! Encodes a whole result and sends its shards, for a worker that cannot do so itself: one with a
-//! slow link or no route to the holders, or one of release 0.3.0.
+//! slow link or no route to the holders.
 
 use super::routes::{HandlerError, create_refusal};
 use super::uploads::{UPLOAD_TIMEOUT, admit_transfer, prepare_upload};
 use super::{Holders, Service};
+use crate::rpc::Holder;
 use axum::http::StatusCode;
 use gerdt_client::{ShardSender, encode_result};
 use gerdt_types::TableRead;
@@ -23,6 +24,7 @@ impl Holders {
 
 pub(super) async fn handle_result_offer(
     service: Arc<Service>,
+    _: Holder,
     ResultOffer { min_height, number }: ResultOffer,
 ) -> Result<OfferReply, HandlerError> {
     let deadline = Instant::now() + OFFER_TIMEOUT;
@@ -41,15 +43,15 @@ pub(super) async fn handle_result_offer(
     if !is_needed(&encoding) {
         return Ok(OfferReply::Held);
     }
-    service.result_reservations.reserve_capacity(number, admission?);
-    Ok(OfferReply::Accepted)
+    // A reservation would let anyone hold the capacity without an upload.
+    admission.map(|_| OfferReply::Accepted)
 }
 
 pub(super) async fn handle_result_upload(
     service: Arc<Service>,
+    _: Holder,
     ResultUpload { min_height, number, result }: ResultUpload,
 ) -> Result<(), HandlerError> {
-    let reservation = service.result_reservations.take_reservation(number);
     let deadline = Instant::now() + UPLOAD_TIMEOUT;
     let (state, holders) = prepare_upload(&service, min_height, deadline).await?;
     let encoding = state.get_row::<Encodings>(&number)?.ok_or_else(|| {
@@ -67,10 +69,7 @@ pub(super) async fn handle_result_upload(
         return Err(create_mismatch());
     }
     let sender = holders.get_sender();
-    let permit = match reservation {
-        Some(permit) => permit,
-        None => admit_transfer(&service, sender.acquire_capacity(&encoding), deadline).await?,
-    };
+    let permit = admit_transfer(&service, sender.acquire_capacity(&encoding), deadline).await?;
     let shards = encode_result(&result, encoding.shards).ok_or_else(create_mismatch)?;
     drop(result);
     service.dispersal_count.fetch_add(1, Ordering::Relaxed);

@@ -23,6 +23,7 @@ mod routes;
 mod scrub;
 mod shard_log;
 mod shard_store;
+mod shard_window;
 mod shared_inputs;
 mod uploads;
 mod withdrawal;
@@ -44,6 +45,7 @@ use gerdt_types::tables::ShardHolders;
 use gerdt_types::{Height, TableRead};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use shard_window::ShardWindow;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
@@ -97,9 +99,8 @@ struct Service {
     data_dir: PathBuf,
     client: Client,
     /// Bounds the shards whose offers are accepted, in bytes.
-    shard_window: Arc<Semaphore>,
+    shard_window: ShardWindow,
     shard_reservations: Reservations,
-    result_reservations: Reservations,
     /// The results that this process has sent to their holders.
     dispersal_count: AtomicU64,
     shards: ShardStore,
@@ -170,9 +171,8 @@ fn open_service(
         config,
         data_dir: data_dir.to_owned(),
         client: node.create_client()?,
-        shard_window: Semaphore::new(uploads::SHARD_WINDOW_BYTES).into(),
+        shard_window: ShardWindow::new(uploads::SHARD_WINDOW_BYTES),
         shard_reservations: Reservations::default(),
-        result_reservations: Reservations::default(),
         dispersal_count: AtomicU64::default(),
         shards: ShardStore::open(open_disk("shards")?).context("cannot open the shard log")?,
         data_files: DataFileStore::open(open_disk("data_files")?)?,

@@ -96,7 +96,7 @@ impl<'a> Repair<'a> {
             self.service.run_blocking(plan_pass).await?;
         self.is_withdrawn = is_withdrawn;
         self.publish_status(missing_count)?;
-        if self.service.shard_window.available_permits() == 0
+        if self.service.shard_window.has_waiting_offer()
             && self.deferred_pass_count < MAX_DEFERRED_PASS_COUNT
         {
             self.deferred_pass_count += 1;

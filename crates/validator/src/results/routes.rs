@@ -7,7 +7,7 @@ use super::faults::is_transient;
 use super::uploads::{UPLOAD_TIMEOUT, handle_shard_offer, handle_shard_upload};
 use super::{Holders, Service};
 use crate::rpc::{
-    ApiError, Caller, Encoding, EvictionScope, MemoryBudget, decode_limited_request,
+    ApiError, Caller, Encoding, EvictionScope, Holder, MemoryBudget, decode_limited_request,
     wait_for_min_height,
 };
 use axum::routing::{MethodRouter, post};
@@ -131,7 +131,7 @@ pub(super) fn create_archive_routes(context: (Arc<Service>, Handle)) -> Router {
 fn create_route<Input, Output, F>(
     (service, runtime): (Arc<Service>, Handle),
     max_body_bytes: usize,
-    handle_request: fn(Arc<Service>, Input) -> F,
+    handle_request: fn(Arc<Service>, Holder, Input) -> F,
 ) -> MethodRouter
 where
     Input: StorageRequest,
@@ -152,8 +152,9 @@ where
             true => Some(service.download_queue.acquire_position(&caller).await),
             false => None,
         };
+        let holder = caller.get_holder();
         let create_response = async move {
-            let outcome = handle_request(service.clone(), input).await;
+            let outcome = handle_request(service.clone(), holder, input).await;
             match outcome {
                 Ok(output) => {
                     // Large downloads of one address would evict each other before any is complete.
@@ -182,6 +183,7 @@ where
 
 async fn handle_shard_download(
     service: Arc<Service>,
+    _: Holder,
     numbers: Vec<EncodingNumber>,
 ) -> Result<Vec<Vec<Shard>>, HandlerError> {
     let (state, mut encodings) = (service.node.get_executed_state(), Vec::new());
@@ -244,6 +246,7 @@ fn select_served_shards(
 
 async fn handle_chunk_download(
     service: Arc<Service>,
+    _: Holder,
     id: ChunkId,
 ) -> Result<Vec<u8>, HandlerError> {
     let _permit = service.read_permits.acquire().await?;
@@ -262,6 +265,7 @@ async fn handle_chunk_download(
 
 async fn handle_page_download(
     service: Arc<Service>,
+    _: Holder,
     hashes: Vec<Hash>,
 ) -> Result<Vec<Option<Vec<u8>>>, HandlerError> {
     let _permit = service.read_permits.acquire().await?;

@@ -2,15 +2,14 @@
 
 use super::routes::{HandlerError, create_refusal};
 use super::{Holders, Service};
+use crate::rpc::Holder;
 use axum::http::StatusCode;
-use futures::FutureExt;
 use gerdt_client::compute_max_holder_bytes;
 use gerdt_store::Snapshot;
 use gerdt_types::storage::{EncodingNumber, MAX_OFFERED_COUNT, ShardOffer, ShardUpload};
 use gerdt_types::tables::Encodings;
 use gerdt_types::{Height, TableRead};
 use std::sync::Arc;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Duration, Instant, timeout_at};
 
 /// The shards that are on their way to this validator. It is twice the bytes in flight on 1 Gbit/s
@@ -44,11 +43,11 @@ pub(super) async fn prepare_upload(
 }
 
 /// Waits for `capacity`, and then for the final blocks to execute, which a transfer would delay.
-pub(super) async fn admit_transfer(
+pub(super) async fn admit_transfer<Permit>(
     service: &Service,
-    capacity: impl Future<Output = OwnedSemaphorePermit>,
+    capacity: impl Future<Output = Permit>,
     deadline: Instant,
-) -> Result<OwnedSemaphorePermit, HandlerError> {
+) -> Result<Permit, HandlerError> {
     let create_error = |reason| create_refusal(StatusCode::SERVICE_UNAVAILABLE, reason);
     let permit = (timeout_at(deadline, capacity).await)
         .map_err(|_| create_error("the validator has too many uploads in progress"))?;
@@ -60,6 +59,7 @@ pub(super) async fn admit_transfer(
 
 pub(super) async fn handle_shard_offer(
     service: Arc<Service>,
+    holder: Holder,
     ShardOffer { min_height, mut numbers }: ShardOffer,
 ) -> Result<Vec<EncodingNumber>, HandlerError> {
     if numbers.len() > MAX_OFFERED_COUNT {
@@ -80,9 +80,7 @@ pub(super) async fn handle_shard_offer(
     }
     drop(state);
     if let Some(&first_number) = numbers.first() {
-        let size_bytes = size_bytes.min(SHARD_WINDOW_BYTES) as u32;
-        let capacity = service.shard_window.clone().acquire_many_owned(size_bytes);
-        let capacity = capacity.map(|permit| permit.expect("the semaphore stays open"));
+        let capacity = service.shard_window.acquire_permit(holder, size_bytes);
         let permit = admit_transfer(&service, capacity, deadline).await?;
         service.shard_reservations.reserve_capacity(first_number, permit);
     }
@@ -91,6 +89,7 @@ pub(super) async fn handle_shard_offer(
 
 pub(super) async fn handle_shard_upload(
     service: Arc<Service>,
+    _: Holder,
     ShardUpload { min_height, shards }: ShardUpload,
 ) -> Result<(), HandlerError> {
     let _reservation = shards.first().map(|row| service.shard_reservations.take_reservation(row.0));

@@ -2,7 +2,7 @@
 
 use super::body_timeout::require_progress;
 use super::budget::{EvictionScope, Reservation, create_overload_error};
-use super::{ApiError, Caller};
+use super::{ApiError, Caller, Holder};
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::http::{StatusCode, header::CONTENT_LENGTH, header::CONTENT_TYPE};
@@ -122,7 +122,8 @@ async fn read_body(
         }
         Ok(chunk)
     });
-    let mut chunks = pin!(require_progress(chunks, length_bytes));
+    let is_anonymous = reservation.holder.is_none_or(Holder::is_anonymous);
+    let mut chunks = pin!(require_progress(chunks, length_bytes, is_anonymous));
     let (eviction, mut buffer) = (CancellationToken::new(), Vec::new());
     while let Some(chunk) = eviction.run_until_cancelled(chunks.try_next()).await {
         let Some(chunk) = chunk? else {
@@ -156,7 +157,6 @@ async fn read_body(
 mod tests {
     use super::*;
     use crate::rpc::MemoryBudget;
-    use crate::rpc::identity::Holder;
     use std::time::Duration;
 
     #[tokio::test]
@@ -230,6 +230,29 @@ mod tests {
                 expected.map_err(|elapsed_s| (StatusCode::REQUEST_TIMEOUT, elapsed_s)),
                 "{kib_per_s} KiB/s"
             );
+        }
+    }
+
+    /// The largest shard, on a quarter of a link of 300 kbit/s.
+    #[tokio::test(start_paused = true)]
+    async fn only_a_large_body_with_a_credential_may_arrive_slowly() {
+        const CHUNK_BYTES: usize = 8 << 10;
+        const BODY_BYTES: usize = 16 << 20;
+        let account = Holder::Account(gerdt_types::PublicKey([1; 32]));
+        for (holder, interval_s, expected) in [
+            (account, 1, true),
+            (account, 3, false),
+            (Holder::Address([127, 0, 0, 1].into()), 1, false),
+        ] {
+            let chunks =
+                futures::stream::iter(0..BODY_BYTES / CHUNK_BYTES).then(move |_| async move {
+                    tokio::time::sleep(Duration::from_secs(interval_s)).await;
+                    std::io::Result::Ok(vec![0; CHUNK_BYTES])
+                });
+            let mut reservation = MemoryBudget::new(BODY_BYTES).create_reservation();
+            reservation.holder = Some(holder);
+            let result = read_body(Body::from_stream(chunks), &mut reservation, BODY_BYTES).await;
+            assert_eq!(result.is_ok(), expected, "{holder:?}, {interval_s} s");
         }
     }
 

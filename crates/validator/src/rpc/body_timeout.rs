@@ -13,12 +13,15 @@ const MIN_PROGRESS_BYTES: usize = 64 << 10;
 /// Fails `chunks`, of at most `length_bytes`, once too few bytes arrive within [`BODY_TIMEOUT`].
 ///
 /// A sender can reserve [`GROWTH_FACTOR`] times the bytes that it has sent. Keeping that memory for
-/// another period takes as many bytes as reserving it again, so a slow sender gains nothing.
+/// another period takes an anonymous one as many bytes as reserving it again, so it gains nothing by
+/// being slow. An account may be on a slow link, and other accounts evict what exceeds its share.
 pub(super) fn require_progress(
     chunks: impl Stream<Item = Result<Bytes, ApiError>> + Unpin,
     length_bytes: usize,
+    is_anonymous: bool,
 ) -> impl Stream<Item = Result<Bytes, ApiError>> {
-    let min_bytes = MIN_PROGRESS_BYTES.max(length_bytes / GROWTH_FACTOR);
+    let min_bytes =
+        MIN_PROGRESS_BYTES.max(if is_anonymous { length_bytes / GROWTH_FACTOR } else { 0 });
     let state = (chunks, Instant::now(), 0);
     stream::try_unfold(state, move |(mut chunks, mut start, mut period_bytes)| async move {
         let Ok(result) = timeout_at(start + BODY_TIMEOUT, chunks.try_next()).await else {

@@ -8,7 +8,7 @@ use gerdt_types::{api::Credential, limits::MAX_QUERY_WAIT_MS};
 use hyper::header::HeaderValue;
 use parking_lot::Mutex;
 use std::{net::IpAddr, num::NonZeroUsize, sync::Arc, time::Duration};
-use tokio::{net::TcpStream, time::Instant};
+use tokio::{net::TcpStream, sync::Semaphore, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 /// A connection closes after this time without a request.
@@ -70,6 +70,8 @@ pub(super) struct Connection {
     pub address: Identity,
     /// Cancelling it closes the connection.
     pub disconnection: CancellationToken,
+    /// With HTTP/2, it holds one body whatever funds the holders of the shared buffers have.
+    pub own_buffer: Arc<Semaphore>,
     state: Mutex<ConnectionState>,
 }
 
@@ -86,7 +88,8 @@ impl Connection {
             last_request_time: Instant::now(),
         });
         let (address, disconnection) = (Identity::from_address(address), CancellationToken::new());
-        let connection = Self { socket, pool, address, disconnection, state };
+        let own_buffer = Semaphore::new(1).into();
+        let connection = Self { socket, pool, address, disconnection, own_buffer, state };
         connection.acquire_anonymous_slot(&mut connection.state.lock());
         connection
     }

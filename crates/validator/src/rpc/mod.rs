@@ -22,6 +22,7 @@ pub(crate) use budget::{EvictionScope, MemoryBudget};
 pub use credentials::ApiConfig;
 pub(crate) use error::ApiError;
 pub(crate) use fairness::{FairQueue, WorkQueue};
+pub(crate) use identity::Holder;
 pub use listener::serve_connections;
 pub(crate) use request::Caller;
 pub(crate) use routes::wait_for_min_height;

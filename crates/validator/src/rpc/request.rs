@@ -1,7 +1,7 @@
 //! Gives each request an identity and a slot, which it holds until its reply is sent.
 
 use super::slots::{EvictionOrder, SharedSlotTable, Slot, SlotTable};
-use super::{ApiError, connection::Connection, identity::Identity};
+use super::{ApiError, connection::Connection, identity::Holder, identity::Identity};
 use crate::follower::{BLOCKS_PATH, STATE_SYNC_PATH};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, body::Body};
@@ -16,8 +16,8 @@ use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{Request, StatusCode, Version};
 use std::sync::{Arc, Weak};
 use std::{io, time::Duration};
-use tokio::io::Interest;
-use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use tokio::{io::Interest, sync::OwnedSemaphorePermit};
+use tokio_util::{either::Either, sync::CancellationToken, task::AbortOnDropHandle};
 use tower::ServiceExt;
 
 pub(super) const MAX_ANONYMOUS_REQUEST_COUNT: usize = 4096;
@@ -52,6 +52,10 @@ pub struct Caller {
 }
 
 impl Caller {
+    pub(crate) fn get_holder(&self) -> Holder {
+        self.identity.holder
+    }
+
     /// Moves the request and its connection to the end of their eviction orders.
     pub(super) fn renew_slot(&self) {
         if let Some((slot, eviction, connection)) = &self.slot {
@@ -76,10 +80,13 @@ impl Drop for ActiveRequest {
     }
 }
 
+/// The own buffer of an HTTP/2 connection, or a shared one.
+type Buffer = Either<OwnedSemaphorePermit, Slot>;
+
 /// Part of a reply, which holds its request's slot until the connection has written or dropped it.
 struct UnsentBytes {
     bytes: Bytes,
-    _request: Arc<(Arc<Slot>, Option<Slot>, ActiveRequest)>,
+    _request: Arc<(Arc<Slot>, Option<Buffer>, ActiveRequest)>,
 }
 
 impl AsRef<[u8]> for UnsentBytes {
@@ -107,19 +114,25 @@ impl RequestService {
         }
     }
 
-    /// Returns the buffer slot that `head_bytes` and `body` need, or `None` if they get none.
+    /// Returns the buffer that `head_bytes` and `body` need, or `None` if they get none.
     fn acquire_buffer(
         &self,
-        identity: Identity,
+        (identity, connection, version): (Identity, &Connection, Version),
         head_bytes: usize,
         body: &impl hyper::body::Body,
         eviction: &CancellationToken,
-    ) -> Option<Option<Slot>> {
+    ) -> Option<Option<Buffer>> {
         let max_bytes = (MAX_UNCOUNTED_BYTES as u64).checked_sub(head_bytes as u64);
         if body.size_hint().upper().is_some_and(|size_bytes| Some(size_bytes) <= max_bytes) {
             return Some(None);
         }
-        Slot::acquire(&self.buffer_slots, MAX_BUFFER_COUNT, identity, eviction.clone()).map(Some)
+        if version == Version::HTTP_2
+            && let Ok(permit) = connection.own_buffer.clone().try_acquire_owned()
+        {
+            return Some(Some(Either::Left(permit)));
+        }
+        let slot = Slot::acquire(&self.buffer_slots, MAX_BUFFER_COUNT, identity, eviction.clone())?;
+        Some(Some(Either::Right(slot)))
     }
 
     /// Runs `request` in its own task. In that of its connection it could hold a position of a shared
@@ -163,7 +176,8 @@ impl RequestService {
         };
         let headers = request.headers().iter();
         let head_bytes = headers.map(|(name, value)| name.as_str().len() + value.len()).sum();
-        let Some(buffer) = self.acquire_buffer(identity, head_bytes, request.body(), &eviction)
+        let origin = (identity, &*connection, version);
+        let Some(buffer) = self.acquire_buffer(origin, head_bytes, request.body(), &eviction)
         else {
             return Ok(refuse_evicted_request(version).await);
         };
@@ -194,7 +208,7 @@ impl RequestService {
         };
         // Only closing its connection frees a reply that the client does not read.
         let Some(buffer) =
-            self.acquire_buffer(identity, 0, response.body(), &connection.disconnection)
+            self.acquire_buffer(origin, 0, response.body(), &connection.disconnection)
         else {
             drop(response);
             return Ok(refuse_evicted_request(version).await);

@@ -72,3 +72,37 @@ async fn unsent_replies_total_at_most_122_mib_and_do_not_exclude_a_watcher() {
     };
     assert_total_is_bounded(count_held_bodies("\r\n", create_endless_reply).await);
 }
+
+#[tokio::test]
+async fn a_rich_account_cannot_take_the_buffer_of_a_multiplexed_connection() {
+    const BODY_BYTES: usize = 2 * MAX_UNCOUNTED_BYTES;
+    let store = create_store();
+    let account = Account { balance: Amount(u64::MAX / 2), ..Account::default() };
+    let key = Accounts::encode_key(&create_key(OTHER_ACCOUNT).get_public_key());
+    store.commit(1, &Changes::from([(key, Some(encode(&account)))]), &Changes::new()).unwrap();
+    let verifier = create_verifier(store.into(), true);
+    let (arrival_sender, mut arrivals) = tokio::sync::mpsc::unbounded_channel();
+    let router = Router::new().fallback(async move |request: axum::extract::Request| {
+        arrival_sender.send(()).unwrap();
+        axum::body::to_bytes(request.into_body(), BODY_BYTES).await.unwrap_or_default()
+    });
+    let address =
+        start_server(ConnectionPool::new(Some(verifier), 8192, NonZeroUsize::MIN), router);
+    let head = format_request("/", sign_credential(OTHER_ACCOUNT));
+    let head = head.replacen("\r\n", &format!("\r\ncontent-length: {BODY_BYTES}\r\n"), 1);
+    let mut streams = Vec::new();
+    for _ in 0..MAX_BUFFER_COUNT {
+        streams.push(TcpStream::connect(address).await.unwrap());
+        streams.last_mut().unwrap().write_all(head.as_bytes()).await.unwrap();
+        arrivals.recv().await.unwrap();
+    }
+
+    let watcher = reqwest::Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
+    let header = sign_credential(WATCHER).unwrap().format_header();
+    for _ in 0..3 {
+        let request = watcher.post(format!("http://{address}")).header(CREDENTIAL_HEADER, &header);
+        let response = request.body(vec![0; BODY_BYTES]).send().await.unwrap();
+        assert_eq!(response.status(), 200);
+        assert_eq!(response.bytes().await.unwrap().len(), BODY_BYTES);
+    }
+}
