@@ -10,7 +10,7 @@ and [a follower](bugs/slow-link-never-syncs-follower.md). [The reference](../doc
   then lowers the goodput, down to two requests. So a request counts for at most 384 KiB: while each gets 64 KiB/s, a poll gets that too.
 - **Pausing requests.** Socket buffers hold a whole shard, so only a cancellation frees the link.
 - **Any silent request leaves the budget.** Behind a long queue on the link every new request is silent. Only a later request, or an idle link, is evidence.
-- **Deleting the limit of eight timeout periods.** A Byzantine source could then hold a follower for 8 MiB at 4 KiB/s. It stays.
+- **Deleting the limit of eight timeout periods.** A Byzantine source could then hold a follower for 8 MiB at 4 KiB/s. It stayed, [wrongly](#the-largest-transfers).
 
 ## Measurements
 
@@ -29,6 +29,30 @@ In virtual time, with a round trip of 40 ms and equal shares of the link (`trans
 | | The fastest holders first, and ranks renewed every 3 s | 138 s and 1,426 s |
 
 With 4 and 100 validators at 400 kB/s and 50 kB/s, downloads move under 1.1 times their payload, and a poll of 8 KiB takes about 1 s at most.
+
+## The largest transfers
+
+Those tests moved items of 1 MiB, one upload at a time, and ran no follower. `operation_tests.rs` and the follower's `state_sync/tests.rs` run each operation at its largest size and its caller's
+concurrency, at 300 kbit/s. Each has 12 cases: 4 or 100 validators, a third of them fast, slow or frozen, and a link that was slow or fast before. A case fails at twice the bytes of a fast link, or at their time.
+
+| Operation | Failed cases before | Cause | Bytes now |
+|---|--:|---|--:|
+| Upload of a result of 32 MiB | 12 | The limit of eight periods, and one more probe every 16 s while an upload took 26 s of the link | 0.67 to 1.07 |
+| Archive read, 8 x 2 MiB | 9 | The limit of eight periods, with three requests on the link | 1.06 to 1.10 |
+| State sync of 7 MB (2 Mbit/s with 100 validators) | 7 | The peer protocol asked one more validator for each part every second, and all for their offers twice a second | 1.09 to 1.27 |
+| Dataset upload, 12 packs | 3 | Over 240 s without a whole quorum counted as a stall, although holders kept taking shards | 0.68 to 1.01 |
+| Downloads of a dataset, the largest result and a repair's batches | Not measured: the fixture was wrong in that run | | 1.00 to 1.13 |
+
+- **A download** runs while it has 4 KiB/s. A slow validator is overtaken by a hedge anyway, unless no other has the bytes. So the limit of eight periods starts only once at most f validators are left.
+  The follower's blocks, which have one source at a time, keep their 40 s.
+- **An upload** fails by comparison with another upload's rate. The former test, whether the budget had shrunk, was false for a single large request. A disperser first gets an offer, because a frozen one would look like a slow link.
+- **Each part of the state** is one ordinary download. A request for a part that does not exist makes the other validators keep that state. On real processes the sync took 36 s and 8.4 MB, instead of 63 s and 15.3 MB.
+- The repair's own window, which adapted to its batches' times, is deleted.
+
+**Wrong guess.** A hedge went to a random validator. With 33 slow ones of 100, one of 14 parts met four in a row, and the sync took 6.6 s on a fast link. A hedge now prefers one that has been fast: 1.6 s.
+Without faults it takes 0.22 s, against 0.32 s before.
+
+**Cost.** An upload that nothing overtakes waits for a frozen holder for its size at 16 KiB/s, which is 17 minutes for the largest shard. Start states and the paged reads of a watcher are still outside the budget.
 
 ## What it replaced, and what it costs
 

@@ -6,7 +6,7 @@
 
 **Cause.** The sync client repeats a request after 10 s. Over HTTP the earlier one continued, so the requests multiplied until all timed out.
 
-**Fix.** Parts use the [transfer budget](../transfer-budget.md), and one that has not started in 10 s is dropped. The follower was then ready after 63 s and 15.3 MB,
-blocks and surveys included. A part can still arrive twice.
+**Fix.** First, parts used the [transfer budget](../transfer-budget.md), and one that had not started in 10 s was dropped. The follower was then ready after 63 s and 15.3 MB,
+because the peer protocol still asked for each part once a second. Now each part is [one download](../transfer-budget.md#the-largest-transfers) from any validator that offers the state.
 
-**Test.** `downloads_on_a_link_whose_rate_falls_end_with_little_overhead_and_prompt_polls` covers the call that the follower makes, but runs no follower.
+**Test.** `a_state_sync_ends_on_a_slow_link`, `faulty_validators_delay_a_state_sync_on_a_fast_link_only_by_seconds`.

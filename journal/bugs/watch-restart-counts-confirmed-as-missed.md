@@ -12,7 +12,7 @@ has settled. The command also waits out an outage at its start, where it used to
 
 **Cost.** A new directory, `data_dir/verdicts`, which grows by about 16 bytes a job and is never pruned.
 
-**Limit.** Without `--batch-id`, a batch that is both created and settled while no watcher runs is not selected, and counts nowhere.
+A batch that is both created and settled while no watcher runs needed [another fix](watch-outage-hides-missed-batch.md).
 
 **Tests.** `verdicts_outlast_a_restart`, `a_lie_that_became_final_during_a_restart_is_contradicted` and
 `independent_watcher_waits_out_an_outage_at_its_start`.

@@ -30,8 +30,8 @@ mod query;
 mod read;
 mod receipts;
 mod send;
-#[cfg(test)]
-mod simulation;
+#[cfg(any(test, feature = "simulation"))]
+pub mod simulation;
 mod start_state;
 mod statement;
 mod status;
@@ -60,7 +60,6 @@ pub use send::{Delivery, is_obsolete_refusal, split_by_size};
 pub use start_state::{OfferHistory, StateSource};
 pub use status::{NetworkStatus, ValidatorHealth};
 pub use storage::*;
-pub use transfer_budget::BudgetExceeded;
 pub use transport::{InvalidRpcUrl, parse_rpc_url};
 pub use workers::{WorkerCondition, WorkerRow};
 pub use write::{Signer, UnknownCause, WriteError, WriteOutcome};
@@ -125,8 +124,8 @@ struct SharedState {
     established: Option<established::EstablishedConnections>,
     certificates: Mutex<finality::CertificateCache>,
     floor: height::HeightFloor,
-    /// When a storage request to each URL last timed out.
-    storage_timeouts: Mutex<BTreeMap<String, tokio::time::Instant>>,
+    /// When a storage request to each URL last timed out, or `None` if a download has been fast since.
+    storage_timeouts: Mutex<BTreeMap<String, Option<tokio::time::Instant>>>,
     /// Orders the validators that are asked for pages of the archive.
     archive_seed: gerdt_types::Hash,
     /// Derives the order of each other download from `archive_seed`.

@@ -69,12 +69,8 @@ impl Client {
         let record = self.get_row::<Programs>(program).await?.value;
         let record = record.ok_or(BatchError::UnknownProgram(*program))?;
         let (prefix, size_bytes) = ((*program, record.uploader), record.length_bytes as usize);
-        let chunks = loop {
-            let read = self.scan_rows::<ProgramChunks>(&prefix);
-            if let Ok(rows) = self.run_download(size_bytes, Duration::MAX, read).await {
-                break rows?.value;
-            }
-        };
+        let read_chunks = || self.scan_rows::<ProgramChunks>(&prefix);
+        let chunks = self.shared.download_budget.run_download(size_bytes, read_chunks).await?.value;
         let elf: Vec<u8> = chunks.into_iter().flat_map(|(_, bytes)| bytes).collect();
         match hash_program(&elf) {
             actual if actual == *program => Ok(elf),

@@ -7,7 +7,7 @@ use tokio::time::{error::Elapsed, timeout};
 
 /// A slower reply counts as silence, so that a validator cannot extend a timeout without bound.
 const MIN_BYTES_PER_S: f64 = 4096.0;
-/// Bounds how long one validator can delay the failure of a download that no other can serve.
+/// Bounds how long one validator can delay the repetition of a transaction.
 const MAX_PERIOD_COUNT: usize = 8;
 
 tokio::task_local! {
@@ -55,11 +55,10 @@ pub async fn run_with_idle_timeout<T>(
 ) -> Result<T, Elapsed> {
     let counter = ByteCounter::default();
     let mut request = pin!(counter.count_bytes(request));
-    for _ in 1..MAX_PERIOD_COUNT {
+    loop {
         let result = timeout(period, &mut request).await;
         if result.is_ok() || !counter.take_progress(period) {
             return result;
         }
     }
-    timeout(period, request).await
 }

@@ -6,12 +6,12 @@
 mod downloads;
 mod uploads;
 
-use crate::{Client, progress::ByteCounter};
+use crate::progress::ByteCounter;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// The budget is the goodput of this many samples. Requests are cancelled once they exceed twice that.
@@ -24,10 +24,8 @@ const MIN_SAMPLE_BYTES: usize = 32 << 10;
 /// No request counts for more, because a link on which none is slow has capacity for a poll.
 const MAX_CHARGED_BYTES: usize = 2 * MIN_SAMPLE_BYTES * BUDGET_SAMPLE_COUNT;
 const PROBE_DURATION: Duration = Duration::from_secs(1);
-/// The pause between probes doubles up to this many times, while none finds a faster validator.
-const MAX_DOWNLOAD_BACKOFF_COUNT: u32 = 2;
-/// An upload shows its rate only at its end, so a probed one stays outside the budget.
-const MAX_UPLOAD_BACKOFF_COUNT: u32 = 4;
+/// The pause between the probes of downloads doubles up to this many times, while none finds a faster validator.
+const MAX_BACKOFF_COUNT: u32 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Direction {
@@ -44,10 +42,10 @@ pub(crate) enum TransferStatus {
     Cancelled,
 }
 
-/// The budget has not started a request in time, or has shrunk and cancelled it.
+/// The budget has shrunk and cancelled a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the request exceeds the client's transfer budget")]
-pub struct BudgetExceeded;
+pub(crate) struct BudgetExceeded;
 
 struct Transfer {
     size_bytes: usize,
@@ -58,6 +56,8 @@ struct Transfer {
     received_bytes: usize,
     /// When a later download last received much more in a sample.
     overtake_time: Option<Instant>,
+    /// The highest rate of the uploads that have succeeded since its start.
+    other_bytes_per_s: f64,
 }
 
 /// What a sample shows about the link.
@@ -136,20 +136,20 @@ impl TransferBudget {
         state.start_requests();
         TransferPermit { budget: self.clone(), key, status, counter }
     }
-}
 
-impl Client {
-    /// Runs `request`, whose replies have at most `size_bytes`, if the budget of this client's downloads
-    /// starts it within `max_wait`.
-    pub async fn run_download<T>(
+    /// Runs a request from `create_request`, whose replies have at most `size_bytes`, and another after each cancellation.
+    pub async fn run_download<F: Future>(
         &self,
         size_bytes: usize,
-        max_wait: Duration,
-        request: impl Future<Output = T>,
-    ) -> Result<T, BudgetExceeded> {
-        let mut permit = self.shared.download_budget.request_permit(Instant::now(), size_bytes);
-        timeout(max_wait, permit.wait_for_start()).await.map_err(|_| BudgetExceeded)?;
-        permit.run_request(request).await
+        create_request: impl Fn() -> F,
+    ) -> F::Output {
+        let start = Instant::now();
+        loop {
+            let permit = self.request_permit(start, size_bytes);
+            if let Ok(output) = permit.run_request(create_request()).await {
+                return output;
+            }
+        }
     }
 }
 
@@ -242,6 +242,7 @@ impl State {
                     counter,
                     received_bytes: 0,
                     overtake_time: None,
+                    other_bytes_per_s: 0.0,
                 },
             );
         }
@@ -278,12 +279,8 @@ impl State {
         let (now, pause) = (Instant::now(), PROBE_DURATION * ((1 << self.probe_count) - 1));
         if let Some(number) = slowest_number.filter(|_| now >= self.probe.1 + pause) {
             self.started[&number].set_lagging(true);
-            let max_count = match self.direction {
-                Direction::Download => MAX_DOWNLOAD_BACKOFF_COUNT,
-                Direction::Upload => MAX_UPLOAD_BACKOFF_COUNT,
-            };
             self.probe = (number, now + PROBE_DURATION);
-            self.probe_count = max_count.min(self.probe_count + 1);
+            self.probe_count = MAX_BACKOFF_COUNT.min(self.probe_count + 1);
         }
     }
 
@@ -306,5 +303,7 @@ impl State {
     }
 }
 
+#[cfg(test)]
+mod operation_tests;
 #[cfg(test)]
 mod tests;

@@ -43,7 +43,7 @@ pub(crate) struct Transport {
     pub upload_permits: Semaphore,
     has_configured_urls: bool,
     endpoints: Mutex<Endpoints>,
-    #[cfg(test)]
+    #[cfg(any(test, feature = "simulation"))]
     pub simulated_network: std::sync::OnceLock<Arc<crate::simulation::SimulatedNetwork>>,
 }
 
@@ -100,7 +100,7 @@ impl Transport {
             upload_permits,
             has_configured_urls,
             endpoints: endpoints.into(),
-            #[cfg(test)]
+            #[cfg(any(test, feature = "simulation"))]
             simulated_network: Default::default(),
         })
     }
@@ -235,7 +235,7 @@ impl Client {
         body: Bytes,
         max_bytes: usize,
     ) -> Result<Vec<u8>, ReplyError> {
-        #[cfg(test)]
+        #[cfg(any(test, feature = "simulation"))]
         if let Some(network) = self.shared.transport.simulated_network.get() {
             return network.post_bytes(rpc_url, path, body).await;
         }

@@ -70,7 +70,7 @@ pub enum VotingState {
     Recovering,
     /// The engine runs, but executes no block although the peers finalize more.
     Stalled,
-    /// The engine runs, but is too far behind the peers for its votes to count.
+    /// The engine runs, but is too far behind the peers for its votes to count. Or a follower has fallen behind.
     Lagging,
     /// The engine runs, but a write to its disk has timed out.
     DiskTimeout,

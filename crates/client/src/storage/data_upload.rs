@@ -193,9 +193,18 @@ impl<F: FnMut(UploadProgress)> Upload<'_, F> {
         let size_bytes: u64 = pending.iter().map(|blob| blob.encoding.size_bytes).sum();
         self.update_progress(|progress| progress.sent_bytes += size_bytes);
         let send_blob = async |blob: &Blob| {
+            let mut max_receipt_count = 0;
             for attempt_index in 0.. {
+                // On a slow link, the first quorum of many validators can take longer than the stall time.
+                let record_receipt = |count| {
+                    if count > max_receipt_count {
+                        max_receipt_count = count;
+                        self.progress.lock().1 = Instant::now();
+                    }
+                };
+                let load_bytes = blob.load_bytes.clone();
                 let attempt =
-                    sender.send_shards(blob.number, blob.load_bytes.clone(), attempt_index);
+                    sender.send_shards(blob.number, load_bytes, attempt_index, record_receipt);
                 let outcome = attempt.await;
                 if let Err(Some(error)) = &outcome {
                     *self.last_refusal.lock() = Some(error.to_string());

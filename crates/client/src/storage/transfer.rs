@@ -28,6 +28,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_BUSY_DELAY: Duration = Duration::from_secs(1);
 /// How long a validator ranks last after a timeout or a lagging request.
 const DEMOTION_PERIOD: Duration = Duration::from_secs(60);
+/// Once only f validators are left, which may all be faulty, a download fails after this many idle timeouts.
+const LAST_SOURCE_TIMEOUT_COUNT: u32 = 8;
 /// The size limit of a reply that carries at most an error message.
 const MAX_ERROR_BYTES: usize = 4096;
 
@@ -81,14 +83,16 @@ impl StorageClient {
         Self { busy_timeout, ..self }
     }
 
-    /// Removes the first of `indexes` without a recent timeout, or else the one with the oldest.
-    fn take_best_validator(&self, indexes: &mut Vec<usize>) -> usize {
+    /// Removes the first of `indexes` without a recent timeout, or else the one with the oldest. A hedge
+    /// prefers one whose latest download was fast, because each further slow one would cost seconds.
+    fn take_best_validator(&self, indexes: &mut Vec<usize>, is_hedge: bool) -> usize {
         let timeout_times = self.client.shared.storage_timeouts.lock();
-        let get_time = |&position: &usize| {
-            let time = timeout_times.get(&self.urls[indexes[position]]);
-            time.filter(|time| time.elapsed() < DEMOTION_PERIOD)
+        let get_rank = |&position: &usize| {
+            let entry = timeout_times.get(&self.urls[indexes[position]]).copied();
+            let time = entry.flatten().filter(|time| time.elapsed() < DEMOTION_PERIOD);
+            (time, is_hedge && entry != Some(None))
         };
-        indexes.remove((0..indexes.len()).min_by_key(get_time).expect("`indexes` is not empty"))
+        indexes.remove((0..indexes.len()).min_by_key(get_rank).expect("`indexes` is not empty"))
     }
 
     /// Returns an unpredictable order of the validators for one download.
@@ -101,7 +105,11 @@ impl StorageClient {
     }
 
     fn record_timeout(&self, index: usize) -> ReplyError {
-        self.client.shared.storage_timeouts.lock().insert(self.urls[index].clone(), Instant::now());
+        self.client
+            .shared
+            .storage_timeouts
+            .lock()
+            .insert(self.urls[index].clone(), Some(Instant::now()));
         ReplyError::Timeout
     }
 
@@ -178,7 +186,7 @@ impl StorageClient {
         };
         let mut collected = vec![BTreeMap::new(); encodings.len()];
         let mut reply_count = 0;
-        self.collect_replies(request, |reply| {
+        self.collect_replies(request, |_, reply| {
             // Any other reply may be the page of a proxy whose validator is down.
             let lists = decode::<Vec<Vec<Shard>>>(reply).inspect(|_| reply_count += 1);
             let mut lists = lists.unwrap_or_default().into_iter();
@@ -214,24 +222,30 @@ impl StorageClient {
 
     /// Downloads the chunk whose hash is `hash`, of a data file that validators hold whole.
     pub async fn download_chunk(&self, id: ChunkId, hash: Hash) -> Option<Vec<u8>> {
-        let request = Download {
-            path: CHUNK_DOWNLOAD_PATH,
-            body: encode(&id).into(),
-            max_bytes: DATA_CHUNK_BYTES,
-            seed: self.create_seed(),
-            reply_count: 1,
-        };
-        let mut chunk = None;
-        self.collect_replies(request, |reply| {
-            // Anyone can register the hash of an oversized chunk.
-            let is_valid = |bytes: &Vec<u8>| {
-                bytes.len() <= DATA_CHUNK_BYTES && hash_stored_bytes(bytes) == hash
-            };
-            chunk = decode(reply).ok().filter(is_valid);
-            chunk.is_none().into()
+        // Anyone can register the hash of an oversized chunk.
+        let is_valid =
+            |bytes: &Vec<u8>| bytes.len() <= DATA_CHUNK_BYTES && hash_stored_bytes(bytes) == hash;
+        let decode_reply = |_, reply: &[u8]| decode(reply).ok().filter(is_valid);
+        let body = encode(&id).into();
+        self.download_reply(CHUNK_DOWNLOAD_PATH, body, DATA_CHUNK_BYTES, decode_reply).await
+    }
+
+    /// Posts `body` to validators until `decode_reply`, which gets the index of one, accepts a reply.
+    pub async fn download_reply<T>(
+        &self,
+        path: &'static str,
+        body: Bytes,
+        max_bytes: usize,
+        decode_reply: impl Fn(usize, &[u8]) -> Option<T>,
+    ) -> Option<T> {
+        let request = Download { path, body, max_bytes, seed: self.create_seed(), reply_count: 1 };
+        let mut value = None;
+        self.collect_replies(request, |index, reply| {
+            value = decode_reply(index, reply);
+            value.is_none().into()
         })
         .await;
-        chunk
+        value
     }
 
     /// Fills the absent `pages` of the archive, whose references are the download `group`, as far as
@@ -252,7 +266,7 @@ impl StorageClient {
             seed,
             reply_count: missing.len().min(1),
         };
-        self.collect_replies(request, |reply| {
+        self.collect_replies(request, |_, reply| {
             let replies = decode::<Vec<Option<Vec<u8>>>>(reply).unwrap_or_default();
             for ((reference, page), bytes) in missing.iter_mut().zip(replies) {
                 **page = page.take().or(bytes.filter(|bytes| hash_page(bytes) == reference.hash));
@@ -268,7 +282,7 @@ impl StorageClient {
     async fn collect_replies(
         &self,
         request: Download,
-        mut consume_reply: impl FnMut(&[u8]) -> usize,
+        mut consume_reply: impl FnMut(usize, &[u8]) -> usize,
     ) {
         let Download { path, body, max_bytes, seed, reply_count: mut missing_count } = request;
         let mut indexes = Vec::from_iter(0..self.urls.len());
@@ -277,6 +291,7 @@ impl StorageClient {
         let (mut permits, mut requests) = (VecDeque::new(), FuturesUnordered::new());
         let mut attempts = Vec::<Attempt>::new();
         let (mut busy_indexes, mut busy_deadline, mut retry_time) = (Vec::new(), None, start);
+        let (max_faulty_count, mut deadline) = (self.urls.len().saturating_sub(1) / 3, None);
         while missing_count > 0 {
             let mut lagging_count = 0;
             for attempt in attempts.iter().filter(|attempt| attempt.is_lagging()) {
@@ -296,14 +311,20 @@ impl StorageClient {
             let target_count = missing_count + lagging_count + lagging_count.min(missing_count - 1);
             let permit_count = target_count.saturating_sub(attempts.len()).min(indexes.len());
             permits.resize_with(permit_count, || budget.request_permit(start, max_bytes));
-            if permits.is_empty() && attempts.is_empty() && busy_indexes.is_empty() {
-                return;
+            let remaining_count = attempts.len() + indexes.len() + busy_indexes.len();
+            if remaining_count <= max_faulty_count && indexes.is_empty() {
+                let timeout = compute_timeout(max_bytes) * LAST_SOURCE_TIMEOUT_COUNT;
+                let now = Instant::now();
+                if remaining_count == 0 || now >= *deadline.get_or_insert(now + timeout) {
+                    return;
+                }
             }
             tokio::select! {
                 biased;
                 Some(()) = OptionFuture::from(permits.front_mut().map(TransferPermit::wait_for_start)) => {
                     let permit = permits.pop_front().expect("it has started");
-                    let (index, status) = (self.take_best_validator(&mut indexes), permit.watch_status());
+                    let index = self.take_best_validator(&mut indexes, lagging_count > 0);
+                    let status = permit.watch_status();
                     let request = permit.run_request(self.post_request(index, path, body.clone(), max_bytes));
                     let (request, handle) = abortable(request.map(move |reply| (index, reply)));
                     requests.push(request);
@@ -315,9 +336,9 @@ impl StorageClient {
                     match reply {
                         Ok(Ok(reply)) => {
                             if attempt.is_some_and(|attempt| !attempt.is_lagging()) {
-                                self.client.shared.storage_timeouts.lock().remove(&self.urls[index]);
+                                self.client.shared.storage_timeouts.lock().insert(self.urls[index].clone(), None);
                             }
-                            missing_count = consume_reply(&reply);
+                            missing_count = consume_reply(index, &reply);
                         }
                         Ok(Err(ReplyError::Status { status: 503, .. })) => {
                             let now = Instant::now();

@@ -5,7 +5,8 @@ use super::coding::{compute_max_encoded_bytes, encode_result};
 use super::shard_queue::{QueuedShard, run_shard_queue};
 use crate::{Client, ReplyError};
 use gerdt_types::storage::{
-    EncodingNumber, MAX_OFFERED_COUNT, RESULT_UPLOAD_PATH, ResultEncoding, ResultUpload, Shard,
+    EncodingNumber, MAX_OFFERED_COUNT, RESULT_OFFER_PATH, RESULT_UPLOAD_PATH, ResultEncoding,
+    ResultOffer, ResultUpload, Shard,
 };
 use gerdt_types::tables::{Encodings, ShardHolders};
 use gerdt_types::{Height, encode, get_encoded_length};
@@ -39,11 +40,17 @@ pub struct Receipts {
 
 impl Receipts {
     /// Returns whether about 2f+1 holders say that they have their shards. Only the ledger proves it.
-    pub async fn wait_for_quorum(mut self) -> bool {
-        for _ in 0..self.required_count {
+    pub async fn wait_for_quorum(self) -> bool {
+        self.count_receipts(|_| {}).await
+    }
+
+    /// Like [`Self::wait_for_quorum`]. `on_receipt` gets the count after each holder's reply.
+    pub(crate) async fn count_receipts(mut self, mut on_receipt: impl FnMut(usize)) -> bool {
+        for count in 1..=self.required_count {
             if self.receiver.recv().await.is_none() {
                 return false;
             }
+            on_receipt(count);
         }
         true
     }
@@ -135,7 +142,7 @@ impl ResultSender {
         load_result: ResultLoader,
         attempt_index: u32,
     ) {
-        let outcome = self.send_shards(number, load_result, attempt_index).await;
+        let outcome = self.send_shards(number, load_result, attempt_index, |_| {}).await;
         self.wait_for_next_attempt(outcome.is_ok(), attempt_index).await;
     }
 
@@ -145,6 +152,7 @@ impl ResultSender {
         number: EncodingNumber,
         load_result: ResultLoader,
         attempt_index: u32,
+        on_receipt: impl FnMut(usize),
     ) -> Result<(), Option<ReplyError>> {
         let (receipts, receiver) = oneshot::channel();
         _ = self.submissions.send(Submission {
@@ -153,7 +161,7 @@ impl ResultSender {
             receipts,
         });
         let is_accepted = match receiver.await {
-            Ok(receipts) => receipts.wait_for_quorum().await,
+            Ok(receipts) => receipts.count_receipts(on_receipt).await,
             Err(_) => false,
         };
         if is_accepted || attempt_index == 0 {
@@ -180,9 +188,16 @@ impl ResultSender {
     ) -> Option<Result<(), ReplyError>> {
         let _permit = self.disperser_permits.acquire().await;
         let (storage, min_height) = (self.client.create_storage_client(), self.client.get_height());
+        let index = rand::random_range(0..storage.urls.len());
+        // An upload to a frozen validator would resemble a slow link.
+        let offer = encode(&ResultOffer { min_height, number }).into();
+        if let Err(ReplyError::Timeout) =
+            storage.post_request(index, RESULT_OFFER_PATH, offer, 0).await
+        {
+            return Some(Err(ReplyError::Timeout));
+        }
         let result = tokio::task::spawn_blocking(move || load_result()).await.ok()??;
         let body = encode(&ResultUpload { min_height, number, result });
-        let index = rand::random_range(0..storage.urls.len());
         Some(storage.post_upload(index, RESULT_UPLOAD_PATH, body.into()).await)
     }
 }

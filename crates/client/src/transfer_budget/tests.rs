@@ -27,7 +27,7 @@ enum Operation {
     Pack,
     ArchivePage,
     Chunk,
-    /// A program or a part of the state, from one validator.
+    /// A program, from one validator.
     Part,
 }
 
@@ -74,12 +74,6 @@ impl Fixture {
         Self { network, client, bytes, encoding: encoding.create_row(PublicKey([0; 32]), 0) }
     }
 
-    fn slow_down_third(&self, bytes_per_s: usize) {
-        let mut rates = self.network.validator_rates.lock();
-        let count = (rates.len() - 1) / 3;
-        rates[1..=count].fill(bytes_per_s);
-    }
-
     async fn download_item(&self, operation: Operation) -> Option<Vec<u8>> {
         let storage = self.client.create_storage_client();
         match operation {
@@ -102,20 +96,19 @@ impl Fixture {
                 let id = ChunkId { manifest_id: Hash([0; 32]), index: 0 };
                 storage.download_chunk(id, hash_stored_bytes(&self.bytes)).await
             }
-            Operation::Part => loop {
+            Operation::Part => {
                 let url = self.client.get_validators().0.remove(0).rpc_url;
-                let request = self.client.post_bytes(
-                    &url,
-                    CHUNK_DOWNLOAD_PATH,
-                    Default::default(),
-                    usize::MAX,
-                );
-                if let Ok(reply) =
-                    self.client.run_download(ITEM_BYTES, Duration::from_secs(10), request).await
-                {
-                    return decode(&reply.ok()?).ok();
-                }
-            },
+                let create_request = || {
+                    self.client.post_bytes(
+                        &url,
+                        CHUNK_DOWNLOAD_PATH,
+                        Default::default(),
+                        usize::MAX,
+                    )
+                };
+                let budget = &self.client.shared.download_budget;
+                decode(&budget.run_download(ITEM_BYTES, create_request).await.ok()?).ok()
+            }
         }
     }
 
@@ -183,7 +176,7 @@ async fn downloads_on_a_link_whose_rate_falls_end_with_little_overhead_and_promp
         for third_rate in [FAST_BYTES_PER_S, 5000, 0] {
             let fixture = Fixture::start(validator_count, ITEM_BYTES);
             fixture.measure_downloads(operation, 64).await;
-            fixture.slow_down_third(third_rate);
+            fixture.network.slow_down_third(third_rate);
             for link_rate in [SLOW_BYTES_PER_S, SLOW_BYTES_PER_S / 8] {
                 fixture.network.downlink.lock().bytes_per_s = link_rate;
                 let measurement = fixture.measure_downloads(operation, ITEM_COUNT).await;
@@ -209,7 +202,7 @@ async fn slow_validators_do_not_make_a_fast_link_resemble_a_slow_one() {
     {
         for (third_rate, max_duration_s) in [(FAST_BYTES_PER_S, 1.5), (5000, 8.0), (0, 8.0)] {
             let fixture = Fixture::start(validator_count, ITEM_BYTES);
-            fixture.slow_down_third(third_rate);
+            fixture.network.slow_down_third(third_rate);
             let measurement = fixture.measure_downloads(operation, 64).await;
             let case = format!("{operation:?}, {validator_count}, {third_rate}: {measurement:?}");
             println!("{case}");
@@ -245,7 +238,7 @@ async fn uploads_on_a_link_whose_rate_falls_end_with_little_overhead() {
     for validator_count in [4, 100] {
         for third_rate in [FAST_BYTES_PER_S, 5000, 0] {
             let fixture = Fixture::start(validator_count, ITEM_BYTES);
-            fixture.slow_down_third(third_rate);
+            fixture.network.slow_down_third(third_rate);
             // The documented rate is 300 kbit/s, and an upload fails after 240 s without a dispersed pack.
             for (link_rate, max_first_s, max_last_s) in
                 [(FAST_BYTES_PER_S, 3.0, 20.0), (37_500, 240.0, 1500.0)]

@@ -48,7 +48,9 @@ pub fn run_follower(config: ValidatorConfig) -> anyhow::Result<()> {
         let upstream = Arc::new(Upstream::open(node.clone(), state, bootstrap_urls, &data_dir)?);
         let checkpoint_node = node.clone();
         context.child("checkpoints").spawn(|context| run_checkpoints(context, checkpoint_node));
-        let transport = state_sync::HttpTransport::new(upstream.clone());
+        let consensus = node.get_consensus().clone();
+        let get_validators = move || consensus.get_finality_verifier().get_validators().clone();
+        let transport = state_sync::HttpTransport::new(upstream.client.clone(), get_validators);
         crate::sync::start_sync_client(&context, node.clone(), transport);
         let routes = start_archive_service(&storage_runtime, &node, &data_dir, config.storage)?
             .merge(crate::metrics::create_metrics_route(node.clone()));

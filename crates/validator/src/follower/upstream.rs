@@ -13,10 +13,12 @@ use gerdt_types::{Height, decode, encode};
 use parking_lot::Mutex;
 use std::path::{Path, PathBuf};
 use std::{convert::Infallible, time::Duration};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, error::Elapsed, sleep_until, timeout, timeout_at};
 
 /// A request fails after this time without progress of its reply.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Blocks come from one validator at a time, which could otherwise stop the follower with a slow reply.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(40);
 /// Bounds how long a validator can withhold blocks unnoticed.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
 /// Without a new final block for this long, plus [`HALT_BLOCKS`], the chain counts as halted.
@@ -29,17 +31,24 @@ fn compute_state(
     previous: &VotingState,
     reply_count: usize,
     quorum_count: usize,
-    is_halted: bool,
+    (is_halted, is_caught_up): (bool, bool),
 ) -> VotingState {
-    use VotingState::{AwaitingBlocks, AwaitingQuorum, CatchingUp, Disconnected, Following};
-    let has_served = matches!(previous, Following | AwaitingBlocks | Disconnected { .. });
+    use VotingState::{
+        AwaitingBlocks, AwaitingQuorum, CatchingUp, Disconnected, Following, Lagging,
+    };
+    let has_served = matches!(previous, Following | Lagging | AwaitingBlocks | Disconnected { .. });
     match (reply_count >= quorum_count, has_served) {
         (true, true) if is_halted => AwaitingBlocks,
-        (true, true) => Following,
+        (true, true) if is_caught_up => Following,
+        (true, true) => Lagging,
         (true, false) => CatchingUp,
         (false, true) => Disconnected { connected_count: reply_count, quorum_count },
         (false, false) => AwaitingQuorum { reply_count, quorum_count },
     }
+}
+
+async fn run_request<T>(request: impl Future<Output = T>) -> Result<T, Elapsed> {
+    timeout(REPLY_TIMEOUT, run_with_idle_timeout(IDLE_TIMEOUT, request)).await?
 }
 
 pub(super) struct Upstream {
@@ -96,7 +105,7 @@ impl Upstream {
         max_bytes: usize,
     ) -> anyhow::Result<Reply> {
         let request = self.client.post_bytes(url, path, body.into(), max_bytes);
-        Ok(decode(&run_with_idle_timeout(IDLE_TIMEOUT, request).await??)?)
+        Ok(decode(&run_request(request).await??)?)
     }
 
     /// Verifies `proof`, and records its height as final. `url` must supply the sets that lead to it.
@@ -118,8 +127,7 @@ impl Upstream {
 
     async fn update_validators(&self, url: &str) -> anyhow::Result<()> {
         self.client.adopt_position(&self.node.get_consensus().get_finality_verifier(), 0).await?;
-        let result =
-            run_with_idle_timeout(IDLE_TIMEOUT, self.client.update_validators_from(url)).await;
+        let result = run_request(self.client.update_validators_from(url)).await;
         self.adopt_changes(self.client.get_validator_changes());
         Ok(result??)
     }
@@ -226,9 +234,10 @@ impl Upstream {
     }
 
     fn record_survey(&self, reply_count: usize, quorum_count: usize, is_halted: bool) {
+        let progress = (is_halted, self.node.get_consensus().is_caught_up());
         let mut start_height = self.start_height.lock();
         self.state.update_status(|status| {
-            status.voting = compute_state(&status.voting, reply_count, quorum_count, is_halted);
+            status.voting = compute_state(&status.voting, reply_count, quorum_count, progress);
             if status.voting == VotingState::CatchingUp {
                 start_height.get_or_insert(status.finalized_height);
             }
@@ -270,8 +279,15 @@ mod tests {
 
     #[test]
     fn replies_without_new_blocks_end_the_readiness_until_the_next_block() {
-        let halted = compute_state(&VotingState::Following, 3, 3, true);
+        let halted = compute_state(&VotingState::Following, 3, 3, (true, true));
         assert_eq!(halted, VotingState::AwaitingBlocks);
-        assert_eq!(compute_state(&halted, 3, 3, false), VotingState::Following);
+        assert_eq!(compute_state(&halted, 3, 3, (false, true)), VotingState::Following);
+    }
+
+    #[test]
+    fn a_follower_that_has_fallen_behind_does_not_report_following() {
+        let behind = compute_state(&VotingState::Following, 3, 3, (false, false));
+        assert_eq!(behind, VotingState::Lagging);
+        assert_eq!(compute_state(&behind, 3, 3, (false, true)), VotingState::Following);
     }
 }

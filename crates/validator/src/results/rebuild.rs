@@ -11,14 +11,12 @@ use gerdt_types::storage::{
 use gerdt_types::tables::{Encodings, JobEncodings};
 use gerdt_types::{StorageError, TableRead, TableRow};
 use std::sync::Arc;
-use tokio::time::{Duration, Instant, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 /// Counts against the rate limit for each result: the CPU time of its shards' Merkle paths.
 const RESULT_OVERHEAD_BYTES: u64 = 32 << 10;
 /// Downloads in flight. They sustain the default rate if each takes up to 2 s.
-const MAX_WINDOW_SIZE: usize = 8;
-/// A slower batch shrinks the window. On a slow link a full window would make every download time out.
-const TARGET_BATCH_TIME: Duration = Duration::from_secs(4);
+const MAX_BATCH_COUNT: usize = 8;
 
 type Outcome = (EncodingNumber, Result<(), DownloadError>);
 type BatchOutcomes = Vec<Outcome>;
@@ -30,40 +28,30 @@ pub(super) fn rebuild_shards<'a>(
     holders: &'a Holders,
     numbers: Vec<EncodingNumber>,
 ) -> impl Stream<Item = anyhow::Result<BatchOutcomes>> + Send + 'a {
-    let initial = (numbers, FuturesUnordered::new(), Instant::now(), 1);
-    stream::try_unfold(
-        initial,
-        move |(mut numbers, mut batches, mut start_time, window_size)| async move {
-            loop {
-                let can_start = batches.len() < window_size
-                    && !numbers.is_empty()
-                    && service.find_disk_shortage()?.is_none();
-                let turn = async move {
-                    sleep_until(start_time).await;
-                    service.yield_to_execution().await;
-                };
-                tokio::select! {
-                    () = turn, if can_start => {
-                        let batch = take_batch(service, &mut numbers)?;
-                        let size_bytes = batch.iter().map(|row| row.1.result_bytes + RESULT_OVERHEAD_BYTES).sum();
-                        let now = Instant::now();
-                        start_time = now.max(start_time + service.compute_repair_time(size_bytes));
-                        batches.push(async move { (rebuild_batch(service, holders, batch).await, now.elapsed()) });
-                    }
-                    Some((outcomes, batch_time)) = batches.next() => {
-                        let window_size = adjust_window(window_size, batch_time);
-                        return Ok(Some((outcomes?, (numbers, batches, start_time, window_size))));
-                    }
-                    else => return Ok(None),
+    let initial = (numbers, FuturesUnordered::new(), Instant::now());
+    stream::try_unfold(initial, move |(mut numbers, mut batches, mut start_time)| async move {
+        loop {
+            let can_start = batches.len() < MAX_BATCH_COUNT
+                && !numbers.is_empty()
+                && service.find_disk_shortage()?.is_none();
+            let turn = async move {
+                sleep_until(start_time).await;
+                service.yield_to_execution().await;
+            };
+            tokio::select! {
+                () = turn, if can_start => {
+                    let batch = take_batch(service, &mut numbers)?;
+                    let size_bytes = batch.iter().map(|row| row.1.result_bytes + RESULT_OVERHEAD_BYTES).sum();
+                    start_time = Instant::now().max(start_time + service.compute_repair_time(size_bytes));
+                    batches.push(rebuild_batch(service, holders, batch));
                 }
+                Some(outcomes) = batches.next() => {
+                    return Ok(Some((outcomes?, (numbers, batches, start_time))));
+                }
+                else => return Ok(None),
             }
-        },
-    )
-}
-
-fn adjust_window(size: usize, batch_time: Duration) -> usize {
-    let new_size = if batch_time <= TARGET_BATCH_TIME { size + 1 } else { size - 1 };
-    new_size.clamp(1, MAX_WINDOW_SIZE)
+        }
+    })
 }
 
 /// Removes one download's worth from `numbers`, newest first: those are retained longest.

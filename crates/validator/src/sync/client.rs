@@ -19,7 +19,7 @@ const MIN_FOLLOW_UP_LAG_BLOCKS: u64 = 16;
 /// How often the received offers are compared.
 const SELECTION_INTERVAL: Duration = Duration::from_millis(100);
 /// How often offers are requested.
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A validator that considers itself caught up asks this often, in case it is mistaken.
 const CAUGHT_UP_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -67,6 +67,7 @@ impl<T: SyncTransport> SyncClient<T> {
             let Offer { state, size_bytes, .. } = download.offer;
             tracing::info!(state.height, size_bytes, "started a state sync");
             self.fetch_parts(context, &mut download).await?;
+            self.transport.cancel_parts();
             self.total_fetched_bytes += download.fetched_bytes;
             if download.is_complete() {
                 self.install_state(context, &download).await?;
@@ -152,11 +153,8 @@ impl<T: SyncTransport> SyncClient<T> {
         let mut importer = Importer::new(context, self.node.get_writer().store.clone());
         let mut poll_timer = pin!(context.sleep(Duration::ZERO));
         while !download.is_complete() {
-            for (peer, id) in
-                download.plan_requests(&self.offers.list_peers(&download.offer), context.current())
-            {
-                self.transport.send_request(&peer, encode(&SyncRequest::Part { height, id }));
-            }
+            let peers = self.offers.list_peers(&download.offer);
+            self.transport.request_parts(download, &peers, context.current());
             tokio::select! {
                 biased;
                 result = importer.wait_for_outcome() => {
@@ -191,7 +189,7 @@ impl<T: SyncTransport> SyncClient<T> {
         importer.finish_imports().await
     }
 
-    fn request_offers(&self, min_height: Height) {
+    fn request_offers(&mut self, min_height: Height) {
         self.transport.broadcast_request(encode(&SyncRequest::Offers { min_height }));
     }
 

@@ -18,18 +18,18 @@ const MAX_SLOTS_PER_PEER: usize = 7;
 const DUPLICATE_REQUEST_DELAY: Duration = Duration::from_secs(1);
 /// After this time without a reply to it or an earlier one, a request is considered lost and frees
 /// its slot. A later reply still counts.
-pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const BYTES_PER_MEGABYTE: u64 = 1_000_000;
 
 /// What the bytes of a part must match.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum PartCommitment {
+pub(crate) enum PartCommitment {
     ManifestPage(Hash),
     Chunk(ChunkDescriptor),
 }
 
 /// The result of checking and storing a part.
-pub(super) enum ImportOutcome {
+pub(crate) enum ImportOutcome {
     Invalid(PartCommitment),
     ManifestPage { missing_chunks: Vec<(u32, ChunkDescriptor)>, reused_bytes: u64 },
     Chunk { size_bytes: u64 },
@@ -60,7 +60,7 @@ impl PeerRequests {
     }
 }
 
-pub(super) struct Download {
+pub(crate) struct Download {
     pub offer: Offer,
     pub fetched_bytes: u64,
     pub reused_bytes: u64,
@@ -129,6 +129,21 @@ impl Download {
             }
         }
         planned
+    }
+
+    /// Like [`Self::plan_requests`], for a transport that chooses among the peers itself and loses no
+    /// reply. Returns the peers that it may ask, and the parts to download beside `running_ids`.
+    pub fn plan_downloads(
+        &mut self,
+        peers: &[PublicKey],
+        running_ids: &BTreeSet<PartId>,
+    ) -> (Vec<PublicKey>, Vec<PartId>) {
+        let mut peers = peers.to_vec();
+        peers.retain(|peer| !self.excluded_peers.contains(peer));
+        peers.iter().for_each(|&peer| _ = self.requests.entry(peer).or_default());
+        let slot_count = TOTAL_SLOT_COUNT.min(MAX_SLOTS_PER_PEER * peers.len());
+        let ids = self.missing_parts.keys().copied().filter(|id| !running_ids.contains(id));
+        (peers, ids.take(slot_count.saturating_sub(running_ids.len())).collect())
     }
 
     /// Records a reply. If the part is needed, returns what to check it against; the caller must

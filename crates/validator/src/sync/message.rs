@@ -25,7 +25,7 @@ pub enum PartId {
 #[derive(BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
-pub(super) enum SyncRequest {
+pub(crate) enum SyncRequest {
     Part { height: Height, id: PartId } = 1,
     Offers { min_height: Height } = 2,
 }

@@ -20,14 +20,18 @@ mod offers;
 mod retention;
 mod server;
 
-pub(crate) use download::REQUEST_TIMEOUT;
+pub(crate) use download::Download;
+pub(crate) use message::SyncRequest;
 pub use message::{Offer, PartId, SyncReply};
 pub(crate) use retention::RetainedStates;
 pub(crate) use server::SyncServer;
+#[cfg(test)]
+pub(crate) use {client::POLL_INTERVAL, download::ImportOutcome};
 
 use crate::Node;
 use gerdt_consensus::{PeerMessage, PeerReceiver, PeerSender, Runtime};
-use gerdt_types::PublicKey;
+use gerdt_types::{PublicKey, encode};
+use std::time::SystemTime;
 
 /// States are retained at the multiples of this height.
 const SNAPSHOT_INTERVAL_BLOCKS: u64 = 8;
@@ -53,20 +57,27 @@ pub(crate) fn start_sync(
 
 /// Carries requests to the validators, and their authenticated replies. Either may be lost.
 pub(crate) trait SyncTransport: Send + 'static {
-    fn send_request(&self, peer: &PublicKey, bytes: Vec<u8>);
+    /// Asks `peers` for as many of the missing parts of `download` as the link should carry now.
+    fn request_parts(&mut self, download: &mut Download, peers: &[PublicKey], now: SystemTime);
 
-    fn broadcast_request(&self, bytes: Vec<u8>);
+    /// Ends the requests for parts, as far as it can.
+    fn cancel_parts(&mut self) {}
+
+    fn broadcast_request(&mut self, bytes: Vec<u8>);
 
     /// Dropping the future loses no reply.
     fn receive_reply(&mut self) -> impl Future<Output = PeerMessage> + Send;
 }
 
 impl SyncTransport for (PeerSender, PeerReceiver) {
-    fn send_request(&self, peer: &PublicKey, bytes: Vec<u8>) {
-        self.0.send(peer, bytes);
+    fn request_parts(&mut self, download: &mut Download, peers: &[PublicKey], now: SystemTime) {
+        let height = download.offer.state.height;
+        for (peer, id) in download.plan_requests(peers, now) {
+            self.0.send(&peer, encode(&SyncRequest::Part { height, id }));
+        }
     }
 
-    fn broadcast_request(&self, bytes: Vec<u8>) {
+    fn broadcast_request(&mut self, bytes: Vec<u8>) {
         self.0.broadcast(bytes);
     }
 
