@@ -13,7 +13,7 @@
 #define MAX_FILE_BYTES (1ul << 30)
 #define DATA_NAME "data"
 #define PAYOUT_NAME "payout_minor_units"
-/* The only names that start with a slash are this one and those below it, which no relative path from the root reaches. */
+/* A name that starts with a slash is outside the job's root, and no relative path from there reaches it. */
 #define TEMPORARY_DIRECTORY "/tmp"
 #define ABSENT_PATH_MESSAGE "a job has no file named "
 #define AMBIGUOUS_PATH_MESSAGE "both Linux and the job have a file named "

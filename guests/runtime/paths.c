@@ -4,11 +4,16 @@
 
 #include <asm/stat.h>
 
-/* What getcwd() calls the job's root. A path that a program builds from it cannot be taken for /tmp, /dev or /proc. */
-#define ROOT_NAME "gerdt"
+/* What getcwd() calls the job's root. A path that a program builds from it cannot be taken for /tmp, /dev or /proc.
+ * It has a parent, because realpath() would otherwise turn ../x into /x, which is the job's x. */
+#define ROOT_PARENT "/gerdt"
+#define ROOT_PATH ROOT_PARENT "/job"
 
 /* NULL for the root. */
 static struct node *working_directory;
+
+/* Whether `name` is a directory outside the job's root. */
+static bool is_outer_directory(const char *name) { return is_equal(name, TEMPORARY_DIRECTORY) || is_equal(name, ROOT_PARENT); }
 
 static struct file wrap_node(struct node *node) { return (struct file){node->is_directory ? DIRECTORY : SCRATCH_FILE, .node = node}; }
 
@@ -21,7 +26,7 @@ struct file find_file(char *name) {
     struct node *node = find_node(name);
     if (node)
         return wrap_node(node);
-    struct file file = *name && !is_equal(name, TEMPORARY_DIRECTORY) ? find_dataset_file(name) : (struct file){.kind = DIRECTORY};
+    struct file file = *name && !is_outer_directory(name) ? find_dataset_file(name) : (struct file){.kind = DIRECTORY};
     if (file.kind == DIRECTORY)
         (file.node = create_node(name, true, 0777))->is_in_dataset = true;
     return file;
@@ -87,8 +92,10 @@ void update_parent_time(const char *name) {
 /* Translates a `name` that has just gained a component, if that is one of Linux's tree. Clears `*is_in_linux_tree` when
  * the path enters the job's root. */
 static void translate_name(char *name, bool *is_in_linux_tree) {
-    if (*is_in_linux_tree && is_equal(name, ROOT_NAME))
+    if (is_equal(name, ROOT_PATH))
         *name = 0, *is_in_linux_tree = false;
+    else if (*is_in_linux_tree && is_equal(name, get_declared_name(ROOT_PARENT)))
+        copy_text(name, ROOT_PARENT);
     else if (*is_in_linux_tree && is_equal(name, get_declared_name(TEMPORARY_DIRECTORY)))
         copy_text(name, TEMPORARY_DIRECTORY);
     /* Like any other absolute path, one below /tmp finds the dataset's file. */
@@ -248,7 +255,7 @@ long get_working_directory(char *buffer, size_t capacity_bytes) {
     const char *name = working_directory ? working_directory->name : "";
     if (working_directory && working_directory->is_removed)
         return -ENOENT;
-    const char *prefix = *name == '/' ? "" : *name ? "/" ROOT_NAME "/" : "/" ROOT_NAME;
+    const char *prefix = *name == '/' ? "" : *name ? ROOT_PATH "/" : ROOT_PATH;
     size_t byte_count = get_length(prefix) + get_length(name) + 1;
     if (capacity_bytes < byte_count)
         return -ERANGE;

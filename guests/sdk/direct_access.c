@@ -6,6 +6,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+/* A model in another language has no libgfortran. */
+#define WEAK __attribute__((weak))
+
 enum { DIRECT_ACCESS = 1, UNFORMATTED = 1 };
 
 struct unit_flags {
@@ -23,11 +26,11 @@ struct statement {
     int flags, unit;
 };
 
-struct stream *__real__gfortrani_open_external(struct statement *statement, struct unit_flags *flags);
-char *__real__gfortrani_fbuf_read(void *unit, size_t *byte_count);
-void __real__gfortrani_generate_error(struct statement *statement, int error_number, const char *message);
-void __real__gfortran_st_read_done(struct statement *statement);
-int _gfortran_fnum_i4(int *unit);
+WEAK struct stream *__real__gfortrani_open_external(struct statement *statement, struct unit_flags *flags);
+WEAK char *__real__gfortrani_fbuf_read(void *unit, size_t *byte_count);
+WEAK void __real__gfortrani_generate_error(struct statement *statement, int error_number, const char *message);
+WEAK void __real__gfortran_st_read_done(struct statement *statement);
+WEAK int _gfortrani_unit_to_fd(int unit);
 
 /* Every unformatted file has the same methods. */
 static const struct stream_methods *library_methods;
@@ -76,7 +79,7 @@ void __wrap__gfortran_st_read_done(struct statement *statement) {
         return;
     refused_statement = NULL;
     struct stat status;
-    int descriptor = _gfortran_fnum_i4(&statement->unit);
+    int descriptor = _gfortrani_unit_to_fd(statement->unit);
     if (fstat(descriptor, &status) == 0)
         pread(descriptor, &(char){0}, 1, status.st_size);
 }

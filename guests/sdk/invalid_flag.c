@@ -2,7 +2,8 @@
  * A saturating conversion sets that flag too, so the wrappers restore it with a write. */
 #include <fenv.h>
 
-void __real__gfortran_ieee_procedure_exit(void *state);
+/* A model in another language has no libgfortran. */
+__attribute__((weak)) void __real__gfortran_ieee_procedure_exit(void *state);
 int __real_feupdateenv(const fenv_t *environment);
 
 static unsigned read_flags(void) {

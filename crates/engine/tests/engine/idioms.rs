@@ -334,6 +334,26 @@ fn a_directory_tmp_that_is_created_by_its_absolute_path_stays() {
 }
 
 #[test]
+#[ignore = "needs gcc-riscv64-linux-gnu and qemu-riscv64"]
+fn a_resolved_path_in_the_parent_directory_is_no_file_of_the_job() {
+    let source = r#"#include <stdio.h>
+        #include <stdlib.h>
+        int main(void) { printf("%d", !!fopen(realpath("PATH", 0) ?: "", "r")); }"#;
+    let compile = |path| compile_source("gerdt-cc", "c", &source.replace("PATH", path));
+    assert!(agrees_with_qemu(&compile("./data")));
+    let [files, _] = list_job_files(&create_data());
+    let actual = get_text(&compile("../data"), "", files);
+    assert_eq!(actual, Err(Status::Trapped(Violation::AbsentPath.to_trap())));
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_c_model_links_with_all_sections_of_the_sdk() {
+    let elf = compile_guest("gerdt-cc", &["-Wl,--no-gc-sections", "tests/classification.c"]);
+    assert_eq!(run_model(&elf, "0"), Ok("1000 ".repeat(3)));
+}
+
+#[test]
 #[ignore = "needs gcc-riscv64-linux-gnu"]
 fn a_job_that_uses_only_paths_of_linux_fetches_nothing() {
     let source = r#"#include <stdio.h>
