@@ -37,8 +37,22 @@ So the spelled keys fill the space that is left.
 Other notations of an id, such as `1.2E4`, cannot be keys. They are compared among the event's jobs, which are loaded anyway, and raise a question:
 `1.000` may be 1 or 1000.
 
+## Runs of earlier releases
+
+Those lack the normalized keys, and corrections without a payment. A machine version does not identify them, because a program's SDK decides that.
+So each run now adds a constant key to each group that it writes, and a run without it is an old one. The first version had only one such key for a run, which doubled the rows of a lookup. The figures are calculated for a year of 40,000 jobs a night.
+
+| Option | Result |
+|---|---|
+| The first export adds the missing keys to every old batch | Exact, but about 30,000 transactions on the first night, and a preview or an approver cannot send them |
+| Take each id's old spelling from its first payer | Two reads for each job in every export, and wrong if old nights had several spellings |
+| Read every old batch that has a row in the job's content group | Exact, and 0.4 batches if each night has its own data. Without data files it is all 14.6 million jobs, in every export and bundle |
+| **The same for the nearest 400,000 jobs, and look up each padding of a number** | Exact with data files. Without, the reads end ten nights after the upgrade, and leading zeros are still found at any distance |
+
+Old corrections have no row, so they are found through the owner's declarations, with a bound of their own.
+
 ## What stays open
 
-- Runs of 0.6.0 lack the keys that it omitted.
+- A copy beyond those bounds, if it differs by more than the padding of a number (`released-index-misses-distant-copies`).
 - A correction that is never exported has no key.
 - Other notations of an id are not compared across events.

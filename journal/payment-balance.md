@@ -44,5 +44,3 @@ The [independent model](payment-model.md) found each of these in the first versi
 ## Limits
 
 - A release of 0.6.0 on a changed reading, by `--all-ambiguous`, cannot be told from `--duplicate`. It stays an extra payment.
-- If a retry has added a beneficiary and a correction names the added one, the first one's payment is recoverable: the newest correction decides for its key.
-- Two of the model's seeds 7000 to 8999 show faults of the model. In 7757 two runs keep to their limits in the order of their recording, which reserves the amounts, and the model checks that of their approval. In 7054 the model's owner chooses a former event name, and ignores the refusal's advice to use another.

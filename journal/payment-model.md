@@ -68,6 +68,16 @@ They show **26 of the known bugs**:
 - It has no steps for stolen keys, migrated chains, bank details, second opinions, split files, concurrency or crashes. It does not check what a release prints.
   The random nights keep their crashes, large runs and richer bank, and the random declarations their unnamed events, so neither was deleted.
 
+## A second reading
+
+A model that wrote none of the oracle compared its excuses with the guides.
+
+- Seeds 7757 and 7054 were faults of the model. An approval was checked as if its run came after later ones, although recording reserves the amount; it now has one check for the earlier runs and one for the later.
+  The owner ignored the advice to use another event name.
+- The excuse for the question about a shared limit counted every payout of the batch, and held or paid jobs. Nothing required that question. Both are now as the guide says.
+- A payment could be drawn from another row's payer, and a retry could change the payer of a job without a result. The guides allow neither.
+- An omitted payer is the owner's account, so it rightly counts as another payer.
+
 ## What it found in drafts of the fixes
 
 | Find | Seeds |

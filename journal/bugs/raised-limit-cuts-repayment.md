@@ -8,6 +8,4 @@
 
 **Fix.** For an exhausted policy the reader looks up the limits under which newer batches have paid. If one has room, the export exits with 3 and advises a correction with that limit.
 
-**Limit.** No index has the limit of a newer batch that has paid the policy nothing, so such a raise is not seen.
-
 **Test.** `a_repayment_that_only_a_raised_limit_admits_keeps_the_export_partial`.

@@ -21,7 +21,11 @@ use gerdt_types::{
 };
 use gerdt_vm::{ConfigError, DataCommitment};
 use gerdt_workloads::{Kernel, Workload};
-use std::{collections::HashMap, error::Error, ops::RangeInclusive};
+use std::{
+    collections::{HashMap, HashSet},
+    error::Error,
+    ops::RangeInclusive,
+};
 
 const HEX_PREFIX: &str = "hex:";
 const PROGRAM_ADVICE: &str = "to run your own model, pass --program ELF (Python: program)";
@@ -84,6 +88,8 @@ pub struct JobsFileOptions {
     pub recorded_digest: Option<Hash>,
     /// The same for the batch of which this one is a retry.
     pub original_digest: Option<Hash>,
+    /// The normalized ids of the event's earlier jobs that have an aggregate limit, which a row without one inherits.
+    pub limited_job_ids: HashSet<String>,
     /// Ids that look like formatted numbers, quoted text or IBANs are meant as written.
     pub allows_unusual_ids: bool,
     /// A policy with several payers and beneficiaries is one policy.
@@ -288,6 +294,15 @@ impl JobReader {
         let priority = priority.map_or(options.priority, |priority| priority as u8);
         let (payer, policy) =
             (self.parse_payer(row)?, self.policies.parse_policy(row, &mut self.ids)?);
+        if policy.is_none()
+            && row.is_checked()
+            && row.list_cells("aggregate_limit").next().is_some()
+            && options.limited_job_ids.contains(&normalize_id(&job.name))
+        {
+            let reason = "an earlier job of the event with this id has a limit, which an empty cell cannot \
+                remove; repeat it, or lift it with a high one in a correction";
+            return Err(row.create_cell_error("aggregate_limit", reason));
+        }
         self.jobs.push(JobSpec { priority, payer, policy, ..job });
         self.lines.push(row.record.line);
         Ok(())

@@ -31,6 +31,10 @@ impl Attempt<'_> {
     pub fn compute_unpaid(&self) -> Amount {
         subtract_amount(self.job.get_payout(), self.sum_instructed())
     }
+
+    fn sum_limit_excess(&self) -> Amount {
+        sum_amounts(self.instructions.iter().map(|row| row.limit_excess))
+    }
 }
 
 impl<'a> Key<'a> {
@@ -49,8 +53,16 @@ impl<'a> Key<'a> {
             row.version > attempt.version
                 && !row.is_withdrawn()
                 && !(attempt.role == Role::Extra && attempt.has_instruction())
-                && (row.payee == attempt.payee || !self.is_further_payee(attempt.payee))
+                && (row.payee == attempt.payee
+                    || !(self.is_further_payee(attempt.payee) || self.is_of_further_payee(row)))
         })
+    }
+
+    /// Returns whether the beneficiary of `attempt` was added beside another, in its version or an older one.
+    /// It then replaces only that beneficiary's results.
+    fn is_of_further_payee(&self, attempt: &Attempt) -> bool {
+        let mut rows = self.list_attempts(attempt.payee);
+        rows.any(|row| row.role == Role::FurtherPayee && row.version <= attempt.version)
     }
 
     /// Returns the newest correction that supersedes `attempt`, which no run then pays.
@@ -114,8 +126,29 @@ impl<'a> Key<'a> {
         self.compute_shortfall(attempt).min(attempt.remaining_limit.unwrap_or(Amount(u64::MAX)))
     }
 
-    /// Divides what `payee` owes back among the attempts that have paid it, the newest payment first.
+    /// Divides what `payee` owes back among the attempts that have paid it.
     pub fn list_recoverable(&self, payee: usize) -> Vec<(&Attempt<'a>, Amount)> {
+        let overpaid = self.list_overpaid_instructions(payee).into_iter();
+        let excesses = self.list_attempts(payee).map(|row| (row, row.sum_limit_excess()));
+        let excesses = excesses.filter(|row| row.1 > Amount::ZERO);
+        overpaid.map(|(attempt, _, share)| (attempt, share)).chain(excesses).collect()
+    }
+
+    /// Returns the part of the payout of `attempt` that was sent beyond its aggregate limit.
+    pub fn compute_limit_excess(&self, attempt: &Attempt) -> Amount {
+        let payers = self.list_attempts(attempt.payee).filter(|row| match attempt.role {
+            Role::Extra => std::ptr::eq(*row, attempt),
+            _ => row.role != Role::Extra,
+        });
+        let excess = sum_amounts(payers.map(Attempt::sum_limit_excess));
+        if excess > Amount::ZERO && self.is_owed(attempt) { excess } else { Amount::ZERO }
+    }
+
+    /// Divides what `payee` was sent beyond its results among its payments, the newest first.
+    pub fn list_overpaid_instructions(
+        &self,
+        payee: usize,
+    ) -> Vec<(&Attempt<'a>, &Instruction<'a>, Amount)> {
         let mut rest = self.compute_balance(payee).compute_recoverable();
         if rest == Amount::ZERO {
             return Vec::new();
@@ -137,7 +170,7 @@ impl<'a> Key<'a> {
             let excess = &mut excesses[position.expect("the attempt is of the key")];
             let share = payment.compute_instructed().min(rest).min(*excess);
             (rest, *excess) = (rest - share, *excess - share);
-            shares.extend((share > Amount::ZERO).then_some((attempt, share)));
+            shares.extend((share > Amount::ZERO).then_some((attempt, payment, share)));
         }
         shares
     }
@@ -157,7 +190,8 @@ impl<'a> Key<'a> {
     pub fn is_additional(&self, attempt: &Attempt) -> bool {
         let mut payers =
             self.attempts.iter().filter(|row| row.version == attempt.version && row.is_paid());
-        attempt.role != Role::Ordinary
+        attempt.role == Role::Extra
+            || (attempt.role == Role::FurtherPayee && attempt.has_instruction())
             || (payers.clone().all(|row| row.payee != attempt.payee)
                 && payers.any(|row| !self.is_further_payee(row.payee)))
     }

@@ -11,6 +11,10 @@ use rayon::prelude::*;
 /// The most keys of one run. It is at least two for each job of a batch.
 const MAX_RUN_KEY_COUNT: usize = MAX_RUN_CHUNK_COUNT as usize * MAX_CHUNK_KEY_COUNT;
 
+/// Each run adds it to the index, and its member to each other group that it writes, so that a lookup needs no
+/// further row. Releases up to 0.6.0 did not, and omitted some keys of their runs.
+pub const COMPLETE_RUN_KEY: PaidKey = ([u8::MAX; 2], [u8::MAX; 8]);
+
 /// What the duplicate checks of all jobs of one batch share.
 pub(crate) struct CopyFinder<'a> {
     history: &'a EventHistory,
@@ -80,6 +84,16 @@ impl<'a> CopyFinder<'a> {
     }
 }
 
+/// Returns the ascending `keys` of a new run with those that [`COMPLETE_RUN_KEY`] describes, as far as they fit.
+pub(crate) fn add_run_markers(mut keys: Vec<PaidKey>) -> Vec<PaidKey> {
+    let groups = keys.chunk_by(|left, right| left.0 == right.0);
+    let markers = groups.map(|keys| (keys[0].0, COMPLETE_RUN_KEY.1));
+    let markers = Vec::from_iter(markers.take(MAX_RUN_KEY_COUNT.saturating_sub(keys.len() + 1)));
+    keys.extend(markers.into_iter().chain([COMPLETE_RUN_KEY]));
+    keys.sort();
+    keys
+}
+
 fn collect_similar_payers(history: &EventHistory) -> HashMap<String, BatchNumber> {
     let mut payers = HashMap::new();
     if history.batches.len() == 1 {
@@ -127,11 +141,32 @@ impl EventHistory {
         let spelled_jobs = jobs.iter().filter(|job| {
             job.content_key != job.normalized_content_key && is_new_content(job, &job.content_key)
         });
-        let free_count = MAX_RUN_KEY_COUNT.saturating_sub(keys.len());
+        let free_count = MAX_RUN_KEY_COUNT.saturating_sub(keys.len() + 1);
         keys.extend(spelled_jobs.map(|job| job.content_key).take(free_count));
         keys.par_sort_unstable();
         keys.dedup();
         keys
+    }
+
+    /// Returns the keys that release 0.6.0 left in the index after a run of `payments`.
+    pub(crate) fn list_released_keys(&self, payments: &[RunPayment]) -> Vec<PaidKey> {
+        let indexes = HashSet::<_>::from_iter(payments.iter().map(|payment| payment.job_index));
+        let jobs = self.list_unpaid_jobs().into_iter().filter(|job| indexes.contains(&job.index));
+        jobs.flat_map(|job| [job.id_key, job.content_key]).collect()
+    }
+
+    /// Returns the jobs of the batch that a run has paid, and the corrections that a payment of their key covers.
+    pub fn list_paid_contents(&self) -> Vec<&JobFacts> {
+        let keys = collect_keys(self);
+        let jobs = self.get_batch().jobs.iter().filter(|&job| {
+            let (key, attempt) = (&keys[job], keys[job].get_attempt(self.number, job.index));
+            let is_repeat = key.attempts.iter().any(|row| {
+                row.is_paid() && row.job.normalized_content_key == job.normalized_content_key
+            });
+            let is_correction = attempt.version == Some(self.number) && attempt.is_result();
+            attempt.has_instruction() || (is_correction && key.find_payer().is_some() && !is_repeat)
+        });
+        jobs.collect()
     }
 
     /// Returns the jobs of the batch that have a result, and whose keys have a payment.

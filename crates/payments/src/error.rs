@@ -35,8 +35,9 @@ pub enum Question {
     ChangedReading,
     #[error(
         "has another payer, policy, period or aggregate limit there, and only a correction changes those. To \
-         pay on this batch's terms, run `payment declare` on it with --corrects and that batch. To leave this \
-         batch's unpaid, run `payment hold --all-ambiguous`"
+         pay on this batch's terms, run `payment declare` on it with --corrects and that batch. For another \
+         job that has the same id, declare another --event. To leave this batch's unpaid, run `payment hold \
+         --all-ambiguous`"
     )]
     ChangedTerms,
     #[error(
@@ -177,8 +178,8 @@ pub enum PaymentError {
     )]
     OutdatedRun { run_id: String, job_id: String },
     #[error(
-        "run {run_id:?} would pay job {job_id:?} beyond its policy's aggregate limit, because of a later reply \
-         of the bank; cancel it, and export a new run"
+        "run {run_id:?} would pay job {job_id:?} beyond its policy's aggregate limit, because of a later \
+         correction or reply of the bank; cancel it, and export a new run"
     )]
     ExceededLimit { run_id: String, job_id: String },
     #[error(

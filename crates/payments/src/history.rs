@@ -1,6 +1,6 @@
 //! The proven rows from which the payments of one batch follow.
 
-use crate::{BankState, JobFacts, JobOutcome, PaymentError, PolicyPayer};
+use crate::{BankState, JobFacts, JobOutcome, PaymentError, PaymentLocator, PolicyPayer};
 use gerdt_types::{
     AccountDigests, Amount, BankReply, BatchEvent, BatchNumber, ChainId, Height, PaidKey,
     PaymentDecision, PaymentEntry, PaymentRun, PaymentSequence, PublicKey, RunPayment,
@@ -32,7 +32,7 @@ pub struct BatchHistory {
     /// An executor and each verifier.
     pub usual_execution_count: u8,
     /// Each declaration that differs from the previous one, oldest first.
-    pub(crate) declaration_log: Vec<(PaymentSequence, BatchEvent)>,
+    pub declaration_log: Vec<(PaymentSequence, BatchEvent)>,
     /// The latest of `decision_log`, for the jobs from each index up to the next one.
     decisions: BTreeMap<u32, JobDecision>,
     /// Oldest first, each with its ascending, disjoint ranges of indexes.
@@ -87,9 +87,11 @@ pub struct EventHistory {
     pub unnamed_payers: BTreeSet<BatchNumber>,
     /// By [`Self::list_policy_keys`], what the owner's runs of any event have instructed.
     pub policy_totals: HashMap<PaidKey, Amount>,
-    /// By [`Self::list_exhausted_policies`], the limit in the newest later batch that has paid one.
+    /// By [`Self::list_exhausted_policies`], the current limit. Only [`crate::OpenReason::RaisedLimit`] needs it.
     pub newer_limits: HashMap<PaidKey, Amount>,
-    /// By the same policies and by payer, what [`Self::add_policy_payments`] has added.
+    /// The result of [`crate::compute_limit_excesses`] for [`Self::list_remeasured_policies`].
+    pub limit_excesses: HashMap<PaymentLocator, Amount>,
+    /// By exhausted policy and by payer, what [`Self::add_policy_payments`] has added.
     pub policy_payers: HashMap<PaidKey, BTreeMap<Option<String>, PolicyPayer>>,
 }
 

@@ -14,6 +14,8 @@ const GROUP_COUNT: u16 = 1024;
 const ID_KIND: u8 = 0;
 const CONTENT_KIND: u8 = 1;
 const KIND_COUNT: u8 = 64;
+/// A spreadsheet keeps 15 digits of a number.
+const MAX_PADDED_LENGTH: usize = 15;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct JobFacts {
@@ -83,9 +85,12 @@ impl JobFacts {
         let suffix = normalized_id.char_indices().nth_back(ID_SUFFIX_LENGTH - 1);
         let id_prefix = &normalized_id[..suffix.map_or(0, |(offset, _)| offset)];
         let content_group = hash_value("paid data", &(data, dataset));
-        let create_content_key = |beneficiary: &String, reading: Hash| {
-            let member = hash_value("paid content", &(&normalized_id, beneficiary, reading));
-            create_key(CONTENT_KIND, content_group, member)
+        let create_content_key = |beneficiary: &str, reading: Hash| {
+            create_key(
+                CONTENT_KIND,
+                content_group,
+                hash_content(&normalized_id, beneficiary, reading),
+            )
         };
         let content_key = create_content_key(beneficiary, reading);
         let payee = Some(normalize_id(beneficiary)).filter(|payee| payee != beneficiary);
@@ -121,6 +126,21 @@ impl JobFacts {
     /// Returns the keys under which the index may have an equal job. Some may be the same.
     pub fn list_lookup_keys(&self) -> impl Iterator<Item = PaidKey> {
         [self.content_key, self.normalized_content_key].into_iter().chain(self.released_content_key)
+    }
+
+    /// Returns the `content_key` of each other spelling that a spreadsheet turns into its numeric beneficiary.
+    pub fn list_padded_keys(&self) -> Vec<PaidKey> {
+        let digits = normalize_id(&self.beneficiary);
+        if !digits.bytes().all(|byte| byte.is_ascii_digit()) {
+            return Vec::new();
+        }
+        let padded =
+            (digits.len() + 1..=MAX_PADDED_LENGTH).map(|width| format!("{digits:0>width$}"));
+        let keys = padded.chain([format!("{digits}.0")]).map(|beneficiary| {
+            let member = hash_content(&self.normalized_id, &beneficiary, self.reading);
+            (self.content_key.0, std::array::from_fn(|index| member.0[index]))
+        });
+        keys.collect()
     }
 
     pub fn set_progress(&mut self, job: &Job) {
@@ -166,6 +186,10 @@ pub fn derive_policy_key(policy: &PolicyLimit) -> PaidKey {
     let (id, period) = (normalize_id(&policy.policy_id), normalize_id(&policy.period));
     let kind = hash_value("policy period", &period).0[0] % (KIND_COUNT - 2) + 2;
     create_key(kind, hash_value("policy group", &id), hash_value("policy", &(id, period)))
+}
+
+fn hash_content(normalized_id: &str, beneficiary: &str, reading: Hash) -> Hash {
+    hash_value("paid content", &(normalized_id, beneficiary, reading))
 }
 
 fn get_settled_height(job: &Job) -> Height {

@@ -1,12 +1,13 @@
 //! The attempts at one key, and the facts that the log gives each. `balance` and `questions` judge them.
 
 use crate::{
-    BankState, BankStatus, BatchHistory, EventHistory, JobFacts, JobOutcome, RecordedRun, RunState,
+    BankState, BankStatus, BatchHistory, EventHistory, JobFacts, JobOutcome, PaymentLocator,
+    RecordedRun, RunState,
     event::{find_past_event, list_corrections},
     history::JobDecision,
     list_lineage,
 };
-use gerdt_types::{Amount, BatchNumber, PaidKey, PaymentSequence, RunPayment, normalize_id};
+use gerdt_types::{Amount, BatchNumber, JobId, PaidKey, PaymentSequence, RunPayment, normalize_id};
 use hashbrown::HashMap;
 use rayon::prelude::*;
 use std::{cmp::Reverse, ops::Index};
@@ -43,7 +44,7 @@ pub(crate) struct Attempt<'a> {
 pub(crate) enum Role {
     /// A newer result replaces it.
     Ordinary,
-    /// It was paid beside another beneficiary, so only a newer result of its own beneficiary replaces it.
+    /// It was paid or released beside another beneficiary, so only a newer result of its own beneficiary replaces it.
     FurtherPayee,
     /// It is released on top of a payment to the same beneficiary.
     Extra,
@@ -56,6 +57,8 @@ pub(crate) struct Instruction<'a> {
     pub run: Option<(&'a RecordedRun, usize)>,
     pub payment: RunPayment,
     pub state: BankState<'a>,
+    /// The part that a late booking or a correction has put beyond its aggregate limit.
+    pub limit_excess: Amount,
 }
 
 /// The keys of the jobs of the batch in question.
@@ -67,8 +70,8 @@ pub(crate) struct Keys<'a> {
     pub row_indexes: Vec<usize>,
 }
 
-/// By a run and its last change at some time, which of its payments were instructed then.
-type PastStates = HashMap<(PaymentSequence, PaymentSequence), Vec<bool>>;
+/// By a run and its last change at some time, what was instructed then of each of its payments.
+type PastStates = HashMap<(PaymentSequence, PaymentSequence), Vec<Amount>>;
 
 impl<'a> Index<&JobFacts> for Keys<'a> {
     type Output = Key<'a>;
@@ -110,8 +113,12 @@ pub(crate) fn collect_keys(history: &EventHistory) -> Keys<'_> {
             if let Some(position) = batch.find_position(payment.job_index)
                 && let Some(row) = find_row(number, position, &batch.jobs[position])
             {
+                let locator = (JobId { batch: number, index: payment.job_index }, run.sequence);
+                let limit_excess =
+                    history.limit_excesses.get(&locator).copied().unwrap_or_default();
                 let run = Some((run, run_position));
-                rows[row].add_instruction(number, Instruction { run, payment, state });
+                rows[row]
+                    .add_instruction(number, Instruction { run, payment, state, limit_excess });
             }
         }
     }
@@ -150,14 +157,18 @@ impl Instruction<'_> {
             return false;
         };
         let last_change = run.find_last_change(sequence);
-        let flags = past_states.entry((run.sequence, last_change));
-        flags.or_insert_with(|| run.list_instructed_flags(last_change))[position]
+        let amounts = past_states.entry((run.sequence, last_change));
+        amounts.or_insert_with(|| run.list_past_amounts(last_change))[position] > Amount::ZERO
     }
 }
 
 impl<'a> Attempt<'a> {
     pub fn sum_instructed(&self) -> Amount {
         sum_amounts(self.instructions.iter().map(Instruction::compute_instructed))
+    }
+
+    pub fn locate_payment(&self, instruction: &Instruction) -> PaymentLocator {
+        (JobId { batch: self.batch, index: self.job.index }, instruction.get_sequence())
     }
 
     pub fn is_paid(&self) -> bool {
@@ -247,15 +258,23 @@ impl<'a> Key<'a> {
         }
     }
 
+    /// Returns whether, just before the entry `sequence`, a hold covered a job with the latest `decision`.
+    pub fn was_held(
+        &self,
+        history: &EventHistory,
+        sequence: PaymentSequence,
+        decision: JobDecision,
+    ) -> bool {
+        self.attempts.iter().any(|row| {
+            let other = history.batches[&row.batch].get_decision_before(row.job, sequence);
+            other.is_held && other.sequence >= decision.sequence
+        })
+    }
+
     /// Marks the results that a run has observed while no hold of the key covered them.
     fn mark_observed(&mut self, history: &EventHistory) {
         for position in 0..self.attempts.len() {
-            let is_held = |sequence, decision: JobDecision| {
-                self.attempts.iter().any(|row| {
-                    let other = history.batches[&row.batch].get_decision_before(row.job, sequence);
-                    other.is_held && other.sequence >= decision.sequence
-                })
-            };
+            let is_held = |sequence, decision| self.was_held(history, sequence, decision);
             let Attempt { batch, job, is_applied, .. } = self.attempts[position];
             self.attempts[position].is_applied =
                 is_applied || history.batches[&batch].has_observed(job, is_held);
@@ -280,7 +299,9 @@ impl<'a> Key<'a> {
                     && row.batch <= lineages[&batch].1
             });
             let source = sources.max_by_key(|row| {
-                let stands = !row.is_withdrawn() && !row.is_declined();
+                // A hold does not withdraw the terms of a correction from the batches that name it.
+                let is_named = lineages[&batch].0.contains(&row.batch);
+                let stands = !row.is_withdrawn() && (is_named || !row.is_declined());
                 (stands, row.version, row.is_paid(), Reverse(row.batch))
             });
             self.attempts[position].policy = job.policy.or(source.and_then(|row| row.job.policy));
@@ -328,7 +349,7 @@ impl<'a> Key<'a> {
         }
     }
 
-    /// Returns the role that its payments give the attempt at `position`, which no release has made extra.
+    /// Returns the role of the attempt at `position`, which no release has made extra.
     fn derive_paid_role(&self, position: usize) -> Role {
         let attempt = &self.attempts[position];
         // Releases up to 0.5.0 owed each pair of id and beneficiary, as they were spelled.
@@ -361,7 +382,25 @@ impl<'a> Key<'a> {
                         && row.instructions.iter().any(is_earlier)
                 })
         });
-        if is_added { Role::FurtherPayee } else { Role::Ordinary }
+        if is_added || self.is_released_beside_other(attempt) {
+            Role::FurtherPayee
+        } else {
+            Role::Ordinary
+        }
+    }
+
+    /// Returns whether a release has added the beneficiary of `attempt`, which no run has paid yet, to one that
+    /// is paid or was submitted first.
+    fn is_released_beside_other(&self, attempt: &Attempt) -> bool {
+        let peers = self.attempts.iter().filter(|row| row.version == attempt.version);
+        let is_first = |row: &Attempt| {
+            row.has_instruction()
+                || (row.batch < attempt.batch && row.is_result() && !row.is_declined())
+        };
+        attempt.decision.allows_duplicate
+            && !attempt.is_withdrawn()
+            && peers.clone().all(|row| row.payee != attempt.payee || !row.has_instruction())
+            && peers.filter(|row| row.payee != attempt.payee).any(is_first)
     }
 
     /// Returns the newest attempt that is paid.

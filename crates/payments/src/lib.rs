@@ -6,6 +6,7 @@ mod accounts;
 mod balance;
 mod bank;
 mod copies;
+mod current_limits;
 mod decisions;
 mod error;
 mod event;
@@ -14,6 +15,7 @@ mod history;
 mod iban;
 mod job;
 mod keys;
+mod limit_excesses;
 mod pain001;
 mod policy;
 mod policy_statement;
@@ -33,6 +35,8 @@ mod unit;
 mod validation;
 
 pub use bank::{Address, BankAccount, BankDetails, DetailRules, MissingAccount};
+pub use copies::COMPLETE_RUN_KEY;
+pub use current_limits::{LimitSettings, PolicyParties, PolicyRows};
 pub use decisions::{DecisionEffects, DuePayment, JobSelection};
 pub use error::{PaymentError, Question};
 pub use event::{EventBatches, has_event_name, list_lineage, validate_move, validate_repeated_ids};
@@ -40,6 +44,7 @@ pub use file::{Notice, PaymentFile, PaymentFormat};
 pub use history::{BatchHistory, EventHistory, JobDecision, RecordedRun};
 pub use iban::{Iban, IbanError};
 pub use job::{JobFacts, JobOutcome, derive_policy_key, get_uncapped_payout};
+pub use limit_excesses::{LimitUse, PaymentLocator, compute_limit_excesses};
 pub use policy_statement::{
     InstructedPayment, LimitUsage, PolicyJob, PolicyStatement, PolicyTotals,
 };

@@ -1,14 +1,11 @@
 //! Aggregate limits: no runs together pay a policy more than its limit for one period.
 
 use crate::{EventHistory, JobOutcome, keys::collect_keys};
-use gerdt_types::{Amount, BatchNumber, PaidKey, RunPayment};
-use std::{
-    cell::LazyCell,
-    collections::{BTreeSet, HashMap, HashSet},
-};
+use gerdt_types::{Amount, PaidKey, RunPayment};
+use std::{cell::LazyCell, collections::BTreeSet};
 
 impl EventHistory {
-    fn has_policy(&self) -> bool {
+    pub(crate) fn has_policy(&self) -> bool {
         self.batches.values().flat_map(|batch| &batch.jobs).any(|job| job.policy.is_some())
     }
 
@@ -27,37 +24,14 @@ impl EventHistory {
         keys.flat_map(|key| key.attempts).filter_map(|row| Some(row.job.policy?.0)).collect()
     }
 
-    /// Returns the keys of the policies whose limits leave a part of the batch's payouts unpaid. It
-    /// returns none if no run has paid any of its policies.
+    /// Returns the keys of the policies whose limits leave a part of the batch's payouts unpaid.
     pub fn list_exhausted_policies(&self) -> BTreeSet<PaidKey> {
-        if self.policy_totals.values().all(|&total| total == Amount::ZERO) {
+        if self.policy_totals.is_empty() {
             return BTreeSet::new();
         }
         let rows = self.get_batch().jobs.iter().zip(self.list_payments());
         let indexes = rows.filter(|(_, row)| row.over_limit > Amount::ZERO).map(|row| row.0.index);
         self.list_policies(indexes).into_iter().flatten().map(|policy| policy.0).collect()
-    }
-
-    /// Sets `newer_limits` from the batch, the policy and the limit of each paid job, in order of batch. A
-    /// retry or correction that repeats a limit does not make it newer.
-    pub fn set_newer_limits(&mut self, paid_limits: Vec<(BatchNumber, (PaidKey, Amount))>) {
-        if paid_limits.is_empty() {
-            return;
-        }
-        let indexes = self.get_batch().jobs.iter().map(|job| job.index);
-        let own_limits = HashSet::<_>::from_iter(self.list_policies(indexes).into_iter().flatten());
-        let mut first_batches = HashMap::new();
-        for (&number, batch) in &self.batches {
-            let limits = batch.jobs.iter().filter_map(|job| job.policy);
-            for (key, _) in limits.filter(|limit| own_limits.contains(limit)) {
-                first_batches.entry(key).or_insert(number.min(self.number));
-            }
-        }
-        let limits = paid_limits.into_iter().filter(|(batch, limit)| {
-            first_batches.get(&limit.0).is_some_and(|first| batch > first)
-                && !(self.batches.contains_key(batch) && own_limits.contains(limit))
-        });
-        self.newer_limits = limits.map(|row| row.1).collect();
     }
 
     /// Returns the key and the limit of the policy of each of the batch's jobs at `indexes`.

@@ -43,7 +43,7 @@ pub struct PolicyTotals {
     pub pending_count: usize,
 }
 
-/// The newest limit of a policy and period, and what all runs have instructed under it.
+/// The current limit of a policy and period, and what all runs have instructed under it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct LimitUsage {
     #[serde(flatten)]
@@ -99,8 +99,9 @@ impl PolicyStatement {
         }
     }
 
-    /// Adds those jobs of the batch of `history` that are selected, given the key of their policy.
-    /// Returns the key of each selected job's policy, with what the job has due.
+    /// Adds those jobs of the batch of `history` that are selected, given the key of their policy. That of a job
+    /// without one is the policy that a later job of its key has added. Returns the key of each job's policy,
+    /// with what the job has due.
     pub fn add_jobs(
         &mut self,
         history: &EventHistory,
@@ -111,12 +112,15 @@ impl PolicyStatement {
         for (job, payment) in batch.jobs.iter().zip(history.list_payments()) {
             let key = &keys[job];
             let attempt = key.get_attempt(history.number, job.index);
-            if !is_selected(job, attempt.policy.map(|policy| policy.0)) {
-                continue;
-            }
             // Copies of one result each show the shortfall, which only one run will pay.
             let is_owed = key.is_owed(attempt);
             let select_amount = |amount| if is_owed { amount } else { Amount::ZERO };
+            policy_dues.extend(attempt.policy.map(|row| (row.0, select_amount(payment.due))));
+            let policy =
+                attempt.policy.or_else(|| key.attempts.iter().rev().find_map(|row| row.policy));
+            if !is_selected(job, policy.map(|policy| policy.0)) {
+                continue;
+            }
             let shares = key.list_recoverable(attempt.payee).into_iter();
             let shares = shares.filter(|share| std::ptr::eq(share.0, attempt));
             let correction = key.find_correction(attempt);
@@ -170,7 +174,6 @@ impl PolicyStatement {
                     },
                 );
             }
-            policy_dues.extend(attempt.policy.map(|policy| (policy.0, row.due)));
             self.jobs.push(row);
         }
         policy_dues

@@ -45,8 +45,13 @@ impl Key<'_> {
 
     /// The terms of an earlier job count even if it has no result, which is the usual reason for a retry.
     fn find_changed_terms(&self, attempt: &Attempt) -> Option<BatchNumber> {
-        let mut earlier = self.attempts.iter().filter(|row| row.batch < attempt.batch);
-        let first = earlier.find(|row| row.is_copy_of(attempt) && !row.is_declined())?;
+        let earlier = self.attempts.iter().filter(|row| row.batch < attempt.batch);
+        let mut earlier =
+            earlier.filter(|row| row.version == attempt.version && !row.is_declined());
+        // A beneficiary that a run has paid keeps its terms.
+        let mut copies = self.attempts.iter().filter(|row| row.payee == attempt.payee);
+        let is_paid = copies.any(|row| row.version == attempt.version && row.has_instruction());
+        let first = earlier.find(|row| row.payee == attempt.payee || !is_paid)?;
         let has_changed = (&first.job.payer, first.policy) != (&attempt.job.payer, attempt.policy);
         let is_owed = || self.compute_shortfall(attempt) > Amount::ZERO;
         (has_changed && is_owed()).then_some(first.batch)

@@ -135,7 +135,10 @@ impl<'a> Reconciler<'a> {
             run.export.payments.is_empty()
                 && !self.reconciled_message_ids.contains(&run.export.message_id)
         };
-        let run = matcher.find_complete_run()?.or(self.runs.iter().find(is_unused));
+        let unused_run = self.runs.iter().filter(is_unused).min_by_key(|run| {
+            matches!(run.origin, RunOrigin::Log(_, RunState::NeedsApproval | RunState::Cancelled))
+        });
+        let run = matcher.find_complete_run()?.or(unused_run);
         let (run, accounts) = (run.ok_or(Mismatch::Empty)?, matcher.take_accounts());
         let bank_details = Some(&accounts).filter(|details| !details.accounts.is_empty());
         let (export, notice) = (&run.export, self.get_expected_notice(text, run));

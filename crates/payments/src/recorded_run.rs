@@ -81,14 +81,13 @@ impl RecordedRun {
         self.reply_sequences[..count].last().copied().max(cancellation).unwrap_or_default()
     }
 
-    /// Returns whether each payment counted as instructed after the entry `sequence`.
-    pub(crate) fn list_instructed_flags(&self, sequence: PaymentSequence) -> Vec<bool> {
+    /// Returns what counted as instructed of each payment after the entry `sequence`.
+    pub(crate) fn list_past_amounts(&self, sequence: PaymentSequence) -> Vec<Amount> {
         let mut run = self.clone();
         run.replies.truncate(self.reply_sequences.partition_point(|&other| other <= sequence));
         run.cancellers.take_if(|_| self.cancellation_sequence > Some(sequence));
         let rows = run.payments.iter().zip(run.list_bank_states());
-        rows.map(|(payment, state)| state.compute_instructed(payment.amount) > Amount::ZERO)
-            .collect()
+        rows.map(|(payment, state)| state.compute_instructed(payment.amount)).collect()
     }
 
     /// Returns what still counts of each of its `rows` in the index of policies. It needs `payments` only if

@@ -29,6 +29,8 @@ pub struct RunFindings {
 /// The rows that a run adds to the indexes of paid jobs and of policies, in order.
 pub struct IndexRows {
     pub new_keys: Vec<PaidKey>,
+    /// What a run of release 0.6.0 adds instead, unless an earlier run has.
+    pub released_keys: Vec<PaidKey>,
     pub policy_payments: Vec<(PaidKey, u32, Amount)>,
 }
 
@@ -60,6 +62,7 @@ impl EventHistory {
         }
         Ok(IndexRows {
             new_keys: self.list_new_keys(&run.payments),
+            released_keys: self.list_released_keys(&run.payments),
             policy_payments: self.list_policy_payments(&run.payments),
         })
     }
@@ -73,7 +76,11 @@ impl EventHistory {
             let attempt = key.get_attempt(self.number, job.index);
             let balance = key.compute_balance(attempt.payee);
             let exceeds_limit = attempt.policy.is_some_and(|(id, limit)| {
-                self.policy_totals.get(&id) > Some(&limit).max(self.newer_limits.get(&id))
+                let limit = match key.find_corrected_limit(attempt) {
+                    Some((corrected, _)) if corrected < limit => corrected,
+                    _ => self.newer_limits.get(&id).map_or(limit, |&newer| newer.max(limit)),
+                };
+                self.policy_totals.get(&id) > Some(&limit)
             });
             let (run_id, job_id) = (run.header.name.clone(), job.job_id.clone());
             if balance.instructed > balance.owed {

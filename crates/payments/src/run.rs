@@ -2,7 +2,7 @@
 
 use crate::{
     BatchHistory, EventHistory, JobFacts, Payment, PaymentError, PaymentState, UnitConversion,
-    validate_unambiguous,
+    copies::add_run_markers, validate_unambiguous,
 };
 use gerdt_types::{
     Amount, BatchNumber, ChainId, JobId, MAX_CHUNK_KEY_COUNT, MAX_CHUNK_PAYMENT_COUNT,
@@ -62,7 +62,7 @@ impl EventHistory {
 
     /// Splits the result of [`Self::plan_run`] into at least one chunk.
     pub fn create_chunks(&self, payments: &[RunPayment]) -> Vec<RunChunk> {
-        let keys = self.list_new_keys(payments);
+        let keys = add_run_markers(self.list_new_keys(payments));
         let key_chunk_count = keys.len().div_ceil(MAX_CHUNK_KEY_COUNT);
         let mut policy_payments = self.list_policy_payments(payments).into_iter();
         let (mut keys, mut payments) = (keys.into_iter(), payments.chunks(MAX_CHUNK_PAYMENT_COUNT));

@@ -66,17 +66,34 @@ impl EventHistory {
             })
         });
         let payment = payments.max_by_key(|payment| payment.run_sequence)?;
-        (!self.has_confirmation(attempt, payment.run_sequence)).then_some(payment.job.batch)
+        (!self.has_confirmation(key, attempt, payment.run_sequence)).then_some(payment.job.batch)
+    }
+
+    /// Returns the payers that one batch has under the policy beside that of `attempt`, or that its release confirms.
+    pub(crate) fn list_sharing_payers(
+        &self,
+        key: &Key,
+        attempt: &Attempt,
+    ) -> impl Iterator<Item = &Option<String>> {
+        let payers = attempt.policy.and_then(|policy| self.policy_payers.get(&policy.0));
+        let own_payer = payers.and_then(|payers| payers.get(&attempt.job.payer));
+        let sharing = payers.into_iter().flatten().filter(move |(_, payer)| {
+            let is_confirmed =
+                |row: &PolicyPayment| self.has_confirmation(key, attempt, row.run_sequence);
+            own_payer.is_some_and(|own| !own.batches.is_disjoint(&payer.batches))
+                || payer.payments.first().is_some_and(is_confirmed)
+        });
+        sharing.map(|row| row.0)
     }
 
     /// Returns whether `attempt` has a release after the entry `sequence` that permitted nothing else. One
     /// that ended a hold, for example, answered another question.
-    fn has_confirmation(&self, attempt: &Attempt, sequence: PaymentSequence) -> bool {
+    fn has_confirmation(&self, key: &Key, attempt: &Attempt, sequence: PaymentSequence) -> bool {
         let mut decision = attempt.decision;
         while decision.sequence > sequence {
             let previous = self.get_batch().get_decision_before(attempt.job, decision.sequence);
             if !decision.is_held
-                && !previous.is_held
+                && !key.was_held(self, decision.sequence, previous)
                 && (previous.allows_unverified || !decision.allows_unverified)
                 && (previous.allows_duplicate || !decision.allows_duplicate)
                 && (previous.allows_abort || !decision.allows_abort)

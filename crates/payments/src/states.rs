@@ -1,7 +1,7 @@
 //! The state of each job of a batch, which follows from the attempts at its key.
 
 use crate::{
-    BankState, BankStatus, EventHistory, JobFacts, JobOutcome, PaymentError, Question,
+    BankStatus, EventHistory, JobFacts, JobOutcome, PaymentError, Question,
     balance::subtract_amount,
     copies::CopyFinder,
     event::find_past_event,
@@ -37,7 +37,7 @@ pub enum PaymentState {
     Ambiguous,
     /// A correction decides what the job is owed.
     Superseded,
-    /// The job corrects its payout to less than has been paid.
+    /// The job corrects its payout or its aggregate limit to less than has been paid.
     Overpaid,
     /// Other payments have used up its policy's aggregate limit.
     OverLimit,
@@ -80,7 +80,7 @@ pub struct Payment {
     pub bank_status: Option<BankStatus>,
     /// The bank's reason code.
     pub bank_reason: Option<String>,
-    /// The part of the payout that its policy's aggregate limit leaves unpaid.
+    /// The part of the payout that its policy's aggregate limit leaves unpaid, or makes recoverable.
     pub over_limit: Amount,
     #[serde(skip)]
     pub question: Option<Question>,
@@ -101,7 +101,7 @@ pub enum OpenReason {
     Unresolved,
     /// The bank's answers about a payment of its key contradict each other.
     Conflict,
-    /// It exceeds its own row's aggregate limit, but a newer batch has raised that.
+    /// It exceeds its own row's aggregate limit, but the policy's current one has room.
     RaisedLimit,
 }
 
@@ -202,8 +202,9 @@ impl EventHistory {
                         RunPayment { job_index: job.index, amount: row.due, is_additional };
                     payments.push(payment);
                     if is_shared {
-                        let state = BankState::default();
-                        key.add_instruction(self.number, Instruction { run: None, payment, state });
+                        let (state, limit_excess) = Default::default();
+                        let instruction = Instruction { run: None, payment, state, limit_excess };
+                        key.add_instruction(self.number, instruction);
                     }
                 }
                 _ => {}
@@ -380,6 +381,7 @@ impl<'a> Judge<'a> {
             {
                 explain(Overpaid, payer)
             }
+            _ if key.compute_limit_excess(attempt) > Amount::ZERO => explain(Overpaid, payer),
             _ if payout == Amount::ZERO => NoPayout.into(),
             _ => explain(Duplicate, payer),
         }
@@ -438,7 +440,7 @@ impl<'a> Judge<'a> {
             executions: self.history.get_batch().count_executions(job),
             bank_status: bank_state.map(|row| row.status),
             bank_reason: bank_state.and_then(|row| row.reason).map(str::to_owned),
-            over_limit,
+            over_limit: over_limit + key.compute_limit_excess(attempt),
             question,
             equal_batch_ids: match question {
                 Some(Question::RepeatedReading) => {

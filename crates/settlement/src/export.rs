@@ -120,7 +120,7 @@ impl<'a> Exporter<'a> {
             client.wait_for_pending_run(owner).await?;
         }
         let mut attempts = Attempts::default();
-        let (history, files) = loop {
+        let (mut history, files) = loop {
             attempts.start_next()?;
             let observed_height = client.get_height();
             let mut history = self.cache.fetch_history(client, owner, number).await?;
@@ -138,6 +138,7 @@ impl<'a> Exporter<'a> {
             }
             self.cache.history = Some(history);
         };
+        client.add_current_limits(owner, &mut history).await?;
         let batch = client.fetch_batch(number).await?;
         let run = history.get_batch().find_run(&request.run_id);
         let files = files.into_iter().map(|file| self.write_file(file)).collect::<Result<_, _>>();

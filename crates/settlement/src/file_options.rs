@@ -15,9 +15,15 @@ pub async fn fetch_file_options(
         Some(EventDeclaration::RetryOf(original)) => fetch_digest(client, owner, original).await?,
         _ => None,
     };
+    let recorded_digest = fetch_digest(client, owner, name).await?;
+    let limited_job_ids = match event.filter(|_| recorded_digest.is_none()) {
+        Some(event) => client.fetch_limited_job_ids(owner, event).await?,
+        None => Default::default(),
+    };
     Ok(JobsFileOptions {
         is_migrated_batch: client.is_migrated_batch(owner, name).await?,
-        recorded_digest: fetch_digest(client, owner, name).await?,
+        recorded_digest,
+        limited_job_ids,
         original_digest,
         ..JobsFileOptions::for_chain(client.get_genesis())
     })

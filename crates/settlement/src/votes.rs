@@ -4,20 +4,25 @@
 use crate::{ExportError, ExportRequest, run_files::RunRenderer};
 use gerdt_client::{
     BatchError, Client, ClientConfig, ClientError, HistoryCache, LiveSource, LogReader,
-    PaymentError, SavedJob, WriteError,
+    PaymentError, RowSource, SavedJob, WriteError,
 };
 use gerdt_evidence::ModelSummary;
 use gerdt_jobs_file::parse_point_amount;
 use gerdt_payments::{
-    DetailRules, EventHistory, FileTotals, IndexRows, PaymentExport, PaymentFormat, RecordedRun,
-    RunFindings, RunState, UnitConversion,
+    COMPLETE_RUN_KEY, DetailRules, EventHistory, FileTotals, IndexRows, PaymentExport,
+    PaymentFormat, RecordedRun, RunFindings, RunState, UnitConversion,
 };
 use gerdt_types::{
-    AccountId, Action, Amount, BatchEvent, Hash, Height, PublicKey, RunVerdict, RunVote,
-    tables::RunTallies,
+    AccountId, Action, Amount, BatchEvent, Hash, Height, MAX_CHUNK_PAYMENT_COUNT, PublicKey,
+    RunVerdict, RunVote,
+    tables::{RunPayments, RunTallies},
 };
+use gerdt_vm::MachineVersion;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{
+    collections::{BTreeMap, HashSet},
+    path::PathBuf,
+};
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct VoteRequest {
@@ -166,19 +171,37 @@ async fn validate_payments(
     let mut reader = LogReader::open(source, client.get_chain_id(), owner).await?;
     reader.sequence = run.get_planned_sequence();
     let planned = reader.read_history(history.number, history.get_batch().jobs.clone()).await?;
-    let IndexRows { new_keys, policy_payments: expected } = planned.validate_planned_run(run)?;
+    let IndexRows { new_keys, released_keys, policy_payments: expected } =
+        planned.validate_planned_run(run)?;
     reader.sequence = run.sequence;
     let location = (history.number, run.sequence);
-    let rows = reader.read_paid_keys(new_keys.iter().copied()).await?.into_iter();
-    let mut keys = Vec::from_iter(rows.filter(|row| row.1 == location).map(|row| row.0));
-    keys.sort_unstable();
-    keys.dedup();
-    let has_keys = keys.len() == new_keys.len();
+    let rows = reader.read_paid_keys(new_keys.iter().copied().chain([COMPLETE_RUN_KEY])).await?;
+    let keys =
+        HashSet::<_>::from_iter(rows.into_iter().filter(|row| row.1 == location).map(|row| row.0));
+    let machine_version = client.fetch_batch(history.number).await?.spec.machine_version;
+    // Readers compare the jobs of a run of release 0.6.0, which can read no batch of a later machine.
+    let has_keys =
+        if keys.contains(&COMPLETE_RUN_KEY) || machine_version > MachineVersion::V4 as u32 {
+            new_keys.iter().all(|key| keys.contains(key))
+        } else {
+            let rows = reader.read_paid_keys(released_keys.iter().copied()).await?;
+            let keys = HashSet::<_>::from_iter(
+                reader.select_complete_runs(rows).await?.into_iter().map(|row| row.0),
+            );
+            released_keys.iter().all(|key| keys.contains(key))
+        };
     let policy_keys = Vec::from_iter(expected.iter().map(|row| row.0));
     let rows = reader.read_policy_payments(policy_keys).await?.into_iter();
     let mut rows = Vec::from_iter(rows.filter(|row| row.0 == location).map(|row| row.1));
     rows.sort_unstable();
-    if !has_keys || rows != expected {
+    // A reader finds the payment of a row by its position, which needs full chunks.
+    let chunks = reader.source.scan_rows::<RunPayments>(&location).await?.value;
+    let has_full_chunks = (0..).zip(run.payments.chunks(MAX_CHUNK_PAYMENT_COUNT)).zip(&chunks).all(
+        |((index, expected), ((.., chunk_index), payments))| {
+            (index, expected) == (*chunk_index, &payments[..])
+        },
+    );
+    if !has_keys || rows != expected || !has_full_chunks {
         return Err(PaymentError::UnplannedRun(run.header.name.clone()).into());
     }
     Ok(())
@@ -198,6 +221,9 @@ async fn validate_still_owed(
     let mut limits = BTreeMap::from_iter(policies.into_iter().flatten());
     history.policy_totals = reader.read_policy_totals(limits.keys().copied().collect()).await?;
     limits.retain(|key, limit| history.policy_totals[key] > *limit);
+    history
+        .policy_totals
+        .extend(reader.read_checked_totals(limits.keys().copied().collect()).await?);
     let is_later = |(_, sequence)| sequence > run.sequence;
     let mut limits = reader.read_policy_limits(limits.into_keys().collect(), is_later).await?;
     limits.sort_unstable();
@@ -216,7 +242,7 @@ fn validate_files(
     let has_accounts =
         has_parties || run.accounts.iter().any(|accounts| accounts.creditors.is_some());
     let create_error = |reason: String| Err(ExportError::InvalidRequest(reason));
-    if has_accounts != request.bank_details_path.is_some() {
+    if has_accounts != request.bank_details_path.is_some() && !run.payments.is_empty() {
         return create_error(match has_accounts {
             true => "the run names accounts; pass your own copy of the bank details to check them"
                 .into(),
@@ -233,14 +259,16 @@ fn validate_files(
         ..ExportRequest::new(&request.batch_id, &request.run_id, PathBuf::new())
     };
     let renderer = RunRenderer::new(client.get_genesis(), &export)?;
-    let files = renderer.apply_rules(DetailRules::Current)?.check_files(
-        history,
-        run,
-        &Default::default(),
-    )?;
-    if !files.iter().map(|file| &file.accounts).eq(&run.accounts) {
-        return Err(ExportError::OtherAccounts(request.run_id.clone()));
-    }
+    let check_files = |rules| {
+        let files = renderer.apply_rules(rules)?.check_files(history, run, &Default::default())?;
+        match files.iter().map(|file| &file.accounts).eq(&run.accounts) {
+            true => Ok(files),
+            false => Err(ExportError::OtherAccounts(request.run_id.clone())),
+        }
+    };
+    // Release 0.6.0 read fewer headings, and refused fewer cells.
+    let files = check_files(DetailRules::Current)
+        .or_else(|error| check_files(DetailRules::Recorded).map_err(|_| error))?;
     let Some(text) = &request.expected_total else { return Ok(()) };
     let total: Amount = files.iter().map(|file| file.export.compute_total()).sum();
     renderer.conversion.format.run_scoped(|| match parse_point_amount(text) {

@@ -1,6 +1,6 @@
 //! The owner's statement of whether a batch is a new event, a retry or a correction.
 
-use super::{LogReader, create_job_facts, log::Attempts, source::LiveSource};
+use super::{LogReader, RowSource, create_job_facts, log::Attempts, source::LiveSource};
 use crate::{BatchError, BatchRequest, Client, Signer};
 use gerdt_payments::{
     BatchHistory, EventBatches, JobFacts, PaymentError, list_lineage, validate_move,
@@ -8,7 +8,8 @@ use gerdt_payments::{
 };
 use gerdt_types::{
     AccountId, BatchEvent, BatchNumber, Height, LIVE_ROW_VERSION, LogChange, PaymentEntry,
-    hash_jobs, hash_name, tables::FormerEventNames,
+    hash_jobs, hash_name, normalize_id,
+    tables::{FormerEventNames, JobSpecs},
 };
 use std::collections::HashSet;
 
@@ -84,6 +85,29 @@ impl Client {
         };
         result.await.map_err(|cause| BatchError::DeclarationSaved(Box::new(cause)))?;
         Ok(self.get_height())
+    }
+
+    /// Returns the normalized id of each job that has an aggregate limit, in the event that `declaration` joins.
+    pub async fn fetch_limited_job_ids(
+        &self,
+        owner: AccountId,
+        declaration: &EventDeclaration,
+    ) -> Result<HashSet<String>, BatchError> {
+        let (source, mut ids) = (&mut LiveSource(self), HashSet::new());
+        let event = self.convert_declaration(owner, declaration).await?;
+        let mut reader = LogReader::open(source, self.get_chain_id(), owner).await?;
+        let member = match event.get_original() {
+            None => reader.read_declarers(&event).await?.1.first().map(|row| row.0),
+            original => original,
+        };
+        let Some(member) = member else { return Ok(ids) };
+        for number in reader.read_event(member).await?.into_keys() {
+            let specs = reader.source.scan_rows::<JobSpecs>(&number).await?.value.into_iter();
+            ids.extend(
+                specs.filter(|row| row.1.policy.is_some()).map(|row| normalize_id(&row.1.name)),
+            );
+        }
+        Ok(ids)
     }
 
     /// Declares the event of a batch that is being submitted, unless it has one.

@@ -2,7 +2,7 @@
 //!
 //! Entries never change. So those up to one sequence number are a snapshot, however many pages it takes.
 
-use super::source::{RowSource, SavedJob};
+use super::{RowSource, RunLocation, SavedJob};
 use gerdt_payments::{
     BatchHistory, EventBatches, EventHistory, JobFacts, RecordedRun, has_event_name,
 };
@@ -83,6 +83,7 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         keys.retain(|key| !history.policy_totals.contains_key(key));
         history.policy_totals.extend(self.read_policy_totals(keys).await?);
         self.add_policy_jobs(&mut history).await?;
+        self.add_limit_excesses(&mut history).await?;
         Ok(history)
     }
 
@@ -208,6 +209,7 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         let mut history = EventHistory {
             policy_totals: HashMap::new(),
             newer_limits: HashMap::new(),
+            limit_excesses: HashMap::new(),
             policy_payers: HashMap::new(),
             chain_id,
             sequence,
@@ -225,7 +227,10 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         Ok(history)
     }
 
-    async fn mark_migrated_runs(&mut self, history: &mut EventHistory) -> Result<(), S::Error> {
+    pub(super) async fn mark_migrated_runs(
+        &mut self,
+        history: &mut EventHistory,
+    ) -> Result<(), S::Error> {
         let keys =
             Vec::from_iter(history.list_old_runs().map(|(number, run)| (number, run.sequence)));
         let rows = self.source.get_rows::<MigratedRuns>(&keys).await?;
@@ -239,12 +244,16 @@ impl<'a, S: RowSource> LogReader<'a, S> {
     /// Adds the batches that have paid the ids and the contents of the unpaid jobs.
     pub(super) async fn add_payers(&mut self, history: &mut EventHistory) -> Result<(), S::Error> {
         let jobs = history.list_unpaid_jobs();
-        let rows = self.find_payers(jobs.iter().map(|job| job.id_key).collect()).await?;
+        let (rows, runs) = self.read_key_groups(jobs.iter().map(|job| job.id_key)).await?;
         // Of two rows with one key, the map keeps the later.
-        let first_payers = HashMap::from_iter(rows.into_iter().rev());
-        let jobs = jobs.into_iter().filter(|job| first_payers.contains_key(&job.id_key));
+        let first_runs =
+            HashMap::<_, _>::from_iter(self.select_complete_runs(rows).await?.into_iter().rev());
+        let jobs =
+            Vec::from_iter(jobs.into_iter().filter(|job| first_runs.contains_key(&job.id_key)));
         let mut rows =
-            self.find_payers(jobs.flat_map(JobFacts::list_lookup_keys).collect()).await?;
+            self.find_content_payers(history, &jobs, |job| !runs[&first_runs[&job.id_key]]).await?;
+        let first_payers =
+            HashMap::from_iter(first_runs.into_iter().map(|(key, run)| (key, run.0)));
         let mut foreign_payers = BTreeSet::from_iter(rows.iter().map(|row| row.1));
         foreign_payers.retain(|payer| {
             let mut batches = history.batches.iter();
@@ -275,17 +284,16 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         Ok(())
     }
 
-    /// Returns the batch of each complete run that has added one of `keys` to the index, oldest first.
-    async fn find_payers(
+    /// Returns those `rows` of the index whose runs are complete, oldest first.
+    pub async fn select_complete_runs(
         &mut self,
-        keys: Vec<PaidKey>,
-    ) -> Result<Vec<(PaidKey, BatchNumber)>, S::Error> {
-        let mut rows = self.read_paid_keys(keys).await?;
+        mut rows: Vec<(PaidKey, RunLocation)>,
+    ) -> Result<Vec<(PaidKey, RunLocation)>, S::Error> {
         let mut runs = Vec::from_iter(BTreeSet::from_iter(rows.iter().map(|row| row.1)));
         let mut entries = self.source.get_rows::<PaymentEntries>(&runs).await?.into_iter();
         runs.retain(|_| matches!(entries.next(), Some(Some((_, PaymentEntry::Run(_))))));
         rows.retain(|(_, run)| runs.binary_search(run).is_ok());
         rows.sort_by_key(|(_, (_, sequence))| *sequence);
-        Ok(rows.into_iter().map(|(key, (batch, _))| (key, batch)).collect())
+        Ok(rows)
     }
 }

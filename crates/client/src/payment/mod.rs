@@ -1,13 +1,17 @@
 //! Reads and writes of the payment log. The crate `gerdt-payments` has the rules.
 
 mod cache;
+mod content_payers;
 mod decisions;
 mod declarations;
 mod history;
 mod index;
+mod limits;
 mod log;
 mod policies;
+mod policy_payments;
 mod source;
+mod statement_jobs;
 
 pub use cache::HistoryCache;
 pub use decisions::DecisionSummary;
@@ -65,6 +69,16 @@ impl Client {
     ) -> Result<EventHistory, ClientError> {
         let source = &mut LiveSource(self);
         LogReader::open(source, self.get_chain_id(), owner).await?.read_history(number, jobs).await
+    }
+
+    /// See [`LogReader::add_current_limits`].
+    pub async fn add_current_limits(
+        &self,
+        owner: AccountId,
+        history: &mut EventHistory,
+    ) -> Result<(), ClientError> {
+        let source = &mut LiveSource(self);
+        LogReader::open(source, self.get_chain_id(), owner).await?.add_current_limits(history).await
     }
 
     /// Returns the run named `run_id` without its payments, if it is complete.

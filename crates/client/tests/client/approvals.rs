@@ -486,3 +486,54 @@ async fn an_approver_that_reads_while_the_night_settles_accuses_no_key() {
     let vote = VoteRequest { is_dry_run: true, ..create_vote(&request, Approve) };
     assert_eq!(vote_on_run(&client, &config, &vote).await.unwrap().payment_count, 1);
 }
+
+#[tokio::test]
+async fn an_approval_fails_once_a_correction_has_lowered_the_limit() {
+    let exchange = start_exchange().await;
+    let flood = create_batch("flood", &[("acme", 90)], create_event("flood"));
+    exchange.settle_batch(&add_policy(flood, "2027", 600)).await.unwrap();
+    let request = record_run(&exchange, "flood").await;
+    let correction = create_batch("fix", &[("acme", 90)], create_correction("flood"));
+    exchange.settle_batch(&add_policy(correction, "2027", 60)).await.unwrap();
+    assert_unapprovable(&exchange, &request, "beyond its policy's aggregate limit").await;
+}
+
+#[tokio::test]
+async fn a_run_without_payments_is_approved_with_the_usual_bank_details() {
+    let exchange = start_exchange().await;
+    exchange.settle_batch(&create_night("dry", 2, &[0], create_event("dry"))).await.unwrap();
+    let bank_details_path = Some(exchange.get_path("bank.csv"));
+    let request = ExportRequest { bank_details_path, ..record_run(&exchange, "dry").await };
+    assert_eq!(complete_vote(&exchange, &request, Approve).await.state, RunState::Approved);
+}
+
+#[tokio::test]
+async fn a_run_with_the_index_keys_of_release_0_6_0_is_approved_and_none_with_fewer() {
+    for (key_count, claims_all_keys) in [(2, false), (1, false), (2, true)] {
+        let exchange = start_exchange().await;
+        let flood = create_batch("flood", &[("0012345", 90)], create_event("flood"));
+        exchange.settle_batch(&flood).await.unwrap();
+        let mut chunk = crate::forged_runs::create_chunk(90);
+        chunk.new_keys = list_job_keys(&exchange, 1).await[..key_count].to_vec();
+        chunk.new_keys.extend(claims_all_keys.then_some(gerdt_payments::COMPLETE_RUN_KEY));
+        crate::forged_runs::record_run(&exchange, 1, chunk, |run| run.needs_approval = true).await;
+        let vote = create_vote(&exchange.create_export("flood", "forged"), Approve);
+        let result = submit_vote(&exchange, APPROVERS[0], &vote).await;
+        assert_eq!(result.is_ok(), key_count == 2 && !claims_all_keys, "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_empty_file_verifies_beside_an_empty_run_that_lacks_approvals() {
+    let exchange = start_exchange().await;
+    exchange.settle_batch(&create_night("dry", 2, &[0], create_event("dry"))).await.unwrap();
+    record_run(&exchange, "dry").await;
+    let request = exchange.create_export("dry", "second");
+    export_run(&exchange, &request).await.unwrap_err();
+    complete_vote(&exchange, &request, Approve).await;
+    export_run(&exchange, &request).await.unwrap();
+    let bundle = export_evidence(&exchange.client, get_key(0), "dry").await.unwrap();
+    let evidence = verify_evidence(&bundle, exchange.client.get_genesis()).unwrap();
+    let checks = PaymentChecks { paths: vec![request.output_path], ..Default::default() };
+    evidence.reconcile_files(&checks).unwrap();
+}

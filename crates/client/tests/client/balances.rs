@@ -442,14 +442,14 @@ async fn the_unexported_events_of_a_statement_share_their_limit() {
 #[tokio::test]
 async fn a_raised_limit_is_found_beside_a_job_that_inherits_its_limit() {
     let exchange =
-        start_night(add_policy(create_flood(&[("acme", 10), ("acme", 10)]), "2027", 90)).await;
+        start_night(add_policy(create_flood(&[("acme", 10), ("acme", 10)]), "2027", 40)).await;
     let storm = create_batch("storm", &[("acme", 90)], create_event("storm"));
     exchange.settle_batch(&add_policy(storm, "2027", 50)).await.unwrap();
-    let mut retry = create_batch("again", &[("acme", 10), ("acme", 10)], create_retry("night"));
-    retry = add_policy(retry, "2027", 90);
-    retry.jobs[1].policy = None;
-    exchange.settle_batch(&retry).await.unwrap();
-    assert_eq!(exchange.export_amounts("again", "run").await, [10, 10]);
+    let correction = create_batch("fix", &[("acme", 10), ("acme", 10)], create_correction("night"));
+    let mut correction = add_policy(correction, "2027", 90);
+    correction.jobs[1].policy = None;
+    exchange.settle_batch(&correction).await.unwrap();
+    assert_eq!(exchange.export_amounts("fix", "run").await, [10, 10]);
     assert_eq!(exchange.export_amounts("storm", "run").await, [30]);
     assert!(!exchange.is_export_complete("storm", "run").await);
 }
@@ -485,28 +485,86 @@ async fn a_correction_of_payments_under_two_policies_stops_until_the_other_is_re
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue unpaid-batch-raises-limit-unseen")]
 async fn a_limit_that_an_unexported_batch_has_raised_keeps_the_export_partial() {
     let exchange = start_night(add_policy(create_flood(&[("acme", 60)]), "2027", 50)).await;
     let storm = create_batch("storm", &[("acme", 10)], create_event("storm"));
     exchange.settle_batch(&add_policy(storm, "2027", 90)).await.unwrap();
     let is_complete = exchange.is_export_complete("night", "run").await;
-    assert!(!is_complete, "known issue unpaid-batch-raises-limit-unseen");
+    assert!(!is_complete);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue late-booking-exceeds-limit")]
-async fn a_late_booking_beyond_an_aggregate_limit_is_recoverable() {
+async fn only_a_standing_row_that_is_no_repeat_sets_the_current_limit() {
+    let exchange = start_night(add_policy(create_flood(&[("acme", 60)]), "2027", 50)).await;
+    let set_limit = async |name, event, limit| {
+        let request = add_policy(create_batch(name, &[("acme", 60)], event), "2027", limit);
+        exchange.settle_batch(&request).await.unwrap();
+    };
+    let assert_limit = async |expected| {
+        let statement = exchange.fetch_statement("acme").await;
+        assert_eq!(statement.limits[0].policy.aggregate_limit, Amount(expected));
+        assert_eq!(exchange.is_export_complete("night", "run").await, expected == 50);
+    };
+    assert_limit(50).await;
+    set_limit("storm", create_event("storm"), 90).await;
+    assert_limit(90).await;
+    exchange.decide_payments(1, select_jobs(&[0]), Hold).await.unwrap();
+    assert_limit(50).await;
+    set_limit("hail", create_event("hail"), 80).await;
+    set_limit("again", create_retry("night"), 50).await;
+    assert_limit(80).await;
+    exchange.abort_batch(2).await;
+    assert_limit(50).await;
+    set_limit("raised", create_correction("hail"), 70).await;
+    assert_limit(70).await;
+    set_limit("restored", create_correction("hail"), 80).await;
+    assert_limit(80).await;
+}
+
+/// `storm` has used 90 of the limit that the rejection of `night` had freed. Returns the id of that payment.
+async fn start_freed_limit() -> (Exchange, String) {
     let exchange = start_night(add_policy(create_flood(&[("acme", 100)]), "2027", 100)).await;
-    let ids = exchange.export_payment_ids("night", "run").await;
-    exchange.import_status(&ids[0], "rejected", 1).await;
-    let storm = create_batch("storm", &[("acme", 90)], create_event("storm"));
+    let id = exchange.export_payment_ids("night", "run").await.remove(0);
+    exchange.import_status(&id, "rejected", 1).await;
+    let storm = create_batch("storm", &[("polder", 90)], create_event("storm"));
     exchange.settle_batch(&add_policy(storm, "2027", 100)).await.unwrap();
     assert_eq!(exchange.export_amounts("storm", "run").await, [90]);
-    exchange.import_status(&ids[0], "paid", 2).await;
-    exchange.import_status(&ids[0], "reinstated", 3).await;
-    let totals = exchange.fetch_statement("acme").await.totals;
-    assert_eq!(totals.recoverable, Amount(90), "known issue late-booking-exceeds-limit");
+    (exchange, id)
+}
+
+#[tokio::test]
+async fn a_late_booking_beyond_an_aggregate_limit_is_recoverable() {
+    let (exchange, id) = start_freed_limit().await;
+    for (status, day) in [("paid", 2), ("reinstated", 3)] {
+        exchange.import_status(&id, status, day).await;
+        assert_eq!(exchange.list_debts(0).await, [("acme".into(), 90)]);
+        assert_eq!(exchange.list_debts(1).await, []);
+    }
+    let totals = exchange.fetch_statement("P-1").await.totals;
+    let amounts = [totals.owed, totals.recoverable, totals.over_limit];
+    assert_eq!((amounts, totals.pending_count), ([190, 90, 90].map(Amount), 0));
+    let bundle = export_evidence(&exchange.client, create_signer(0).get_account(), "night").await;
+    let evidence = verify_evidence(&bundle.unwrap(), exchange.client.get_genesis()).unwrap();
+    assert_eq!(evidence.payments[0].recoverable, Amount(90));
+    let table =
+        format!("payment_id,status,booking_date,kept_amount\n{id},partly_paid,2026-03-04,0.10\n");
+    exchange.import_replies(&[&table]).await;
+    assert_eq!(exchange.list_debts(0).await, []);
+    assert!(exchange.export_amounts("night", "later").await.is_empty());
+}
+
+#[tokio::test]
+async fn a_late_booking_makes_no_debt_of_what_another_debt_or_a_raised_limit_covers() {
+    let (exchange, id) = start_freed_limit().await;
+    assert_eq!(exchange.export_amounts("night", "again").await, [10]);
+    exchange.import_status(&id, "reinstated", 2).await;
+    assert_eq!(exchange.list_debts(0).await, [("acme".into(), 100)]);
+    let correction = create_batch("fix", &[("polder", 70)], create_correction("storm"));
+    exchange.settle_batch(&correction).await.unwrap();
+    assert_eq!(exchange.list_debts(0).await, [("acme".into(), 80)]);
+    let hail = create_batch("hail", &[("acme", 0)], create_event("hail"));
+    exchange.settle_batch(&add_policy(hail, "2027", 150)).await.unwrap();
+    assert_eq!(exchange.list_debts(0).await, [("acme".into(), 30)]);
 }
 
 #[tokio::test]
@@ -583,15 +641,13 @@ async fn a_retry_hides_no_raised_limit_from_an_export() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue statement-shows-limit-of-retry")]
 async fn a_retry_hides_no_raised_limit_from_a_statement() {
     let statement = start_retry_with_former_limit().await.fetch_statement("acme").await;
     let limit = statement.limits[0].policy.aggregate_limit;
-    assert_eq!(limit, Amount(500), "known issue statement-shows-limit-of-retry");
+    assert_eq!(limit, Amount(500));
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue added-beneficiary-correction-indebts-first")]
 async fn a_correction_of_an_added_beneficiary_makes_no_debtor_of_the_first() {
     let exchange = start_paid_night(&[("acme", 100)]).await;
     exchange.settle_retry("again", &[("polder", 100)], "night").await;
@@ -599,7 +655,63 @@ async fn a_correction_of_an_added_beneficiary_makes_no_debtor_of_the_first() {
     assert_eq!(exchange.export_amounts("again", "run").await, [100]);
     let correction = create_batch("fix", &[("polder", 120)], create_correction("again"));
     exchange.settle_batch(&correction).await.unwrap();
-    let is_exported = exchange.export_rows("fix", "run").await.is_ok();
-    let has_debt = is_exported && !exchange.list_debts(2).await.is_empty();
-    assert!(!has_debt, "known issue added-beneficiary-correction-indebts-first");
+    assert_eq!(exchange.export_amounts("fix", "run").await, [20]);
+    assert_eq!(exchange.list_debts(2).await, []);
+    exchange.settle_correction("first", &[("acme", 0)]).await;
+    assert_eq!(exchange.list_debts(3).await, [("acme".into(), 100)]);
+}
+
+#[tokio::test]
+async fn a_correction_of_the_first_beneficiary_leaves_a_released_one_payable() {
+    for is_paid in [true, false] {
+        let exchange = start_night(create_flood(&[("acme", 100)])).await;
+        if is_paid {
+            exchange.export_amounts("night", "run").await;
+        }
+        exchange.settle_retry("again", &[("bank", 200)], "night").await;
+        for batch in 0..2 {
+            exchange.decide_payments(batch, AMBIGUOUS, ReleaseDuplicate).await.unwrap();
+        }
+        exchange.settle_correction("fix", &[("acme", 150)]).await;
+        assert_eq!(exchange.export_amounts("fix", "run").await, [if is_paid { 50 } else { 150 }]);
+        assert_eq!(exchange.export_amounts("again", "run").await, [200]);
+        assert_eq!(exchange.fetch_statement("bank").await.totals.owed, Amount(200));
+        assert_eq!(exchange.list_debts(2).await, []);
+    }
+}
+
+#[tokio::test]
+async fn the_retry_of_a_held_correction_inherits_its_limit() {
+    let exchange = start_night(add_policy(create_flood(&[("acme", 90)]), "2027", 600)).await;
+    let correction = create_batch("fix", &[("acme", 90)], create_correction("night"));
+    exchange.settle_batch(&add_policy(correction, "2027", 30)).await.unwrap();
+    exchange.decide_payments(1, select_jobs(&[0]), Hold).await.unwrap();
+    exchange.settle_retry("again", &[("acme", 90)], "fix").await;
+    exchange.decide_payments(2, JobSelection::InheritedHolds, Release).await.unwrap();
+    assert_eq!(exchange.export_amounts("again", "run").await, [30]);
+    assert!(exchange.is_export_complete("again", "run").await);
+}
+
+#[tokio::test]
+async fn an_empty_cell_does_not_inherit_an_aggregate_limit() {
+    let exchange = start_night(add_policy(create_flood(&[("acme", 90)]), "2027", 60)).await;
+    let (client, owner) = (&exchange.client, create_signer(0).get_account());
+    for (event, columns, cells, is_refused) in [
+        (create_correction("night"), ",policy_id,period,aggregate_limit", ",P-1,2027,", true),
+        (create_event("flood"), ",policy_id,period,aggregate_limit", ",,,", true),
+        (create_event("storm"), ",policy_id,period,aggregate_limit", ",P-1,2027,", false),
+        (create_correction("night"), "", "", false),
+    ] {
+        let options =
+            gerdt_settlement::fetch_file_options(client, owner, "fix", event.as_ref()).await;
+        let text = format!("job_id,beneficiary,limit{columns}\njob-0,acme,0.90{cells}\n");
+        let result =
+            gerdt_jobs_file::read_jobs_with_options(text.as_bytes(), None, &options.unwrap());
+        let reason = result.err().map(|error| error.to_string());
+        assert_eq!(
+            reason.as_ref().map(|text| text.contains("empty cell")),
+            is_refused.then_some(true),
+            "{reason:?}"
+        );
+    }
 }

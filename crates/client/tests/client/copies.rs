@@ -3,7 +3,7 @@
 use crate::{bank_messages::*, exchange::*, mock::*, settle::*};
 use gerdt_client::{BatchRequest, JobSelection, PaymentState};
 use gerdt_settlement::{ExportError, ExportRequest, SettleOutcome};
-use gerdt_types::*;
+use gerdt_types::{tables::Table, *};
 use gerdt_workloads::Workload;
 
 const EQUAL_JOB: &str = "equals a job that the other batch has paid";
@@ -141,21 +141,71 @@ async fn a_workload_that_an_earlier_release_has_paid_is_recognized() {
     exchange.assert_stops("copy", EQUAL_JOB).await;
 }
 
-/// Release 0.6.0 indexed a beneficiary only as it was spelled.
-#[tokio::test]
-#[should_panic(expected = "known issue released-index-misses-copies")]
-async fn a_respelled_copy_of_a_run_of_release_0_6_0_stops() {
-    let exchange = Exchange::start(create_genesis()).await;
-    for (name, beneficiary) in [("night", "0070"), ("copy", "70")] {
-        let mut request = create_named_night(name, 1, &[100]);
-        request.jobs[0].beneficiary = beneficiary.into();
-        exchange.settle_batch(&request).await.unwrap();
-    }
-    let history = exchange.client.fetch_payment_history(create_signer(0).get_account(), 0).await;
+/// Records the run of the first job of `batch` as release 0.6.0 did, which indexed a beneficiary as it was spelled.
+async fn record_released_run(exchange: &Exchange, batch: BatchNumber) {
+    let history =
+        exchange.client.fetch_payment_history(create_signer(0).get_account(), batch).await;
     let job = history.unwrap().get_batch().jobs[0].clone();
-    let mut chunk = crate::forged_runs::create_chunk(100);
+    let mut chunk = crate::forged_runs::create_chunk(job.get_payout().0);
     chunk.new_keys = vec![job.id_key, job.content_key];
-    crate::forged_runs::record_run(&exchange, 0, chunk, |_| {}).await;
-    let result = exchange.export_rows("copy", "run").await;
-    assert!(result.is_err(), "known issue released-index-misses-copies");
+    crate::forged_runs::record_run(exchange, batch, chunk, |_| {}).await;
+}
+
+fn create_spelled_night(name: &str, reading: u8, beneficiary: &str) -> BatchRequest {
+    let mut request = create_named_night(name, reading, &[100]);
+    request.jobs[0].beneficiary = beneficiary.into();
+    request
+}
+
+/// Returns whether a copy stops, of a night of release 0.6.0 after which a night of `job_count` jobs was paid.
+async fn is_respelled_copy_found(spellings: [&str; 2], job_count: u32) -> bool {
+    let exchange = Exchange::start(create_genesis()).await;
+    exchange.settle_batch(&create_spelled_night("night", 1, spellings[0])).await.unwrap();
+    record_released_run(&exchange, 0).await;
+    assert_eq!(pay_batch(&exchange, &create_spelled_night("other", 2, spellings[1])).await, [100]);
+    {
+        let mut chain = exchange.network.chain.lock();
+        let mut batch = chain.get_state().get_row::<tables::Batches>(&1).unwrap().unwrap();
+        batch.spec.job_count = job_count;
+        chain.commit_state(
+            &[(tables::Batches::encode_key(&1), Some(encode(&batch)))].into_iter().collect(),
+        );
+    }
+    exchange.settle_batch(&create_spelled_night("copy", 1, spellings[1])).await.unwrap();
+    let error = exchange.export_rows("copy", "run").await.err();
+    error.is_some_and(|error| error.to_string().contains(EQUAL_JOB))
+}
+
+#[tokio::test]
+async fn a_respelled_copy_of_a_run_of_release_0_6_0_stops() {
+    for (spellings, job_count) in [
+        (["0070", "70"], 1),
+        (["A/007", "A/7"], 399_999),
+        (["0070", "070"], 400_000),
+        (["70.0", "70"], 400_000),
+    ] {
+        assert!(is_respelled_copy_found(spellings, job_count).await, "{spellings:?}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue released-index-misses-distant-copies")]
+async fn a_respelled_copy_of_a_distant_run_of_release_0_6_0_stops() {
+    let is_found = is_respelled_copy_found(["A/007", "A/7"], 400_000).await;
+    assert!(is_found, "known issue released-index-misses-distant-copies");
+}
+
+#[tokio::test]
+async fn a_copy_of_a_correction_that_release_0_6_0_did_not_index_stops() {
+    let exchange = Exchange::start(create_genesis()).await;
+    exchange.settle_batch(&create_named_night("night", 1, &[100])).await.unwrap();
+    record_released_run(&exchange, 0).await;
+    exchange
+        .settle_batch(&create_night("fix", 2, &[80], create_correction("night")))
+        .await
+        .unwrap();
+    exchange.settle_batch(&create_named_night("copy", 2, &[80])).await.unwrap();
+    exchange.assert_stops("copy", "batch \"fix\" has paid").await;
+    exchange.declare_event(2, create_event("copy"), &["fix"]).await.unwrap();
+    assert_eq!(exchange.export_amounts("copy", "run").await, [80]);
 }

@@ -69,10 +69,11 @@ async fn a_policy_row_without_a_payment_uses_none_of_the_limit() {
 
 /// An approver reads only the rows of the policies that the run should have.
 #[tokio::test]
-#[should_panic(expected = "known issue forged-policy-row-uses-limit")]
 async fn a_payment_uses_only_the_limit_of_its_own_policy() {
     let amounts = forge_policy_row(0, 1).await.export_amounts("night", "run").await;
-    assert!(amounts == [900], "known issue forged-policy-row-uses-limit");
+    assert_eq!(amounts, [900]);
+    let statement = forge_policy_row(0, 1).await.fetch_statement("P-1").await;
+    assert_eq!((statement.limits[0].instructed, statement.totals.due), (Amount::ZERO, Amount(900)));
 }
 
 #[tokio::test]

@@ -208,8 +208,9 @@ async fn a_statement_has_every_job_and_transfer_of_its_beneficiary_and_evidence_
         owed: Amount(35 + 50 + 7),
         paid: Amount(40),
         unconfirmed: Amount(30),
-        due: Amount(10 + 7),
-        over_limit: Amount(40),
+        // The heir's earlier job takes the 10 that are left of the limit.
+        due: Amount(7),
+        over_limit: Amount(50),
         recoverable: Amount(5 + 30),
         rejected: Amount::ZERO,
         returned: Amount(7),
@@ -246,4 +247,94 @@ async fn a_statement_has_every_job_and_transfer_of_its_beneficiary_and_evidence_
         let result = verify_policy_evidence(&bytes, client.get_genesis());
         assert!(result.is_err() || result.is_ok_and(|other| other == proven), "byte {offset}");
     }
+}
+
+#[tokio::test]
+async fn a_release_that_ends_an_inherited_hold_confirms_no_shared_limit() {
+    let mut second = create_insured_night("second", &[("sued", "polder")]);
+    let exchange = start_insurers(&[("nord", "acme")], &second).await;
+    exchange.decide_payments(1, select_jobs(&[0]), PaymentDecision::Hold).await.unwrap();
+    (second.name, second.event) = ("again".into(), create_retry("second"));
+    exchange.settle_batch(&second).await.unwrap();
+    exchange
+        .decide_payments(2, JobSelection::InheritedHolds, PaymentDecision::Release)
+        .await
+        .unwrap();
+    exchange.assert_stops("again", SHARED_POLICY_QUESTION).await;
+}
+
+#[tokio::test]
+async fn another_payer_raises_a_limit_only_for_the_same_beneficiary() {
+    for (beneficiary, expected) in [("polder", 100), ("acme", 500)] {
+        let mut second = create_insured_night("second", &[("sued", beneficiary)]);
+        second.jobs[0].policy.as_mut().unwrap().aggregate_limit = Amount(500);
+        let exchange = start_insurers(&[("nord", "acme"); 2], &second).await;
+        assert_eq!(export_total(&exchange, "second").await, "0.60");
+        assert_eq!(exchange.is_export_complete("first", "run").await, expected == 100);
+        let limits = exchange.fetch_statement("acme").await.limits;
+        assert_eq!(limits[0].policy.aggregate_limit, Amount(expected));
+    }
+}
+
+#[tokio::test]
+async fn a_retry_with_another_beneficiary_changes_no_terms() {
+    let exchange = Exchange::start(create_genesis()).await;
+    exchange.settle_batch(&create_insured_night("first", &[("nord", "acme")])).await.unwrap();
+    exchange.fail_job(JobId { batch: 0, index: 0 });
+    let retry = create_insured_night("again", &[("sued", "polder")]);
+    exchange.settle_batch(&BatchRequest { event: create_retry("first"), ..retry }).await.unwrap();
+    exchange.assert_stops("again", "only a correction changes those").await;
+}
+
+#[tokio::test]
+async fn a_correction_that_lowers_a_limit_makes_the_excess_recoverable() {
+    let exchange = Exchange::start(create_genesis()).await;
+    for (name, payout, limit) in [("early", 10, 60), ("flood", 90, 600), ("storm", 20, 600)] {
+        exchange.settle_batch(&create_limited_night(name, &[payout], "2027", limit)).await.unwrap();
+        assert_eq!(exchange.export_amounts(name, "run").await, [payout]);
+    }
+    let correction = create_limited_night("fix", &[90], "2027", 60);
+    exchange
+        .settle_batch(&BatchRequest { event: create_correction("flood"), ..correction })
+        .await
+        .unwrap();
+    let row = exchange.fetch_payments(3).await.remove(0);
+    assert_eq!((row.state, row.recoverable.0, row.over_limit.0), (Overpaid, 40, 40));
+    assert_eq!(exchange.fetch_statement("P-1").await.totals.recoverable, Amount(40));
+    exchange.settle_batch(&create_limited_night("hail", &[0], "2027", 90)).await.unwrap();
+    assert_eq!(exchange.list_debts(3).await, [("payee".into(), 10)]);
+}
+
+#[tokio::test]
+async fn a_statement_counts_what_another_beneficiary_has_due_first() {
+    let exchange = Exchange::start(create_genesis()).await;
+    for (name, beneficiary) in [("first", "seller"), ("second", "buyer")] {
+        exchange.settle_batch(&create_insured_night(name, &[("nord", beneficiary)])).await.unwrap();
+    }
+    let totals = exchange.fetch_statement("buyer").await.totals;
+    assert_eq!([totals.due, totals.over_limit], [40, 20].map(Amount));
+}
+
+#[tokio::test]
+async fn the_statement_of_a_policy_has_the_payment_before_the_correction_that_adds_it() {
+    let exchange = Exchange::start(create_genesis()).await;
+    exchange.settle_batch(&create_night("flood", 1, &[100], None)).await.unwrap();
+    exchange.export_amounts("flood", "run").await;
+    let correction = create_limited_night("fix", &[150], "2027", 600);
+    exchange
+        .settle_batch(&BatchRequest { event: create_correction("flood"), ..correction })
+        .await
+        .unwrap();
+    let totals = exchange.fetch_statement("P-1").await.totals;
+    assert_eq!([totals.owed, totals.unconfirmed, totals.due], [150, 100, 50].map(Amount));
+}
+
+#[tokio::test]
+async fn a_beneficiary_that_shares_the_policy_of_its_own_id_is_an_ambiguous_reference() {
+    let exchange = Exchange::start(create_genesis()).await;
+    let night = create_insured_night("flood", &[("nord", "P-1"), ("nord", "bank")]);
+    exchange.settle_batch(&night).await.unwrap();
+    let result =
+        exchange.client.fetch_policy_statement(create_signer(0).get_account(), "P-1", None).await;
+    assert_eq!(result, Err(gerdt_client::PaymentError::AmbiguousReference("P-1".into()).into()));
 }

@@ -14,6 +14,8 @@ use std::collections::BTreeSet;
 const MAX_ANSWER_COUNT: usize = 12;
 /// Two thirds of the choices are below this, and take the first answer, which pays.
 const FIRST_ALTERNATIVE: u8 = 8;
+/// Above every label, after which the other events are named.
+const FIRST_UNUSED_NAME: usize = 1000;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Answer {
@@ -166,7 +168,12 @@ impl Owner<'_> {
             Answer::NameEvent => name_event(batch),
             Answer::NameOtherEvent => name_event(other),
         };
-        let mut result = self.declare_separation(label, declaration, distinct_batches).await;
+        let mut result =
+            self.declare_separation(label, declaration, distinct_batches.clone()).await;
+        if result.as_ref().is_err_and(|refusal| refusal.contains("an unused name")) {
+            let name = Declaration::Event(FIRST_UNUSED_NAME + self.books.time);
+            result = self.declare_separation(label, name, distinct_batches).await;
+        }
         if let Some(original) = declaration.get_original()
             && result.as_ref().is_err_and(|refusal| refusal.contains("first declare"))
         {

@@ -234,6 +234,9 @@ impl Owner<'_> {
                 transfer.instructed = 0;
             }
         }
+        if new_state == Conflict {
+            self.books.transfers[index].rebooking_run = Some(self.books.runs.len());
+        }
         let is_listed = findings.has_unmatched || findings.has_conflict;
         let batch = self.books.runs[run].batch;
         match reply {

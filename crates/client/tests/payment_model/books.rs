@@ -42,6 +42,8 @@ pub struct Attempt {
     pub is_released_as_duplicate: Truth,
     /// Whether the owner has answered that its changed beneficiary is to be paid.
     pub has_beneficiary_answer: bool,
+    /// Whether it has a release that has ended no hold.
+    pub may_confirm_limit: bool,
     pub observations: Vec<Observation>,
 }
 
@@ -97,6 +99,10 @@ pub struct Transfer {
     pub last_day: u8,
     /// The policy whose limit it certainly uses.
     pub policy: Option<PolicyKey>,
+    /// The first run after the bank has booked it in spite of its rejection.
+    pub rebooking_run: Option<usize>,
+    /// Whether only other beneficiaries had a standing payment of its version when it was recorded.
+    pub is_beside_other: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -144,6 +150,7 @@ impl Books {
                 is_released_after_abort: Truth::No,
                 is_released_as_duplicate: Truth::No,
                 has_beneficiary_answer: false,
+                may_confirm_limit: false,
                 observations: Vec::new(),
             });
         }
@@ -208,6 +215,7 @@ impl Books {
         // It counts against the earlier holds of an event that the batch joins later.
         if !self.get_key(&self.attempts[index]).is_held(&self.attempts[index]) {
             self.attempts[index].release_time = Some(self.time);
+            self.attempts[index].may_confirm_limit = true;
         }
         let attempt = &mut self.attempts[index];
         let is_aborted = self.batches[&attempt.batch].abort_time.is_some();
@@ -259,6 +267,11 @@ impl Books {
         for transfer in &mut transfers {
             let attempt = &self.attempts[transfer.attempt];
             transfer.policy = self.get_key(attempt).find_policy(attempt).map(|policy| policy.key);
+            let key = self.get_key(attempt);
+            let payers = key.list_peers(attempt).filter(|peer| self.sum_instructed(peer) > 0);
+            let payees = BTreeSet::from_iter(payers.map(|peer| peer.job.beneficiary));
+            transfer.is_beside_other =
+                !payees.is_empty() && !payees.contains(&attempt.job.beneficiary);
         }
         for index in Vec::from_iter(self.list_attempts(run.batch).map(|attempt| attempt.index)) {
             let attempt = &self.attempts[index];

@@ -59,6 +59,8 @@ impl Owner<'_> {
                     bank_state: BankState::Unanswered,
                     last_day: 1,
                     policy: None,
+                    rebooking_run: None,
+                    is_beside_other: false,
                 });
             }
         }
@@ -166,6 +168,8 @@ impl Owner<'_> {
         self.record_verdict(self.books.check_listed_due(batch, &listed, &transfers));
         self.books.record_run(Run { batch, id, state, time: self.books.time }, transfers);
         self.books.check_limits(run, |_| true)?;
+        self.record_verdict(self.books.check_raised_limits(batch, summary.raised_limit_count));
+        self.record_verdict(self.books.check_shared_limits(run));
         let is_complete = state == RunState::Written && summary.is_complete;
         self.record_verdict(self.books.check_remainder(batch, is_complete));
         match state {

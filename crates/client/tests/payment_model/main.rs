@@ -10,6 +10,7 @@ mod books;
 mod exports;
 mod generator;
 mod ledger;
+mod limits;
 mod owed;
 mod owner;
 mod properties;

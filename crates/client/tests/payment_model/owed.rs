@@ -60,6 +60,11 @@ impl<'a> Key<'a> {
         self.books.list_transfers(attempt).next().is_some()
     }
 
+    fn has_standing_run(&self, attempt: &Attempt) -> bool {
+        let mut transfers = self.books.list_transfers(attempt);
+        transfers.any(|transfer| self.books.runs[transfer.run].state != RunState::Cancelled)
+    }
+
     /// A hold covers its key, except the jobs that are released afterwards.
     pub fn is_held(&self, attempt: &Attempt) -> bool {
         self.attempts.iter().any(|other| other.hold_time > attempt.release_time)
@@ -140,26 +145,64 @@ impl<'a> Key<'a> {
     pub fn is_superseded(&self, attempt: &Attempt) -> Truth {
         let version = self.get_version(attempt);
         let newer = self.attempts.iter().filter(|other| self.get_version(other) > version);
-        let truths = newer.map(|other| match self.is_result(other) {
-            Truth::Yes => Truth::Yes,
-            _ if other.progress == Progress::Aborted => Truth::No,
-            result if self.is_held_by_abort(other) == Truth::Yes => {
-                result.max(self.is_exported(other).min(Truth::Maybe))
-            }
-            Truth::No
-                if other.hold_time.is_some()
-                    && attempt.choice_time > other.hold_time
-                    && self.is_exported(other) == Truth::No =>
-            {
-                Truth::No
-            }
-            _ if other.hold_time.is_some() || self.is_held_by_abort(other) == Truth::Maybe => {
-                Truth::Maybe
-            }
-            _ if other.job.has_failed && self.is_accepted(other) != Truth::No => Truth::Maybe,
-            _ => Truth::Yes,
+        let truths = newer.map(|other| {
+            self.replaces_beneficiary(other, attempt.job.beneficiary).min(
+                match self.is_result(other) {
+                    Truth::Yes => Truth::Yes,
+                    _ if other.progress == Progress::Aborted => Truth::No,
+                    result if self.is_held_by_abort(other) == Truth::Yes => {
+                        result.max(self.is_exported(other).min(Truth::Maybe))
+                    }
+                    Truth::No
+                        if other.hold_time.is_some()
+                            && attempt.choice_time > other.hold_time
+                            && self.is_exported(other) == Truth::No =>
+                    {
+                        Truth::No
+                    }
+                    _ if other.hold_time.is_some()
+                        || self.is_held_by_abort(other) == Truth::Maybe =>
+                    {
+                        Truth::Maybe
+                    }
+                    _ if other.job.has_failed && self.is_accepted(other) != Truth::No => {
+                        Truth::Maybe
+                    }
+                    _ => Truth::Yes,
+                },
+            )
         });
         truths.max().unwrap_or(Truth::No)
+    }
+
+    /// Returns whether `correction` decides for `beneficiary`. That of an added beneficiary decides only for it.
+    fn replaces_beneficiary(&self, correction: &Attempt, beneficiary: u8) -> Truth {
+        let rows = self.attempts.iter().filter(|row| {
+            row.job.beneficiary == correction.job.beneficiary
+                && row.job.beneficiary != beneficiary
+                && self.get_version(row) <= self.get_version(correction)
+        });
+        let truths = rows.map(|row| {
+            let others =
+                self.list_peers(row).filter(|peer| peer.job.beneficiary != row.job.beneficiary);
+            let others = Vec::from_iter(others);
+            let transfers = self.books.list_transfers(row).filter(|transfer| {
+                let mut earlier = others.iter().flat_map(|peer| self.books.list_transfers(peer));
+                self.books.runs[transfer.run].state != RunState::Cancelled
+                    && earlier.any(|other| other.run < transfer.run)
+            });
+            let is_plain = row.is_released_as_duplicate == Truth::No
+                && others.iter().all(|peer| !self.is_paid_beside_other(peer));
+            match transfers.map(|transfer| transfer.is_beside_other).max() {
+                Some(true) if is_plain => Truth::No,
+                Some(_) => Truth::Maybe,
+                None if self.is_paid_beside_other(row) && !self.has_standing_run(row) => {
+                    Truth::Maybe
+                }
+                None => Truth::Yes,
+            }
+        });
+        truths.min().unwrap_or(Truth::Yes)
     }
 
     /// Returns whether it is certainly a result of the newest version, and nothing holds it.
@@ -214,6 +257,20 @@ impl<'a> Key<'a> {
 
     /// Returns each amount that `beneficiary` may be owed. There are several while results disagree.
     fn list_amounts(&self, interpretation: &Interpretation, beneficiary: u8) -> Vec<u64> {
+        let amounts = [Truth::Maybe, Truth::Yes].map(|min_truth| {
+            let mut deciding = interpretation.clone();
+            let own_rows = deciding.results.iter().filter(|row| row.job.beneficiary == beneficiary);
+            let version = own_rows.map(|row| self.get_version(row)).max();
+            deciding.results.retain(|row| {
+                Some(self.get_version(row)) <= version
+                    || self.replaces_beneficiary(row, beneficiary) >= min_truth
+            });
+            self.list_decided_amounts(&deciding, beneficiary)
+        });
+        amounts.concat()
+    }
+
+    fn list_decided_amounts(&self, interpretation: &Interpretation, beneficiary: u8) -> Vec<u64> {
         let Interpretation { results, duplicates } = interpretation;
         let is_own = |attempt: &&&Attempt| attempt.job.beneficiary == beneficiary;
         let get_newest = |rows: &[&Attempt]| rows.iter().map(|row| self.get_version(row)).max();
@@ -309,6 +366,22 @@ impl<'a> Key<'a> {
 
     /// Returns the policy that certainly applies to `attempt`, with the highest limit that it may inherit.
     pub fn find_policy(&self, attempt: &Attempt) -> Option<Policy> {
+        let mut originals = self
+            .books
+            .list_lineage(attempt.batch)
+            .filter_map(|label| self.books.find_attempt(label, attempt.job.id));
+        // The newest correction passes its terms on, also while it is held.
+        if let Some(source) = originals.find(|row| row.job.policy.is_some())
+            && self.get_version(source) == Some(source.batch)
+            && self.is_held_by_abort(source) == Truth::No
+            && self.attempts.iter().all(|row| {
+                row.index == source.index
+                    || row.job.policy.is_none()
+                    || self.get_version(row) < Some(source.batch)
+            })
+        {
+            return source.job.policy;
+        }
         let policies = self.list_policies(attempt);
         let policy = *policies.iter().max_by_key(|policy| policy.limit)?;
         let mut lineage = self.books.list_lineage(attempt.batch);
@@ -349,11 +422,5 @@ impl Books {
         attempts.filter_map(move |attempt| {
             Some((attempt, attempt.job.policy.filter(|row| row.key == policy)?.limit))
         })
-    }
-
-    /// Returns the newest batch that has been paid under its own row's limit of `policy`.
-    pub fn find_newest_payer(&self, policy: PolicyKey) -> Option<BatchLabel> {
-        let attempts = self.list_limits(policy, 0).map(|row| row.0);
-        attempts.filter(|attempt| self.sum_instructed(attempt) > 0).map(|row| row.batch).max()
     }
 }

@@ -445,7 +445,7 @@ impl Owner<'_> {
         indexes.into_iter().for_each(|index| self.books.record_release(index, release));
         for index in optional_indexes {
             let attempt = &mut self.books.attempts[index];
-            attempt.is_released_after_abort = Truth::Maybe;
+            (attempt.is_released_after_abort, attempt.may_confirm_limit) = (Truth::Maybe, true);
             attempt.is_accepted_unverified = attempt.is_accepted_unverified.min(Truth::Maybe);
         }
         Ok(true)
@@ -491,6 +491,8 @@ impl Owner<'_> {
             reports.insert(batch, report);
         }
         verdicts.push(self.books.check_payer_statements(&reports));
+        verdicts.push(self.books.check_policy_debts(&reports));
+        let mut statements = Vec::new();
         let beneficiaries = self.books.attempts.iter().map(|attempt| attempt.job.beneficiary);
         for beneficiary in BTreeSet::from_iter(beneficiaries) {
             let (owner, reference) = (self.signer.get_account(), format_beneficiary(beneficiary));
@@ -504,7 +506,22 @@ impl Owner<'_> {
             );
             let statement = statement.await.unwrap();
             verdicts.push(self.books.check_policy_totals(beneficiary, &statement));
-            verdicts.push(self.books.check_policy_limits(&statement));
+            verdicts.push(self.books.check_policy_limits(beneficiary, &statement));
+            statements.push(statement);
+        }
+        for id in BTreeSet::from_iter(
+            self.books.attempts.iter().filter_map(|row| Some(row.job.policy?.key.format_id())),
+        ) {
+            let (mut source, chain_id) = (self.ledger, self.client.get_chain_id());
+            let statement = read_policy_statement::<_, BatchError>(
+                &mut source,
+                chain_id,
+                self.signer.get_account(),
+                &id,
+                None,
+            );
+            verdicts
+                .push(self.books.check_shared_statement(&statement.await.unwrap(), &statements));
         }
         verdicts.into_iter().for_each(|verdict| self.record_verdict(verdict));
         Ok(())

@@ -130,16 +130,32 @@ impl Key<'_> {
 
     fn check_payer(&self, attempt: &Attempt, transfer: &Transfer) -> Verdict {
         let get_payer = |attempt: &Attempt| attempt.job.payer.map(format_payer);
-        let mut peers = self.list_peers(attempt);
         require!(
-            transfer.payer == get_payer(attempt)
-                || (attempt.job.payer.is_none()
-                    && peers.any(|peer| transfer.payer == get_payer(peer))),
+            transfer.payer == get_payer(attempt),
             Payers,
             "the payer is that of the job's row",
             "{attempt} is drawn from {:?}",
             transfer.payer
         );
+        let mut copies =
+            self.list_peers(attempt).filter(|peer| peer.job.beneficiary == attempt.job.beneficiary);
+        let is_paid = self.has_transfer(attempt) || copies.any(|peer| self.has_transfer(peer));
+        let mut peers = self.list_peers(attempt).filter(|peer| peer.batch < attempt.batch);
+        if let Some(first) =
+            peers.find(|peer| peer.job.beneficiary == attempt.job.beneficiary || !is_paid)
+        {
+            let has_other_policy =
+                first.job.policy.zip(attempt.job.policy).is_some_and(|row| row.0 != row.1);
+            require!(
+                (first.job.payer == attempt.job.payer && !has_other_policy)
+                    || first.hold_time.is_some()
+                    || attempt.is_released_as_duplicate != Truth::No
+                    || self.books.sum_instructed(attempt) > 0,
+                Payers,
+                "a repeated job has the terms of the first, even one without a result",
+                "{attempt} is paid although {first} has other terms"
+            );
+        }
         let Declaration::RetryOf(label) = self.books.batches[&attempt.batch].declaration else {
             return Ok(());
         };
@@ -164,7 +180,7 @@ impl Key<'_> {
     }
 
     /// `total` is what the policy has with the payment for `attempt`.
-    fn check_limit(&self, attempt: &Attempt, policy: Policy, total: u64) -> Verdict {
+    pub fn check_limit(&self, attempt: &Attempt, policy: Policy, total: u64) -> Verdict {
         // A later night can raise the limit, unless the owner has rejected its row.
         let later_rows = self.books.list_limits(policy.key, attempt.batch + 1);
         let later_rows = later_rows.filter(|(other, _)| {
@@ -199,23 +215,6 @@ impl Key<'_> {
             let rows = rows
                 .filter(|(other, _)| other.hold_time.is_none() || !other.observations.is_empty());
             rows.map(|row| row.1).chain([policy.limit]).collect()
-        })
-    }
-
-    /// Returns whether a limit may cut `attempt`, and another batch's payer has paid another beneficiary from it.
-    fn may_share_policy(&self, attempt: &Attempt) -> bool {
-        let (books, job) = (self.books, &attempt.job);
-        self.list_policies(attempt).into_iter().any(|policy| {
-            let payouts = books.list_attempts(attempt.batch).map(|other| other.job.get_payout());
-            books.sum_possible_policy(policy.key) + payouts.sum::<u64>() > policy.limit
-                && books.list_limits(policy.key, 0).any(|(row, _)| {
-                    books.get_key(row).attempts.iter().any(|other| {
-                        other.batch != attempt.batch
-                            && other.job.payer != job.payer
-                            && other.job.beneficiary != job.beneficiary
-                            && books.sum_instructed(other) > 0
-                    })
-                })
         })
     }
 
@@ -327,7 +326,9 @@ impl Books {
                 Amount(owed)
             );
         }
-        self.check_limits(run, |transfer| self.is_written(transfer))
+        // Its recording has reserved the amounts, and a later run may have added to them under a higher limit.
+        self.check_limits(run, |transfer| transfer.run < run && self.is_written(transfer))?;
+        self.check_later_limits(run)
     }
 
     /// Checks what a new run of `batch` has left unpaid. `is_complete` means exit status 0.
@@ -352,10 +353,7 @@ impl Books {
     fn check_closed_job(&self, key: &Key, attempt: &Attempt) -> Verdict {
         if key.is_in_force(attempt) {
             let due = key.compute_min_due(attempt, |policy| {
-                let first_batch = self.find_newest_payer(policy.key).unwrap_or_default();
-                let rows = self.list_limits(policy.key, first_batch.max(attempt.batch));
-                let inherited = attempt.job.policy.is_none().then_some(policy.limit);
-                rows.map(|row| row.1).chain(inherited).collect()
+                Vec::from_iter(self.list_current_limits(policy.key, attempt))
             });
             require!(
                 due == 0,
@@ -411,7 +409,7 @@ impl Books {
             let key = self.get_key(attempt);
             key.is_held_by_abort(attempt) != Truth::No
                 || key.may_be_ambiguous(attempt)
-                || key.may_share_policy(attempt)
+                || self.may_share_policy(attempt)
         });
         require!(has_cause, Liveness, "an ordinary export succeeds", "{}", format_batch(batch));
         Ok(())

@@ -75,8 +75,14 @@ impl Books {
                 let (listed, sent) =
                     (report.sum_recoverable(&attempt.job, beneficiary), key.sum_sent(beneficiary));
                 let owed = key.list_owed(beneficiary);
+                let is_explained = |&owed: &u64| {
+                    listed.checked_sub(sent.saturating_sub(owed)).is_some_and(|excess| {
+                        let is_late = |row: &Transfer| self.may_exceed_limit(row, excess);
+                        excess <= key.sum_transfers(beneficiary, is_late).min(owed)
+                    })
+                };
                 require!(
-                    owed.iter().any(|&owed| listed == sent.saturating_sub(owed)),
+                    owed.iter().any(is_explained),
                     Recoverable,
                     "what was sent beyond what is owed is recoverable",
                     "{attempt} lists {} for {}, who was sent {} and is owed one of {:?}",
@@ -88,6 +94,16 @@ impl Books {
             }
         }
         Ok(())
+    }
+
+    pub fn check_policy_debts(&self, reports: &BTreeMap<BatchLabel, BatchReport>) -> Verdict {
+        let sum_debts = |key: &Key| {
+            let Attempt { batch, job, .. } = key.attempts[0];
+            let beneficiaries = key.list_beneficiaries().into_iter();
+            beneficiaries.map(|row| reports[batch].sum_recoverable(job, row)).sum()
+        };
+        self.check_policy_excesses(sum_debts)?;
+        self.check_lowered_limits(sum_debts)
     }
 
     /// The statements of all batches have each overpayment once, for a payer that has paid it.
@@ -164,7 +180,7 @@ impl Books {
         Ok(())
     }
 
-    pub fn check_policy_limits(&self, statement: &PolicyStatement) -> Verdict {
+    pub fn check_policy_limits(&self, beneficiary: u8, statement: &PolicyStatement) -> Verdict {
         let keys = self.attempts.iter().filter_map(|attempt| Some(attempt.job.policy?.key));
         for key in BTreeSet::from_iter(keys) {
             let rows = statement.limits.iter().filter(|row| {
@@ -172,10 +188,9 @@ impl Books {
                     && row.policy.period == key.period.to_string()
             });
             for row in rows {
-                let first_batch = self.find_newest_payer(key).unwrap_or_default();
                 require!(
-                    self.list_limits(key, first_batch)
-                        .any(|limit| limit.1 == row.policy.aggregate_limit.0),
+                    self.list_stated_limits(key, beneficiary)
+                        .contains(&row.policy.aggregate_limit.0),
                     Statements,
                     "a statement has the newest limit",
                     "{}: {row:?}",
@@ -192,6 +207,38 @@ impl Books {
                 );
             }
         }
+        Ok(())
+    }
+
+    /// The `statement` of a policy balances, and gives each job what its beneficiary's among `others` does.
+    pub fn check_shared_statement(
+        &self,
+        statement: &PolicyStatement,
+        others: &[PolicyStatement],
+    ) -> Verdict {
+        let PolicyStatement { reference, totals, .. } = statement;
+        for job in &statement.jobs {
+            require!(
+                others.iter().any(|other| other.jobs.contains(job)),
+                Statements,
+                "a job has the same amounts in each statement",
+                "{reference}: {job:?}"
+            );
+        }
+        // A key with several policies can have its result in one statement, and its payment in another.
+        let has_moved_key = self.list_keys().any(|key| {
+            let policies = key.attempts.iter().filter_map(|row| row.job.policy);
+            BTreeSet::from_iter(policies.map(|row| row.key.id)).len() > 1
+        });
+        require!(
+            totals.pending_count > 0
+                || has_moved_key
+                || totals.owed + totals.recoverable
+                    == totals.paid + totals.unconfirmed + totals.due + totals.over_limit,
+            Statements,
+            "the statement of a policy balances",
+            "{reference}: {totals:?}"
+        );
         Ok(())
     }
 

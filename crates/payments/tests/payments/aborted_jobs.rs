@@ -48,6 +48,7 @@ fn a_job_that_its_owner_has_not_aborted_is_unresolved_until_a_retry_has_its_resu
             unnamed_payers: Default::default(),
             policy_totals: Default::default(),
             newer_limits: Default::default(),
+            limit_excesses: Default::default(),
             policy_payers: Default::default(),
         };
         let payment = history.list_payments().remove(0);

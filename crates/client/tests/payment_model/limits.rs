@@ -1,0 +1,326 @@
+//! The account of a policy across events, by the rules of `docs/guides/policies.md`.
+
+use crate::{books::*, properties::Verdict, require, scenario::*};
+use gerdt_types::Amount;
+use std::collections::BTreeSet;
+
+impl Books {
+    /// Returns whether the owner has left the limit in the row of `attempt` standing.
+    fn is_limit_standing(&self, attempt: &Attempt) -> Truth {
+        let key = self.get_key(attempt);
+        let is_inherited = key.get_version(attempt) == Some(attempt.batch)
+            && self
+                .batches
+                .values()
+                .any(|row| row.declaration.get_original() == Some(attempt.batch));
+        match (attempt.hold_time, key.is_held_by_abort(attempt)) {
+            _ if self.sum_instructed(attempt) > 0 => Truth::Yes,
+            (None, Truth::No) => Truth::Yes,
+            _ if self.runs.iter().any(|run| run.batch == attempt.batch) => Truth::Maybe,
+            (None, Truth::Maybe) => Truth::Maybe,
+            (Some(_), Truth::No | Truth::Maybe) if is_inherited => Truth::Maybe,
+            _ => Truth::No,
+        }
+    }
+
+    /// Returns whether `attempt` is a correction that gives its job another limit.
+    fn changes_limit(&self, attempt: &Attempt) -> bool {
+        let key = self.get_key(attempt);
+        let earlier = key.attempts.iter().filter(|other| other.batch < attempt.batch);
+        let policy_key = attempt.job.policy.map(|policy| policy.key);
+        let policies = earlier.filter_map(|other| other.job.policy);
+        let mut policies = policies.filter(|policy| Some(policy.key) == policy_key);
+        key.get_version(attempt) == Some(attempt.batch)
+            && policies.next_back().is_some_and(|policy| Some(policy) != attempt.job.policy)
+    }
+
+    /// Returns whether the row of `attempt` is of the policy of `holder`, and not of another payer's with its id.
+    fn is_same_policy(&self, holder: &Attempt, attempt: &Attempt) -> Truth {
+        let (job, other) = (&holder.job, &attempt.job);
+        let is_linked = |left: &Attempt, right: &Attempt| {
+            left.job.payer == right.job.payer || left.job.beneficiary == right.job.beneficiary
+        };
+        let has_both = |&batch: &BatchLabel| {
+            let rows = self.list_attempts(batch);
+            rows.clone().any(|row| row.job.payer == job.payer)
+                && rows.clone().any(|row| row.job.payer == other.payer)
+        };
+        let mut neighbours = self.list_attempts(holder.batch);
+        match () {
+            _ if is_linked(holder, attempt) => Truth::Yes,
+            _ if self.batches.keys().any(has_both) => Truth::Maybe,
+            _ if neighbours.any(|row| row.release_time.is_some() || is_linked(row, attempt)) => {
+                Truth::Maybe
+            }
+            _ => Truth::No,
+        }
+    }
+
+    /// Returns each limit that may be the current one of `policy` for `holder`.
+    pub fn list_current_limits(&self, policy: PolicyKey, holder: &Attempt) -> BTreeSet<u64> {
+        self.select_current_limits(policy, |attempt| self.is_same_policy(holder, attempt))
+    }
+
+    /// Returns each limit that may be the current one of `policy` in the statement of `beneficiary`.
+    pub fn list_stated_limits(&self, policy: PolicyKey, beneficiary: u8) -> BTreeSet<u64> {
+        self.select_current_limits(policy, |attempt| {
+            let holders = self.attempts.iter().filter(|row| row.job.beneficiary == beneficiary);
+            let truths = holders.map(|holder| {
+                let is_linked =
+                    holder.job.payer == attempt.job.payer || attempt.job.beneficiary == beneficiary;
+                let has_policy = match holder.job.policy {
+                    Some(row) => (row.key == policy).into(),
+                    None => {
+                        Truth::Maybe.min((!self.list_key_limits(holder, policy).is_empty()).into())
+                    }
+                };
+                has_policy.min(is_linked.into())
+            });
+            truths.max().unwrap_or(Truth::No)
+        })
+    }
+
+    /// A row that repeats a limit of its event is as old as the batch that has set it.
+    fn select_current_limits(
+        &self,
+        policy: PolicyKey,
+        is_counted: impl Fn(&Attempt) -> Truth,
+    ) -> BTreeSet<u64> {
+        let rows = Vec::from_iter(self.list_limits(policy, 0).map(|(attempt, limit)| {
+            let equal_rows = self.list_limits(policy, 0).filter(|&(other, other_limit)| {
+                other_limit == limit
+                    && other.batch <= attempt.batch
+                    && self.get_event(other.batch) == self.get_event(attempt.batch)
+            });
+            let equal_rows = Vec::from_iter(equal_rows.map(|row| row.0));
+            let change = equal_rows.iter().rfind(|other| self.changes_limit(other));
+            let origin = change.unwrap_or(&equal_rows[0]).batch;
+            (self.is_limit_standing(attempt).min(is_counted(attempt)), origin, limit)
+        }));
+        let certain_rows = rows.iter().filter(|row| row.0 == Truth::Yes);
+        let min_origin = certain_rows.map(|row| row.1).max();
+        let rows = rows.iter().filter(|&&(is_standing, origin, _)| {
+            min_origin.is_none_or(|min_origin| is_standing != Truth::No && origin >= min_origin)
+        });
+        rows.map(|row| row.2).collect()
+    }
+
+    /// Returns the limits of `policy` that can apply to `attempt`, or to a correction of it.
+    fn list_key_limits(&self, attempt: &Attempt, policy: PolicyKey) -> Vec<u64> {
+        let rows = self.get_key(attempt).attempts.into_iter().filter_map(|row| row.job.policy);
+        rows.filter(|row| row.key == policy).map(|row| row.limit).collect()
+    }
+
+    /// Returns whether `transfer` may exceed a limit by `excess`, because a run has used its policy before the bank
+    /// booked it, or because a correction has lowered its limit.
+    pub fn may_exceed_limit(&self, transfer: &Transfer, excess: u64) -> bool {
+        let attempt = &self.attempts[transfer.attempt];
+        let key = self.get_key(attempt);
+        let corrections = key.attempts.iter().filter(|row| {
+            key.get_version(row) > key.get_version(attempt)
+                && row.job.beneficiary == attempt.job.beneficiary
+                && key.is_result(row) != Truth::No
+        });
+        let corrected = Vec::from_iter(corrections.flat_map(|row| key.list_policies(row)));
+        key.list_policies(attempt).iter().any(|policy| {
+            let limits = corrected.iter().filter(|row| row.key == policy.key).map(|row| row.limit);
+            let limit = limits.fold(policy.limit, u64::min);
+            let current_limit = *self.list_current_limits(policy.key, attempt).first().unwrap();
+            (limit < policy.limit
+                || transfer.rebooking_run.is_some_and(|run| run > transfer.run + 1))
+                && self.sum_possible_policy(policy.key) >= limit.max(current_limit) + excess
+        })
+    }
+
+    /// Returns the policy of a correction in force, if it certainly lowers the limit of the payments of `attempt`.
+    pub fn find_lowered_limit(&self, attempt: &Attempt) -> Option<(Policy, BatchLabel)> {
+        let (key, own) = (self.get_key(attempt), attempt.job.policy?);
+        let correction = key.attempts.iter().find(|row| {
+            key.get_version(row) > key.get_version(attempt)
+                && row.job.beneficiary == attempt.job.beneficiary
+                && key.is_in_force(row)
+                && key.list_peers(row).next().is_none()
+        })?;
+        let policy =
+            correction.job.policy.filter(|row| row.key == own.key && row.limit < own.limit)?;
+        Some((policy, correction.batch))
+    }
+
+    /// Checks that what a corrected job was sent keeps to its lowered limit, once its debts are recovered.
+    pub fn check_lowered_limits(&self, sum_debts: impl Fn(&Key) -> u64) -> Verdict {
+        for attempt in &self.attempts {
+            let Some((policy, batch)) = self.find_lowered_limit(attempt) else { continue };
+            let newer = self
+                .attempts
+                .iter()
+                .filter(|row| row.batch > batch && self.sum_instructed(row) > 0);
+            let limits = newer.flat_map(|row| self.list_key_limits(row, policy.key));
+            let limit = limits
+                .chain(self.list_current_limits(policy.key, attempt))
+                .fold(policy.limit, u64::max);
+            let transfers = self.list_transfers(attempt).filter(|row| self.is_written(row));
+            let sent: u64 = transfers.map(|row| row.instructed).sum();
+            require!(
+                sent <= limit + sum_debts(&self.get_key(attempt)),
+                Recoverable,
+                "what exceeds a corrected limit is recoverable",
+                "{attempt} was sent {} of {}",
+                Amount(sent),
+                Amount(limit)
+            );
+        }
+        Ok(())
+    }
+
+    /// Checks that each policy with a late booking keeps to a limit once its debts are recovered.
+    /// `sum_debts` returns what is listed as recoverable under a key.
+    pub fn check_policy_excesses(&self, sum_debts: impl Fn(&Key) -> u64) -> Verdict {
+        for transfer in self.transfers.iter().filter(|row| row.rebooking_run.is_some()) {
+            let Some(policy) = transfer.policy.filter(|_| transfer.instructed > 0) else {
+                continue;
+            };
+            let is_counted = |row: &Transfer| row.policy == Some(policy) && self.is_written(row);
+            let keys = self.list_keys().filter(|key| key.list_transfers().any(is_counted));
+            let debts: u64 = keys.map(|key| sum_debts(&key)).sum();
+            // A lowered limit makes no debt of what was paid before.
+            let standing = self.transfers.iter().filter(|row| row.instructed > 0);
+            let limits = standing.flat_map(|row| {
+                let limits = self.list_key_limits(&self.attempts[row.attempt], policy);
+                limits.into_iter().filter(|_| row.policy.is_none_or(|other| other == policy))
+            });
+            let limit = limits
+                .chain(self.list_current_limits(policy, &self.attempts[transfer.attempt]))
+                .max()
+                .unwrap();
+            let total = self.sum_policy(policy, is_counted);
+            require!(
+                total <= limit + debts,
+                Recoverable,
+                "what a late booking adds beyond a limit is recoverable",
+                "{} was sent {} of {}, and {} is recoverable",
+                policy.format_id(),
+                Amount(total),
+                Amount(limit),
+                Amount(debts)
+            );
+        }
+        Ok(())
+    }
+
+    /// An export may report a raised limit only for a job whose policy's current limit can exceed its own.
+    pub fn check_raised_limits(&self, batch: BatchLabel, raised_count: usize) -> Verdict {
+        let attempts = self.list_attempts(batch).filter(|attempt| {
+            let mut policies = self.get_key(attempt).list_policies(attempt).into_iter();
+            policies.any(|row| self.list_current_limits(row.key, attempt).last() > Some(&row.limit))
+        });
+        require!(
+            raised_count <= attempts.count(),
+            Liveness,
+            "only a raised limit is reported",
+            "{}",
+            format_batch(batch)
+        );
+        Ok(())
+    }
+
+    /// Checks that the approved `run` and the written runs after it keep to a limit of one of them.
+    pub fn check_later_limits(&self, run: usize) -> Verdict {
+        for transfer in self.transfers.iter().filter(|transfer| transfer.run == run) {
+            let attempt = &self.attempts[transfer.attempt];
+            let key = self.get_key(attempt);
+            let Some(policy) = key.find_policy(attempt) else { continue };
+            if let Some((lowered, _)) = self.find_lowered_limit(attempt) {
+                let total =
+                    self.sum_policy(policy.key, |row| row.run <= run && self.is_written(row));
+                require!(
+                    total <= lowered.limit,
+                    Limits,
+                    "no approval exceeds a corrected limit",
+                    "{attempt}"
+                );
+            }
+            let later = self.transfers.iter().filter(|row| row.run > run);
+            let later = later.filter(|row| self.runs[row.run].state != RunState::Cancelled);
+            let rows = later.flat_map(|row| {
+                let other = &self.attempts[row.attempt];
+                self.get_key(other).list_policies(other)
+            });
+            let limits = rows.filter(|row| row.key == policy.key).map(|row| row.limit);
+            let policy = Policy { limit: limits.fold(policy.limit, u64::max), ..policy };
+            let total = self.sum_policy(policy.key, |row| {
+                self.is_written(row) && (row.run != run || row.attempt <= transfer.attempt)
+            });
+            key.check_limit(attempt, policy, total)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the standing transfers in which another batch's payer has paid another key's other beneficiary.
+    fn list_foreign_transfers(&self, attempt: &Attempt) -> impl Iterator<Item = &Transfer> {
+        let key = self.get_key(attempt);
+        self.transfers.iter().filter(move |transfer| {
+            let other = &self.attempts[transfer.attempt];
+            transfer.instructed > 0
+                && other.batch != attempt.batch
+                && other.job.payer != attempt.job.payer
+                && other.job.beneficiary != attempt.job.beneficiary
+                && key.attempts.iter().all(|own| own.index != other.index)
+        })
+    }
+
+    /// Returns whether a limit may cut the unpaid `attempt`, and another payer has paid another beneficiary from it.
+    pub fn may_share_policy(&self, attempt: &Attempt) -> bool {
+        let key = self.get_key(attempt);
+        let may_use =
+            |row: &Attempt, policy: PolicyKey| !self.list_key_limits(row, policy).is_empty();
+        let has_cause = |policy: Policy| {
+            let rows = self.list_attempts(attempt.batch);
+            let earlier = rows.clone().filter(|row| row.index <= attempt.index);
+            let payouts = earlier.filter(|row| may_use(row, policy.key));
+            let payout: u64 = payouts.map(|row| row.job.get_payout()).sum();
+            self.sum_possible_policy(policy.key) + payout > policy.limit
+                && self.list_foreign_transfers(attempt).any(|transfer| {
+                    let other = &self.attempts[transfer.attempt];
+                    let is_in_batch = rows.clone().any(|row| {
+                        row.job.payer == other.job.payer
+                            && row.job.policy.is_some_and(|row| row.key == policy.key)
+                    });
+                    !is_in_batch
+                        && (transfer.policy == Some(policy.key) || may_use(other, policy.key))
+                })
+        };
+        key.is_accepted(attempt) != Truth::No
+            && attempt.job.get_payout() > 0
+            && self.sum_instructed(attempt) == 0
+            && !key.is_held(attempt)
+            && key.list_policies(attempt).into_iter().any(has_cause)
+    }
+
+    /// Checks that the new `run` has cut no job for another payer's payments without a release.
+    pub fn check_shared_limits(&self, run: usize) -> Verdict {
+        for attempt in self.list_attempts(self.runs[run].batch) {
+            let (key, Some(policy)) = (self.get_key(attempt), attempt.job.policy) else { continue };
+            let has_payer =
+                |batch, payer| self.list_attempts(batch).any(|row| row.job.payer == payer);
+            let is_shared = self.list_foreign_transfers(attempt).any(|transfer| {
+                let other = &self.attempts[transfer.attempt].job;
+                let has_both = |&batch: &_| {
+                    has_payer(batch, other.payer) && has_payer(batch, attempt.job.payer)
+                };
+                other.policy.is_some_and(|row| row.key == policy.key)
+                    && !self.batches.keys().any(has_both)
+            });
+            require!(
+                !is_shared
+                    || !key.is_in_force(attempt)
+                    || key.compute_min_shortfall(attempt) == 0
+                    || attempt.may_confirm_limit
+                    || self.list_transfers(attempt).any(|row| row.run < run && row.instructed > 0),
+                Questions,
+                "a limit that another payer has used needs an answer",
+                "{attempt} is cut"
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,117 @@
+//! The current aggregate limit of a policy: the one that its owner has set last.
+
+use crate::{BatchHistory, EventBatches, EventHistory, JobFacts, keys::collect_keys};
+use gerdt_types::{Amount, BatchEvent, BatchNumber, PaidKey, normalize_id};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+/// By batch, the jobs whose own rows have one of the policies in question.
+pub type PolicyRows = BTreeMap<BatchNumber, Vec<JobFacts>>;
+
+/// Those who share a policy. Another payer's row for another beneficiary may be of another policy with its id.
+#[derive(Clone, Debug, Default)]
+pub struct PolicyParties {
+    payers: HashSet<Option<String>>,
+    /// Normalized.
+    beneficiaries: HashSet<String>,
+}
+
+/// By policy, the limits that stand, each with the batch that has set it and the parties of its rows.
+#[derive(Default)]
+pub struct LimitSettings(HashMap<PaidKey, BTreeMap<(BatchNumber, Amount), PolicyParties>>);
+
+impl PolicyParties {
+    pub fn add_job(&mut self, job: &JobFacts) {
+        self.payers.insert(job.payer.clone());
+        self.beneficiaries.insert(normalize_id(&job.beneficiary));
+    }
+
+    pub(crate) fn intersects(&self, other: &Self) -> bool {
+        !self.payers.is_disjoint(&other.payers)
+            || !self.beneficiaries.is_disjoint(&other.beneficiaries)
+    }
+}
+
+impl LimitSettings {
+    /// Adds the `rows` of the event `batches`. A batch with a held or aborted row needs its runs' payments.
+    /// A row that repeats a limit of its event does not set it again, unless it corrects another limit of its job.
+    pub fn add_event(&mut self, batches: &EventBatches, rows: &PolicyRows) {
+        let (mut origins, mut job_policies) = (HashMap::new(), HashMap::new());
+        for (&number, batch) in batches {
+            let jobs = rows.get(&number).into_iter().flatten();
+            let jobs = jobs.filter_map(|job| Some((job, job.policy?)));
+            let is_correction = matches!(batch.declaration, Some(BatchEvent::Corrects(_)));
+            for (job, policy) in jobs.clone() {
+                let origin = origins.entry(policy).or_insert(number);
+                let previous = job_policies.insert((&job.normalized_id, policy.0), policy);
+                if is_correction && previous.is_some_and(|previous| previous != policy) {
+                    *origin = number;
+                }
+            }
+            let is_original = batches.values().any(|other| {
+                other.declaration.as_ref().and_then(BatchEvent::get_original) == Some(number)
+            });
+            let is_standing = batch.create_standing_filter(is_correction && is_original);
+            for (job, policy @ (key, limit)) in jobs.filter(|row| is_standing(row.0)) {
+                let settings = self.0.entry(key).or_default();
+                settings.entry((origins[&policy], limit)).or_default().add_job(job);
+            }
+        }
+    }
+
+    /// Returns the limit of the policy `key` that was set last for one of `parties`, and the batch that has set it.
+    pub fn find_newest(
+        &self,
+        key: PaidKey,
+        parties: &PolicyParties,
+    ) -> Option<(BatchNumber, Amount)> {
+        self.0.get(&key)?.iter().rfind(|row| row.1.intersects(parties)).map(|row| *row.0)
+    }
+
+    pub fn list_current_limits(
+        &self,
+        policies: &BTreeMap<PaidKey, PolicyParties>,
+    ) -> HashMap<PaidKey, Amount> {
+        let rows = policies.iter();
+        rows.filter_map(|(&key, parties)| Some((key, self.find_newest(key, parties)?.1))).collect()
+    }
+}
+
+impl EventHistory {
+    /// Returns the parties of the batch's jobs under each of the policies `policy_keys`, and the payers that are
+    /// known to share it with them.
+    pub fn list_policy_parties(
+        &self,
+        policy_keys: &BTreeSet<PaidKey>,
+    ) -> BTreeMap<PaidKey, PolicyParties> {
+        let mut policies = BTreeMap::<_, PolicyParties>::new();
+        if policy_keys.is_empty() {
+            return policies;
+        }
+        for key in &collect_keys(self).rows {
+            for attempt in key.attempts.iter().filter(|row| row.batch == self.number) {
+                if let Some((id, _)) = attempt.policy.filter(|row| policy_keys.contains(&row.0)) {
+                    let parties = policies.entry(id).or_default();
+                    parties.add_job(attempt.job);
+                    parties.payers.extend(self.list_sharing_payers(key, attempt).cloned());
+                }
+            }
+        }
+        policies
+    }
+}
+
+impl BatchHistory {
+    /// A hold withdraws the limit of a row that no run has paid, and an abort that of one that no run has seen.
+    /// No hold does if the batch `is_inherited` by another.
+    fn create_standing_filter(&self, is_inherited: bool) -> impl Fn(&JobFacts) -> bool {
+        let runs = self.runs.iter().filter(|run| !run.is_cancelled());
+        let is_aborted = self.is_aborted && runs.clone().all(|run| run.header.is_batch_aborted);
+        let payments = runs.flat_map(|run| &run.payments);
+        let paid_indexes = HashSet::<_>::from_iter(payments.map(|payment| payment.job_index));
+        move |job| {
+            let decision = self.get_decision(job);
+            paid_indexes.contains(&job.index)
+                || ((is_inherited || !decision.is_held) && (!is_aborted || decision.allows_abort))
+        }
+    }
+}
