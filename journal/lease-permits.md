@@ -11,6 +11,13 @@ A semaphore enforced that in order of arrival, which [undid the lending of cores
 | The first two leases per thread, by rank, have the permits | Two short jobs evict a paused long one, although only one of them can run. It loses its unsaved progress at each burst |
 | Only a lease that would get a core takes a holder's permit; free permits go by rank | Chosen. On one thread, short jobs share one permit, and the first long job stays paused in memory |
 
-**Programs have no permit.** A loaded program takes up to 300 MiB, so the waiting leases of 20 owners can hold 6 GiB. Under a permit, owners' interleaved jobs would load a program
-and lose its translations at almost every job, and no deadline allows for that: 1,600 jobs that mostly missed the cache took 87 s of CPU time instead of 7 s.
-Instead the listing omits a program's constants, so only megabytes of instructions, or a crafted file, reach that size.
+**Programs.** A loaded program takes up to 300 MiB, so the waiting leases of 20 owners could hold 6 GiB, and their disputes the data files too.
+
+| Option | Result |
+|---|---|
+| Every lease needs a permit | Not built. Interleaved jobs would lose their programs and translations: 1,600 jobs that mostly missed the cache took 87 s of CPU time instead of 7 s |
+| Games take the leases' permits | Not built. A flood of games on one large data file would hold them all, and the pool could no longer order their moves |
+| A game holds a permit until it ends | Not built. An opponent that stalls would keep it from other owners |
+| **Inputs that fit 192 MiB are shared without a permit. Others need one: a lease for its execution, a game for one move (chosen)** | Ordinary nights keep their programs. Moves on the same inputs share a permit |
+
+The cost is that large inputs of many owners are downloaded again when they alternate.

@@ -1,11 +1,11 @@
-# A full `TMPDIR` keeps start states in a worker's memory (open)
+# A full `TMPDIR` kept start states in a worker's memory
 
 - **Found by:** A model, as the remainder of [start-states-exceed-worker-memory](start-states-exceed-worker-memory.md).
-- **Symptom:** After one failed or slow write, an exported state of 40 MiB stays in memory whole. A worker can exceed its
+- **Symptom:** After one failed or slow write, an exported state stayed in memory whole. A worker could exceed its
   [documented memory](../../docs/guides/workers.md#memory) by the largest job's `memory_bytes` and 160 MiB.
-- **Cause:** The export is one sequential pass, and its recipients read it at different offsets, so the bytes must be stored somewhere.
-- **Rejected:** Failing the export. The dispute would then wait for a replay of the whole job.
-- **Not built:** Keeping a window of 8 MiB, and exporting again for each. A state of 1 GiB would take 128 passes, and more with recipients at
-  different offsets, so its upload could time out.
-- **Untried:** Exporting each range again from the snapshot, which needs an export that can seek.
-- **Test:** `exported_states_fit_in_the_base_memory_if_the_disk_is_full` is expected to fail.
+- **Cause:** The export was one sequential pass, and its recipients read it at different offsets, so the bytes had to be stored somewhere.
+- **Fix:** The export can seek. After a failed write its machine serves the ranges, and keeps its thread, so it is that thread's running job.
+- **Rejected:** Failing the export, which makes the dispute wait for a whole execution. Serving from the snapshot cache, which may be smaller than the state.
+- **Cost:** While `TMPDIR` fails, an upload occupies a thread, whose leases get a quarter of it.
+- **Tests:** `exported_states_fit_in_the_base_memory_if_the_disk_is_full`, `any_range_of_a_state_equals_that_part_of_its_export`.
+  The tests of `exported_state.rs` were rewritten for the new interface, with the same sizes and faults.

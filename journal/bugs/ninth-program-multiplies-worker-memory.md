@@ -6,6 +6,6 @@
 
 **Cause.** The cache of eight evicted programs that leases still used, so the next lease loaded another copy.
 
-**Fix.** It evicts only unused programs. Every waiting lease still keeps the one copy of its program loaded, which remains the known issue `waiting-leases-hold-programs` ([design](../lease-permits.md)).
+**Fix.** It evicts only unused programs. [Waiting leases](waiting-leases-hold-programs.md) still kept one copy of each.
 
-**Test.** `the_tasks_of_more_than_eight_programs_share_one_copy_of_each`, and the expected failure `waiting_leases_do_not_keep_their_large_programs_in_memory`.
+**Test.** `the_tasks_of_more_than_eight_programs_share_one_copy_of_each`.

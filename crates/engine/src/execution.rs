@@ -1,6 +1,7 @@
 //! Random access to the states of one job.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -275,19 +276,24 @@ impl Execution {
         step: u64,
         cancellation: &Cancellation,
     ) -> Result<Vec<u8>, EngineError> {
-        let mut bytes = Vec::new();
-        self.write_state(step, cancellation, &mut bytes)?.expect("writing to a Vec cannot fail");
-        Ok(bytes)
+        self.run.inspect_state(step, cancellation, |instance| {
+            let mut bytes = Vec::new();
+            instance.write_state(&mut bytes).expect("writing to a Vec cannot fail");
+            bytes
+        })
     }
 
-    /// Like [`Self::export_state`], but passes the bytes to `output`, whose error is the inner one.
-    pub fn write_state(
+    /// Passes the size of [`Self::export_state`]'s bytes to `read`, with a function that returns any range of them.
+    pub fn read_state<T>(
         &self,
         step: u64,
         cancellation: &Cancellation,
-        output: &mut dyn std::io::Write,
-    ) -> Result<std::io::Result<()>, EngineError> {
-        self.run.inspect_state(step, cancellation, |instance| instance.write_state(output))
+        read: impl FnOnce(usize, &dyn Fn(Range<usize>) -> Vec<u8>) -> T,
+    ) -> Result<T, EngineError> {
+        self.run.inspect_state(step, cancellation, |instance| {
+            let (size_bytes, read_range) = instance.create_state_reader();
+            read(size_bytes, &read_range)
+        })
     }
 }
 

@@ -1,6 +1,6 @@
 //! One live machine of a job.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use gerdt_vm::dataset::ChunkError;
 use gerdt_vm::layout::PAGE_BYTES;
@@ -256,6 +256,14 @@ impl Instance {
 
     pub fn write_state(&mut self, mut output: &mut dyn std::io::Write) -> std::io::Result<()> {
         gerdt_vm::write_state(&self.cpu, self.memory.update_tree(), &mut output)
+    }
+
+    pub fn create_state_reader(&mut self) -> (usize, impl Fn(Range<usize>) -> Vec<u8>) {
+        gerdt_vm::create_state_reader(&self.cpu, self.memory.update_tree())
+    }
+
+    pub fn get_program(&self) -> &Arc<LoadedProgram> {
+        &self.program
     }
 
     /// Returns an upper bound on the memory of this machine's written pages, or of its snapshot.

@@ -87,6 +87,8 @@ struct IdleInstance {
     instance: Instance,
     /// The data file that `instance` keeps in memory.
     data: Option<DataCommitment>,
+    /// The size of the program that it keeps loaded.
+    program_bytes: u64,
     size_bytes: u64,
 }
 
@@ -117,7 +119,11 @@ impl CacheState {
     fn get_idle_bytes(&self) -> u64 {
         let files: HashSet<_> = self.idle_instances.iter().filter_map(|idle| idle.data).collect();
         let file_sizes = files.iter().map(|data| data.length_bytes);
-        self.idle_instances.iter().map(|idle| idle.size_bytes).chain(file_sizes).sum()
+        let programs: HashMap<_, _> = (self.idle_instances.iter())
+            .map(|idle| (Arc::as_ptr(idle.instance.get_program()), idle.program_bytes))
+            .collect();
+        let sizes = self.idle_instances.iter().map(|idle| idle.size_bytes);
+        sizes.chain(file_sizes).chain(programs.into_values()).sum()
     }
 
     fn get_size_bytes(&self) -> u64 {
@@ -285,11 +291,13 @@ impl CachePartition {
 
     pub fn insert_instance(&self, instance: Instance) {
         let size_bytes = instance.compute_size_bytes();
+        let program_bytes = instance.get_program().estimate_size_bytes();
         let mut state = self.cache.state.lock();
         state.idle_instances.push(IdleInstance {
             data: self.data,
             partition_number: self.number,
             instance,
+            program_bytes,
             size_bytes,
         });
         state.evict_excess(self.cache.capacity_bytes);

@@ -82,8 +82,8 @@ pub use runtime::{AbsentBytes, Violation, read_standard_error};
 pub use state::{Cpu, Extension, FileEnds, Outcome, OutcomeError, Status, TerminalState, Trap};
 pub use step::{EXIT_SYSCALL, Memory, StepError, execute_step, execute_steps, split_access};
 pub use transfer::{
-    ImportedState, StateError, compute_max_state_bytes, export_state, import_state,
-    is_routine_state, write_state,
+    ImportedState, StateError, compute_max_state_bytes, create_state_reader, export_state,
+    import_state, is_routine_state, write_state,
 };
 pub use version::{MACHINE_VERSION, MachineVersion};
 pub use witness::{MAX_WITNESS_BYTES, Witness, WitnessError, create_witness, verify_step};

@@ -4,6 +4,7 @@
 //! ascending index. Read-only memory is not sent: the receiver has it from the job.
 
 use std::io::{self, Write};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -66,19 +67,61 @@ struct StateEncoder<'a, T>(&'a Cpu, &'a T);
 impl<T: MemoryTree> BorshSerialize for StateEncoder<'_, T> {
     fn serialize<W: Write>(&self, output: &mut W) -> io::Result<()> {
         let &Self(cpu, tree) = self;
-        let mut leaves = cpu
-            .get_writable_ranges()
-            .into_iter()
-            .flat_map(|range| range.start / PAGE_BYTES..range.end / PAGE_BYTES)
-            .filter(|&page_index| {
-                tree.get_node(PAGE_LEVEL, page_index) != get_zero_hash(PAGE_LEVEL)
-            })
-            .flat_map(|page_index| page_index << PAGE_LEVEL..(page_index + 1) << PAGE_LEVEL)
-            .map(|index| (index as u32, tree.get_leaf(index)))
-            .filter(|(_, leaf)| **leaf != ZERO_LEAF);
-        (cpu.get_version() as u32, cpu, leaves.clone().count() as u32).serialize(output)?;
+        let mut leaves = list_leaves(cpu, tree, 0);
+        create_header(cpu, leaves.clone().count()).serialize(output)?;
         leaves.try_for_each(|leaf| leaf.serialize(output))
     }
+}
+
+fn create_header(cpu: &Cpu, leaf_count: usize) -> impl BorshSerialize {
+    (cpu.get_version() as u32, cpu, leaf_count as u32)
+}
+
+/// Yields the non-zero writable leaves from `first_index` on.
+fn list_leaves<'a>(
+    cpu: &Cpu,
+    tree: &'a impl MemoryTree,
+    first_index: u32,
+) -> impl Iterator<Item = (u32, &'a Leaf)> + Clone {
+    let first_page_index = u64::from(first_index) >> PAGE_LEVEL;
+    cpu.get_writable_ranges()
+        .into_iter()
+        .flat_map(move |range| {
+            first_page_index.max(range.start / PAGE_BYTES)..range.end / PAGE_BYTES
+        })
+        .filter(|&page_index| tree.get_node(PAGE_LEVEL, page_index) != get_zero_hash(PAGE_LEVEL))
+        .flat_map(|page_index| page_index << PAGE_LEVEL..(page_index + 1) << PAGE_LEVEL)
+        .map(|index| (index as u32, tree.get_leaf(index)))
+        .filter(move |(index, leaf)| *index >= first_index && **leaf != ZERO_LEAF)
+}
+
+/// Returns the size of [`export_state`]'s bytes, and a function that computes any range of them in
+/// a time that does not depend on its offset.
+pub fn create_state_reader<'a>(
+    cpu: &'a Cpu,
+    tree: &'a impl MemoryTree,
+) -> (usize, impl Fn(Range<usize>) -> Vec<u8> + 'a) {
+    const ENTRY_BYTES: usize = size_of::<u32>() + LEAF_BYTES as usize;
+    const BLOCK_LEAF_COUNT: usize = 256;
+    let (mut block_indexes, mut leaf_count) = (Vec::new(), 0);
+    for (index, _) in list_leaves(cpu, tree, 0) {
+        block_indexes.extend((leaf_count % BLOCK_LEAF_COUNT == 0).then_some(index));
+        leaf_count += 1;
+    }
+    let header = borsh::to_vec(&create_header(cpu, leaf_count)).expect("a Vec accepts all bytes");
+    let size_bytes = header.len() + leaf_count * ENTRY_BYTES;
+    let read_range = move |Range { start, end }: Range<usize>| {
+        let block_number = start.saturating_sub(header.len()) / (BLOCK_LEAF_COUNT * ENTRY_BYTES);
+        // The header precedes any block here, so that all offsets shift by the skipped blocks alone.
+        let skipped_bytes = block_number * BLOCK_LEAF_COUNT * ENTRY_BYTES;
+        let (mut bytes, first_index) = (header.clone(), block_indexes.get(block_number));
+        let leaves = first_index.into_iter().flat_map(|&index| list_leaves(cpu, tree, index));
+        for leaf in leaves.take((end - skipped_bytes).div_ceil(ENTRY_BYTES)) {
+            leaf.serialize(&mut bytes).expect("a Vec accepts all bytes");
+        }
+        bytes[start - skipped_bytes..end - skipped_bytes].to_vec()
+    };
+    (size_bytes, read_range)
 }
 
 /// Encodes the state that `cpu`, which must have a job's limits, and `tree` form.

@@ -19,7 +19,6 @@ use crate::requests::{
     RETRY_DELAY, fetch_specs, log_exclusion, register_worker, send_actions, sign_idempotent_action,
     skip_outage,
 };
-use crate::results::store_result;
 use crate::task::get_lease_rank;
 use crate::view::{
     CHALLENGE_ATTEMPT, IDLE_TICK_INTERVAL, Progress, SendRecord, TICK_INTERVAL, TaskId, View,
@@ -326,7 +325,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
     }
 }
 
-/// Answers a task, under a permit if it is a lease that loads data.
+/// Answers a task, in the pool's order if it is a lease.
 pub(crate) async fn run_task(
     runtime: &Arc<WorkerRuntime>,
     signer: &Arc<Signer>,
@@ -335,15 +334,12 @@ pub(crate) async fn run_task(
     spec: Arc<JobSpec>,
     task: Task,
 ) -> TaskOutput {
-    // Leases that share an open dataset need no permit, or one owner's would exclude another's (L4).
-    let loads_data =
-        spec.data.is_some() || spec.dataset.is_some_and(|root| !runtime.has_dataset(root));
     let _progress = (runtime.progress.as_ref())
         .filter(|_| matches!(task, Task::Execute { .. }))
         .map(|directory| directory.retain_file(job));
     let run_attempts = || retry_task(runtime, signer, hooks, job, &spec, &task);
-    match get_lease_rank(job, &task, &spec).filter(|_| loads_data) {
-        Some(rank) => runtime.data_lease_permits.run_with_permit(rank, run_attempts).await,
+    match get_lease_rank(job, &task, &spec) {
+        Some(rank) => runtime.run_in_background((job, &spec), rank, run_attempts).await,
         None => run_attempts().await,
     }
 }
@@ -357,18 +353,17 @@ async fn retry_task(
     spec: &Arc<JobSpec>,
     task: &Task,
 ) -> TaskOutput {
-    let _dataset = spec.dataset.map(|root| runtime.get_dataset_cell(root));
+    let context = TaskContext {
+        runtime: runtime.clone(),
+        signer: signer.clone(),
+        job,
+        spec: spec.clone(),
+        task: task.clone(),
+        map_execution: None,
+        inputs: Arc::default(),
+    };
     loop {
-        let (runtime, signer) = (runtime.clone(), signer.clone());
-        let (spec, task) = (spec.clone(), task.clone());
-        let attempt = async {
-            if let (Task::Store { number }, false) = (&task, hooks.handles_uploads()) {
-                return store_result(&runtime, job, &spec, *number).await;
-            }
-            let execution = runtime.load_execution(job, &spec).await?;
-            hooks.perform_task(TaskContext { runtime, signer, job, spec, task, execution }).await
-        };
-        match attempt.await {
+        match hooks.perform_task(context.clone()).await {
             Ok(output) => return output,
             Err(error) => tracing::warn!(%job, %error, "task failed; retrying"),
         }

@@ -12,7 +12,6 @@ pub use channel::GameChannel;
 
 use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
-use gerdt_engine::EngineError;
 use gerdt_types::game::{Move, Pairing, Refutation, StepAssertion};
 use gerdt_types::{Action, Hash, Interval, JobId, Task};
 use lru::LruCache;
@@ -101,7 +100,7 @@ impl TaskContext {
             && !self.runtime.games.mailboxes.has_several_games(worker, self.job)
     }
 
-    async fn compute_dissection(&self, interval: Interval) -> Result<Vec<Hash>, EngineError> {
+    async fn compute_dissection(&self, interval: Interval) -> Result<Vec<Hash>, WorkerError> {
         let (arity, dissections) = (self.get_arity(), &self.runtime.games.dissections);
         let cell = dissections.lock().get_or_insert((self.job, interval), Arc::default).clone();
         let compute_hashes = || {

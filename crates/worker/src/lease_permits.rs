@@ -1,4 +1,4 @@
-//! Limits the leases that hold a data file or open a dataset, in the order in which the pool runs them.
+//! Limits the leases that hold a data file, or load a dataset or a program, in the order in which the pool runs them.
 
 use std::collections::BTreeMap;
 

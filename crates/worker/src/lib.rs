@@ -14,6 +14,7 @@ mod error;
 mod file_thread;
 mod game;
 mod independent;
+mod input_budget;
 mod lease_permits;
 mod lending;
 mod plan;

@@ -15,7 +15,7 @@ use cache::ResultCache;
 use hold::ResultHold;
 
 /// Behind every lease, because the ledger's deadlines count the core as idle.
-const RECOMPUTATION_PRIORITY: Priority = Priority::Background([u64::MAX; 3]);
+const RECOMPUTATION_RANK: [u64; 3] = [u64::MAX; 3];
 
 /// The recomputed results that are in memory for an upload, besides one for each thread that waits.
 const RECOMPUTED_BYTES: usize = MAX_RESULT_BYTES as usize;
@@ -115,11 +115,17 @@ pub(crate) async fn buffer_result<'a>(
         return Ok(BufferedResult { loader, _permit: None });
     }
     let _thread_permit = runtime.results.recomputation_permits.acquire().await;
-    let execution = Box::pin(runtime.load_execution(job, spec)).await?;
-    let run = runtime.pool.run_work(RECOMPUTATION_PRIORITY, move |cancellation| {
-        execution.compute_trace(cancellation)
-    });
-    let result = run.await?.result;
+    let compute_result = || async {
+        let execution = runtime.load_execution(job, spec).await?;
+        let run =
+            runtime.pool.run_work(Priority::Background(RECOMPUTATION_RANK), move |cancellation| {
+                execution.compute_trace(cancellation)
+            });
+        Ok::<_, WorkerError>(run.await?.result)
+    };
+    let result =
+        Box::pin(runtime.run_in_background((job, spec), RECOMPUTATION_RANK, compute_result))
+            .await?;
     let size_bytes = result.len().min(RECOMPUTED_BYTES) as u32;
     let _permit = runtime.results.recomputed_capacity.acquire_many(size_bytes).await.ok();
     cache.insert_result(job, result.clone());

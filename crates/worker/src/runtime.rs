@@ -19,15 +19,15 @@ use crate::cpu_time::CpuMeter;
 use crate::downloads::{DownloadCache, JobFile};
 use crate::file_thread::FileThread;
 use crate::game::GameResources;
+use crate::input_budget::{InputBudget, InputKey, InputPin};
 use crate::lease_permits::LeasePermits;
 use crate::progress::ProgressDirectory;
 use crate::supply::SupplyPermits;
 use crate::{WorkerError, results::ResultBuffer, sweep::Sweep};
 
-/// Further programs stay in memory only while a task uses them.
-const MAX_CACHED_PROGRAM_COUNT: usize = 8;
 /// Of the loaded programs that no task uses.
 const MAX_UNUSED_PROGRAM_BYTES: u64 = 192 << 20;
+const MAX_UNUSED_PROGRAM_COUNT: u64 = 8;
 /// Further data files stay in memory only while a task uses them.
 const MAX_CACHED_DATA_FILE_COUNT: usize = 2;
 /// Likewise. Each has its index and up to 32 MiB of chunks.
@@ -80,7 +80,8 @@ pub struct WorkerRuntime {
     pub(crate) cpu_meter: CpuMeter,
     pub(crate) supply_permits: SupplyPermits,
     pub(crate) state_file_thread: Arc<FileThread>,
-    pub(crate) data_lease_permits: LeasePermits,
+    data_lease_permits: LeasePermits,
+    pub(crate) input_budget: InputBudget,
     pub(crate) sweep: Sweep,
     pub(crate) games: GameResources,
     engine: Engine,
@@ -123,6 +124,7 @@ impl WorkerRuntime {
             supply_permits: SupplyPermits::new(),
             state_file_thread: FileThread::new().into(),
             data_lease_permits: LeasePermits::new(thread_count.get()),
+            input_budget: InputBudget::new(thread_count.get()),
             sweep: Sweep::default(),
             games: GameResources::default(),
             engine,
@@ -155,7 +157,18 @@ impl WorkerRuntime {
         version: MachineVersion,
         downloads: Option<&DownloadCache>,
     ) -> Result<Execution, WorkerError> {
-        let definition = JobDefinition {
+        let definition = self.load_definition(spec, version, downloads).await?;
+        let cache = self.get_execution_cache(job, &definition);
+        Ok(Execution::with_cache(definition, cache)?)
+    }
+
+    pub(crate) async fn load_definition(
+        &self,
+        spec: &JobSpec,
+        version: MachineVersion,
+        downloads: Option<&DownloadCache>,
+    ) -> Result<JobDefinition, WorkerError> {
+        Ok(JobDefinition {
             program: self.load_program(spec.program, version, downloads).await?,
             config: spec.to_machine_config(),
             data: OptionFuture::from(spec.data.map(|data| self.load_data(data, downloads)))
@@ -165,10 +178,51 @@ impl WorkerRuntime {
             dataset: OptionFuture::from(spec.dataset.map(|root| self.open_dataset(root)))
                 .await
                 .transpose()?,
-        };
+        })
+    }
+
+    pub(crate) fn get_execution_cache(
+        &self,
+        job: JobId,
+        definition: &JobDefinition,
+    ) -> Arc<ExecutionCache> {
         let create_cache = || ExecutionCache::new(&definition.config, self.snapshots.clone());
-        let cache = self.executions.lock().get_or_insert(job, create_cache).clone();
-        Ok(Execution::with_cache(definition, cache)?)
+        self.executions.lock().get_or_insert(job, create_cache).clone()
+    }
+
+    /// Runs `run_job`, which loads `job` and waits in the pool at `rank`. It needs a permit, unless it
+    /// shares a pinned program and an open dataset, or one owner's leases would exclude another's (L4).
+    pub(crate) async fn run_in_background<F: Future>(
+        &self,
+        (job, spec): (JobId, &JobSpec),
+        rank: [u64; 3],
+        run_job: impl Fn() -> F,
+    ) -> F::Output {
+        let version = self.fetch_machine_version(job.batch).await.ok();
+        let loads_data =
+            spec.data.is_some() || spec.dataset.is_some_and(|root| !self.has_dataset(root));
+        let key = version.map(|version| InputKey::Program(spec.program, version));
+        let run_job = || async {
+            let _dataset = spec.dataset.map(|root| self.get_dataset_cell(root));
+            let _pin =
+                OptionFuture::from(version.map(|version| self.pin_program(spec.program, version)))
+                    .await;
+            run_job().await
+        };
+        match key.filter(|_| !loads_data).and_then(|key| self.input_budget.find_pin(&key)) {
+            Some(_pin) => run_job().await,
+            None => self.data_lease_permits.run_with_permit(rank, run_job).await,
+        }
+    }
+
+    /// After an error the lease keeps its permit, and loads the program again.
+    async fn pin_program(&self, program: Hash, version: MachineVersion) -> Option<InputPin> {
+        let key = InputKey::Program(program, version);
+        if let Some(pin) = self.input_budget.find_pin(&key) {
+            return Some(pin);
+        }
+        let program = Box::pin(self.load_program(program, version, None)).await.ok()?;
+        self.input_budget.pin_input(key, || program.estimate_size_bytes())
     }
 
     /// Reorders the leases, for cores and for permits alike, by a map from `create_map`.
@@ -211,11 +265,11 @@ impl WorkerRuntime {
         cell.get_or_try_init(initialize_cell).await.cloned()
     }
 
-    pub(crate) fn has_dataset(&self, root: Hash) -> bool {
+    fn has_dataset(&self, root: Hash) -> bool {
         self.datasets.lock().contains(&root)
     }
 
-    pub(crate) fn get_dataset_cell(&self, root: Hash) -> Arc<OnceCell<Arc<Dataset>>> {
+    fn get_dataset_cell(&self, root: Hash) -> Arc<OnceCell<Arc<Dataset>>> {
         get_cell_and_evict_unused(&self.datasets, root, MAX_CACHED_DATASET_COUNT)
     }
 
@@ -230,7 +284,7 @@ impl WorkerRuntime {
     }
 
     /// Reads the version on which `batch` runs once, however many tasks wait for it.
-    async fn fetch_machine_version(
+    pub(crate) async fn fetch_machine_version(
         &self,
         batch: BatchNumber,
     ) -> Result<MachineVersion, WorkerError> {
@@ -253,6 +307,7 @@ impl WorkerRuntime {
         let (mut programs, mut free_bytes) = (self.programs.lock(), MAX_UNUSED_PROGRAM_BYTES);
         let excess_entries = list_unused_entries(&programs).filter(|(_, cell)| {
             let size_bytes = cell.get().map_or(0, |program| program.estimate_size_bytes());
+            let size_bytes = size_bytes.max(MAX_UNUSED_PROGRAM_BYTES / MAX_UNUSED_PROGRAM_COUNT);
             free_bytes.checked_sub(size_bytes).map(|rest_bytes| free_bytes = rest_bytes).is_none()
         });
         for key in Vec::from_iter(excess_entries.map(|(key, _)| *key)) {
@@ -267,8 +322,7 @@ impl WorkerRuntime {
         version: MachineVersion,
         downloads: Option<&DownloadCache>,
     ) -> Result<Arc<LoadedProgram>, WorkerError> {
-        let cell =
-            get_cell_and_evict_unused(&self.programs, (program, version), MAX_CACHED_PROGRAM_COUNT);
+        let cell = self.programs.lock().get_or_insert((program, version), Arc::default).clone();
         self.evict_large_programs();
         let initialize_cell = || async {
             let elf = JobFile::Program(program).fetch_bytes(&self.client, downloads).await?;

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use gerdt_client::OfferHistory;
 use gerdt_types::ReplayTarget;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 use crate::{TaskContext, TaskOutput, WorkerError};
-use exported_state::ExportedState;
+use exported_state::{BASE_WRITE_TIMEOUT, ExportedState, StateFile, export_state};
 
 /// The delay between rounds doubles this many times.
 const MAX_DOUBLING_COUNT: u32 = 3;
@@ -52,28 +52,37 @@ pub async fn supply_state(
     let client = &context.runtime.client;
     let (mut history, mut round_index) = (OfferHistory::default(), 0);
     loop {
-        let load_state = async move {
-            let mut state = ExportedState::new(context.runtime.state_file_thread.clone());
-            let export = context.run_engine(move |execution, cancellation| {
-                let result = execution.write_state(step, cancellation, &mut state)?;
-                result.expect("writing to an ExportedState cannot fail");
-                Ok(state.into_source())
-            });
-            let log_error = |error: &_| tracing::warn!(%error, "cannot export a start state");
-            export.await.inspect_err(log_error).ok()
-        };
         let permits =
             context.runtime.supply_permits.acquire_permits(context.spec.memory_bytes).await;
         let replay = (context.job, target);
+        let load_state = load_state(context, step);
         client.offer_start_state(&context.signer.key, replay, &mut history, load_state).await?;
         drop(permits);
         // The recipients need this long to attest, and the next round serves only what is missing then.
         let parameters = client.fetch_parameters().await?;
-        let run_blocks = parameters.compute_run_blocks(context.execution.get_job().stride);
+        let run_blocks = parameters.compute_run_blocks(context.compute_stride());
         let base_delay_ms =
             (parameters.base_widening_blocks + run_blocks) * parameters.block_interval_ms;
         tokio::time::sleep(Duration::from_millis(base_delay_ms << round_index)).await;
         round_index = MAX_DOUBLING_COUNT.min(round_index + 1);
+    }
+}
+
+/// Returns as soon as the state is readable, because its machine may go on to serve it.
+async fn load_state(context: &TaskContext, step: u64) -> Option<ExportedState> {
+    let file = StateFile::new(context.runtime.state_file_thread.clone(), BASE_WRITE_TIMEOUT);
+    let (sender, receiver) = oneshot::channel();
+    let export = context.run_engine(move |execution, cancellation| {
+        execution.read_state(step, cancellation, |size_bytes, read_range| {
+            export_state((size_bytes, read_range), file, |state| _ = sender.send(state))
+        })
+    });
+    tokio::select! {
+        Ok(state) = receiver => Some(state),
+        Err(error) = export => {
+            tracing::warn!(%error, "cannot export a start state");
+            None
+        }
     }
 }
 

@@ -51,6 +51,44 @@ fn run_that_ends_on_a_checkpoint_has_no_empty_segment() {
 }
 
 #[test]
+fn any_range_of_a_state_equals_that_part_of_its_export() {
+    let workload =
+        Workload { kernel: Kernel::Stencil, steps: 3_000_000, seed: 5, result_bytes: 300_000 };
+    let (job, cancellation) = (create_job(workload, STRIDE), Cancellation::default());
+    let execution = create_execution(&job);
+    for step in [0, 2_000_000, u64::MAX] {
+        let expected = execution.export_state(step, &cancellation).unwrap();
+        assert!(step < u64::MAX || expected.len() > 200_000, "{} bytes", expected.len());
+        let result = execution.read_state(step, &cancellation, |size_bytes, read_range| {
+            assert_eq!(size_bytes, expected.len());
+            for length in [61, 260, 66_560, size_bytes] {
+                let ranges = (0..size_bytes)
+                    .step_by(length)
+                    .map(|start| start..size_bytes.min(start + length));
+                assert!(ranges.flat_map(read_range).eq(expected.iter().copied()), "{length}");
+            }
+        });
+        result.unwrap();
+    }
+}
+
+#[test]
+fn an_idle_machine_counts_its_program_against_the_snapshot_cache() {
+    const TWO_COMPRESSED_NOPS: u32 = 0x0001_0001;
+    let elf = gerdt_vm::assembler::build_extended_elf(&vec![TWO_COMPRESSED_NOPS; 1 << 17], &[]);
+    for (capacity_bytes, is_retained) in [(64 << 20, true), (16 << 20, false)] {
+        let program = LoadedProgram::load(&elf, Engine::Interpreter).unwrap();
+        let job = JobDefinition { program: program.clone(), ..create_small_job(Kernel::Stencil) };
+        let cache = gerdt_engine::SnapshotCache::new(capacity_bytes).into();
+        let execution_cache = gerdt_engine::ExecutionCache::new(&job.config, cache);
+        let execution = Execution::with_cache(job, execution_cache.clone()).unwrap();
+        execution.compute_hashes(&[1], &Cancellation::default()).unwrap();
+        drop(execution);
+        assert_eq!(std::sync::Arc::strong_count(&program) > 1, is_retained);
+    }
+}
+
+#[test]
 fn states_are_reachable_in_any_order() {
     let (job, cancellation) = (create_small_job(Kernel::Stencil), Cancellation::default());
     let execution = create_execution(&job);

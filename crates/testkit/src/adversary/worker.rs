@@ -189,7 +189,9 @@ impl WorkerHooks for WorkerBehavior {
             ClaimPolicy::Lie(position) => {
                 let step_count = context.spec.expected_steps;
                 let alteration = self.derive_alteration(position, context.job, step_count);
-                context.execution = context.execution.derive_altered(alteration);
+                context.map_execution = Some(std::sync::Arc::new(move |execution| {
+                    execution.derive_altered(alteration)
+                }));
             }
             _ => {}
         }

@@ -11,7 +11,7 @@ const CAPACITY: Capacity = Capacity {
     core_count: 1,
     owners: std::collections::BTreeSet::new(),
 };
-const PAIRING: game::Pairing = game::Pairing {
+pub(crate) const PAIRING: game::Pairing = game::Pairing {
     claim: 1,
     opponent: 0,
     opponent_worker: PublicKey([1; 32]),

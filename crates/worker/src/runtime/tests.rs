@@ -6,10 +6,10 @@ use futures::{FutureExt, future::join_all};
 use gerdt_client::ClientOptions;
 use gerdt_consensus::simulation::create_genesis;
 use gerdt_engine::workloads::Workload;
-use gerdt_types::{Amount, SecretKey, Task};
+use gerdt_types::{Amount, Interval, SecretKey, Task};
 
 use super::*;
-use crate::{HonestHooks, TaskOutput, daemon::run_task};
+use crate::{HonestHooks, TaskContext, TaskOutput, WorkerHooks, daemon::run_task};
 
 const ENDLESS_STEPS: u64 = 1 << 44;
 
@@ -209,7 +209,6 @@ async fn unused_programs_are_evicted_by_size() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue waiting-leases-hold-programs")]
 async fn waiting_leases_do_not_keep_their_large_programs_in_memory() {
     let ((runtime, _listener), elf) = (create_runtime(), build_large_program());
     let mut leases =
@@ -224,7 +223,43 @@ async fn waiting_leases_do_not_keep_their_large_programs_in_memory() {
     }
     let programs = runtime.programs.lock();
     let used_count = programs.len() - list_unused_entries(&programs).count();
-    assert!(used_count <= 2, "known issue waiting-leases-hold-programs: {used_count} are in use");
+    assert!(used_count <= 2, "{used_count} are in use");
+}
+
+/// Makes one move in each game, and then waits for its opponent.
+struct StalledGames(tokio::sync::mpsc::UnboundedSender<()>);
+
+impl WorkerHooks for StalledGames {
+    async fn perform_task(&self, context: TaskContext) -> Result<TaskOutput, WorkerError> {
+        let interval = Interval { start: 0, end: 1 };
+        context
+            .run_move(interval, |execution, token| execution.compute_hashes(&[1], token))
+            .await?;
+        self.0.send(()).unwrap();
+        std::future::pending().await
+    }
+}
+
+#[tokio::test]
+async fn stalled_games_keep_only_the_inputs_that_fit_the_budget() {
+    let ((runtime, _listener), elf) = (create_runtime(), build_large_program());
+    let (sender, mut moves) = tokio::sync::mpsc::unbounded_channel();
+    let (hooks, signer) = (StalledGames(sender), Arc::new(SecretKey::from_seed([1; 32]).into()));
+    let (mut games, mut programs) = (Vec::new(), Vec::new());
+    for index in 0..5 {
+        programs.push(Arc::downgrade(&load_program(&runtime, index, &elf).await));
+        let spec = JobSpec { program: Hash([index; 32]), ..create_spec(1000) };
+        let job = JobId { batch: 0, index: index.into() };
+        let task = Task::Play(crate::plan::tests::PAIRING);
+        games.push(run_task(&runtime, &signer, &hooks, job, spec.into(), task).boxed_local());
+        tokio::select! {
+            _ = join_all(games.iter_mut()) => unreachable!(),
+            _ = moves.recv() => {}
+        }
+    }
+    // One is pinned, and the cache has the latest two.
+    let is_loaded = programs.iter().map(|program| program.strong_count() > 0);
+    assert_eq!(Vec::from_iter(is_loaded), [true, false, false, true, true]);
 }
 
 #[cfg(target_os = "linux")]
