@@ -1,12 +1,14 @@
 //! A bounded cache of packs and indexes on disk, which the processes of a machine can share.
 //!
 //! A file is named by its content's root and verified at each read, so it needs no sync, and anyone
-//! may delete it. A fault of the disk only costs a download.
+//! may delete it. A fault of the disk only costs a download, and so does a stall.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, SystemTime};
 
 use gerdt_types::Hash;
 
@@ -16,17 +18,21 @@ const BUCKET_COUNT: u8 = 16;
 const MIN_FILE_BYTES: u64 = 64 << 10;
 /// The cache does not grow into the last of a disk, which a worker needs for its results.
 const MIN_FREE_BYTES: u64 = 1 << 30;
+/// Exceeds the wait for a lock.
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The least recently used files are deleted first.
 #[derive(Clone, Debug)]
 pub struct DiskCache {
     directory: PathBuf,
     max_bytes: u64,
+    /// The threads of the operations that have timed out. The cache is skipped until they have ended.
+    stalled_threads: Arc<Mutex<Vec<JoinHandle<()>>>>,
 }
 
 impl DiskCache {
     pub fn new(directory: PathBuf, max_bytes: u64) -> Self {
-        Self { directory, max_bytes }
+        Self { directory, max_bytes, stalled_threads: Arc::default() }
     }
 
     /// Returns what `decode_bytes` makes of the cached bytes of `root`, unless it rejects them. Then it
@@ -39,19 +45,45 @@ impl DiskCache {
     ) -> Result<Option<T>, E> {
         let bucket = self.directory.join(format!("{:x}", root.0[0] % BUCKET_COUNT));
         let path = bucket.join(root.to_string());
-        let read_value = || decode_bytes(&read_and_touch(&path).ok()?);
+        let read_value = || {
+            let path = path.clone();
+            decode_bytes(&self.run_operation(move |_| read_and_touch(&path)).ok()?)
+        };
         if let Some(value) = read_value() {
             return Ok(Some(value));
         }
-        let _lock = lock_file(&self.directory.join("locks"), &format!("{:02x}", root.0[1]));
+        let lock_name = format!("{:02x}", root.0[1]);
+        let _lock =
+            self.run_operation(move |cache| lock_file(&cache.directory.join("locks"), &lock_name));
         if let Some(value) = read_value() {
             return Ok(Some(value));
         }
         let bytes = download_bytes()?;
-        if let Err(error) = self.insert_file(&bucket, &path, &bytes) {
+        let value = decode_bytes(&bytes);
+        if let Err(error) =
+            self.run_operation(move |cache| cache.insert_file(&bucket, &path, &bytes))
+        {
             tracing::warn!(%error, directory = ?self.directory, "cannot write to the dataset cache");
         }
-        Ok(decode_bytes(&bytes))
+        Ok(value)
+    }
+
+    /// Runs `operation` on a thread of its own, because a blocked system call cannot be cancelled.
+    fn run_operation<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let lock_threads = || self.stalled_threads.lock().expect("no holder of the lock panics");
+        lock_threads().retain(|thread| !thread.is_finished());
+        if !lock_threads().is_empty() {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        let (cache, (sender, receiver)) = (self.clone(), mpsc::channel());
+        let thread = thread::Builder::new().spawn(move || _ = sender.send(operation(&cache)))?;
+        receiver.recv_timeout(OPERATION_TIMEOUT).unwrap_or_else(|_| {
+            lock_threads().push(thread);
+            Err(io::ErrorKind::TimedOut.into())
+        })
     }
 
     fn insert_file(&self, bucket: &Path, path: &Path, bytes: &[u8]) -> io::Result<()> {
@@ -94,13 +126,13 @@ fn read_and_touch(path: &Path) -> io::Result<Vec<u8>> {
 
 /// Returns the file `name` of `directory` with its lock. It gives up after 5 s: the holder may be frozen.
 fn lock_file(directory: &Path, name: &str) -> io::Result<File> {
-    const POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(5);
+    const POLL_INTERVAL: Duration = Duration::from_millis(5);
     const MAX_POLL_COUNT: usize = 1000;
     fs::create_dir_all(directory)?;
     let file = File::create(directory.join(name))?;
     for _ in 0..MAX_POLL_COUNT {
         match file.try_lock() {
-            Err(fs::TryLockError::WouldBlock) => std::thread::sleep(POLL_INTERVAL),
+            Err(fs::TryLockError::WouldBlock) => thread::sleep(POLL_INTERVAL),
             outcome => return Ok(outcome.map(|()| file)?),
         }
     }

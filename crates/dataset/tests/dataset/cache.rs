@@ -60,3 +60,23 @@ fn a_cache_that_cannot_be_written_only_costs_downloads() {
     let cache = DiskCache::new(file.path().into(), 1 << 30);
     assert_eq!([1, 1].map(|id| is_downloaded(&cache, id)), [true; 2]);
 }
+
+/// A FIFO blocks its reader until a writer opens it, as a stalled disk would.
+#[test]
+fn a_stalled_disk_costs_only_downloads_until_it_recovers() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = DiskCache::new(directory.path().into(), 1 << 30);
+    assert!(is_downloaded(&cache, 0));
+    let path = list_files(directory.path()).remove(0);
+    assert!(is_downloaded(&cache, 1));
+    fs::remove_file(&path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    assert!(is_downloaded(&cache, 0) && is_downloaded(&cache, 1));
+
+    let writer = fs::File::create(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    drop(writer);
+    while is_downloaded(&cache, 1) {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+}
