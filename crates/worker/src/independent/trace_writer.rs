@@ -23,25 +23,34 @@ enum Operation {
     SaveVerdict(JobId, Verdict),
 }
 
+/// Consecutive verdicts share one sync.
 fn run_operations(store: &TraceStore, operations: &mpsc::Receiver<Operation>) {
-    let mut unsaved_verdicts = VecDeque::new();
+    let (mut unsaved_verdicts, mut unsynced_jobs) = (VecDeque::new(), Vec::new());
     loop {
-        match operations.recv_timeout(VERDICT_RETRY_INTERVAL) {
+        let timeout =
+            if unsynced_jobs.is_empty() { VERDICT_RETRY_INTERVAL } else { Duration::ZERO };
+        let operation = operations.recv_timeout(timeout);
+        if !matches!(operation, Ok(Operation::SaveVerdict(..))) {
+            store.sync_verdicts(std::mem::take(&mut unsynced_jobs));
+        }
+        match operation {
             Ok(Operation::RunOnce(operation)) => operation(store),
-            Ok(Operation::SaveVerdict(job, verdict)) => {
-                if let Err(error) = store.replace_trace(job, verdict) {
+            Ok(Operation::SaveVerdict(job, verdict)) => match store.append_verdict(job, verdict) {
+                Ok(()) => unsynced_jobs.push(job),
+                Err(error) => {
                     tracing::warn!(%job, %error, "cannot save a verdict in data_dir; retrying");
                     unsaved_verdicts.push_back((job, verdict));
                 }
-            }
+            },
             Err(mpsc::RecvTimeoutError::Timeout) => {}
             Err(mpsc::RecvTimeoutError::Disconnected) => return,
         }
         while let Some((job, verdict)) = unsaved_verdicts.pop_front() {
-            if store.replace_trace(job, verdict).is_err() {
+            if store.append_verdict(job, verdict).is_err() {
                 unsaved_verdicts.push_back((job, verdict));
                 break;
             }
+            unsynced_jobs.push(job);
         }
     }
 }

@@ -1,14 +1,14 @@
 //! What an independent watcher keeps across a restart: the traces of unsettled jobs, one file each,
 //! and the verdicts on settled ones and the changes of coverage, one file per batch.
 //!
-//! A missing or damaged trace costs only its execution, and a lost verdict counts as missed, so
-//! nothing is synced.
+//! A missing or damaged trace costs only its execution, so traces are not synced. A lost verdict would
+//! count as missed, so it is synced before its trace is deleted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::{fs, io::Write};
 
-use gerdt_client::files::FileError;
+use gerdt_client::files::{FileError, get_parent_directory};
 use gerdt_engine::Engine;
 use gerdt_types::{BatchNumber, ChainId, Hash, JobId, JobSpec, Trace, decode, encode, hash_value};
 
@@ -60,11 +60,23 @@ impl TraceStore {
         let _ = fs::remove_file(self.get_path(job));
     }
 
-    /// Saves the `verdict` on a settled job, and only then deletes its trace.
-    pub fn replace_trace(&self, job: JobId, verdict: Verdict) -> std::io::Result<()> {
-        self.append_line(job, VERDICT_NAMES[verdict as usize].1)?;
-        self.delete_trace(job);
-        Ok(())
+    /// Writes the `verdict` on a settled job. [`Self::sync_verdicts`] must follow.
+    pub fn append_verdict(&self, job: JobId, verdict: Verdict) -> std::io::Result<()> {
+        self.append_line(job, VERDICT_NAMES[verdict as usize].1)
+    }
+
+    /// Syncs the verdicts on `jobs`, and only then deletes their traces. After an error a restart
+    /// derives the verdicts from those again.
+    pub fn sync_verdicts(&self, mut jobs: Vec<JobId>) {
+        jobs.sort_unstable();
+        for jobs in jobs.chunk_by(|left, right| left.batch == right.batch) {
+            let (path, directory) = (self.get_verdict_path(jobs[0].batch), &self.verdict_directory);
+            let paths = [path.as_path(), directory, get_parent_directory(directory)];
+            match paths.into_iter().try_for_each(|path| fs::File::open(path)?.sync_all()) {
+                Ok(()) => jobs.iter().for_each(|&job| self.delete_trace(job)),
+                Err(error) => tracing::warn!(?path, %error, "cannot sync the verdicts"),
+            }
+        }
     }
 
     pub fn save_mark(&self, job: JobId, is_uncovered: bool) {
@@ -193,12 +205,28 @@ mod tests {
         }
     }
 
+    /// `/dev/null` accepts every write, and cannot be synced.
+    #[test]
+    fn a_trace_stays_until_its_verdict_is_synced() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = TraceStore::open(directory.path(), Hash([1; 32]), Engine::Translator).unwrap();
+        std::os::unix::fs::symlink("/dev/null", store.get_verdict_path(0)).unwrap();
+        let jobs = [0, 1].map(|batch| JobId { batch, index: 0 });
+        for job in jobs {
+            fs::write(store.get_path(job), "trace").unwrap();
+            store.append_verdict(job, Verdict::Confirmed).unwrap();
+        }
+        assert_eq!(store.list_jobs(), jobs.into());
+        store.sync_verdicts(jobs.into());
+        assert_eq!(store.list_jobs(), [jobs[0]].into());
+    }
+
     #[test]
     fn a_truncated_verdict_costs_only_itself() {
         let directory = tempfile::tempdir().unwrap();
         let store = TraceStore::open(directory.path(), Hash([1; 32]), Engine::Translator).unwrap();
         let save_verdict =
-            |index, verdict| store.replace_trace(JobId { batch: 0, index }, verdict).unwrap();
+            |index, verdict| store.append_verdict(JobId { batch: 0, index }, verdict).unwrap();
         save_verdict(10, Verdict::Confirmed);
         save_verdict(11, Verdict::Confirmed);
         let bytes = fs::read(store.get_verdict_path(0)).unwrap();
