@@ -89,7 +89,8 @@ async fn buy_replay(
                 && outcome
                     .as_ref()
                     .is_err_and(|error| error.get_refusal() == Some(&Refusal::Duplicate));
-            if !is_obsolete {
+            // Its last extension may even have settled the job before this one is judged.
+            if !is_obsolete && job.extension_count < MAX_EXTENSION_COUNT {
                 outcome?;
             }
         }

@@ -241,3 +241,17 @@ async fn an_owner_buys_the_replay_of_a_lie_whose_verifier_is_absent() {
     assert!(network.assert_settles_correctly("batch").await[0].verified);
     assert_eq!(list_eliminations(&network).await, [Evidence::JobReplay]);
 }
+
+#[tokio::test]
+async fn concurrent_payers_of_one_replay_all_succeed() {
+    let liar = WorkerBehavior::create_liar(1);
+    let mut network = create_network(Parameters::for_devnet(), &[liar]).await;
+    network.devnet.start_network().await.unwrap();
+    network.devnet.kill_nodes(|node| node.role == NodeRole::Watcher).unwrap();
+    network.submit_jobs("batch", 1, 100_000).await;
+    wait_until("the liar has claimed", async || !scan_table::<Claims>(&network).await.is_empty())
+        .await;
+    let buy_replay = |_| network.run_command("job replay batch job-0 --max-price 1000000");
+    futures::future::join_all((0..4).map(buy_replay)).await;
+    assert!(network.assert_settles_correctly("batch").await[0].verified);
+}
