@@ -11,5 +11,4 @@
 - **Second fix (many-owners-block-start-states):** Each state had a file, so a limit of 64 bounded the descriptors, and 32 owners could hold
   them all with small states. The states are now regions of one sparse file, without such a limit. Releasing one punches a hole; a file system
   without holes keeps that space for later states. Test: `held_states_of_many_owners_do_not_block_another_owner`.
-- **Open (full-disk-blocks-start-states):** Large held states can still use all of that space.
-  `states_that_fill_the_disk_quota_do_not_block_another_owner` is expected to fail. Evicting waiting states was not attempted.
+- **Third fix:** Large held states could still [use all of that space](full-disk-blocks-start-states.md).

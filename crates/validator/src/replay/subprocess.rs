@@ -33,6 +33,8 @@ const BASE_MEMORY_BYTES: u64 = (512 << 20) + SNAPSHOT_CACHE_BYTES;
 const DATASET_MEMORY_BYTES: u64 = 128 << 20;
 /// An idle process keeps its translated program and its snapshots.
 const MAX_IDLE_PROCESS_COUNT: usize = 8;
+/// Of the programs and data files of the idle processes. It exceeds those of any one job.
+const MAX_IDLE_BYTES: u64 = 2 << 30;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The runner of a production validator. It needs a Tokio runtime.
@@ -59,6 +61,7 @@ struct ProcessKey {
 struct IdleProcess {
     key: ProcessKey,
     process: ChildProcess,
+    size_bytes: u64,
     deadline: Instant,
     _timer: AbortOnDropHandle<()>,
 }
@@ -126,7 +129,9 @@ impl SubprocessRunner {
         let output = decode(&process.exchange_frames(&frames, state, limits, cpu_time_ms).await?)?;
         process.set_dataset(None);
         if command.config.memory_bytes <= super::queue::MAX_SMALL_MEMORY_BYTES {
-            self.add_idle_process(key, process);
+            let data_bytes = data.map_or(0, |data| data.length_bytes);
+            let size_bytes = PROGRAM_MEMORY_FACTOR * request.elf.len() as u64 + 2 * data_bytes;
+            self.add_idle_process(key, process, size_bytes);
         }
         Ok(output)
     }
@@ -138,7 +143,7 @@ impl SubprocessRunner {
         idle_processes.remove(index).map(|idle| idle.process)
     }
 
-    fn add_idle_process(&self, key: ProcessKey, process: ChildProcess) {
+    fn add_idle_process(&self, key: ProcessKey, process: ChildProcess, size_bytes: u64) {
         let mut idle_processes = self.idle_processes.lock();
         let (weak_processes, deadline) =
             (Arc::downgrade(&self.idle_processes), Instant::now() + IDLE_TIMEOUT);
@@ -148,11 +153,22 @@ impl SubprocessRunner {
                 processes.lock().retain(|idle| idle.deadline > deadline);
             }
         }));
-        if idle_processes.len() == MAX_IDLE_PROCESS_COUNT {
-            idle_processes.pop_front();
-        }
-        idle_processes.push_back(IdleProcess { key, process, deadline, _timer });
+        idle_processes.push_back(IdleProcess { key, process, size_bytes, deadline, _timer });
+        let kept_count =
+            count_kept_processes(idle_processes.iter().rev().map(|idle| idle.size_bytes));
+        let excess_count = idle_processes.len() - kept_count;
+        idle_processes.drain(..excess_count);
     }
+}
+
+/// Returns how many of the idle processes with `sizes`, most recent first, fit the limits.
+fn count_kept_processes(sizes: impl Iterator<Item = u64>) -> usize {
+    let mut total_bytes = 0;
+    let is_kept = |size_bytes: &u64| {
+        total_bytes += size_bytes;
+        total_bytes <= MAX_IDLE_BYTES
+    };
+    sizes.take(MAX_IDLE_PROCESS_COUNT).take_while(is_kept).count()
 }
 
 impl ReplayRunner for SubprocessRunner {
@@ -191,5 +207,19 @@ fn compute_limits(request: &ReplayRequest) -> Limits {
             + PROGRAM_MEMORY_FACTOR * request.elf.len() as u64
             + config.dataset.map_or(0, |_| DATASET_MEMORY_BYTES)
             + request.start_state.get_size_bytes() as u64,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gerdt_vm::{MAX_DATA_BYTES, layout::MAX_ELF_BYTES};
+
+    #[test]
+    fn idle_processes_are_limited_by_their_number_and_their_inputs() {
+        let max_bytes = PROGRAM_MEMORY_FACTOR * MAX_ELF_BYTES + 2 * MAX_DATA_BYTES;
+        for (size_bytes, expected) in [(32 << 20, 8), (2 * MAX_DATA_BYTES, 4), (max_bytes, 1)] {
+            assert_eq!(count_kept_processes([size_bytes; 20].into_iter()), expected);
+        }
     }
 }
