@@ -75,7 +75,8 @@ And the lease that the planner returns is now its owner's second. The ledger's s
 | Count from the job's earliest close alone | Not built. A night whose executors are 88 minutes behind `watch_cores` would be opened as a whole, and executed once |
 | **One wait for each class and priority (chosen)** | A lease restarts only the wait of jobs that it was ahead of anyway |
 
-The long wait now needs a busy executor with the funds. A search reads at most 256 executors that hold leases, and assumes that a further one has them.
+The long wait now needs a busy executor with the funds. A search reads at most 256 executors that hold leases, and at first assumed that a further one has them.
+Later searches now continue the read, and keep the largest funds per machine version. An index of executors by funds would cost a write for each bond that a lease locks.
 A sybil with the funds still gets the 88 minutes.
 
 An excluded key gets the jobs that have opened this way and have no verifier. Ending its exclusion instead would let any owner pardon a liar for all others.

@@ -6,7 +6,7 @@
 
 **Cause.** Any busy executor counted, without a look at its funds or its machine version.
 
-**Fix.** S5 reads those of up to 256 executors that hold leases. With more, the long wait applies until the night has drained.
+**Fix.** S5 reads those of up to 256 executors that hold leases. [Further ones](unfunded-job-waits-beside-large-fleet.md) are read by later searches.
 
 **Cost.** Up to 768 reads per queue in every fourth block, while its first job waits. Protocol version 7.
 

@@ -46,7 +46,7 @@ impl Ledger<'_> {
         &TerminalState { result_root, result_bytes, .. }: &TerminalState,
         shards: ShardCommitment,
     ) -> Result<()> {
-        let encodings = match job.record.claim_count {
+        let mut encodings = match job.record.claim_count {
             0 => Vec::new(),
             _ => self.list_encodings(job.id)?,
         };
@@ -57,12 +57,37 @@ impl Ledger<'_> {
         {
             return Ok(());
         }
+        // A verifier claims again after a conviction. Its barred keys' encodings would otherwise
+        // hold its fee (R4), and hide later ones from `list_encodings`.
+        let is_earlier = |row: &&TableRow<Encodings>| row.1.has_uploader(&uploader.account);
+        if self.version.replaces_barred_commitments()
+            && encodings.iter().any(|row| is_earlier(&row))
+        {
+            for (number, encoding) in encodings.iter().filter(is_earlier) {
+                self.remove_uploader(*number, encoding, uploader.account)?;
+            }
+            encodings = self.list_encodings(job.id)?;
+        }
         self.add_uploader(
             job.id,
             encodings,
             (uploader, is_verifier),
             (result_root, result_bytes, shards),
         )
+    }
+
+    /// Deletes `encoding` if `account` is its only uploader.
+    fn remove_uploader(
+        &mut self,
+        number: EncodingNumber,
+        encoding: &ResultEncoding,
+        account: AccountId,
+    ) -> Result<()> {
+        let is_other = |uploader: &Uploader| uploader.account != account;
+        match encoding.uploaders.iter().any(is_other) {
+            true => self.update_encoding(number, |encoding| encoding.uploaders.retain(is_other)),
+            false => self.delete_encoding(number, encoding),
+        }
     }
 
     /// Records a verifier's commitment to the final result, in place of its earlier one (R8).

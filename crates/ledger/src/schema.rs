@@ -73,6 +73,12 @@ define_tables! {
     RankWaits = 103: (ShareId, u8) => crate::scheduler::unserved::RankWait;
     /// By worker and owner, the newest leases that lend their cores (L6).
     LendingLeases = 104: (WorkerId, AccountId) => crate::scheduler::loans::LendingHeights;
+    /// By share of the executors, while more of them hold leases than one search reads (S5).
+    ExecutorScans = 106: ShareId => crate::scheduler::unserved::ExecutorScan;
+    /// The bond that has returned to each key's account, until that key registers again (W1).
+    ReleasedBonds = 107: VerifierKey => Amount;
+    /// The latest height at which each account has registered a watcher with slots (C12).
+    WatcherHeights = 108: AccountId => Height;
     /// The excluded executors that are not suspended or draining (L5).
     ExcludedWorkers = 99: (WorkerGroup, WorkerId) => ();
 }

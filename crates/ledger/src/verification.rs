@@ -3,18 +3,15 @@
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result, is_planted};
 use crate::scheduler::ranks::WorkerGroup;
-use crate::schema::RankedWorkers;
+use crate::schema::{RankedWorkers, WatcherHeights};
 use crate::stage::StageEvent;
-use gerdt_types::tables::{AccountWorkers, Workers};
-use gerdt_types::{AccountId, Role, TableRead};
+use gerdt_types::AccountId;
 
 /// A deadline is postponed until this multiple of `verification_blocks`, or of a longer W, after the
 /// first claim. Without a maximum, an owner's own verifier could lock executors' bonds for ever.
 pub const MAX_VERIFICATION_FACTOR: u64 = 4;
 /// One postponement lasts `verification_blocks` over this.
 const POSTPONEMENT_DIVISOR: u64 = 8;
-/// The keys of one verifier among which a deadline looks for one that was suspended only recently.
-const MAX_SUSPENDED_KEY_COUNT: usize = 8;
 
 impl Ledger<'_> {
     pub fn apply_verification_deadline(&mut self, job: &mut JobEntry) -> Result<()> {
@@ -51,18 +48,9 @@ impl Ledger<'_> {
     /// A running watcher is suspended for a few blocks whenever it returns a lease. So one that has
     /// registered within `recent_blocks` counts too.
     fn has_running_watcher(&self, verifier: AccountId, recent_blocks: u64) -> Result<bool> {
-        if self.get_first_row::<RankedWorkers>(&WorkerGroup::Watchers(verifier))?.is_some() {
-            return Ok(true);
-        }
-        let prefix = (verifier, Role::Watcher);
-        for ((.., id), ()) in
-            self.state.scan_rows::<AccountWorkers>(&prefix, MAX_SUSPENDED_KEY_COUNT)?
-        {
-            let worker = self.get_existing_row::<Workers>(&id)?;
-            if worker.slot_count > 0 && self.height <= worker.registration_height + recent_blocks {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        Ok(self.get_first_row::<RankedWorkers>(&WorkerGroup::Watchers(verifier))?.is_some()
+            || self
+                .get_row::<WatcherHeights>(&verifier)?
+                .is_some_and(|height| self.height <= height + recent_blocks))
     }
 }

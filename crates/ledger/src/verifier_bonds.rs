@@ -6,7 +6,7 @@
 use crate::accounts::add_to_total;
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, is_planted};
-use crate::schema::{BarredKeys, ExecutedLeases, VerifierClaims};
+use crate::schema::{BarredKeys, ExecutedLeases, ReleasedBonds, VerifierClaims, WatcherHeights};
 use gerdt_types::tables::{Accounts, VerifierBonds, Workers};
 use gerdt_types::{
     AccountId, Amount, Claim, ClaimIndex, Conviction, JobId, Lane, Lease, Refusal, Role, TableRead,
@@ -41,10 +41,15 @@ impl Ledger<'_> {
         let required = self.genesis.load_protocol_parameters(&self.state)?.verifier_bond;
         let mut debit = required.checked_sub(bond.amount).unwrap_or_default();
         // A key follows a raised `verifier_bond` only if it can, so that no balance stops it (P10).
-        if bond.amount > Amount::ZERO
+        let released = match bond.amount == Amount::ZERO && self.version.remembers_released_bonds()
+        {
+            true => self.get_row::<ReleasedBonds>(&key)?,
+            false => None,
+        };
+        if (bond.amount > Amount::ZERO || released.is_some())
             && self.get_row::<Accounts>(&key.0)?.unwrap_or_default().balance < debit
         {
-            debit = Amount::ZERO;
+            debit = debit.min(released.unwrap_or_default());
         }
         bond.amount += debit;
         // A restarted watcher has deregistered, and its account may have nothing but its bond.
@@ -57,6 +62,12 @@ impl Ledger<'_> {
         let effect = Box::new(move |ledger: &mut Ledger| {
             ledger.ensure_row::<VerifierBonds>(&key, &bond)?;
             ledger.change_bond(&key.0, Amount::ZERO, debit)?;
+            if released.is_some() {
+                ledger.delete_row::<ReleasedBonds>(&key);
+            }
+            if ledger.version.awaits_busy_verifiers() {
+                ledger.put_row::<WatcherHeights>(&key.0, &ledger.height.clone());
+            }
             (registration.effect)(ledger)
         });
         Ok(Plan { effect, debit, ..registration })
@@ -75,6 +86,9 @@ impl Ledger<'_> {
         {
             self.put_row::<VerifierBonds>(key, &VerifierBond { amount: Amount::ZERO, ..bond });
             self.change_bond(&key.0, bond.amount, Amount::ZERO)?;
+            if self.version.remembers_released_bonds() {
+                self.put_row::<ReleasedBonds>(key, &bond.amount);
+            }
         }
         Ok(())
     }

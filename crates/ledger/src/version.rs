@@ -44,6 +44,21 @@ impl ProtocolVersion {
         self.0 >= 7 && !is_planted!(QueueHasOneWait)
     }
 
+    /// S5: later searches read the executors that one cannot, instead of assuming that they have the funds.
+    pub fn scans_large_fleets(self) -> bool {
+        self.0 >= 7 && !is_planted!(LargeFleetsCountAsFunded)
+    }
+
+    /// W1: a key whose bond has returned may post that amount again after a raise of `verifier_bond`.
+    pub fn remembers_released_bonds(self) -> bool {
+        self.0 >= 7 && !is_planted!(RestartNeedsRaisedBond)
+    }
+
+    /// R1: a verifier's commitment replaces that of its barred key.
+    pub fn replaces_barred_commitments(self) -> bool {
+        self.0 >= 7 && !is_planted!(BarredCommitmentsStay)
+    }
+
     /// L5: an excluded key takes the unserved jobs that have no verifier.
     pub fn leases_to_excluded_keys(self) -> bool {
         self.0 >= 7 && !is_planted!(ExclusionStallsJobs)

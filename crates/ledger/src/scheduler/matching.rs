@@ -9,7 +9,9 @@ use super::ranks::{BUSY_RANK, WorkerGroup, WorkerRank};
 use super::unserved::BUSY_WAIT_FACTOR;
 use super::{Pool, ShareId};
 use crate::ledger::{Ledger, Result, get_key_range, is_planted};
-use crate::schema::{JobQueues, RankWaits, RankedWorkers, ShareCursors, ShareLoads, Shares};
+use crate::schema::{
+    ExecutorScans, JobQueues, RankWaits, RankedWorkers, ShareCursors, ShareLoads, Shares,
+};
 use crate::workers::WorkerEntry;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::MAX_PRIORITY;
@@ -105,8 +107,12 @@ impl Ledger<'_> {
             queue.record_search_position();
             let is_empty = self.get_first_row::<JobQueues>(&queue.id)?.is_none();
             if is_empty && queue.id.0 == Pool::Executors {
-                let range = RankWaits::get_prefix_range(&queue.id);
-                self.delete_rows(self.state.scan_bytes(&range, usize::MAX)?);
+                for range in [
+                    RankWaits::get_prefix_range(&queue.id),
+                    ExecutorScans::get_prefix_range(&queue.id),
+                ] {
+                    self.delete_rows(self.state.scan_bytes(&range, usize::MAX)?);
+                }
             }
             if is_empty || queue.tier != old_tier {
                 self.delete_row::<Shares>(&(old_tier, queue.id));

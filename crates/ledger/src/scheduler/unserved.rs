@@ -3,17 +3,18 @@
 //! The first job of each class and priority has its own wait. Only a lease of a job that was ahead of
 //! it in that order restarts the wait, so a long queue that advances opens no job.
 
-use super::matching::{JOB_BUDGET, list_groups};
+use super::matching::{JOB_BUDGET, SEARCH_PERIOD_BLOCKS, list_groups};
 use super::queues::{QueueClass, ShareQueue};
 use super::ranks::BUSY_RANK;
 use super::search::get_job_id;
 use crate::job::JobEntry;
-use crate::ledger::{Ledger, Result};
-use crate::schema::{RankWaits, RankedWorkers};
+use crate::ledger::{Ledger, Result, is_planted};
+use crate::schema::{ExecutorScans, RankWaits, RankedWorkers};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::MAX_PRIORITY;
 use gerdt_types::tables::{Accounts, Batches, Table};
-use gerdt_types::{AccountId, Amount, Height, StateRead};
+use gerdt_types::{AccountId, Amount, Height, KeyRange, Row, StateRead};
+use std::collections::BTreeMap;
 
 /// A queue's first job waits for busy executors for this multiple of `base_lease_blocks` + W.
 pub(super) const BUSY_WAIT_FACTOR: u64 = 4;
@@ -33,6 +34,37 @@ struct WorkingExecutor {
     machine_version: u32,
     funds: Amount,
     is_busy: bool,
+}
+
+/// The executors that serve a queue and hold a lease.
+enum WorkingExecutors {
+    Listed(Vec<WorkingExecutor>),
+    /// They exceed the queue's search length.
+    Scanned(ExecutorScan),
+}
+
+/// By machine version, the largest funds of an executor.
+type MaxFunds = BTreeMap<u32, Amount>;
+
+/// A repeated pass over [`WorkingExecutors`], of which each long search reads a part.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct ExecutorScan {
+    height: Height,
+    /// The key of [`RankedWorkers`] at which the pass continues.
+    next_key: Vec<u8>,
+    max_funds: MaxFunds,
+    /// That of the previous pass.
+    complete_funds: Option<MaxFunds>,
+}
+
+/// Returns the ranges of [`RankedWorkers`] with the executors of `queue` that hold a lease, in ascending order.
+fn list_working_ranges(queue: &ShareQueue) -> Vec<KeyRange> {
+    let mut ranges = Vec::from_iter(list_groups(queue).into_iter().map(|group| KeyRange {
+        start: RankedWorkers::get_prefix_range(&(group, 0u64, 1u32)).start,
+        ..RankedWorkers::get_prefix_range(&group)
+    }));
+    ranges.sort_by(|left, right| left.start.cmp(&right.start));
+    ranges
 }
 
 impl Ledger<'_> {
@@ -72,8 +104,10 @@ impl Ledger<'_> {
                     None => executors.insert(self.list_working_executors(queue)?),
                 };
                 let mut job = self.load_job(get_job_id(position))?;
-                let is_fundable = queue.limits.max_funds >= job.state.terms.bond
-                    || self.can_executor_take(executors.as_deref(), &job, is_offered)?;
+                let is_fundable = match queue.limits.max_funds >= job.state.terms.bond {
+                    true => Some(true),
+                    false => self.can_executor_take(executors, &job, is_offered)?,
+                };
                 if self.height < self.update_wait(&mut wait, &job, is_fundable) {
                     break;
                 }
@@ -90,60 +124,108 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// Returns the height at which the wait of `job`, the first of its rank, ends.
-    fn update_wait(&self, wait: &mut RankWait, job: &JobEntry, is_fundable: bool) -> Height {
-        if is_fundable {
-            wait.absent_height = None;
+    /// Returns the height at which the wait of `job`, the first of its rank, ends. While `is_fundable`
+    /// is unknown, the short wait runs but does not end.
+    fn update_wait(
+        &self,
+        wait: &mut RankWait,
+        job: &JobEntry,
+        is_fundable: Option<bool>,
+    ) -> Height {
+        wait.absent_height =
+            (is_fundable != Some(true)).then(|| wait.absent_height.unwrap_or(self.height));
+        match wait.absent_height.filter(|_| is_fundable.is_some()) {
+            Some(_) if is_planted!(AbsenceOpensJobsAtOnce) => self.height,
+            // An executor may be restarting.
+            Some(height) => height.max(job.record.added_height) + self.get_base_late_blocks(),
             // The bonds of the owner's earlier jobs return by this job's earliest close.
-            return wait.front_height.max(job.record.window_deadline_height.unwrap_or(0))
-                + BUSY_WAIT_FACTOR
-                    * (self.rules.base_lease_blocks + job.state.terms.window_blocks);
+            None => {
+                wait.front_height.max(job.record.window_deadline_height.unwrap_or(0))
+                    + BUSY_WAIT_FACTOR
+                        * (self.rules.base_lease_blocks + job.state.terms.window_blocks)
+            }
         }
-        // An executor may be restarting.
-        let absent_height = *wait.absent_height.get_or_insert(self.height);
-        absent_height.max(job.record.added_height) + self.get_base_late_blocks()
     }
 
-    /// Returns the executors that serve `queue` and hold a lease, or `None` if they exceed its search length.
-    fn list_working_executors(&self, queue: &ShareQueue) -> Result<Option<Vec<WorkingExecutor>>> {
+    fn list_working_executors(&mut self, queue: &ShareQueue) -> Result<WorkingExecutors> {
         let mut rows = Vec::new();
-        for group in list_groups(queue) {
-            let mut range = RankedWorkers::get_prefix_range(&group);
-            range.start = RankedWorkers::get_prefix_range(&(group, 0u64, 1u32)).start;
+        for range in list_working_ranges(queue) {
             rows.extend(self.state.scan_bytes(&range, queue.search_length + 1)?);
         }
-        if rows.len() > queue.search_length {
-            return Ok(None);
+        Ok(if rows.len() <= queue.search_length {
+            WorkingExecutors::Listed(self.load_executors(&rows)?)
+        } else if self.version.scans_large_fleets() {
+            WorkingExecutors::Scanned(self.advance_executor_scan(queue)?)
+        } else {
+            WorkingExecutors::Scanned(ExecutorScan::default())
+        })
+    }
+
+    /// Reads the next executors of `queue`. A scan that has missed a search is outdated, and starts again.
+    fn advance_executor_scan(&mut self, queue: &ShareQueue) -> Result<ExecutorScan> {
+        let is_current = |scan: &ExecutorScan| scan.height + SEARCH_PERIOD_BLOCKS == self.height;
+        let mut scan =
+            self.get_row::<ExecutorScans>(&queue.id)?.filter(is_current).unwrap_or_default();
+        let mut rows = Vec::new();
+        for mut range in list_working_ranges(queue) {
+            range.start = range.start.max(scan.next_key.clone());
+            if range.contains(&range.start) && rows.len() <= queue.search_length {
+                rows.extend(self.state.scan_bytes(&range, queue.search_length + 1 - rows.len())?);
+            }
         }
+        let next_row = rows.drain(rows.len().min(queue.search_length)..).next();
+        for WorkingExecutor { machine_version, funds, .. } in self.load_executors(&rows)? {
+            let max_funds = scan.max_funds.entry(machine_version).or_default();
+            *max_funds = funds.max(*max_funds);
+        }
+        if next_row.is_none() {
+            scan.complete_funds = Some(std::mem::take(&mut scan.max_funds));
+        }
+        (scan.height, scan.next_key) = (self.height, next_row.map(|row| row.0).unwrap_or_default());
+        self.put_row::<ExecutorScans>(&queue.id, &scan);
+        Ok(scan)
+    }
+
+    fn load_executors(&self, rows: &[Row]) -> Result<Vec<WorkingExecutor>> {
         let mut executors = Vec::new();
         for row in rows {
-            let ((_, rank, id), ()) = RankedWorkers::decode_row(&row)?;
+            let ((_, rank, id), ()) = RankedWorkers::decode_row(row)?;
             let worker = self.load_worker(id)?.expect("a ranked worker is registered");
             let (account, machine_version) = (worker.record.account, worker.state.machine_version);
             let row = self.get_row::<Accounts>(&account)?.unwrap_or_default();
             let (funds, is_busy) = (row.balance + row.bonded, rank.0 == BUSY_RANK.0);
             executors.push(WorkingExecutor { account, machine_version, funds, is_busy });
         }
-        Ok(Some(executors))
+        Ok(executors)
     }
 
-    /// Returns whether one of `executors` could take `job` once it is free, or they are unknown. If the
+    /// Returns whether one of `executors` could take `job` once it is free, if that is known. If the
     /// job `is_offered`, only the busy ones have not passed it over.
     fn can_executor_take(
         &self,
-        executors: Option<&[WorkingExecutor]>,
+        executors: &WorkingExecutors,
         job: &JobEntry,
         is_offered: bool,
-    ) -> Result<bool> {
-        let Some(executors) = executors else { return Ok(true) };
-        let funded = executors.iter().filter(|executor| {
-            (executor.is_busy || !is_offered)
-                && executor.funds >= job.state.terms.bond
-                && !job.state.is_verifier(executor.account)
-        });
-        let Some(version) = funded.map(|executor| executor.machine_version).max() else {
-            return Ok(false);
+    ) -> Result<Option<bool>> {
+        let bond = job.state.terms.bond;
+        let (version, is_complete) = match executors {
+            WorkingExecutors::Listed(executors) => {
+                let funded = executors.iter().filter(|executor| {
+                    (executor.is_busy || !is_offered)
+                        && executor.funds >= bond
+                        && !job.state.is_verifier(executor.account)
+                });
+                (funded.map(|executor| executor.machine_version).max(), true)
+            }
+            WorkingExecutors::Scanned(ExecutorScan { max_funds, complete_funds, .. }) => {
+                let entries = complete_funds.iter().flatten().chain(max_funds);
+                let funded = entries.filter(|(_, funds)| **funds >= bond);
+                (funded.map(|(version, _)| *version).max(), complete_funds.is_some())
+            }
         };
-        Ok(version >= self.get_existing_row::<Batches>(&job.id.batch)?.spec.machine_version)
+        let is_fit = version.is_some()
+            && version
+                >= Some(self.get_existing_row::<Batches>(&job.id.batch)?.spec.machine_version);
+        Ok((is_fit || is_complete).then_some(is_fit))
     }
 }

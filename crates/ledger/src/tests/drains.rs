@@ -49,6 +49,16 @@ impl Scenario {
         }
     }
 
+    fn raise_bond(&mut self) {
+        let (chain, verifier_bond) = (&mut self.chain, Amount::from_units(12_000));
+        let parameters = ProtocolParameters { verifier_bond };
+        let change = RuleChange::create_empty(0, chain.genesis.parameters, parameters);
+        for recipient in (0..3).map(get_validator) {
+            chain.apply_action(SUBMITTER, Action::Transfer { recipient, amount: Amount(100) });
+            chain.apply_action(recipient, Action::ApproveRules(change.clone().into()));
+        }
+    }
+
     /// Finishes or returns one lease of the watcher, as its daemon would.
     fn end_task(&mut self, (account, worker): (AccountId, WorkerId), random: &mut ChaCha8Rng) {
         let tasks = self.chain.list_rows::<Tasks>(&worker);
@@ -87,10 +97,14 @@ impl Scenario {
     }
 }
 
-fn run_drains(protocol_version: u32, seed: u64) {
+/// The validators raise `verifier_bond` before the step `raise_index`.
+fn run_drains(protocol_version: u32, seed: u64, raise_index: Option<usize>) {
     let (mut scenario, mut random) =
         (Scenario::new(protocol_version), ChaCha8Rng::seed_from_u64(seed));
-    for _ in 0..STEP_COUNT {
+    for index in 0..STEP_COUNT {
+        if raise_index == Some(index) {
+            scenario.raise_bond();
+        }
         let key = *KEYS.choose(&mut random).unwrap();
         match random.random_range(0..16) {
             0 => {
@@ -141,13 +155,22 @@ fn no_drain_restart_or_revocation_makes_a_verifier_need_a_balance() {
     let first_seed = read_setting("GERDT_SEED", 0);
     for seed in first_seed..first_seed + read_setting("GERDT_SEED_COUNT", 100) {
         println!("GERDT_SEED={seed}");
-        run_drains(PROTOCOL_VERSION, seed);
+        run_drains(PROTOCOL_VERSION, seed, None);
+        run_drains(PROTOCOL_VERSION, seed, Some(seed as usize % STEP_COUNT));
     }
 }
 
 #[test]
+#[should_panic(expected = "a restart costs funds")]
+fn the_checks_find_a_restart_that_needs_a_raised_bond() {
+    super::PLANTED_FAULT.set(Some(super::Fault::RestartNeedsRaisedBond));
+    (0..100).for_each(|seed| run_drains(PROTOCOL_VERSION, seed, Some(0)));
+}
+
+#[test]
 fn the_checks_find_both_faults_of_version_6() {
-    let panics = (0..100).filter_map(|seed| std::panic::catch_unwind(|| run_drains(6, seed)).err());
+    let panics =
+        (0..100).filter_map(|seed| std::panic::catch_unwind(|| run_drains(6, seed, None)).err());
     let messages = Vec::from_iter(panics.map(|panic| *panic.downcast::<String>().unwrap()));
     for expected in ["a task costs funds", "a restart costs funds"] {
         assert!(messages.iter().any(|message| message.contains(expected)), "{expected}");

@@ -132,8 +132,10 @@ pub enum Fault {
     BarredClaimsStand,
     /// W3 lets a job settle before its void claims are removed.
     FinalityIgnoresVoidClaims,
-    /// W3 does not restart the verification deadline. C12 and W5 would hide that, so both are off too.
+    /// W3 does not restart the verification deadline.
     VerificationDeadlineStays,
+    /// That fault with the next two. C12 and W5 each keep it from making a lie final.
+    DeadlineIgnoresVerifiers,
     /// A job with a void challenge settles at its verification deadline, as under protocol version 6.
     VoidChallengesAreIgnored,
     /// That deadline expires beside a running watcher, likewise.
@@ -144,6 +146,14 @@ pub enum Fault {
     QueueHasOneWait,
     /// An excluded key gets no job at all, likewise.
     ExclusionStallsJobs,
+    /// S5 assumes that one of more executors than a search reads has the funds, likewise.
+    LargeFleetsCountAsFunded,
+    /// W1 demands a raised bond from a key that restarts, likewise.
+    RestartNeedsRaisedBond,
+    /// R1 keeps the commitment of each of a verifier's barred keys, likewise.
+    BarredCommitmentsStay,
+    /// S5 opens a job as soon as no executor can take it.
+    AbsenceOpensJobsAtOnce,
     /// W5 replays every job with a void challenge, whatever its key's bond.
     VoidChallengesReplayForFree,
     /// W5 aborts no job.
@@ -173,10 +183,14 @@ impl Fault {
                 | Self::LatenessKeepsAllowance
                 | Self::LateLeasesKeepCores
         );
-        let is_deadline_fault =
-            matches!(self, Self::VoidChallengesAreIgnored | Self::DeadlineIgnoresWatchers);
+        let is_deadline_fault = matches!(
+            self,
+            Self::VerificationDeadlineStays
+                | Self::VoidChallengesAreIgnored
+                | Self::DeadlineIgnoresWatchers
+        );
         PLANTED_FAULT.get() == Some(self)
-            || (is_deadline_fault && Self::VerificationDeadlineStays.is_planted())
+            || (is_deadline_fault && Self::DeadlineIgnoresVerifiers.is_planted())
             || (is_share_fault && Self::SharesIgnoreLoadAndWaitTime.is_planted())
     }
 }

@@ -406,6 +406,9 @@ impl Simulation {
             {
                 return Some("P3");
             }
+            if self.chain.has_early_deadline() && !Fault::DeadlineIgnoresVerifiers.is_planted() {
+                return Some("W3");
+            }
             if self.only_key_jobs.is_some() {
                 self.record_only_key_jobs();
             }
@@ -520,7 +523,8 @@ fn random_adversary_violates_no_property_beside_a_key_that_is_faulty_once() {
 fn random_adversary_finds_each_planted_fault_of_the_verifier_bond() {
     for (fault, expected) in [
         (Fault::VerifierBondsEachClaim, "P10"),
-        (Fault::VerificationDeadlineStays, "P5"),
+        (Fault::VerificationDeadlineStays, "W3"),
+        (Fault::DeadlineIgnoresVerifiers, "P5"),
         (Fault::BarredClaimsStand, "invariant"),
         (Fault::BondReturnsEarly, "invariant"),
     ] {

@@ -316,6 +316,41 @@ fn a_key_without_a_bond_posts_one_for_each_claim_and_is_barred_too() {
     assert_eq!(scenario.wait_for_outcome(id), (true, true));
 }
 
+/// Each barred key has committed to a bad encoding of the right result, and no executor has one.
+#[test]
+fn the_encodings_of_barred_keys_neither_hold_the_fee_nor_hide_the_next_keys() {
+    use crate::tests::{Fault, PLANTED_FAULT};
+    for (key_count, fault) in
+        [1, 30].map(|count| [(count, None), (count, Some(Fault::BarredCommitmentsStay))]).concat()
+    {
+        PLANTED_FAULT.set(fault);
+        let mut scenario = Scenario::new();
+        scenario.chain.is_audited = fault.is_none();
+        let id = scenario.submit_jobs(SUBMITTER, 1, &[WATCHER, get_sybil(1)], None)[0];
+        let trace = scenario.chain.create_trace(&scenario.truth);
+        for index in 0..=key_count {
+            let key = get_worker(2 + index);
+            scenario.fund_verifier(VERIFIER_BOND + Amount::from_units(1));
+            scenario.chain.add_watcher(WATCHER, key);
+            let claim = create_shard_claim(id, &trace, 4, index as u8);
+            scenario.chain.submit_worker_action(WATCHER, key, claim).unwrap();
+            if index < key_count {
+                let other_id = scenario.submit_jobs(SUBMITTER, 1, &[WATCHER], None)[0];
+                scenario.claim_as(EXECUTOR, other_id, true);
+                scenario.check_job(key, other_id, false);
+                scenario.win_game(EXECUTOR, EXECUTOR, other_id);
+                scenario.chain.advance_blocks(1);
+            }
+        }
+        let claim = create_shard_claim(id, &trace, 4, key_count as u8);
+        scenario.chain.apply_action(get_sybil(1), claim);
+        assert_eq!(scenario.wait_for_outcome(id), (true, true));
+        scenario.chain.acknowledge_shards(&[0, 1, 2], 1 << key_count);
+        let is_paid = scenario.chain.get_account(WATCHER).earnings > Amount::ZERO;
+        assert_eq!(is_paid, fault.is_none(), "{key_count} barred keys, {fault:?}");
+    }
+}
+
 #[test]
 fn validators_raise_the_bond_for_a_job_whose_replay_share_exceeds_half_of_it() {
     let mut scenario = Scenario::new();

@@ -288,3 +288,15 @@ fn a_long_job_gets_its_share_beside_any_jobs_of_other_owners() {
     }
     assert!(failures.is_empty(), "{} seeds, blocks and shares: {failures:?}", failures.len());
 }
+
+#[test]
+fn an_execution_follows_a_later_one_from_the_block_after_its_late_height() {
+    for (late_blocks, expected) in [(0, true), (1, false)] {
+        let mut simulation = Simulation::new(1);
+        let height = simulation.view.height;
+        let late_job = simulation.add_lease(0, (height - 9, height - late_blocks), 0);
+        let short_job = simulation.add_lease(1, (height - 1, height + 500), 0);
+        simulation.run_step();
+        assert_eq!(simulation.ranks[&late_job] < simulation.ranks[&short_job], expected);
+    }
+}

@@ -9,8 +9,11 @@ use crate::schema::Exclusions;
 use crate::tests::support::*;
 use crate::tests::{Fault, PLANTED_FAULT};
 use stateright::{Model, Property};
+use std::collections::BTreeSet;
 
 const FIRST_EXCLUSION_BLOCKS: u64 = 8;
+/// Half of `base_lease_blocks`.
+const ABSENT_WAIT_BLOCKS: u64 = FIRST_EXCLUSION_BLOCKS;
 /// The key acts only in the blocks below this height, and in each [`ACTION_PERIOD_BLOCKS`]th.
 const FIRST_PERIODIC_HEIGHT: Height = 4;
 const ACTION_PERIOD_BLOCKS: u64 = 5;
@@ -33,6 +36,12 @@ struct ExclusionState {
     /// The height since which the key has been registered and idle, without a suspension.
     idle_height: Option<Height>,
     has_registered: bool,
+    /// The height since which the key has been excluded or suspended.
+    unfit_height: Option<Height>,
+    /// The jobs without a verifier that have had no lease since the key was unfit for [`ABSENT_WAIT_BLOCKS`] (S5).
+    unserved_jobs: BTreeSet<JobId>,
+    /// Whether the excluded key has got any other job.
+    has_early_lease: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -66,20 +75,37 @@ impl ExclusionState {
         let worker = chain.find_row::<Workers>(&EXECUTOR).map(|worker| worker.is_suspended);
         let exclusion = chain.find_row::<Exclusions>(&EXECUTOR);
         let heights = (chain.height, self.start_height, self.end_height, self.idle_height);
-        encode(&(Vec::from_iter(jobs), worker, exclusion, heights, self.has_registered))
+        let waits = (self.unfit_height, &self.unserved_jobs, self.has_early_lease);
+        encode(&(Vec::from_iter(jobs), worker, exclusion, heights, self.has_registered, waits))
     }
 
     /// Returns whether no lease that the key holds after the last block breaks its exclusion.
     fn respects_exclusion(&self) -> bool {
-        self.list_leases().into_iter().all(|(job, assigned_height)| {
-            let is_returned =
-                assigned_height < self.start_height && self.start_height < self.chain.height;
-            let is_excluded = (self.start_height..self.end_height).contains(&assigned_height);
-            // An unserved job has waited for half of `base_lease_blocks`, and is claimable.
-            let is_unserved =
-                job != VERIFIED_JOB && self.chain.get_job_state(job).schedule.is_claimable;
-            (!is_returned || self.conviction_count > 1) && (!is_excluded || is_unserved)
-        })
+        !self.has_early_lease
+            && self.list_leases().into_iter().all(|(_, assigned_height)| {
+                let is_returned =
+                    assigned_height < self.start_height && self.start_height < self.chain.height;
+                !is_returned || self.conviction_count > 1
+            })
+    }
+
+    /// Ends one block, and judges its leases without the ledger's own flags.
+    fn end_block(&mut self) {
+        let height = self.chain.height;
+        // A block suspends a silent key before it looks for unserved jobs.
+        self.chain.advance_blocks(1);
+        let is_excluded = (self.start_height..self.end_height).contains(&height);
+        let is_unfit = is_excluded
+            || self.chain.find_row::<Workers>(&EXECUTOR).is_none_or(|row| row.is_suspended);
+        self.unfit_height = is_unfit.then(|| self.unfit_height.unwrap_or(height));
+        if self.unfit_height.is_some_and(|start_height| height >= start_height + ABSENT_WAIT_BLOCKS)
+        {
+            self.unserved_jobs.extend((0..4).map(get_job_id));
+        }
+        for (job, assigned_height) in self.list_leases() {
+            let is_unserved = self.unserved_jobs.remove(&job);
+            self.has_early_lease |= assigned_height == height && is_excluded && !is_unserved;
+        }
     }
 
     /// Returns whether a job without a verifier has waited too long beside the idle key.
@@ -143,7 +169,7 @@ impl ExclusionModel {
             let worker = state.chain.find_row::<Workers>(&EXECUTOR);
             let is_idle = worker.is_some_and(|row| !row.is_suspended && row.used_slot_count == 0);
             state.idle_height = is_idle.then(|| state.idle_height.unwrap_or(state.chain.height));
-            state.chain.advance_blocks(1);
+            state.end_block();
             let height = state.chain.height;
             if height < FIRST_PERIODIC_HEIGHT || height.is_multiple_of(ACTION_PERIOD_BLOCKS) {
                 break;
@@ -169,6 +195,9 @@ impl Model for ExclusionModel {
             end_height,
             idle_height,
             has_registered,
+            unfit_height: None,
+            unserved_jobs: BTreeSet::new(),
+            has_early_lease: false,
         }]
     }
 
@@ -245,6 +274,7 @@ fn each_planted_fault_of_an_exclusion_violates_l5() {
         (Fault::ConvictionKeepsLeases, "L5: exclusion"),
         (Fault::RegistrationEndsExclusion, "L5: exclusion"),
         (Fault::ExclusionNeverGrows, "L5: exclusion"),
+        (Fault::AbsenceOpensJobsAtOnce, "L5: exclusion"),
         (Fault::ExclusionStallsJobs, "L5: no stall"),
     ] {
         find_counterexample(ExclusionModel::new(Some(fault)), property);

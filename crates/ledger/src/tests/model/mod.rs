@@ -240,6 +240,7 @@ impl Model for LedgerModel {
             Property::<Self>::always("money and indexes", |_, state| {
                 std::panic::catch_unwind(|| state.chain.assert_invariants()).is_ok()
             }),
+            Property::<Self>::always("W3: deadline", |_, state| !state.chain.has_early_deadline()),
             Property::<Self>::always("C11", |model, state| {
                 model.are_groups_equivalent(&state.chain)
             }),
@@ -320,7 +321,8 @@ fn assert_fault_violates(fault: Fault, property: &'static str) {
         Fault::VerifierBondsEachClaim
         | Fault::BarredClaimsStand
         | Fault::FinalityIgnoresVoidClaims
-        | Fault::VerificationDeadlineStays => {
+        | Fault::VerificationDeadlineStays
+        | Fault::DeadlineIgnoresVerifiers => {
             LedgerModel::new(HonestRole::VerifierWithFaultyKey, Some(fault), 1, 1)
         }
         Fault::VoidChallengesAreIgnored
@@ -423,7 +425,12 @@ fn finality_before_a_removal_violates_w3() {
 
 #[test]
 fn verification_deadline_that_never_restarts_violates_p5() {
-    assert_fault_violates(Fault::VerificationDeadlineStays, "P5");
+    assert_fault_violates(Fault::DeadlineIgnoresVerifiers, "P5");
+}
+
+#[test]
+fn verification_deadline_that_never_restarts_violates_w3_beside_the_other_rules() {
+    assert_fault_violates(Fault::VerificationDeadlineStays, "W3: deadline");
 }
 
 #[test]

@@ -18,6 +18,7 @@ impl TestChain {
         jobs.iter().for_each(|(id, job)| self.assert_verifiers_cover_result(*id, job));
         if self.genesis.protocol_version >= 7 {
             jobs.iter().for_each(|(id, job)| self.assert_eliminated_claims_stay(*id, job));
+            unsettled.iter().for_each(|id| self.assert_one_encoding_per_account(*id));
         }
         let states = self.list_job_states();
         if states.iter().all(|(id, state)| unsettled.contains(id) || state.review.is_none()) {
@@ -36,6 +37,33 @@ impl TestChain {
                 let job = self.get_row::<Jobs>(&id);
                 assert_eq!(job.eliminated_claim_count as usize, eliminated.len());
                 assert_eq!(job.void_claim_count as usize, void.len());
+            }
+        }
+    }
+
+    /// W3: returns whether a verifier that has lost its claim has less than `verification_blocks` from
+    /// its key's conviction for another.
+    pub fn has_early_deadline(&self) -> bool {
+        self.list_rows::<Claims>(&()).into_iter().any(|((id, _), claim)| {
+            let (job, key) = (self.get_row::<Jobs>(&id), (claim.account, claim.worker));
+            let bond = self.find_row::<VerifierBonds>(&key).filter(|_| claim.bond == Amount::ZERO);
+            let conviction = bond.and_then(|bond| bond.conviction);
+            conviction.filter(|_| claim.eliminated_by.is_some() && !job.has_ended()).is_some_and(
+                |conviction| {
+                    let min_height =
+                        conviction.height + self.genesis.parameters.verification_blocks;
+                    job.verification_deadline_height.is_some_and(|height| height < min_height)
+                },
+            )
+        })
+    }
+
+    /// R1: an account has one encoding of an unsettled job, so that one read lists them all.
+    fn assert_one_encoding_per_account(&self, id: JobId) {
+        let mut accounts = BTreeSet::new();
+        for ((_, number), ()) in self.list_rows::<JobEncodings>(&id) {
+            for uploader in self.get_row::<Encodings>(&number).uploaders {
+                assert!(accounts.insert(uploader.account), "R1: a second encoding of job {id}");
             }
         }
     }

@@ -4,7 +4,8 @@ use super::*;
 use crate::ledger::Ledger;
 use crate::scheduler::{EXECUTOR_RUN, LeaseStage};
 use crate::schema::{
-    ExcludedWorkers, JobQueues, LendingLeases, RankWaits, RankedWorkers, ShareLoads, Shares,
+    ExcludedWorkers, ExecutorScans, JobQueues, LendingLeases, RankWaits, RankedWorkers, ShareLoads,
+    Shares,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -95,6 +96,7 @@ impl TestChain {
             assert!(leases.any(|(_, held)| held.stage.lends_core()), "no lease lends a core");
         }
         assert!(self.list_rows::<RankWaits>(&()).iter().all(|((id, _), _)| share_ids.contains(id)));
+        assert!(self.list_rows::<ExecutorScans>(&()).iter().all(|(id, _)| share_ids.contains(id)));
         for ((_, id), ()) in self.list_rows::<ExcludedWorkers>(&()) {
             assert!(self.get_row::<WorkerStates>(&id).is_excluded);
         }

@@ -400,6 +400,27 @@ fn a_deadline_waits_for_a_suspended_watcher_only_if_it_has_registered_recently()
     }
 }
 
+/// The dead keys precede the live one, which is suspended whenever a deadline expires.
+#[test]
+fn no_number_of_dead_keys_hides_a_suspended_watcher_from_a_deadline() {
+    let (mut chain, truth) = TestChain::with_default_job(&[WATCHER]);
+    let mut keys = Vec::from_iter((0..20).map(get_worker));
+    keys.sort();
+    keys.iter().for_each(|&key| chain.add_watcher(WATCHER, key));
+    chain.claim_history(EXECUTOR, &truth);
+    while chain.height < 2 * chain.genesis.parameters.verification_blocks {
+        let action = match chain.list_tasks(keys[19]).is_empty() {
+            true => create_registration(Role::Watcher, 1, 1),
+            false => create_return(&[JOB]),
+        };
+        if chain.height > 50 {
+            chain.submit_worker_action(WATCHER, keys[19], action).unwrap();
+        }
+        chain.advance_blocks(1);
+    }
+    assert_eq!(chain.get_job().settlement, None);
+}
+
 /// The jobs take 8 times their declared time, so the prefetched ones are late before they start.
 #[test]
 fn jobs_that_overrun_alike_never_borrow_one_anothers_cores() {

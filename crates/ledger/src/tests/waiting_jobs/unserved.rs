@@ -81,7 +81,6 @@ fn a_long_queue_that_advances_opens_no_job() {
 }
 
 #[test]
-#[should_panic(expected = "known issue unfunded-job-waits-beside-large-fleet")]
 fn an_unfunded_job_opens_quickly_beside_any_number_of_busy_executors() {
     let mut fleet = Fleet::new(&[2_000_000]);
     fleet.chain.is_audited = false;
@@ -89,5 +88,44 @@ fn an_unfunded_job_opens_quickly_beside_any_number_of_busy_executors() {
         start_busy_executor(&mut fleet, ACCOUNTS[0]);
     }
     let block_count = count_closed_blocks(fleet, 10_000_000, 0).unwrap();
-    assert!(block_count <= ABSENT_WAIT_BLOCKS, "known issue unfunded-job-waits-beside-large-fleet");
+    assert!(block_count <= ABSENT_WAIT_BLOCKS, "{block_count} blocks");
+}
+
+/// The one funded executor may be in any part of the scan, which can take longer than the short wait.
+#[test]
+fn a_job_waits_for_a_large_fleet_only_if_one_of_its_executors_can_fund_it() {
+    use rand::{RngExt, SeedableRng};
+    for seed in 0..6 {
+        let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let executor_count = random.random_range(DEEP_SEARCH_LENGTH + 1..6 * DEEP_SEARCH_LENGTH);
+        let funded_index =
+            [0, executor_count - 1, random.random_range(0..executor_count)][seed as usize % 3];
+        let mut fleet = Fleet::new(&[5_000_000, 6500]);
+        fleet.chain.is_audited = false;
+        let ids = Vec::from_iter((0..executor_count).map(|index| {
+            fleet.start_worker(ACCOUNTS[usize::from(index == funded_index)], Role::Executor, 1, 1)
+        }));
+        fleet.workers.clear();
+        let jobs = Vec::from_iter((0..executor_count).map(|index| {
+            let job = fleet.create_job(index, SMALL_BOND);
+            JobSpec { expected_steps: 200_000, step_limit: 200_000, ..job }
+        }));
+        jobs.chunks(500).for_each(|jobs| fleet.chain.submit_owned_batch(EXECUTOR, jobs, &[]));
+        fleet.run_blocks(1);
+        assert!(ids.iter().all(|&id| fleet.chain.list_tasks(id).len() == 1));
+        let scan_blocks = executor_count.div_ceil(DEEP_SEARCH_LENGTH) as u64 * SEARCH_PERIOD_BLOCKS;
+        let max_blocks = ABSENT_WAIT_BLOCKS.max(scan_blocks);
+        for (funds, fault, is_quick) in [
+            (0, None, true),
+            (10_000_000, None, false),
+            (0, Some(Fault::LargeFleetsCountAsFunded), false),
+        ] {
+            PLANTED_FAULT.set(fault);
+            let mut fleet = fleet.clone();
+            fleet.add_funds(ACCOUNTS[1], funds + 1);
+            let block_count = count_closed_blocks(fleet, 10_000_000, 0).unwrap();
+            let expected = if is_quick { 1..=max_blocks } else { 100..=BUSY_WAIT_BLOCKS };
+            assert!(expected.contains(&block_count), "seed {seed}, {funds}: {block_count} blocks");
+        }
+    }
 }
