@@ -21,3 +21,10 @@ A semaphore enforced that in order of arrival, which [undid the lending of cores
 | **Inputs that fit 192 MiB are shared without a permit. Others need one: a lease for its execution, a game for one move (chosen)** | Ordinary nights keep their programs. Moves on the same inputs share a permit |
 
 The cost is that large inputs of many owners are downloaded again when they alternate.
+
+## Measured
+
+20 owners each had a program with 7.4 MB of instructions, a data file of 256 MiB, and one job on which a silent executor lied. Each worker had one thread and a snapshot cache of 256 MiB.
+The figures are peaks of anonymous memory and memory files together, from one run of a development build each.
+
+Before the budget, the watcher peaked at 14,427 MiB, the executor at 9,326, the validator at 1,056 and its replay processes at 5,080.
