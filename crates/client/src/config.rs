@@ -50,11 +50,11 @@ impl ClientConfig {
     pub fn create_client(&self) -> Result<Client, ClientError> {
         let options = ClientOptions {
             validator_urls: self.validator_urls.clone(),
-            height_file: self.height_file.clone(),
             retries_refused_reads: true,
             // Reading needs no key, and a command that signs reports why it cannot load one.
             credential_signer: self.load_signer().ok().filter(|_| self.key_file.is_some()),
-            ..ClientOptions::default()
+            ..(self.height_file.clone())
+                .map_or_else(ClientOptions::from_genesis, ClientOptions::from_height_file)
         };
         Client::new(files::load_genesis(&self.genesis)?, options)
     }

@@ -69,7 +69,8 @@ use parking_lot::Mutex;
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 use transfer_budget::{Direction, TransferBudget};
 
-/// Optional settings of a [`Client`].
+/// The settings of a [`Client`]. There is no default, because each caller must choose where its first
+/// validator set comes from.
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
     /// Replaces the URLs in the genesis, unless it is empty.
@@ -91,8 +92,15 @@ pub struct ClientOptions {
     pub holds_connections: bool,
 }
 
-impl Default for ClientOptions {
-    fn default() -> Self {
+impl ClientOptions {
+    /// Starts from the validator set that the height file at `path` has stored, if any.
+    pub fn from_height_file(path: PathBuf) -> Self {
+        Self { height_file: Some(path), ..Self::from_genesis() }
+    }
+
+    /// Starts from the validators of the genesis, which may all be gone. A process that knows a later
+    /// set must pass it to [`Client::adopt_position`] before each use.
+    pub fn from_genesis() -> Self {
         Self {
             validator_urls: Vec::new(),
             height_file: None,

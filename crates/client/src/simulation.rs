@@ -89,7 +89,7 @@ impl SimulatedNetwork {
     /// Each of `validator_urls` ends with the index of its validator.
     pub fn create_client(self: &Arc<Self>, validator_urls: Vec<String>) -> Client {
         let genesis = create_genesis(self.validator_rates.lock().len());
-        let options = ClientOptions { validator_urls, ..ClientOptions::default() };
+        let options = ClientOptions { validator_urls, ..ClientOptions::from_genesis() };
         let mut client = Client::new(genesis, options).unwrap();
         let seed: u64 = std::env::var("GERDT_LINK_SEED").map_or(0, |text| text.parse().unwrap());
         Arc::get_mut(&mut client.shared).unwrap().archive_seed =

@@ -20,7 +20,10 @@ struct BootstrapClients(Vec<(String, Client)>);
 impl BootstrapClients {
     fn new(genesis: &Genesis, urls: &[String]) -> anyhow::Result<Self> {
         let create_client = |url: &String| {
-            let options = ClientOptions { validator_urls: vec![url.clone()], ..Default::default() };
+            let options = ClientOptions {
+                validator_urls: vec![url.clone()],
+                ..ClientOptions::from_genesis()
+            };
             anyhow::Ok((url.clone(), Client::new(genesis.clone(), options)?))
         };
         urls.iter().map(create_client).collect::<Result<_, _>>().map(Self)
@@ -105,7 +108,7 @@ pub(crate) async fn distribute_validator_changes(
     operator_key: PublicKey,
     consensus: &ConsensusHandle,
 ) -> anyhow::Result<Infallible> {
-    let client = Client::new(genesis.clone(), ClientOptions::default())?;
+    let client = Client::new(genesis.clone(), ClientOptions::from_genesis())?;
     let mut offset = 0;
     loop {
         tokio::time::sleep(UPLOAD_INTERVAL).await;

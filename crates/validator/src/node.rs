@@ -117,7 +117,7 @@ impl Node {
     /// It lives as long as the node, which keeps its validator set current.
     pub(crate) fn create_client(&self) -> Result<Client, ClientError> {
         let credential_signer = Some(self.get_operator_key().clone().into());
-        let options = ClientOptions { credential_signer, ..ClientOptions::default() };
+        let options = ClientOptions { credential_signer, ..ClientOptions::from_genesis() };
         let client = Client::new((**self.get_genesis()).clone(), options)?;
         self.0.clients.lock().push(client.clone());
         Ok(client)

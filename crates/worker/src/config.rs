@@ -136,14 +136,13 @@ impl WorkerConfig {
             .map_err(|error| FileError::new(&self.data_dir, error))?;
         Ok(ClientOptions {
             validator_urls: self.validator_urls.clone(),
-            height_file: Some(self.get_height_path()),
             // A sync per block in each of 2,000 workers would saturate a disk, and an old height is
             // harmless: the ledger refuses an obsolete claim or move.
             syncs_height_file: false,
             requires_height_file: false,
             credential_signer: Some(self.load_signer()?),
             holds_connections: true,
-            ..ClientOptions::default()
+            ..ClientOptions::from_height_file(self.get_height_path())
         })
     }
 

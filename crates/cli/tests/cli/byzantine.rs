@@ -15,7 +15,10 @@ const FAULTY_VALIDATOR: &str = "validator-0";
 async fn wait_for_blocks(devnet: &Devnet, name: &str, block_count: u64) {
     let genesis = devnet.create_client().unwrap().get_genesis().clone();
     let validator_urls = devnet.get_node(name).unwrap().rpc_url.clone().into_iter().collect();
-    let options = gerdt_client::ClientOptions { validator_urls, ..Default::default() };
+    let options = gerdt_client::ClientOptions {
+        validator_urls,
+        ..gerdt_client::ClientOptions::from_genesis()
+    };
     let client = gerdt_client::Client::new(genesis, options).unwrap();
     let expected = devnet.create_client().unwrap().fetch_height().await.unwrap() + block_count;
     let is_served = async || client.fetch_height().await.is_ok_and(|height| height >= expected);

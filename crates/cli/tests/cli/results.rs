@@ -547,7 +547,10 @@ async fn a_data_file_is_downloaded_although_the_configured_validator_lacks_it() 
     client.upload_data(&network.devnet.load_submitter().unwrap(), &data).await.unwrap();
     let validator = client.get_validators().0.into_iter().find(|row| row.name == "validator-0");
     let validator_urls = vec![validator.unwrap().rpc_url];
-    let options = gerdt_client::ClientOptions { validator_urls, ..Default::default() };
+    let options = gerdt_client::ClientOptions {
+        validator_urls,
+        ..gerdt_client::ClientOptions::from_genesis()
+    };
     let reader = Client::new(client.get_genesis().clone(), options).unwrap();
     let is_current = async || reader.fetch_height().await.unwrap() >= client.get_height();
     wait_until("the validator shows the upload", is_current).await;

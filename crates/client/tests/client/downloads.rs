@@ -19,7 +19,7 @@ async fn is_chunk_accepted(host: &str, chunk: Vec<u8>) -> bool {
     let reply = encode(&chunk);
     let routes = axum::Router::new().fallback(async move || reply);
     tokio::spawn(axum::serve(listener, routes).into_future());
-    let client = Client::new(create_genesis(), ClientOptions::default()).unwrap();
+    let client = Client::new(create_genesis(), ClientOptions::from_genesis()).unwrap();
     let (storage, hash) = (StorageClient::new(client, vec![url]), hash_stored_bytes(&chunk));
     let id = ChunkId { manifest_id: Hash([0; 32]), index: 0 };
     run_with_timeout(storage.download_chunk(id, hash)).await == Some(chunk)
@@ -44,7 +44,7 @@ async fn a_download_waits_for_a_busy_validator_until_its_timeout() {
             }
         });
         tokio::spawn(axum::serve(listener, routes).into_future());
-        let client = Client::new(create_genesis(), ClientOptions::default()).unwrap();
+        let client = Client::new(create_genesis(), ClientOptions::from_genesis()).unwrap();
         let storage =
             StorageClient::new(client, vec![url]).with_busy_timeout(Duration::from_secs(timeout_s));
         let (id, hash) =
@@ -72,7 +72,7 @@ async fn create_client_with_rows<T: 'static>(rows: &[Row], handler: impl Handler
         .route(&format!("/{{index}}{QUERY_PATH}"), post(handle_query))
         .fallback(handler);
     tokio::spawn(axum::serve(listener, routes).into_future());
-    Client::new(genesis, ClientOptions::default()).unwrap()
+    Client::new(genesis, ClientOptions::from_genesis()).unwrap()
 }
 
 /// The client has the URL of every holder, as it does by default, so it has no further one to ask.
@@ -157,7 +157,7 @@ async fn a_busy_validator_is_asked_again_while_another_is_frozen() {
         }
     });
     tokio::spawn(axum::serve(busy_listener, routes).into_future());
-    let client = Client::new(create_genesis(), ClientOptions::default()).unwrap();
+    let client = Client::new(create_genesis(), ClientOptions::from_genesis()).unwrap();
     // The request to the frozen validator times out after 15 s.
     let storage =
         StorageClient::new(client, urls.into()).with_busy_timeout(Duration::from_secs(14));

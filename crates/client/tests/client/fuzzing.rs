@@ -12,7 +12,8 @@ async fn fuzzed_replies_are_rejected_or_have_the_right_rows() {
     network.chain.lock().is_stopped = true;
     let keys = [create_signer(0).get_account(), RECIPIENT];
     let validator_urls = network.urls[..1].to_vec();
-    let client = network.create_client_with(ClientOptions { validator_urls, ..Default::default() });
+    let client = network
+        .create_client_with(ClientOptions { validator_urls, ..ClientOptions::from_genesis() });
     let expected = client.get_rows::<Accounts>(&keys).await.unwrap();
     let mut generators = Vec::new();
     run_seeds(1000, |rng| generators.push(rng.clone()));
@@ -92,7 +93,7 @@ async fn fuzzed_height_files_are_never_overwritten_at_start() {
     let create_options = || ClientOptions {
         validator_urls: network.urls.clone(),
         height_file: Some(file.path().into()),
-        ..Default::default()
+        ..ClientOptions::from_genesis()
     };
     let client = network.create_client_with(create_options());
     client.fetch_height().await.unwrap();

@@ -7,7 +7,7 @@ use std::{fs, path::Path, time::Duration};
 use tempfile::{NamedTempFile, TempDir};
 
 fn create_options(path: &Path) -> ClientOptions {
-    ClientOptions { height_file: Some(path.into()), ..Default::default() }
+    ClientOptions { height_file: Some(path.into()), ..ClientOptions::from_genesis() }
 }
 
 /// Starts a chain whose validator set has the index 2.

@@ -10,7 +10,7 @@ use std::time::Duration;
 async fn height_survives_a_restart_of_the_client() {
     let (network, directory) = (Network::start().await, tempfile::tempdir().unwrap());
     let height_file = Some(directory.path().join("height"));
-    let options = ClientOptions { height_file, ..Default::default() };
+    let options = ClientOptions { height_file, ..ClientOptions::from_genesis() };
     let client = network.create_client_with(options.clone());
     let saved_height = client.submit_action(&create_signer(0), TRANSFER).await.unwrap();
 
@@ -134,8 +134,8 @@ async fn replayed_states_hide_no_halt() {
             chain.states.iter_mut().for_each(|state| state.0.timestamp_ms -= 60_000);
         }
         let validator_urls = network.urls[..url_count].to_vec();
-        let client =
-            network.create_client_with(ClientOptions { validator_urls, ..Default::default() });
+        let client = network
+            .create_client_with(ClientOptions { validator_urls, ..ClientOptions::from_genesis() });
         let replay = Fault::Forge(std::sync::Arc::new(|chain, query| {
             encode(&chain.create_reply(query.min_height.clamp(1, chain.get_height()), query))
         }));
@@ -152,7 +152,8 @@ async fn status_with_a_wrong_clock_and_one_url_finds_the_quorum() {
     network.chain.lock().clock_offset_ms = 300_000;
     network.chain.lock().change_validators(&network.urls, 3);
     let validator_urls = network.urls[..1].to_vec();
-    let client = network.create_client_with(ClientOptions { validator_urls, ..Default::default() });
+    let client = network
+        .create_client_with(ClientOptions { validator_urls, ..ClientOptions::from_genesis() });
     assert!(client.fetch_status().await.unwrap().has_quorum);
 }
 
@@ -200,8 +201,10 @@ async fn a_fast_reply_with_a_slightly_later_state_does_not_end_the_cross_check()
     let address = listener.local_addr().unwrap();
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(handle_query)).into_future());
     let urls = Vec::from_iter((0..4).map(|index| format!("http://{address}/{index}")));
-    let client = network
-        .create_client_with(ClientOptions { validator_urls: urls.clone(), ..Default::default() });
+    let client = network.create_client_with(ClientOptions {
+        validator_urls: urls.clone(),
+        ..ClientOptions::from_genesis()
+    });
     let index = urls.iter().position(|url| *url == client.get_primary_url()).unwrap();
     primary_index.store(index as u64, SeqCst);
     assert_eq!(client.fetch_height().await, Ok(5));
@@ -236,7 +239,7 @@ async fn a_read_outlasts_refusals_by_every_validator_until_its_timeout() {
         network.create_client_with(ClientOptions {
             timeout,
             retries_refused_reads: true,
-            ..Default::default()
+            ..ClientOptions::from_genesis()
         })
     };
     let client = create_client(120);
@@ -254,7 +257,7 @@ async fn a_read_waits_for_validators_that_are_behind() {
     let options = ClientOptions {
         retries_refused_reads: true,
         timeout: Duration::from_secs(120),
-        ..Default::default()
+        ..ClientOptions::from_genesis()
     };
     let client = network.create_client_with(options);
     network.chain.lock().produce_block();

@@ -317,7 +317,7 @@ impl Network {
     }
 
     pub fn create_client(&self) -> Client {
-        self.create_client_with(ClientOptions::default())
+        self.create_client_with(ClientOptions::from_genesis())
     }
 
     pub fn create_client_with(&self, mut options: ClientOptions) -> Client {

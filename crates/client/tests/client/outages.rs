@@ -108,7 +108,8 @@ async fn a_lost_quorum_or_transaction_at_each_write_only_delays_the_night() {
                 }
             }
         };
-        let options = ClientOptions { timeout: Duration::from_secs(1), ..Default::default() };
+        let options =
+            ClientOptions { timeout: Duration::from_secs(1), ..ClientOptions::from_genesis() };
         let (client, request) = (
             exchange.network.create_client_with(options),
             create_settle_request(&exchange, "night", None),

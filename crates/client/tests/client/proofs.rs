@@ -24,7 +24,7 @@ async fn start_network() -> Network {
 
 fn create_single_client(network: &Network) -> Client {
     let validator_urls = network.urls[..1].to_vec();
-    network.create_client_with(ClientOptions { validator_urls, ..Default::default() })
+    network.create_client_with(ClientOptions { validator_urls, ..ClientOptions::from_genesis() })
 }
 
 /// Replaces the fourth row with `create_node(key, value hash)`, which keeps the root.

@@ -54,7 +54,11 @@ async fn start_server(routes: axum::Router) -> String {
 async fn create_slow_client(network: &Network) -> Client {
     let validator_urls = vec![start_proxy(&network.urls[0], 16 << 10).await];
     let timeout = Duration::from_secs(2);
-    network.create_client_with(ClientOptions { validator_urls, timeout, ..Default::default() })
+    network.create_client_with(ClientOptions {
+        validator_urls,
+        timeout,
+        ..ClientOptions::from_genesis()
+    })
 }
 
 #[tokio::test]
@@ -68,7 +72,7 @@ async fn a_chunk_that_is_arriving_is_requested_once() {
         reply
     });
     tokio::spawn(axum::serve(listener, routes).into_future());
-    let client = Client::new(create_genesis(), ClientOptions::default()).unwrap();
+    let client = Client::new(create_genesis(), ClientOptions::from_genesis()).unwrap();
     let (storage, hash) = (StorageClient::new(client, vec![url; 4]), hash_stored_bytes(&chunk));
     let id = ChunkId { manifest_id: Hash([0; 32]), index: 0 };
     assert!(storage.download_chunk(id, hash).await == Some(chunk));
@@ -95,7 +99,8 @@ async fn a_large_page_that_is_arriving_is_not_requested_from_every_validator() {
         encode(&chain.create_reply(chain.get_height(), query))
     })));
     let validator_urls = vec![start_proxy(&network.urls[0], 48 << 10).await; 16];
-    let client = network.create_client_with(ClientOptions { validator_urls, ..Default::default() });
+    let client = network
+        .create_client_with(ClientOptions { validator_urls, ..ClientOptions::from_genesis() });
     let start = std::time::Instant::now();
     client.read_ranges(vec![Accounts::get_prefix_range(&()); 256]).await.unwrap();
     assert!(start.elapsed() > Duration::from_secs(6), "{:?}", start.elapsed());
@@ -125,9 +130,11 @@ async fn concurrent_bulk_sends_do_not_flood_a_shared_uplink_with_copies() {
         encode(&vec![Admission::Pending; decode::<Submission>(&body).unwrap().transactions.len()])
     });
     let validator_urls = vec![start_server(routes).await; 4];
-    let client =
-        Client::new(create_genesis(), ClientOptions { validator_urls, ..Default::default() })
-            .unwrap();
+    let client = Client::new(
+        create_genesis(),
+        ClientOptions { validator_urls, ..ClientOptions::from_genesis() },
+    )
+    .unwrap();
     let transactions = vec![client.sign_action(&create_signer(0), TRANSFER); 200];
     let sends = (0..SEND_COUNT).map(|_| client.send_transactions(&transactions, 0));
     let deliveries = futures::future::join_all(sends).await;
@@ -148,7 +155,7 @@ async fn create_counted_client(latency: Duration) -> (Client, Arc<AtomicUsize>) 
     });
     let options = ClientOptions {
         validator_urls: vec![start_server(routes).await; 100],
-        ..Default::default()
+        ..ClientOptions::from_genesis()
     };
     (Client::new(create_genesis(), options).unwrap(), request_count)
 }

@@ -38,7 +38,7 @@ async fn a_withheld_change_is_an_error() {
 async fn a_restarted_client_needs_no_url_of_the_genesis() {
     let (network, directory) = (Network::start().await, tempfile::tempdir().unwrap());
     let height_file = Some(directory.path().join("height"));
-    let options = ClientOptions { height_file, ..Default::default() };
+    let options = ClientOptions { height_file, ..ClientOptions::from_genesis() };
     network.chain.lock().change_validators(&network.urls, 3);
     let height = network.create_client_with(options.clone()).fetch_height().await.unwrap();
 
@@ -53,7 +53,7 @@ async fn a_restarted_client_needs_no_url_of_the_genesis() {
 async fn a_restarted_client_rejects_a_retired_validator_set() {
     let (network, directory) = (Network::start().await, tempfile::tempdir().unwrap());
     let height_file = Some(directory.path().join("height"));
-    let options = ClientOptions { height_file, ..Default::default() };
+    let options = ClientOptions { height_file, ..ClientOptions::from_genesis() };
     network.chain.lock().change_validators(&network.urls, 3);
     network.create_client_with(options.clone()).fetch_height().await.unwrap();
 
@@ -134,7 +134,8 @@ async fn retired_keys_cannot_replace_the_stored_changes() {
         // The fork has the same genesis, and its first change names other URLs.
         let fork = Network::start().await;
         (0..2).for_each(|_| fork.chain.lock().change_validators(&fork.urls, 3));
-        let options = ClientOptions { height_file: Some(path.clone()), ..Default::default() };
+        let options =
+            ClientOptions { height_file: Some(path.clone()), ..ClientOptions::from_genesis() };
         let running = fork.create_client_with(options.clone());
         network.chain.lock().change_validators(&network.urls, 3);
         let height = network.create_client_with(options.clone()).fetch_height().await.unwrap();

@@ -34,7 +34,7 @@ async fn without_a_quorum_the_outcome_is_unknown_and_a_retry_applies_once() {
     network.chain.lock().is_stopped = true;
     let client = network.create_client_with(ClientOptions {
         timeout: Duration::from_secs(5),
-        ..Default::default()
+        ..ClientOptions::from_genesis()
     });
     let transactions = [client.sign_action(&create_signer(0), TRANSFER)];
     let error = client.submit_transactions(&transactions).await.remove(0).unwrap_err();
@@ -78,8 +78,8 @@ async fn only_identical_refusals_from_f_plus_1_validators_are_confirmed() {
                 Fault::Censor(Admission::Refused(create_refusal(version)));
         }
         let validator_urls = network.urls[..versions.len()].to_vec();
-        let client =
-            network.create_client_with(ClientOptions { validator_urls, ..Default::default() });
+        let client = network
+            .create_client_with(ClientOptions { validator_urls, ..ClientOptions::from_genesis() });
         let error = client.submit_action(&create_signer(0), TRANSFER).await.unwrap_err();
         assert!(error.get_refusal().is_some(), "{error}");
         let is_confirmed = matches!(error, WriteError::Unknown(UnknownCause::NotAdmitted(_)));
@@ -168,7 +168,7 @@ async fn a_slow_validator_still_gets_its_copy_after_the_send_returns() {
     let options = ClientOptions {
         validator_urls: vec![silent_url, network.urls[0].clone()],
         timeout: Duration::from_secs(600),
-        ..Default::default()
+        ..ClientOptions::from_genesis()
     };
     let client = Client::new(network.chain.lock().genesis.clone(), options).unwrap();
     let transactions = [client.sign_action(&create_signer(0), TRANSFER)];
@@ -196,7 +196,7 @@ async fn a_validator_without_memory_for_large_bodies_receives_small_ones() {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let validator_urls = vec![format!("http://{}", listener.local_addr().unwrap())];
     tokio::spawn(axum::serve(listener, router).into_future());
-    let options = ClientOptions { validator_urls, ..Default::default() };
+    let options = ClientOptions { validator_urls, ..ClientOptions::from_genesis() };
     let client = Client::new(create_genesis(), options).unwrap();
 
     let transaction =

@@ -183,7 +183,7 @@ impl Ledger {
         let options = ClientOptions {
             validator_urls: vec![format!("http://{}", listener.local_addr().unwrap())],
             timeout: Duration::from_secs(600),
-            ..Default::default()
+            ..ClientOptions::from_genesis()
         };
         let client = Client::new(genesis.clone(), options).unwrap();
         let (block_requests, receiver) = mpsc::unbounded_channel();

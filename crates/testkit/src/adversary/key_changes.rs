@@ -23,7 +23,10 @@ pub(super) async fn run_further_keys(
         Signer::from(files::read_key(&config.key_file)?),
         config.resolve_capacity(Role::Executor)?,
     );
-    let client = Client::new(files::load_genesis(&config.genesis)?, Default::default())?;
+    let client = Client::new(
+        files::load_genesis(&config.genesis)?,
+        gerdt_client::ClientOptions::from_genesis(),
+    )?;
     let thread_count = NonZeroUsize::try_from(capacity.core_count as usize)?;
     let runtime =
         WorkerRuntime::new(client.clone(), config.engine, thread_count, SNAPSHOT_CACHE_BYTES);

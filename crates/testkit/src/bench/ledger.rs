@@ -88,8 +88,11 @@ pub async fn run_ledger(options: LedgerOptions) -> Result<BenchReport<LedgerFigu
     // With HTTP/1.1 each pending request takes a descriptor, and an open-loop load has no bound on them.
     let create_client = |sender: &Signer| {
         let credential_signer = Some(sender.clone());
-        let options =
-            ClientOptions { credential_signer, holds_connections: true, ..Default::default() };
+        let options = ClientOptions {
+            credential_signer,
+            holds_connections: true,
+            ..ClientOptions::from_genesis()
+        };
         Client::new(network.client.get_genesis().clone(), options)
     };
     let clients: Vec<_> =

@@ -25,7 +25,7 @@ pub(crate) struct Forwarder {
 
 impl Forwarder {
     pub(super) fn new(node: Node) -> anyhow::Result<Self> {
-        let client = Client::new((**node.get_genesis()).clone(), ClientOptions::default())?;
+        let client = Client::new((**node.get_genesis()).clone(), ClientOptions::from_genesis())?;
         let queue = FairQueue::new(CONCURRENT_SUBMISSION_COUNT);
         Ok(Self { node, client, queue, attempt_counts: Mutex::default() })
     }

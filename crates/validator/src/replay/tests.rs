@@ -47,7 +47,7 @@ fn create_service<E: Runtime>(
     ReplayService {
         context,
         node: Node::new(config, handle, mpsc::channel(1).0).unwrap(),
-        client: Client::new(genesis, Default::default()).unwrap(),
+        client: Client::new(genesis, gerdt_client::ClientOptions::from_genesis()).unwrap(),
         runner: Arc::new(InlineRunner),
         slots: slots::Slots::new(1),
         inbox: inbox::Inbox::new(INBOX_CAPACITY_BYTES, directory.into(), 0),

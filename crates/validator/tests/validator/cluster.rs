@@ -126,8 +126,10 @@ impl Cluster {
 
     /// Returns a verifying client that talks only to the validator `index`.
     pub fn create_client(&self, index: usize) -> Client {
-        let options =
-            ClientOptions { validator_urls: vec![self.get_url(index, "")], ..Default::default() };
+        let options = ClientOptions {
+            validator_urls: vec![self.get_url(index, "")],
+            ..ClientOptions::from_genesis()
+        };
         Client::new(self.genesis.clone(), options).unwrap()
     }
 

@@ -49,7 +49,7 @@ async fn a_worker_needs_one_connection_and_establishes_it_again_after_a_restart(
         validator_urls: vec![url.clone()],
         credential_signer: Some(get_account_key(0).into()),
         holds_connections: true,
-        ..Default::default()
+        ..ClientOptions::from_genesis()
     };
     let client = Client::new(cluster.genesis.clone(), options).unwrap();
     for salt in 0..2 {

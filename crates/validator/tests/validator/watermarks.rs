@@ -49,7 +49,9 @@ async fn receipts_hold_a_window_open_through_false_watermarks_and_a_restart_of_a
     };
     start_validators(&mut cluster).await;
     let (genesis, job) = (cluster.genesis.clone(), get_job(0));
-    let client = gerdt_client::Client::new(genesis.clone(), Default::default()).unwrap();
+    let client =
+        gerdt_client::Client::new(genesis.clone(), gerdt_client::ClientOptions::from_genesis())
+            .unwrap();
     for transaction in
         sign_lease_setup(&genesis).into_iter().chain([sign_trace(&genesis, LEASE_HOLDER, 0, 1)])
     {

@@ -23,7 +23,7 @@ fn create_runtime_with_progress(
 ) -> (Arc<WorkerRuntime>, std::net::TcpListener) {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let validator_urls = vec![format!("http://{}", listener.local_addr().unwrap())];
-    let options = ClientOptions { validator_urls, ..ClientOptions::default() };
+    let options = ClientOptions { validator_urls, ..ClientOptions::from_genesis() };
     let client = Client::new(create_genesis(1, 1000), options).unwrap();
     let runtime = WorkerRuntime::with_files(
         client,

@@ -53,7 +53,7 @@ async fn run_refused_worker(validator_count: u8, refusal: Refusal) -> Option<Wor
         .route(TRANSACTIONS_PATH, post(refuse_submission));
     tokio::spawn(axum::serve(listener, router).into_future());
 
-    let options = ClientOptions { validator_urls, ..ClientOptions::default() };
+    let options = ClientOptions { validator_urls, ..ClientOptions::from_genesis() };
     let client = Client::new(create_genesis(validator_count, 1000), options).unwrap();
     let runtime = WorkerRuntime::new(client, Default::default(), NonZeroUsize::MIN, 0);
     let capacity =

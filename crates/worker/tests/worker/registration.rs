@@ -13,7 +13,7 @@ async fn start_validator(admission: Admission) -> (Client, watch::Receiver<Vec<T
     let options = ClientOptions {
         validator_urls,
         timeout: Duration::from_secs(2),
-        ..ClientOptions::default()
+        ..ClientOptions::from_genesis()
     };
     let client = Client::new(genesis.clone(), options).unwrap();
     let (sender, receiver) = watch::channel(Vec::new());

@@ -23,10 +23,9 @@ pub async fn create_client(
 ) -> Result<(Client, bool)> {
     other_urls.iter().try_for_each(|url| parse_rpc_url(url).map(drop))?;
     let options = ClientOptions {
-        height_file,
         requires_height_file: false,
         credential_signer,
-        ..ClientOptions::default()
+        ..height_file.map_or_else(ClientOptions::from_genesis, ClientOptions::from_height_file)
     };
     let client = Client::new(genesis, options)?;
     let validators = client.get_validators();

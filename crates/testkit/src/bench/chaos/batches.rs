@@ -107,7 +107,8 @@ impl RecordingClient {
             }
         });
         futures::future::join_all(transfers).await;
-        let client = Client::new(load.genesis.clone(), Default::default())?;
+        let client =
+            Client::new(load.genesis.clone(), gerdt_client::ClientOptions::from_genesis())?;
         let runtime = WorkerRuntime::new(client, Engine::default(), NonZeroUsize::MIN, 0);
         for sybil in sybils.iter() {
             // Each sybil would log every failed read of an outage.

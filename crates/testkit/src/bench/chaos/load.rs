@@ -185,7 +185,7 @@ pub async fn join_tasks(tasks: &mut JoinSet<Result<()>>) -> Result<()> {
 pub fn select_validator(validator: &Node) -> ClientOptions {
     ClientOptions {
         validator_urls: validator.rpc_url.iter().cloned().collect(),
-        ..Default::default()
+        ..ClientOptions::from_genesis()
     }
 }
 

@@ -329,7 +329,7 @@ async fn spawn_writers(
     readers: &mut JoinSet<Result<()>>,
     rotates_keys: bool,
 ) -> Result<JoinSet<Result<()>>> {
-    let create_client = |name: &str| load.create_client(name, ClientOptions::default());
+    let create_client = |name: &str| load.create_client(name, ClientOptions::from_genesis());
     let mut tasks = JoinSet::new();
     let submitter = create_client("submitter")?;
     let sybils = submitter.start_sybils(readers).await?;
@@ -358,7 +358,7 @@ async fn spawn_writers(
 }
 
 fn spawn_readers(load: &Arc<Load>) -> Result<JoinSet<Result<()>>> {
-    let create_client = |name: &str| load.create_client(name, ClientOptions::default());
+    let create_client = |name: &str| load.create_client(name, ClientOptions::from_genesis());
     let mut tasks = JoinSet::new();
     tasks.spawn(create_client("restarting reader")?.read_with_restarts());
     tasks.spawn(create_client("continuous auditor")?.audit_continuously());
@@ -394,7 +394,8 @@ async fn complete_load(
 
     start_stage("the settlement, storage, export and download of every job");
     for batch in 0..load.count_batches() {
-        let client = load.create_client(&format!("owner of batch {batch}"), Default::default())?;
+        let client =
+            load.create_client(&format!("owner of batch {batch}"), ClientOptions::from_genesis())?;
         tasks.spawn(client.complete_batch(batch));
     }
     join_tasks(tasks).await?;
@@ -416,7 +417,7 @@ async fn complete_load(
             honest_workers.entry(node.account).or_default().push(index);
         }
     }
-    let auditor = load.create_client("auditor", Default::default())?;
+    let auditor = load.create_client("auditor", ClientOptions::from_genesis())?;
     auditor.wait_for_height(final_height).await;
     for (account, indexes) in honest_workers {
         auditor.retry_call("read statement", || auditor.read_statement(account, &indexes)).await;

@@ -30,7 +30,8 @@ const WATCHER_SLOT_COUNT: u32 = 16;
 impl RecordingClient {
     /// Runs the second owner's watcher until it is cancelled.
     pub async fn run_watcher(self) -> Result<()> {
-        let client = Client::new(self.load.genesis.clone(), Default::default())?;
+        let client =
+            Client::new(self.load.genesis.clone(), gerdt_client::ClientOptions::from_genesis())?;
         let runtime = WorkerRuntime::new(client, Engine::default(), NonZeroUsize::MIN, 0);
         let capacity = Capacity {
             role: Role::Watcher,

@@ -185,7 +185,7 @@ pub async fn fetch_replay_counters(devnet: &Devnet) -> Result<BTreeMap<String, u
     let requests = genesis.validators.0.iter().map(async |validator| {
         let options = ClientOptions {
             validator_urls: vec![validator.rpc_url.clone()],
-            ..ClientOptions::default()
+            ..ClientOptions::from_genesis()
         };
         anyhow::Ok(Client::new(genesis.clone(), options)?.fetch_node_status().await?)
     });
