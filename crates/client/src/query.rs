@@ -6,7 +6,7 @@ use crate::{Client, ClientError, ReplyError, height::ChainPosition};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use gerdt_types::{
     Height, KeyRange,
-    api::{QUERY_PATH, Query, QueryReply},
+    api::{ErrorReply, QUERY_PATH, Query, QueryReply},
     decode, encode,
     limits::{MAX_QUERY_BYTES, MAX_QUERY_ROW_COUNT},
     proof::VerifiedRange,
@@ -100,19 +100,25 @@ async fn run_check<T: Send + 'static>(
 }
 
 impl Client {
-    /// Returns whether `reason` is a reply that no validator of this chain, nor an outage, would give. A
-    /// proxy without a backend can reply like another service, so that counts only before the first height.
-    fn is_foreign_reply(&self, reason: &ReplyError) -> bool {
+    /// Returns what `reason` says about its URL, if no outage would give that reply. A proxy without a
+    /// backend can reply like another service, so that counts only before the first height.
+    fn describe_misconfiguration(&self, reason: &ReplyError) -> Option<&'static str> {
+        const FOREIGN_TEXT: &str = "is no validator of this genesis, nor is any other";
         match reason {
-            ReplyError::InvalidCertificate(_) => true,
-            ReplyError::Status { status: 300..=407, .. } | ReplyError::Malformed(_) => {
-                self.get_height() == 0
+            ReplyError::Status { status: 403, message }
+                if serde_json::from_str::<ErrorReply>(message).is_ok() =>
+            {
+                Some("refuses this client's credential, and no read succeeds at any other")
             }
-            _ => false,
+            ReplyError::InvalidCertificate(_) => Some(FOREIGN_TEXT),
+            ReplyError::Status { status: 300..=407, .. } | ReplyError::Malformed(_) => {
+                (self.get_height() == 0).then_some(FOREIGN_TEXT)
+            }
+            _ => None,
         }
     }
 
-    /// Fails if each validator URL gives a foreign reply.
+    /// Fails if each validator URL gives a reply that no outage would.
     async fn validate_urls(&self) -> Result<(), ClientError> {
         let urls = self.shared.transport.choose_order();
         let probes = urls
@@ -122,9 +128,10 @@ impl Client {
         let (deadline, mut failure) = (Instant::now() + self.shared.timeout, None);
         loop {
             match timeout_at(deadline, probes.next()).await {
-                Ok(Some((url, Err(reason)))) if self.is_foreign_reply(&reason) => {
+                Ok(Some((url, Err(reason)))) => {
+                    let Some(text) = self.describe_misconfiguration(&reason) else { return Ok(()) };
                     failure = Some(ClientError::InvalidConfig(format!(
-                        "{url} is no validator of this genesis, nor is any other of `validator_urls`: {reason}"
+                        "{url} {text} of `validator_urls`: {reason}"
                     )));
                 }
                 Ok(None) => return failure.map_or(Ok(()), Err),
@@ -296,7 +303,7 @@ impl Client {
             let result = self.query_with_failover(ranges, condition, complete_count).await;
             if let Err(ClientError::Unavailable { reason, .. }) = &result
                 && self.outage_policy.is_some()
-                && self.is_foreign_reply(reason)
+                && self.describe_misconfiguration(reason).is_some()
             {
                 self.validate_urls().await?;
             }

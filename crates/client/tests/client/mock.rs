@@ -230,7 +230,10 @@ async fn handle_query(
     let (chain, query) = (&server.0, decode::<Query>(&body).unwrap());
     match apply_fault(&server).await? {
         Fault::Forge(forge_reply) => return Ok(forge_reply(&chain.lock(), &query)),
-        Fault::RevokedKey => return Err((StatusCode::FORBIDDEN, UNAUTHORIZED_KEY_TEXT).into()),
+        Fault::RevokedKey => {
+            let reply = axum::Json(ErrorReply { error: UNAUTHORIZED_KEY_TEXT.into() });
+            return Err((StatusCode::FORBIDDEN, reply).into());
+        }
         _ => {}
     }
     let deadline = Instant::now() + Duration::from_millis(query.wait_ms.into());

@@ -5,10 +5,12 @@ use crate::{exchange::*, mock::*};
 use gerdt_client::{
     Client, ClientError, ClientOptions, ExternalSigner, MaybeOutage, Signer, WriteError,
 };
-use gerdt_settlement::{SettleEvent, Submission, create_waiting_client, settle_batch};
+use gerdt_settlement::{
+    SettleEvent, Submission, create_waiting_client, export_with_signer, settle_batch,
+};
 use gerdt_types::*;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::{collections::HashSet, fs, sync::Arc, time::Duration};
+use std::{collections::HashSet, fs, path::Path, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -54,6 +56,9 @@ async fn a_foreign_reply_is_an_outage_once_the_urls_have_served_the_chain() {
     client.submit_barrier(&create_signer(0)).await.unwrap();
     network.set_all_faults(Fault::Forge(Arc::new(|_, _| b"<html>".to_vec())));
     read_through_outage(&network, &client).await.unwrap();
+    network.set_all_faults(Fault::RevokedKey);
+    let error = read_through_outage(&network, &client).await.unwrap_err().to_string();
+    assert!(error.contains("refuses this client's credential"), "{error}");
 }
 
 #[tokio::test]
@@ -229,30 +234,43 @@ async fn a_submitters_key_repeats_a_declaration_that_another_copy_has_saved() {
     assert!(first.is_ok() && second.is_ok(), "{first:?}, {second:?}");
 }
 
-#[tokio::test]
-async fn each_transaction_of_a_slow_signer_is_sent_before_it_expires() {
-    let (network, directory) = (Network::start().await, tempfile::tempdir().unwrap());
+/// Returns a signer that exchanges its digests and signatures through files in `directory`.
+fn create_file_signer(directory: &Path) -> Signer {
     let script = "cat > new; mv new digest; until [ -f signature ]; do sleep 0.01; done; cat signature; rm signature";
     let external = ExternalSigner {
         public_key: create_signer(0).get_public_key(),
         command: ["sh", "-c", script].map(String::from).into(),
-        directory: directory.path().into(),
+        directory: directory.into(),
     };
+    Signer { external: Some(external), ..create_signer(0) }
+}
+
+async fn wait_for_digest(directory: &Path) -> Hash {
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let Ok(digest) = fs::read(directory.join("digest")) else { continue };
+        fs::remove_file(directory.join("digest")).unwrap();
+        return Hash(digest.try_into().unwrap());
+    }
+}
+
+fn write_signature(directory: &Path, signer: &Signer, digest: &Hash) {
+    fs::write(directory.join("signed"), signer.key.sign_digest(digest).0).unwrap();
+    fs::rename(directory.join("signed"), directory.join("signature")).unwrap();
+}
+
+#[tokio::test]
+async fn each_transaction_of_a_slow_signer_is_sent_before_it_expires() {
+    let (network, directory) = (Network::start().await, tempfile::tempdir().unwrap());
     // Each signature takes 250 blocks, which is within the signer's timeout.
     let sign_digests = async {
-        let get_path = |name| directory.path().join(name);
         loop {
-            sleep(POLL_INTERVAL).await;
-            let Ok(digest) = fs::read(get_path("digest")) else { continue };
-            fs::remove_file(get_path("digest")).unwrap();
+            let digest = wait_for_digest(directory.path()).await;
             (0..250).for_each(|_| network.chain.lock().produce_block());
-            let signature = create_signer(0).key.sign_digest(&Hash(digest.try_into().unwrap()));
-            fs::write(get_path("signed"), signature.0).unwrap();
-            fs::rename(get_path("signed"), get_path("signature")).unwrap();
+            write_signature(directory.path(), &create_signer(0), &digest);
         }
     };
-    let (client, signer) =
-        (network.create_client(), Signer { external: Some(external), ..create_signer(0) });
+    let (client, signer) = (network.create_client(), create_file_signer(directory.path()));
     // No two of these jobs fit in one transaction.
     let mut night = create_night("night", 1, &[10; 4], None);
     for job in &mut night.jobs {
@@ -268,6 +286,38 @@ async fn each_transaction_of_a_slow_signer_is_sent_before_it_expires() {
     };
     assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
     assert_eq!(batch.unwrap().job_count, 4);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue failed-signer-restarts-run")]
+async fn repeated_exports_record_a_run_with_a_signer_that_keeps_failing() {
+    let exchange = Exchange::start(create_genesis()).await;
+    let night = create_night("night", 1, &[10; 4 * MAX_CHUNK_PAYMENT_COUNT], None);
+    exchange.settle_batch(&night).await.unwrap();
+    let signer = create_file_signer(&exchange.get_path(""));
+    let (owner, request) = (signer.get_account(), exchange.create_export("night", "run"));
+    let mut is_recorded = false;
+    // Each export gets three signatures, and the run has four chunks.
+    for _ in 0..4 {
+        let sign_digests = async {
+            for index in 0.. {
+                let digest = wait_for_digest(&exchange.get_path("")).await;
+                // Any other key makes the signer fail.
+                write_signature(
+                    &exchange.get_path(""),
+                    &create_signer(u8::from(index >= 3)),
+                    &digest,
+                );
+            }
+        };
+        let load_signer = || Ok(signer.clone());
+        let export = export_with_signer(&exchange.client, owner, &load_signer, &request);
+        is_recorded |= tokio::select! {
+            result = run_with_timeout(export) => result.is_ok(),
+            () = sign_digests => unreachable!(),
+        };
+    }
+    assert!(is_recorded, "known issue failed-signer-restarts-run");
 }
 
 /// A token locks itself after a few wrong PINs.
