@@ -8,7 +8,7 @@ use crate::{
     values::define_pattern,
 };
 use iso_currency::Currency;
-use std::str::FromStr;
+use std::{borrow::Cow, str::FromStr};
 
 /// The columns that hold numbers, which a scale in the heading would change.
 pub(crate) const NUMBER_COLUMNS: [&str; 8] = [
@@ -35,7 +35,7 @@ define_pattern!(
       |date|year|zone|region|postcode|zip|address|street|city|town|country|phone|e-?mail|index
       |(?:be|an)merkung(?:en)?|kommentare?|notiz(?:en)?|remarque|commentaire|observaciones|nota
       |opmerking(?:en)?|uwagi|примечани[ея]|комментари[йи]|備考|备注)s?\W*
-      |(?:policy|claim|account)[\W_]?(?:number|no|id)|unnamed:\x200|__index_level_0__"
+      |(?:policy|claim|account)[\W_]?(?:number|no|id)|unnamed:\x200"
 );
 define_pattern!(
     CURRENCY_HEADING,
@@ -139,25 +139,65 @@ impl Schema {
     }
 
     /// Returns whether a declaration ignores column `index` of `header`, or a struct that contains it.
-    fn is_column_ignored(&self, header: &Record, index: usize) -> bool {
+    fn is_column_ignored(&self, header: &Record, index: usize, reading: Reading) -> bool {
         let mut structs = header.structs.iter().filter(|(_, indices)| indices.contains(&index));
-        self.is_declared_ignored(&header.cells[index].get_text())
+        let heading = header.cells[index].get_text();
+        // A declaration that is exactly one heading names no other.
+        let is_match = |ignored: &String| {
+            is_heading(&heading, ignored)
+                && (reading == Reading::Recorded
+                    || heading == **ignored
+                    || header.cells.iter().all(|cell| cell.get_text() != **ignored))
+        };
+        self.declarations.ignored_headings.iter().any(is_match)
             || structs.any(|(name, _)| self.is_declared_ignored(name))
+    }
+
+    /// Refuses a declaration that would ignore a known column, but may mean another heading.
+    fn validate_ignored_headings(&self, headings: &[Cow<str>]) -> Result<(), String> {
+        let list_symbols = |text: &str| {
+            String::from_iter(
+                text.matches(|sign: char| sign.is_ascii_punctuation() && !"_-".contains(sign)),
+            )
+        };
+        let declarations = self.declarations.ignored_headings.iter();
+        for ignored in declarations.filter(|ignored| !headings.iter().any(|text| text == *ignored))
+        {
+            let matches = Vec::from_iter(headings.iter().filter(|text| is_heading(text, ignored)));
+            let is_doubtful = |text: &&&Cow<str>| {
+                self.list_names().any(|name| self.is_own_heading(text, name, Reading::Checked))
+                    && (matches.len() > 1 || list_symbols(text) != list_symbols(ignored))
+            };
+            if let Some(heading) = matches.iter().find(is_doubtful) {
+                return Err(format!(
+                    "--ignore-column {ignored:?} would also ignore the column {heading:?}; give the exact heading of the column to ignore"
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether `heading` is the column `name`, in the absence of a mapping.
     fn is_own_heading(&self, heading: &str, name: &str, reading: Reading) -> bool {
         let code = self.currency.unwrap_or(Currency::EUR).code();
+        // A comparison skips a currency sign, which `validate_unit` checks.
+        let has_sign = heading.split_whitespace().any(|word| CURRENCY_SIGN.is_match(word));
+        let unit = if has_sign { "" } else { code };
         let has_code = reading == Reading::Checked
             && AMOUNT_COLUMNS.contains(&name)
-            && ["", "in"].iter().any(|word| is_heading(heading, &format!("{name} {word} {code}")));
+            && [("", code), ("in", code), ("in", unit)]
+                .iter()
+                .any(|(word, unit)| is_heading(heading, &format!("{name} {word} {unit}")));
         let aliases = self.aliases.iter().filter(|alias| alias.0 == name).map(|alias| alias.1);
-        (has_code || aliases.chain([name]).any(|own| is_heading(heading, own)))
-            && !self.is_declared_ignored(heading)
+        has_code || aliases.chain([name]).any(|own| is_heading(heading, own))
+    }
+
+    pub(crate) fn is_header(&self, record: &Record) -> bool {
+        self.match_header(record).is_some()
     }
 
     /// A title such as `Payer,Nord AG,Period,2027` has two known words too, but with their values.
-    pub(crate) fn is_header(&self, record: &Record) -> bool {
+    pub(crate) fn match_header(&self, record: &Record) -> Option<HeaderMatch> {
         let mapped_headings = self.declarations.mappings.iter().map(|mapping| &*mapping.heading);
         let required = Vec::from_iter(mapped_headings.chain(self.required.iter().copied()));
         let known = Vec::from_iter(
@@ -168,12 +208,15 @@ impl Schema {
         let count_headings = |names: &[&str]| {
             headings.iter().filter(|text| names.iter().any(|name| is_heading(text, name))).count()
         };
-        count_headings(&known) >= 2
-            && match count_headings(&required) {
-                0 => false,
-                1 => !headings.iter().any(|heading| resembles_number(heading)),
-                _ => true,
+        match count_headings(&required) {
+            2.. => Some(HeaderMatch::SeveralRequired),
+            1 if count_headings(&known) >= 2
+                && !headings.iter().any(|heading| resembles_number(heading)) =>
+            {
+                Some(HeaderMatch::OneRequired)
             }
+            _ => None,
+        }
     }
 
     fn format_columns(&self) -> String {
@@ -262,6 +305,13 @@ pub(crate) fn names_other_currency(text: &str, currency: Currency) -> bool {
         || words.filter_map(Currency::from_code).any(|code| code != currency)
 }
 
+/// How many of a schema's required columns a header has.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum HeaderMatch {
+    OneRequired,
+    SeveralRequired,
+}
+
 /// What becomes of a column's cells.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Role {
@@ -308,7 +358,7 @@ impl<'a> Header<'a> {
             for mapped in searches {
                 let is_match = |&index: &usize| match mapped {
                     Some(mapped) => is_heading(&headings[index], mapped),
-                    None if schema.is_column_ignored(record, index) => false,
+                    None if schema.is_column_ignored(record, index, reading) => false,
                     None => {
                         (decode_heading(&record.cells[index].bytes).iter().map(|text| text.trim()))
                             .chain([&*headings[index]])
@@ -333,6 +383,7 @@ impl<'a> Header<'a> {
         if reading == Reading::Recorded {
             return Ok(header);
         }
+        schema.validate_ignored_headings(&headings)?;
         for (name, index) in header.list_columns().filter(|(name, _)| NUMBER_COLUMNS.contains(name))
         {
             schema.validate_unit(name, &record.cells[index].bytes)?;
@@ -350,8 +401,9 @@ impl<'a> Header<'a> {
             _ if self.columns.iter().any(|column| column.1 == index) => Role::Read,
             // pandas and R write the row index there, and no shifted value can reach it.
             "" if index == 0 => Role::Ignored,
+            "__index_level_0__" => Role::Ignored,
             "" => Role::Unnamed,
-            _ if schema.is_column_ignored(self.record, index) => Role::Ignored,
+            _ if schema.is_column_ignored(self.record, index, self.reading) => Role::Ignored,
             _ if schema.refuses_other_columns => {
                 let names = Vec::from_iter(schema.list_names()).join(", ");
                 return Err(format!(
@@ -410,7 +462,7 @@ impl<'a> Header<'a> {
         (0..self.roles.len()).filter(|&index| {
             matches!(self.roles[index], Role::Ignored | Role::Unknown)
                 && self.schema.required.contains(&"limit")
-                && !self.schema.is_column_ignored(self.record, index)
+                && !self.schema.is_column_ignored(self.record, index, self.reading)
         })
     }
 

@@ -11,6 +11,7 @@ mod jobs;
 mod locale;
 mod number;
 mod number_format;
+mod pandas_index;
 mod parquet_file;
 mod policies;
 mod reader;

@@ -2,15 +2,19 @@
 
 use crate::{
     arrow_schema::list_encoded_flags,
+    pandas_index::RangeIndex,
     record::{Cell, CellKind, MAX_TABLE_BYTES, Reading, Record, TableError, Violation},
 };
 use parquet::{
-    basic::{ConvertedType, LogicalType},
+    basic::{ConvertedType, LogicalType, TimeUnit, TimestampType},
     file::reader::{FileReader, SerializedFileReader},
     record::{Field, Row, reader::RowIter},
     schema::types::TypePtr,
 };
 
+const SECONDS_PER_DAY: i64 = 86_400;
+/// From 1970 to the end of the year 9999. The library panics on dates far beyond.
+const MAX_DAY_COUNT: i64 = 2_932_896;
 const UNSUPPORTED: CellKind = CellKind::Unusable("expected text, bytes, a number or a date");
 
 fn convert_error(error: impl std::fmt::Display) -> TableError {
@@ -61,6 +65,9 @@ pub(crate) fn list_records(
     let mut header = create_record(1, Vec::new());
     let fields = schema.root_schema().get_fields();
     let columns = list_columns(fields, "", reading, &mut encoded_flags, &mut header);
+    let index = RangeIndex::find_in_file(reader.metadata().file_metadata())
+        .filter(|_| reading == Reading::Checked);
+    header.cells.extend(index.iter().map(|index| Cell::new(&index.name, CellKind::Text)));
     let mut rows = catch_panic(|| RowIter::from_file_into(Box::new(reader)))?;
     let rows =
         std::iter::from_fn(move || catch_panic(|| rows.next()).transpose()).map(move |row| {
@@ -68,7 +75,11 @@ pub(crate) fn list_records(
             add_cells(Some(row?.map_err(convert_error)?), &columns, &mut cells);
             Ok(cells)
         });
-    let records = rows.zip(2..).map(|(cells, line)| cells.map(|cells| create_record(line, cells)));
+    let records = rows.zip(0..).map(move |(cells, row_index): (Result<_, TableError>, _)| {
+        let mut cells = cells?;
+        cells.extend(index.iter().map(|index| index.create_cell(row_index)));
+        Ok(create_record(row_index + 2, cells))
+    });
     Ok(std::iter::once(Ok(header)).chain(records))
 }
 
@@ -81,6 +92,8 @@ enum Column {
     Struct(Vec<Column>),
     Leaf {
         is_time: bool,
+        /// Present for a timestamp without a zone.
+        ticks_per_day: Option<i64>,
         is_encoded: bool,
     },
 }
@@ -110,6 +123,20 @@ fn list_columns(
                 logical_type,
                 Some(LogicalType::Time { .. } | LogicalType::Timestamp { .. })
             ),
+            ticks_per_day: match logical_type {
+                Some(LogicalType::Timestamp(TimestampType {
+                    is_adjusted_to_u_t_c: false,
+                    unit,
+                })) => Some(
+                    SECONDS_PER_DAY
+                        * match unit {
+                            TimeUnit::MILLIS => 1_000,
+                            TimeUnit::MICROS => 1_000_000,
+                            TimeUnit::NANOS => 1_000_000_000,
+                        },
+                ),
+                _ => None,
+            },
             is_encoded: encoded_flags.next() == Some(true)
                 || logical_type == Some(&LogicalType::Uuid),
         }
@@ -123,10 +150,10 @@ fn add_cells(row: Option<Row>, columns: &[Column], cells: &mut Vec<Cell>) {
         match (column, fields.next().map_or(Field::Null, |(_, field)| field)) {
             (Column::Struct(columns), Field::Group(row)) => add_cells(Some(row), columns, cells),
             (Column::Struct(columns), _) => add_cells(None, columns, cells),
-            (&Column::Leaf { is_time, is_encoded }, field) => {
+            (&Column::Leaf { is_time, ticks_per_day, is_encoded }, field) => {
                 // A text, as in a column of JSON, is the value itself.
                 let is_encoded = is_encoded && !matches!(field, Field::Str(_));
-                let cell = convert_field(field, is_time);
+                let cell = convert_field(field, is_time, ticks_per_day);
                 let violation = is_encoded.then_some(Violation::EncodedType).or(cell.violation);
                 cells.push(Cell { violation, ..cell });
             }
@@ -134,9 +161,15 @@ fn add_cells(row: Option<Row>, columns: &[Column], cells: &mut Vec<Cell>) {
     }
 }
 
-fn convert_field(field: Field, is_time: bool) -> Cell {
+fn convert_field(field: Field, is_time: bool, ticks_per_day: Option<i64>) -> Cell {
     match field {
         Field::Null => Cell::default(),
+        Field::TimestampMillis(ticks) | Field::TimestampMicros(ticks) | Field::Long(ticks)
+            if let Some(ticks_per_day) = ticks_per_day
+                && let day_count @ 0..=MAX_DAY_COUNT = ticks.div_euclid(ticks_per_day) =>
+        {
+            Cell::new(Field::Date(day_count as i32), CellKind::Date)
+        }
         _ if is_time => Cell::new("", UNSUPPORTED),
         Field::Str(text) => Cell::from_bytes(text.into_bytes(), CellKind::Text),
         Field::Bytes(bytes) => Cell {

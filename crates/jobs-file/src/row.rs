@@ -126,7 +126,7 @@ impl TableRow<'_> {
         value.ok_or_else(|| self.create_cell_error(name, "a value is required"))
     }
 
-    pub(crate) fn parse_amount(&self, name: &str) -> Result<Option<Amount>, TableError> {
+    pub fn parse_amount(&self, name: &str) -> Result<Option<Amount>, TableError> {
         if self.is_checked() && self.list_cells(name).any(|(_, cell)| cell.shows_other_text) {
             let reason = "the cell's format shows a text that may be a scale or another currency; expected a plain number, or the chain's currency code";
             return Err(self.create_cell_error(name, reason));

@@ -74,16 +74,20 @@ impl<'a> Workbook<'a> {
         sheets.retain(|sheet| {
             sheet.typ == SheetType::WorkSheet && sheet.visible == SheetVisible::Visible
         });
-        let mut names = Vec::new();
+        let mut matches = Vec::new();
         for sheet in sheets {
             for record in self.list_records(&sheet.name, HashMap::new())?.take(HEADER_SEARCH_COUNT)
             {
-                if schema.is_header(&record?) {
-                    names.push(sheet.name.clone());
+                if let Some(rank) = schema.match_header(&record?) {
+                    matches.push((rank, sheet.name.clone()));
                     break;
                 }
             }
         }
+        // A summary by payer has a `limit` too.
+        let max_rank = matches.iter().map(|row| row.0).max();
+        let rows = matches.into_iter().filter(|row| Some(row.0) == max_rank);
+        let mut names = Vec::from_iter(rows.map(|row| row.1));
         if let [first, second, ..] = &names[..] {
             return Err(TableError::File(format!(
                 "the sheets {first:?} and {second:?} both have a header; delete or hide one"

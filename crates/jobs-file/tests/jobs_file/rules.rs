@@ -315,11 +315,45 @@ fn the_heading_of_an_amount_may_name_the_currency_of_the_chain() {
         let text = format!("job_id,beneficiary,{heading},step_limit,input\nj,p,9,9,5");
         read_file(text, &create_options("EUR", &[], &[]))
     };
-    for heading in ["Limit (EUR)", "limit_eur", "Limit in EUR"] {
+    for heading in ["Limit (EUR)", "limit_eur", "Limit in EUR", "Limit in €"] {
         assert_eq!(read_heading(heading), read_rows("j,p,9,9,5"), "{heading}");
     }
-    for heading in ["Limit (USD)", "Limit (EUR m)", "Limit (EUR %)", "Limit (kEUR)"] {
+    for heading in [
+        "Limit (USD)",
+        "Limit (EUR m)",
+        "Limit (EUR %)",
+        "Limit (kEUR)",
+        "Limit in $",
+        "Limit in k€",
+        "Limit in %",
+    ] {
         assert_refused(read_heading(heading), "line 1");
+    }
+}
+
+#[test]
+fn a_declaration_ignores_only_the_column_that_it_names() {
+    let read_payer = |headings: &str, cells: &str, ignored: &str| {
+        let text =
+            format!("job_id,beneficiary,limit,step_limit,input,{headings}\nj,p,9,9,5,{cells}");
+        read_file(text, &create_options("EUR", &[], &[ignored])).map(|jobs| jobs[0].payer.clone())
+    };
+    for (headings, cells, ignored, expected) in [
+        ("Payer,Payer #", "nord,17", "Payer #", Ok(Some("nord"))),
+        ("Payer,Payer #", "nord,17", "Payer", Ok(Some("17"))),
+        ("Payer,payer", "nord,sued", "payer", Ok(Some("nord"))),
+        ("Payer", "nord", "payer", Ok(None)),
+        ("Premium (%)", "17", "premium", Ok(None)),
+        ("Payer,Payer #", "nord,17", "payer #", Err(())),
+        ("Payer", "nord", "Payer #", Err(())),
+    ] {
+        let result = read_payer(headings, cells, ignored);
+        match expected {
+            Ok(payer) => assert_eq!(result.unwrap().as_deref(), payer, "{headings} {ignored}"),
+            Err(()) => {
+                assert!(result.unwrap_err().contains("exact heading"), "{headings} {ignored}")
+            }
+        }
     }
 }
 

@@ -275,6 +275,12 @@ fn exactly_one_visible_sheet_has_the_header() {
     let workbook = create_workbook(&[("visible", notes), ("hidden", table), ("visible", table)]);
     assert_eq!(read_bytes(workbook), read_csv("j,p,9,9,5"));
     assert_refused(read_bytes(create_workbook(&[("visible", table); 2])), "both have a header");
+    let summary = format_sheet(&[["payer", "limit"], ["nord", "9"]]);
+    let workbook = create_workbook(&[("visible", summary.as_bytes()), ("visible", table)]);
+    assert_eq!(read_bytes(workbook), read_csv("j,p,9,9,5"));
+    let misspelled = format_sheet(&[["job", "beneficiary", "limit"], ["k", "p", "9"]]);
+    let workbook = create_workbook(&[("visible", table), ("visible", misspelled.as_bytes())]);
+    assert_refused(read_bytes(workbook), "both have a header");
     assert_refused(read_bytes(create_workbook(&[("visible", notes)])), "no header row");
     assert_refused(read_bytes(b"\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1"), "save it as .xlsx");
 }
