@@ -2,6 +2,7 @@
 
 from decimal import Decimal
 
+import pandas as pd
 import pytest
 from conftest import TIMEOUT_S, create_job
 
@@ -38,3 +39,17 @@ def test_returned_payment_is_repaid_within_its_limit(client, devnet, tmp_path):
     assert verify_policy_evidence(bundle, genesis_path).transfers == statement.transfers
     with pytest.raises(errors.VerificationError):
         verify_policy_evidence(bundle[:-1], genesis_path)
+
+
+@pytest.mark.parametrize("unit", ["ms", "us", "ns"])
+def test_a_filtered_frame_with_timestamps_is_a_table_of_replies(client, tmp_path, unit):
+    def reconcile_frame(time):
+        frame = pd.DataFrame({"payment_id": ["a", "b", "c", "d"], "status": "paid"})
+        frame["booking_date"] = pd.Series([time] * 4, dtype=f"datetime64[{unit}]")
+        frame.iloc[[0, 1, 3]].to_parquet(tmp_path / "replies.parquet")
+        return client.reconcile_payments(tmp_path / "replies.parquet")
+
+    summary = reconcile_frame("2026-03-01 23:59")
+    assert [row.reference for row in summary.unmatched] == ["a", "b", "d"]
+    with pytest.raises(errors.InvalidInputError, match=r"2200-03-01.*today or an earlier date"):
+        reconcile_frame("2200-03-01 23:59")

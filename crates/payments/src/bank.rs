@@ -24,10 +24,22 @@ const SCHEMA: Schema = Schema {
         ("address_town", "town"),
         ("address_town", "city"),
         ("address_country", "country"),
+        ("address_street", "street_name"),
+        ("address_street", "street_address"),
+        ("address_postcode", "zip_code"),
+        ("bic", "bic_code"),
+        ("bic", "bic_swift"),
+        ("bic", "bic_swift_code"),
+        ("bic", "swift"),
+        ("bic", "swift_code"),
+        ("bic", "swift_bic"),
+        ("bic", "swift_bic_code"),
     ],
     currency: None,
     declarations: ColumnDeclarations { mappings: Vec::new(), ignored_headings: Vec::new() },
 };
+/// Release 0.6.0 had only the first aliases.
+const RECORDED_ALIAS_COUNT: usize = 7;
 /// Far above any legal name. A pain.001 file holds its first [`MAX_NAME_LENGTH`] characters.
 const MAX_TEXT_BYTES: usize = 1024;
 const MAX_POSTCODE_LENGTH: usize = 16;
@@ -122,7 +134,10 @@ impl BankDetails {
         };
         match rules {
             DetailRules::Current => read_table(input, &SCHEMA, add_row),
-            DetailRules::Recorded => read_recorded_table(input, &SCHEMA, add_row),
+            DetailRules::Recorded => {
+                let aliases = &SCHEMA.aliases[..RECORDED_ALIAS_COUNT];
+                read_recorded_table(input, &Schema { aliases, ..SCHEMA }, add_row)
+            }
             DetailRules::Migrated => {
                 read_recorded_table(input, &Schema { aliases: &[], ..SCHEMA }, add_row)
             }

@@ -7,6 +7,9 @@ use gerdt_types::{
 use serde::Serialize;
 use std::collections::BTreeSet;
 
+/// What a beneficiary keeps of a reinstated payment, whatever its amount.
+const WHOLE_AMOUNT: Amount = Amount(u64::MAX);
+
 #[derive(
     Clone,
     Copy,
@@ -96,6 +99,8 @@ struct Answers<'a> {
     first_return_date: Option<Option<u32>>,
     last_booking_date: Option<u32>,
     last_rejection_date: Option<u32>,
+    /// That of the latest report in which the bank accepts it, or calls it paid.
+    last_confirmation_date: Option<u32>,
     last_acceptance_date: Option<u32>,
     /// The date of the owner's latest declaration, and the most that the beneficiary has by that.
     declaration: Option<(u32, Amount)>,
@@ -134,13 +139,19 @@ impl<'a> Answers<'a> {
             }
             BankAnswer::Unpaid => self.add_declaration(date, Amount::ZERO),
             BankAnswer::PartlyPaid(kept_amount) => self.add_declaration(date, kept_amount),
-            BankAnswer::Reinstated => self.add_declaration(date, Amount(u64::MAX)),
+            BankAnswer::Reinstated => self.add_declaration(date, WHOLE_AMOUNT),
         }
         if reply.answer != BankAnswer::Accepted {
             self.release_reason = self.release_reason.max(reason);
         }
-        if !matches!(reply.answer, BankAnswer::Rejected | BankAnswer::UnclearRejection) {
-            self.last_booking_date = self.last_booking_date.max(date);
+        match reply.answer {
+            BankAnswer::Rejected | BankAnswer::UnclearRejection => {}
+            BankAnswer::Accepted | BankAnswer::FilePaid | BankAnswer::Paid
+                if reply.booking_ids.is_empty() =>
+            {
+                self.last_confirmation_date = self.last_confirmation_date.max(date);
+            }
+            _ => self.last_booking_date = self.last_booking_date.max(date),
         }
         self.has_answer = true;
     }
@@ -180,6 +191,11 @@ impl<'a> Answers<'a> {
             || self.last_rejection_date.is_some_and(|date| Some(date) < self.last_acceptance_date);
         match (self.declaration, self.first_return_date, self.debits) {
             (Some((date, _)), ..) if Some(date) < self.last_booking_date => BankStatus::Conflict,
+            (Some((date, kept_amount)), ..)
+                if kept_amount < WHOLE_AMOUNT && Some(date) < self.last_confirmation_date =>
+            {
+                BankStatus::Conflict
+            }
             (Some((_, Amount::ZERO)), ..) => BankStatus::Returned,
             (Some((date, _)), ..) if Some(date) < self.last_rejection_date => BankStatus::Conflict,
             (Some(_), ..) => BankStatus::Paid,

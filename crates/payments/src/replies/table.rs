@@ -2,19 +2,20 @@
 
 use super::entry::{BankEntry, Money, normalize_reference, parse_booking_date};
 use super::reason::ReasonInformation;
-use gerdt_jobs_file::{Schema, TableError, parse_amount, read_table};
+use gerdt_jobs_file::{Schema, TableError, read_table};
 use gerdt_types::BankAnswer;
 use jiff::{Timestamp, tz::Offset};
 
 /// No time zone has a later date than this one.
 const LATEST_UTC_OFFSET: Offset = Offset::constant(14);
 /// Those from `job_id` on are not read. They are the payment file's, from which a table can be made.
-const SUPPLEMENTARY_COLUMNS: [&str; 12] = [
+const SUPPLEMENTARY_COLUMNS: [&str; 13] = [
     "reason",
     "booking_date",
     "kept_amount",
     "amount",
     "currency",
+    "payout",
     "job_id",
     "beneficiary",
     "run_id",
@@ -30,7 +31,7 @@ pub(super) fn parse_table(bytes: &[u8]) -> Result<Vec<BankEntry>, TableError> {
         required: &["payment_id", "status"],
         supplementary: &SUPPLEMENTARY_COLUMNS,
         refuses_other_columns: true,
-        aliases: &[("reason", "reason_code"), ("amount", "payout")],
+        aliases: &[("reason", "reason_code")],
         ..Schema::default()
     };
     let mut entries = Vec::new();
@@ -38,7 +39,7 @@ pub(super) fn parse_table(bytes: &[u8]) -> Result<Vec<BankEntry>, TableError> {
     let now = LATEST_UTC_OFFSET.to_datetime(Timestamp::now());
     let today = parse_booking_date(&now.date().to_string());
     read_table(bytes, &schema, |row| {
-        let kept_amount = row.parse_optional("kept_amount", parse_amount)?;
+        let kept_amount = row.parse_amount("kept_amount")?;
         let answer = row.parse_required("status", |text| {
             match (&*text.to_ascii_lowercase(), kept_amount) {
                 ("partly_paid", Some(amount)) => Ok(BankAnswer::PartlyPaid(amount)),
@@ -55,7 +56,7 @@ pub(super) fn parse_table(bytes: &[u8]) -> Result<Vec<BankEntry>, TableError> {
         let payment_id = normalize_reference(Some(row.parse_required("payment_id", str::parse)?));
         let reason = row.parse_optional("reason", str::parse::<String>)?;
         let currency = row.parse_optional("currency", str::parse::<String>)?;
-        let amount = row.parse_optional("amount", parse_amount)?;
+        let amount = row.parse_amount("amount")?.or(row.parse_amount("payout")?);
         let amount = amount.map(|amount| Money { currency, value: amount.to_string() });
         let booking_date = row.parse_optional_date("booking_date", |text| {
             let date = parse_booking_date(text).filter(|&date| Some(date) <= today);

@@ -465,3 +465,24 @@ fn a_name_may_be_longer_than_an_id() {
         assert!(read_name(&name).is_err(), "{name}");
     }
 }
+
+#[test]
+fn common_headings_of_bank_details_are_read_except_for_a_run_of_release_0_6_0() {
+    use gerdt_payments::DetailRules::{Current, Recorded};
+    let read_account = |headings: &str, cells: &str, rules| {
+        let text = format!(
+            "beneficiary,name,iban,city,country{headings}\np,A,DE89370400440532013000,Bonn,DE{cells}"
+        );
+        BankDetails::read_with_rules(text.as_bytes(), rules)
+            .unwrap()
+            .get_account("p")
+            .unwrap()
+            .clone()
+    };
+    let cells = ",COBADEFFXXX,Markt 1,53111";
+    let expected = read_account(",bic,address_street,address_postcode", cells, Current);
+    for headings in [",BIC code,Street name,Zip code", ",SWIFT/BIC,Street address,ZIP-Code"] {
+        assert_eq!(read_account(headings, cells, Current), expected, "{headings}");
+        assert_eq!(read_account(headings, cells, Recorded), read_account("", "", Current));
+    }
+}

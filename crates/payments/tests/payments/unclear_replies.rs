@@ -288,10 +288,26 @@ fn a_table_has_no_unread_column_that_could_change_its_answer() {
             [Conflict, Unanswered, Unanswered],
         );
     }
+    for cells in ["0.10,0.02", "0.02,"] {
+        let table = create_table("payout,amount", cells);
+        assert_unmatched(&table, "expected 0.10 EUR", [Conflict, Unanswered, Unanswered]);
+    }
+    assert_statuses(&[create_table("payout,amount", "0.10,")], [Returned, Unanswered, Unanswered]);
     for heading in ["Betrag", "Remark", "Date"] {
         let error = parse_file(&create_table(heading, "2")).unwrap_err().to_string();
         assert!(error.contains(&format!("unknown column {heading:?}")), "{error}");
     }
+}
+
+#[test]
+fn a_table_has_the_amounts_of_a_payment_file_in_a_currency_with_three_decimals() {
+    gerdt_types::AmountFormat::for_currency("KWD").unwrap().run_scoped(|| {
+        let id = &create_run().ids[0];
+        let header = "payment_id,status,booking_date,payout,kept_amount";
+        parse_file(&format!("{header}\n{id},partly_paid,2026-03-01,250.000,20.125\n")).unwrap();
+        let text = format!("{header}\n{id},paid,2026-03-01,\"250,000\",\n");
+        assert!(parse_file(&text).unwrap_err().to_string().contains("decimal mark"));
+    });
 }
 
 #[test]
@@ -341,6 +357,34 @@ fn a_later_rejection_contradicts_only_a_declaration_that_something_is_paid() {
         let declaration =
             format!("payment_id,status,booking_date\n{},{status},2026-02-28\n", ids[0]);
         assert_statuses(&[declaration, rejection.clone()], [expected, Accepted, Accepted]);
+    }
+}
+
+#[test]
+fn a_later_status_contradicts_only_a_declaration_that_something_is_unpaid() {
+    let TestRun { message_id, ids, .. } = &create_run();
+    let reports = [
+        create_status_report(message_id, "ACSC", &[]),
+        create_status_report(message_id, "PART", &[(&ids[0], "ACCP")]),
+        create_status_report(message_id, "PART", &[(&ids[0], "ACSC")]),
+    ];
+    for (cells, expected) in
+        [("reinstated,", Paid), ("partly_paid,0.04", Conflict), ("unpaid,", Conflict)]
+    {
+        let declaration =
+            format!("payment_id,status,kept_amount,booking_date\n{},{cells},2026-02-28\n", ids[0]);
+        for report in &reports {
+            let mut run = create_run();
+            for text in [&declaration, report] {
+                run.import_file(text, false);
+            }
+            assert_eq!(run.list_statuses()[0], expected, "{cells} {report}");
+            run.import_file(
+                &create_dated_statement(false, 1, &[(Debit(&ids[0], 10), Some(7))]),
+                false,
+            );
+            assert_eq!(run.list_statuses()[0], Conflict, "a later debit after {cells}");
+        }
     }
 }
 
