@@ -33,7 +33,7 @@ pub struct JobFacts {
     pub content_key: PaidKey,
     /// The `content_key` of the job with its beneficiary normalized.
     pub normalized_content_key: PaidKey,
-    /// The `content_key` that releases up to 0.5.0 gave the same row of a built-in workload.
+    /// The `content_key` that an earlier release gave the same row, if it read another input from it.
     pub released_content_key: Option<PaidKey>,
     /// The key of the policy and period, and their aggregate limit.
     pub policy: Option<(PaidKey, Amount)>,
@@ -78,10 +78,11 @@ impl JobFacts {
             priority: _,
         } = spec;
         let normalized_id = normalize_id(name);
-        let reading = match (dataset, arguments.as_slice()) {
+        let hash_reading = |input: &[u8]| match (dataset, arguments.as_slice()) {
             (None, []) => hash_value("reading", &(input, data)),
             _ => hash_value("command", &(input, data, dataset, arguments)),
         };
+        let reading = hash_reading(input);
         let suffix = normalized_id.char_indices().nth_back(ID_SUFFIX_LENGTH - 1);
         let id_prefix = &normalized_id[..suffix.map_or(0, |(offset, _)| offset)];
         let content_group = hash_value("paid data", &(data, dataset));
@@ -97,6 +98,11 @@ impl JobFacts {
         let released_reading = Workload::from_job_spec(spec).map(|workload| {
             let spec = workload.create_released_spec(String::new(), String::new(), *limit);
             hash_value("reading", &(spec.input, spec.data))
+        });
+        // Releases up to 0.6.0 trimmed every input of a jobs file.
+        let released_reading = released_reading.or_else(|| {
+            let trimmed = str::from_utf8(input).ok()?.trim();
+            (trimmed.len() < input.len()).then(|| hash_reading(trimmed.as_bytes()))
         });
         Self {
             index,

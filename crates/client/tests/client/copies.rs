@@ -124,6 +124,19 @@ async fn a_paid_id_in_another_notation_needs_an_answer_within_its_event() {
 }
 
 #[tokio::test]
+async fn an_input_that_an_earlier_release_has_trimmed_is_recognized() {
+    let exchange = Exchange::start(create_genesis()).await;
+    let create_request = |name, input: &str| {
+        let mut request = create_named_night(name, 1, &[100]);
+        request.jobs[0].input = input.into();
+        request
+    };
+    pay_batch(&exchange, &create_request("night", "d 7")).await;
+    exchange.settle_batch(&create_request("copy", "d 7 \u{a0} ")).await.unwrap();
+    exchange.assert_stops("copy", EQUAL_JOB).await;
+}
+
+#[tokio::test]
 async fn a_workload_that_an_earlier_release_has_paid_is_recognized() {
     let (exchange, workload) = (Exchange::start(create_genesis()).await, Workload::default());
     let create_request = |name, create_spec: fn(&Workload, _, _, _) -> JobSpec| {
