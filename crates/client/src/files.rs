@@ -158,6 +158,7 @@ fn is_key_file(path: &Path) -> bool {
 fn write_secret(path: &Path, prefix: &str, secret: &[u8; 32]) -> Result<(), FileError> {
     let line = format!("{prefix}{}\n", hex::encode(secret));
     write_atomically(path, |file| file.write_all(line.as_bytes()), NamedTempFile::persist_noclobber)
+        .map_err(|error| FileError::new(path, error))
 }
 
 /// An output file that appears complete or not at all, with mode 0600.
@@ -199,12 +200,20 @@ impl<'a> AtomicFile<'a> {
         write_content: impl FnOnce(&mut dyn Write) -> io::Result<()>,
     ) -> Result<(), FileError> {
         write_atomically(self.path, write_content, NamedTempFile::persist)
+            .map_err(|error| FileError::new(self.path, error))
     }
 
-    /// Like [`Self::commit`], but fails if the path exists.
-    pub fn commit_new(self, content: &[u8]) -> Result<(), FileError> {
+    /// Like [`Self::commit`], but keeps an existing file. Returns whether it has written one.
+    /// Either way, the path is durable afterwards.
+    pub fn commit_new(self, content: &[u8]) -> Result<bool, FileError> {
         let write_content = |file: &mut dyn Write| file.write_all(content);
-        write_atomically(self.path, write_content, NamedTempFile::persist_noclobber)
+        match write_atomically(self.path, write_content, NamedTempFile::persist_noclobber) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                sync_parent_directory(self.path).map(|()| false)
+            }
+            result => result.map(|()| true),
+        }
+        .map_err(|error| FileError::new(self.path, error))
     }
 }
 
@@ -212,18 +221,18 @@ fn write_atomically<'a>(
     path: &'a Path,
     write_content: impl FnOnce(&mut dyn Write) -> io::Result<()>,
     persist_file: fn(NamedTempFile, &'a Path) -> Result<File, PersistError>,
-) -> Result<(), FileError> {
-    let write_file = || -> io::Result<()> {
-        let directory = get_parent_directory(path);
-        // `tempfile` creates files with mode 0600.
-        let mut writer = io::BufWriter::new(NamedTempFile::new_in(directory)?);
-        write_content(&mut writer)?;
-        let file = writer.into_inner()?;
-        file.as_file().sync_all()?;
-        persist_file(file, path)?;
-        File::open(directory)?.sync_all()
-    };
-    write_file().map_err(|error| FileError::new(path, error))
+) -> io::Result<()> {
+    // `tempfile` creates files with mode 0600.
+    let mut writer = io::BufWriter::new(NamedTempFile::new_in(get_parent_directory(path))?);
+    write_content(&mut writer)?;
+    let file = writer.into_inner()?;
+    file.as_file().sync_all()?;
+    persist_file(file, path)?;
+    sync_parent_directory(path)
+}
+
+fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    File::open(get_parent_directory(path))?.sync_all()
 }
 
 /// Returns the directory that contains `path`, which is `.` for a bare file name.

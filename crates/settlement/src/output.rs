@@ -48,16 +48,15 @@ impl<'a> PaymentOutput<'a> {
         };
         // A rename is unconditional, so exports take turns from the last read until after it.
         let lock = has_replaceable_file()?.then(|| OutputLock::lock_output(path)).transpose()?;
-        let result = match lock.is_some() && has_replaceable_file()? {
-            true => file.commit(|output| output.write_all(content)),
-            false => file.commit_new(content),
-        };
+        if lock.is_some() && has_replaceable_file()? {
+            return file.commit(|output| output.write_all(content)).map(|()| true);
+        }
+        let is_written = file.commit_new(content)?;
         // An earlier or concurrent export of the run may have written the same bytes.
-        result.map(|()| true).or_else(|error| match read_existing(path)? {
-            Some(existing) if existing == content => Ok(false),
-            Some(existing) if !is_replaceable(&existing) => Err(create_conflict_error(path)),
-            _ => Err(error),
-        })
+        if !is_written && read_existing(path)?.as_deref() != Some(content) {
+            return Err(create_conflict_error(path));
+        }
+        Ok(is_written)
     }
 }
 

@@ -1,6 +1,7 @@
-//! Nodes whose standard output and error block or fail, and how a node reports a panic.
+//! Nodes whose standard output and error block or fail, how a node reports a panic, and an
+//! export whose disk fails.
 
-use crate::support::{TIMEOUT, TestNetwork, wait_until};
+use crate::support::{TIMEOUT, TestNetwork, compile_preload_library, wait_until};
 use gerdt_client::ReportRow;
 use gerdt_devnet::DevnetOptions;
 use gerdt_types::Parameters;
@@ -186,4 +187,25 @@ async fn a_backup_with_files_of_different_times_ends_with_an_error_line_and_the_
     let line = wait_for_error_line(command.stderr(Stdio::piped()).spawn().unwrap()).await;
     assert!(line.contains("delete the data directory"), "{line}");
     assert!(line.contains("`consensus/`"), "{line}");
+}
+
+#[tokio::test]
+async fn an_export_fails_until_the_name_of_its_file_is_durable() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    let library_path = network.get_file_path("fail_directory_sync.so");
+    compile_preload_library(&library_path).await;
+    fs::write(network.get_file_path("jobs.csv"), "job_id,beneficiary,limit,steps\na,b,1,100000\n")
+        .unwrap();
+    network.run_command("batch submit jobs.csv --batch-id night").await;
+    network.run_command("batch wait night").await;
+    fs::create_dir_all(network.get_file_path("out/fail_sync")).unwrap();
+    let arguments = "payment export night --run-id run --output out/payments.csv";
+    for _ in 0..2 {
+        let mut command = network.create_command(arguments);
+        let output = command.env("LD_PRELOAD", &library_path).output().await.unwrap();
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && message.contains("os error 5"), "{message}");
+    }
+    network.run_command(arguments).await;
 }

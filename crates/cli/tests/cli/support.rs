@@ -222,6 +222,15 @@ pub async fn run_json<T: DeserializeOwned>(directory: &Path, arguments: &str) ->
     serde_json::from_str(&run_command(directory, &format!("{arguments} --json")).await).unwrap()
 }
 
+/// Builds `library_path` from the C file of this directory that has its stem.
+pub async fn compile_preload_library(library_path: &Path) {
+    let directory = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli"));
+    let source_path = directory.join(library_path.file_name().unwrap()).with_extension("c");
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o"]).arg(library_path).arg(source_path);
+    assert!(compiler.status().await.unwrap().success());
+}
+
 /// Polls `condition` until it holds.
 pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
     let deadline = time::Instant::now() + TIMEOUT;

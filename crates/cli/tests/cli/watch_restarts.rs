@@ -82,10 +82,7 @@ fn read_stored_height(directory: &Path) -> u64 {
 async fn watch_reads_while_a_write_of_the_height_file_blocks() {
     let (network, directory) = start_network().await;
     let (directory, library_path) = (directory.path(), directory.path().join("stall_writes.so"));
-    let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/stall_writes.c");
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", source_path, "-o"]).arg(&library_path);
-    assert!(compiler.status().await.unwrap().success());
+    crate::support::compile_preload_library(&library_path).await;
     let requested_height = Arc::new(AtomicU64::new(0));
     let shared_height = requested_height.clone();
     network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
