@@ -92,7 +92,7 @@ impl BlockerSource<'_> {
         blockers.extend(self.create_task(
             Some(&unreleased),
             "unverified job(s) stay unpaid until they are released.",
-            "Check them with `gerdt batch run-local`, then run `gerdt payment release --unverified`.",
+            "Check them with `gerdt evidence rerun`, then run `gerdt payment release --unverified`.",
         ));
         blockers.extend(self.create_task(
             self.overview.payments.get(&PaymentState::Ambiguous),

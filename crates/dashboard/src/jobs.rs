@@ -229,10 +229,7 @@ fn describe_job(job: &Job, snapshot: &BatchSnapshot) -> String {
         };
     }
     match (job.status, job.lease, job.window_deadline_height) {
-        (JobStatus::Aborted, ..) if job.claim_count > 0 => {
-            "aborted, because nobody decided the void challenge of a barred key".to_owned()
-        }
-        (JobStatus::Aborted, ..) => "aborted by its owner".to_owned(),
+        (JobStatus::Aborted, ..) => job.describe_status(),
         (JobStatus::Queued, ..) => "awaits an executor".to_owned(),
         (JobStatus::Leased, Some(lease), _) => {
             format!("lease ends in {} blocks", lease.deadline_height.saturating_sub(height))

@@ -106,3 +106,42 @@ impl BatchRecords {
         progress
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::summary::BatchSummary;
+    use gerdt_client::BatchState;
+    use serde_json::{from_value, json};
+
+    #[test]
+    fn a_batch_with_a_job_that_the_ledger_has_aborted_is_not_settled() {
+        let digest = "00".repeat(32);
+        let spec = json!({
+            "name": "night", "job_count": 1, "total_limit": "1.00", "jobs_digest": digest,
+            "verifiers": [], "machine_version": 5,
+        });
+        let batch = json!({
+            "owner": digest, "spec": spec, "created_height": 1, "added_count": 1, "settled_count": 1,
+            "escrow": "0.00", "total_payout": "0.00", "end_index": 1, "allows_late_close": false,
+        });
+        let job = json!({
+            "status": "aborted", "added_height": 1, "claim_count": 2, "eliminated_claim_count": 0,
+            "void_claim_count": 1, "bond": "0.00", "full_extension_price": "0.00", "extension_count": 0,
+        });
+        let records = BatchRecords {
+            fetch_time: Instant::now(),
+            height: 9,
+            header: BatchHeader {
+                number: 0,
+                batch: from_value(batch).unwrap(),
+                first_attempt: None,
+            },
+            jobs: vec![(JobId { batch: 0, index: 0 }, from_value(job).unwrap())].into(),
+            block_times: BTreeMap::new(),
+        };
+        let summary = BatchSummary::new(&records, Default::default());
+        assert_eq!((summary.state, summary.aborted_count), (BatchState::Aborted, 1));
+        assert!(records.jobs[0].1.describe_status().contains("void challenge"));
+    }
+}

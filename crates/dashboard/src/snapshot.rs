@@ -4,7 +4,7 @@ use crate::{error::ApiError, records::BatchRecords, runs::RunView};
 use axum::http::StatusCode;
 use gerdt_client::{Client, ClientError, Payment, PaymentState, SubmissionState, WaitReason};
 use gerdt_payments::{EventHistory, JobFacts, JobOutcome};
-use gerdt_types::{Amount, Batch, BatchNumber, Job, JobSpec, JobStatus, tables::ExecutionCounts};
+use gerdt_types::{Amount, Batch, BatchNumber, Job, JobSpec, JobStatus};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -48,6 +48,9 @@ pub struct JobView<'a> {
 /// The result of a lookup.
 pub struct BatchPayments {
     pub history: EventHistory,
+    /// The added jobs and the abort of each of the owner's batches, which have no sequence number.
+    /// Any batch can change a policy's limit.
+    batch_versions: Vec<(u32, bool)>,
     /// In the order of the jobs.
     pub rows: Vec<Payment>,
     /// Oldest first.
@@ -224,58 +227,39 @@ impl BatchSnapshot {
         previous: Option<&Self>,
     ) -> Result<Arc<BatchPayments>, ClientError> {
         let (number, batch) = (self.records.header.number, self.get_batch());
-        let sequence = client.fetch_payment_sequence(batch.owner).await?;
-        let valid_payments = match previous.and_then(|row| row.payments.as_ref()) {
-            Some(payments)
-                if (payments.history.sequence, payments.rows.len())
-                    == (sequence, self.specs.len())
-                    && are_other_batches_current(client, &payments.history).await? =>
-            {
-                Some(payments)
+        let batches = client.fetch_batches(batch.owner).await?.value.into_iter();
+        let batch_versions =
+            Vec::from_iter(batches.map(|(_, batch)| (batch.added_count, batch.is_aborted())));
+        let payments = (previous.and_then(|row| row.payments.as_ref()))
+            .filter(|payments| payments.rows.len() == self.specs.len());
+        if let Some(payments) = payments
+            && previous.is_some_and(|row| row.has_equal_jobs(&self.records))
+            && payments.history.sequence == client.fetch_payment_sequence(batch.owner).await?
+            && payments.batch_versions == batch_versions
+            && !has_unsettled_attempts(&payments.history)
+        {
+            return Ok(payments.clone());
+        }
+        let mut history = payments.map(|payments| payments.history.clone());
+        let jobs = match &mut history {
+            Some(history) => {
+                let mut jobs = std::mem::take(&mut history.get_batch_mut().jobs);
+                (jobs.iter_mut().zip(self.iter_jobs()))
+                    .for_each(|(facts, view)| facts.set_progress(view.job));
+                jobs
             }
-            _ => None,
+            None => self.iter_jobs().map(create_facts).collect(),
         };
-        let history = match valid_payments {
-            Some(payments) if previous.is_some_and(|row| row.has_equal_jobs(&self.records)) => {
-                return Ok(payments.clone());
-            }
-            Some(payments) => {
-                let mut history = payments.history.clone();
-                let own_batch = history.get_batch_mut();
-                own_batch.is_aborted = batch.is_aborted();
-                let counts = client.scan_rows::<ExecutionCounts>(&number).await?.value.into_iter();
-                own_batch.execution_counts = counts.map(|(id, count)| (id.index, count)).collect();
-                for (facts, view) in own_batch.jobs.iter_mut().zip(self.iter_jobs()) {
-                    if facts.outcome == JobOutcome::Unsettled && view.job.has_ended() {
-                        *facts = create_facts(view);
-                    }
-                }
-                history
-            }
-            None => {
-                let jobs = self.iter_jobs().map(create_facts).collect();
-                client.fetch_history_of_jobs(batch.owner, number, jobs).await?
-            }
-        };
+        let history = client.fetch_history_of_jobs(batch.owner, number, jobs, history).await?;
         let runs = history.get_batch().runs.iter().map(RunView::new).collect();
-        Ok(Arc::new(BatchPayments { rows: history.list_payments(), runs, history }))
+        Ok(Arc::new(BatchPayments { rows: history.list_payments(), runs, history, batch_versions }))
     }
 }
 
-/// The other batches of the event get jobs, settle them and are aborted without a sequence number.
-async fn are_other_batches_current(
-    client: &Client,
-    history: &EventHistory,
-) -> Result<bool, ClientError> {
-    for (&number, known) in history.batches.iter().filter(|row| *row.0 != history.number) {
-        let batch = client.fetch_batch(number).await?;
-        if (known.is_aborted, known.jobs.len()) != (batch.is_aborted(), batch.added_count as usize)
-            || known.jobs.iter().any(|job| job.outcome == JobOutcome::Unsettled)
-        {
-            return Ok(false);
-        }
-    }
-    Ok(true)
+/// The event's other batches settle their jobs without a sequence number.
+fn has_unsettled_attempts(history: &EventHistory) -> bool {
+    let mut batches = history.batches.iter().filter(|row| *row.0 != history.number);
+    batches.any(|(_, batch)| batch.jobs.iter().any(|job| job.outcome == JobOutcome::Unsettled))
 }
 
 pub fn create_pending_error() -> ApiError {

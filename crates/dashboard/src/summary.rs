@@ -31,7 +31,7 @@ pub struct BatchSummary {
     pub job_count: u32,
     unsettled_count: usize,
     pub failed_count: usize,
-    aborted_count: usize,
+    pub aborted_count: usize,
     /// The jobs that were challenged.
     disputed_count: usize,
     total_limit: Amount,
@@ -88,6 +88,10 @@ impl BatchSummary {
             if job.eliminated_claim_count > 0 {
                 summary.fraud.add_job(payout);
             }
+        }
+        // The batch's row does not show the jobs that the ledger has aborted (W5).
+        if summary.state == BatchState::Settled && summary.aborted_count > 0 {
+            summary.state = BatchState::Aborted;
         }
         summary
     }

@@ -328,6 +328,17 @@ impl JobSpec {
 }
 
 impl Job {
+    /// Returns the status, with the cause of an abort.
+    pub fn describe_status(&self) -> String {
+        match (self.status, self.claim_count) {
+            (JobStatus::Aborted, 0) => "aborted by its owner".into(),
+            (JobStatus::Aborted, _) => {
+                "aborted, because nobody decided the void challenge of a barred key".into()
+            }
+            (status, _) => status.to_string(),
+        }
+    }
+
     /// Returns whether the job is final, failed or aborted.
     pub fn has_ended(&self) -> bool {
         self.settlement.is_some() || self.status == JobStatus::Aborted

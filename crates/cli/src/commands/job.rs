@@ -121,7 +121,7 @@ pub fn write_job(
     let JobDetails { spec, job, .. } = details;
     writeln!(output, "job          {}", spec.name)?;
     writeln!(output, "beneficiary  {}", spec.beneficiary)?;
-    writeln!(output, "status       {}", job.status)?;
+    writeln!(output, "status       {}", job.describe_status())?;
     writeln!(output, "height       {}", details.height)?;
     writeln!(output, "limit        {}", spec.limit)?;
     if let Some(settlement) = &job.settlement {

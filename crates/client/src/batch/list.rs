@@ -14,7 +14,7 @@ pub enum BatchState {
     /// Its submission was interrupted, or is still under way.
     Incomplete,
     Running,
-    /// Every job that was submitted is final or failed.
+    /// Every job that was submitted has ended. Only its report shows the jobs that the ledger has aborted.
     Settled,
     /// Some of its jobs will never be added. The others settle.
     Cancelled,

@@ -61,14 +61,17 @@ impl Client {
     }
 
     /// Like [`Client::fetch_payment_history`], for a caller that has read the batch's `jobs`.
+    /// It reuses the lookups of `previous`, an earlier history of those jobs.
     pub async fn fetch_history_of_jobs(
         &self,
         owner: AccountId,
         number: BatchNumber,
         jobs: Vec<JobFacts>,
+        previous: Option<EventHistory>,
     ) -> Result<EventHistory, ClientError> {
         let source = &mut LiveSource(self);
-        LogReader::open(source, self.get_chain_id(), owner).await?.read_history(number, jobs).await
+        let mut reader = LogReader::open(source, self.get_chain_id(), owner).await?;
+        reader.update_history(number, jobs, previous).await
     }
 
     /// See [`LogReader::add_current_limits`].

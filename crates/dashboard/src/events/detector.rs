@@ -26,6 +26,8 @@ const PAUSE_FACTOR: u32 = 10;
 /// A verified state can lag by this many blocks, which must not look like a missed cut-off.
 const MAX_LAG_BLOCKS: u64 = 20;
 const CONCURRENT_READ_COUNT: usize = 32;
+/// Release 0.6.0 cannot read a batch of a later machine version.
+const MAX_VERSION_OF_RELEASED_IDS: u32 = 4;
 
 #[derive(Clone)]
 pub struct Detector {
@@ -130,7 +132,11 @@ impl Detector {
             true => Some(self.create_end_event(&records, now_s)),
             false => self.create_cutoff_event(&records, now_s),
         });
-        Ok(self.log.append_events(events).await?)
+        match records.header.batch.spec.machine_version {
+            ..=MAX_VERSION_OF_RELEASED_IDS => self.log.append_released_events(events).await?,
+            _ => self.log.append_events(events).await?,
+        }
+        Ok(())
     }
 
     async fn fetch_fraud_events(

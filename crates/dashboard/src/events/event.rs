@@ -30,7 +30,7 @@ pub enum EventKind {
     /// Every job is final or failed. That says nothing about their verification or payment.
     #[serde(rename = "batch.settled")]
     BatchSettled(BatchSummary),
-    /// The batch was cancelled or aborted, and its other jobs have settled.
+    /// The batch was cancelled, or it or one of its jobs was aborted, and its other jobs have settled.
     #[serde(rename = "batch.withdrawn")]
     BatchWithdrawn(BatchSummary),
     /// The projected finish is after the cut-off, or nothing settles. It repeats every 30 minutes.
@@ -107,12 +107,13 @@ impl fmt::Display for Event {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let describe_summary = |row: &BatchSummary| {
             format!(
-                "{}: {} verified job(s) pay {}, {} are unverified, {} failed",
+                "{}: {} verified job(s) pay {}, {} are unverified, {} failed, {} are aborted",
                 row.batch_id,
                 row.verified.count,
                 row.verified.value,
                 row.unverified.count,
-                row.failed_count
+                row.failed_count,
+                row.aborted_count
             )
         };
         let describe_cutoff = |row: &CutoffData| {

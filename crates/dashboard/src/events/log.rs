@@ -202,7 +202,20 @@ impl EventLog {
     }
 
     /// Saves those of `events` that are new, in order.
-    pub(super) async fn append_events(&self, mut events: Vec<Event>) -> Result<(), FileError> {
+    pub(super) async fn append_events(&self, events: Vec<Event>) -> Result<(), FileError> {
+        self.append_lines(events, format_id_suffix(&self.source)).await
+    }
+
+    /// Like [`Self::append_events`], with the ids under which release 0.6.0 may have delivered them.
+    pub(super) async fn append_released_events(&self, events: Vec<Event>) -> Result<(), FileError> {
+        self.append_lines(events, String::new()).await
+    }
+
+    async fn append_lines(
+        &self,
+        mut events: Vec<Event>,
+        id_suffix: String,
+    ) -> Result<(), FileError> {
         let select_new = move |state: &LogState| {
             events.retain(|event| state.is_new(event));
             events
@@ -215,7 +228,7 @@ impl EventLog {
             let mut lines = Vec::new();
             for mut event in events.into_iter().filter(|event| state.is_new(event)) {
                 event.source.clone_from(&log.source);
-                let id_suffix = format_id_suffix(&log.source);
+                let id_suffix = id_suffix.clone();
                 serde_json::to_writer(&mut lines, &LogLine { event, id_suffix })?;
                 lines.push(b'\n');
             }

@@ -35,7 +35,12 @@ impl Webhook {
         // A redirection would turn the request into a GET, whose success would drop the event.
         let http =
             reqwest::Client::builder().no_proxy().redirect(Policy::none()).timeout(REQUEST_TIMEOUT);
-        let http = http.build().map_err(|error| FileError::new(secret_path, error))?;
+        // Plain HTTP needs no root certificates, and some firewalls require an agent.
+        let http = if url.scheme() == "https" { http } else { http.tls_certs_only([]) };
+        let http = http
+            .user_agent(concat!("gerdt/", env!("CARGO_PKG_VERSION")))
+            .build()
+            .map_err(|error| FileError::new(secret_path, error))?;
         Ok(Self { http, url, signer, cursor_path })
     }
 

@@ -36,6 +36,7 @@ async fn start_receiver(network: &TestNetwork, receiver: Arc<Mutex<Receiver>>) -
     let address = listener.local_addr().unwrap();
     let routes = axum::Router::new().fallback(async move |headers: HeaderMap, body: Bytes| {
         standardwebhooks::Webhook::new(SECRET).unwrap().verify(&body, &headers).unwrap();
+        assert!(headers["user-agent"].as_bytes().starts_with(b"gerdt/"));
         let mut receiver = receiver.lock();
         if receiver.events.len() >= receiver.capacity {
             receiver.refusal_count += 1;
@@ -86,9 +87,12 @@ async fn no_event_is_lost_across_a_kill_a_refusing_webhook_or_a_lost_log() {
     let count_events = |kind: &str| events.iter().filter(|event| event["type"] == kind).count();
     assert_eq!([count_events("fraud.proven"), count_events("batch.settled")], [fraud_count, 2]);
     assert_eq!(events[0]["type"], "fraud.proven");
+    assert!(last["id"].as_str().unwrap().starts_with("batch-settled-1-"), "{last}");
 
     receiver.lock().capacity = usize::MAX;
-    network.run_command(&format!("events {options} {webhook}")).await;
+    let mut command = network.create_command(&format!("events {options} {webhook}"));
+    command.env("SSL_CERT_FILE", "/dev/null").env_remove("SSL_CERT_DIR");
+    assert!(command.output().await.unwrap().status.success(), "HTTP needs no root certificate");
     let mut delivered = select_batch_events(std::mem::take(&mut receiver.lock().events));
     delivered.dedup();
     assert!(delivered.ends_with(&events), "{delivered:#?}");

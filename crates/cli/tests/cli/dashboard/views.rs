@@ -228,6 +228,59 @@ async fn cached_payments_and_events_follow_settlements_and_the_abort_of_a_settle
     }
 }
 
+#[tokio::test]
+async fn a_question_about_a_policy_that_arises_after_the_first_request_is_shown() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let mut network = TestNetwork::start(options).await;
+    let (_server, url) = start_dashboard(&network, &format_cutoff(7200)).await;
+    for (batch_id, payer) in [("first", "nord"), ("second", "sued")] {
+        let header = "job_id,beneficiary,limit,steps,payer,policy_id,period,aggregate_limit";
+        let row = format!("{batch_id},{payer}-client,0.20,100000,{payer},P,2027,0.25");
+        fs::write(network.get_file_path(&format!("{batch_id}.csv")), format!("{header}\n{row}\n"))
+            .unwrap();
+    }
+    network.run_command("settle first.csv --batch-id first --output paid.csv").await;
+    network.devnet.kill_nodes(|node| node.name == "executor-0").unwrap();
+    network.run_command("batch submit second.csv --batch-id second").await;
+    let fetch_rows = async || fetch_json(&url, "batches/1/payments").await["payments"].clone();
+    assert_eq!(fetch_rows().await[0]["state"], "unsettled");
+    network.devnet.start_nodes(|node| node.name == "executor-0").unwrap();
+    network.run_command("batch wait second").await;
+    wait_until("the job has settled", async || fetch_rows().await[0]["state"] != "unsettled").await;
+    let rows: Value = network.run_json("payment list second").await;
+    assert_eq!(rows[0]["state"], "ambiguous");
+    assert_eq!(fetch_rows().await, rows);
+}
+
+#[tokio::test]
+async fn a_recoverable_excess_follows_the_abort_of_another_event() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    let (_server, url) = start_dashboard(&network, &format_cutoff(7200)).await;
+    let settle_job = async |batch_id: &str, job_id: &str, aggregate_limit: &str, option: &str| {
+        let header = "job_id,beneficiary,limit,steps,policy_id,period,aggregate_limit";
+        let text = format!("{header}\n{job_id},acme,0.20,100000,P,2027,{aggregate_limit}\n");
+        fs::write(network.get_file_path("jobs.csv"), text).unwrap();
+        network.run_command(&format!("batch submit jobs.csv --batch-id {batch_id}{option}")).await;
+        network.run_command(&format!("batch wait {batch_id}")).await;
+    };
+    let wait_for_recoverable = async |expected: &str| {
+        let rows: Value = network.run_json("payment list lower").await;
+        assert_eq!(rows[0]["recoverable"], expected);
+        wait_until(&format!("the API shows {rows}"), async || {
+            fetch_json(&url, "batches/1/payments").await["payments"] == rows
+        })
+        .await;
+    };
+    settle_job("night", "a", "0.25", "").await;
+    network.run_command("payment export night --run-id run --output night.csv").await;
+    settle_job("lower", "a", "0.15", " --corrects night").await;
+    settle_job("higher", "b", "0.90", "").await;
+    wait_for_recoverable("0.00").await;
+    network.run_command("batch abort higher").await;
+    wait_for_recoverable("0.05").await;
+}
+
 /// Returns a network whose batch `night` has cut, corrected, partly paid and conflicting payments.
 async fn start_irregular_night() -> TestNetwork {
     let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
