@@ -2,7 +2,7 @@
 
 use crate::output;
 use anyhow::{Context as _, Result, bail};
-use gerdt_client::ClientConfig;
+use gerdt_client::{Client, ClientConfig};
 use gerdt_types::Height;
 use serde::Serialize;
 use std::{
@@ -32,6 +32,15 @@ impl Context {
 
     pub fn load_client_config(&self) -> Result<ClientConfig> {
         Ok(ClientConfig::load(self.get_config_path()?)?)
+    }
+
+    /// The operator's key, if the command has one, replaces the configured one as the credential.
+    pub fn create_operator_client(&self, operator_key_file: Option<&Path>) -> Result<Client> {
+        let mut config = self.load_client_config()?;
+        if let Some(path) = operator_key_file {
+            (config.key_file, config.account, config.signer) = (Some(path.into()), None, None);
+        }
+        Ok(config.create_client()?)
     }
 
     /// Prints `value` as JSON under `--json`, and otherwise calls `write_text`.

@@ -111,7 +111,12 @@ struct Rules {
 
 impl Command {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let client = context.load_client_config()?.create_client()?;
+        let client = context.create_operator_client(match &self {
+            Self::Approve { operator, .. } | Self::Withdraw(operator) => {
+                Some(&operator.operator_key_file)
+            }
+            Self::Show | Self::Propose(_) | Self::Review { .. } => None,
+        })?;
         let current = Rules::fetch(&client).await?;
         let saved_context = match self {
             Self::Withdraw(_) => SAVED_WITHDRAWAL_CONTEXT,

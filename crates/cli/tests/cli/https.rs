@@ -51,6 +51,24 @@ async fn night_settles_over_https_and_an_unverified_validator_is_refused() {
             assert!(!reason.contains('[') && reason.contains("line breaks"), "{error}");
         }
     }
+    let mut parameters = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+    parameters.not_after = rcgen::date_time_ymd(2020, 1, 1);
+    let key = rcgen::KeyPair::generate().unwrap();
+    network.write_file("expired.key", &key.serialize_pem());
+    network.write_file("expired.crt", &parameters.self_signed(&key).unwrap().pem());
+    for (name, check, expected) in [
+        ("local", "tls", "ok "),
+        ("local", "membership", "ok "),
+        ("expired", "tls", "failed "),
+        ("other", "membership", "warning "),
+    ] {
+        configure_tls(0, &format!("{name}.crt"), &format!("{name}.key"));
+        let arguments = "preflight validator --config nodes/validator-0/config.toml";
+        let output = create_command(network.get_directory(), arguments).output().await.unwrap();
+        let report = String::from_utf8(output.stdout).unwrap();
+        let line = report.lines().find(|line| line[8..].starts_with(check));
+        assert!(line.unwrap().starts_with(expected), "{name}: {report}");
+    }
     for (index, name) in ["local", "local", "local", "other"].into_iter().enumerate() {
         configure_tls(index, &format!("{name}.crt"), &format!("{name}.key"));
     }

@@ -72,6 +72,35 @@ async fn a_quorum_approves_a_parameter_and_a_cap_that_each_validator_has_measure
 }
 
 #[tokio::test]
+async fn an_operator_key_is_the_credential_of_its_commands() {
+    let options = DevnetOptions { executor_count: 0, watcher_count: 0, ..Default::default() };
+    let mut network = TestNetwork::create(options).await;
+    for index in 0..4 {
+        let path = network.get_file_path(&format!("nodes/validator-{index}/config.toml"));
+        let config = fs::read_to_string(&path).unwrap();
+        fs::write(path, config.replace("public_reads = true", "public_reads = false")).unwrap();
+    }
+    network.devnet.start_nodes(|_| true).unwrap();
+    wait_until("a proposal is written", async || {
+        let mut command =
+            network.create_command("rules propose --parameter min_bond=7.50 --output new");
+        command.output().await.unwrap().status.success()
+    })
+    .await;
+    fs::write(network.get_file_path("operator.toml"), "genesis = 'genesis.json'").unwrap();
+    let error = network.run_failing_command("rules show --config operator.toml").await;
+    assert!(error.contains("403"), "{error}");
+    let issuance = format!(
+        "account issue {} 5 --issuance-id a",
+        network.devnet.load_submitter().unwrap().get_account()
+    );
+    for command in ["rules approve new", "rules withdraw", "validator-set withdraw", &issuance] {
+        let key = "--operator-key-file nodes/validator-0/node.key";
+        network.run_command(&format!("{command} {key} --config operator.toml")).await;
+    }
+}
+
+#[tokio::test]
 async fn commands_use_the_changed_fee_and_bond() {
     let options = DevnetOptions { executor_count: 0, watcher_count: 0, ..Default::default() };
     let network = TestNetwork::start(options).await;
@@ -95,6 +124,23 @@ async fn commands_use_the_changed_fee_and_bond() {
         let output = network.create_command(&arguments).output().await.unwrap();
         let report = String::from_utf8(output.stdout).unwrap();
         assert!(!output.status.success() && report.contains(expected), "{report}");
+    }
+
+    for (amount, transfer_id, is_funded) in [("9000", "bond", false), ("5", "fee", true)] {
+        network
+            .run_command(&format!("bond deposit {amount} {key} --transfer-id {transfer_id}"))
+            .await;
+        // A preflight may ask a validator that lacks the deposit.
+        let expected = if is_funded {
+            "ok      account"
+        } else {
+            "balance of 10000.00, but verifier_bond is 10000.00"
+        };
+        wait_until(expected, async || {
+            let mut command = network.create_command("preflight watcher --config watch.toml");
+            String::from_utf8(command.output().await.unwrap().stdout).unwrap().contains(expected)
+        })
+        .await;
     }
 
     network.run_command(&format!("bond withdraw {key} --transfer-id out")).await;

@@ -273,6 +273,12 @@ async fn a_chain_of_release_0_6_0_continues_and_repeats_its_payment_files() {
             assert_eq!(read_file("repeated").unwrap(), read_file("history").unwrap(), "{name}");
         }
     }
+    let events = network.run_command("events --json --event-log rebuilt.jsonl").await;
+    assert!(events.contains(r#""id":"batch-settled-0""#), "{events}");
+    fs::write(network.get_file_path("local.csv"), "job_id,beneficiary,limit,steps\na,b,1,100000\n")
+        .unwrap();
+    let output = network.create_command("batch run-local local.csv").output().await.unwrap();
+    assert!(String::from_utf8(output.stderr).unwrap().contains("`evidence rerun` checks a stored"));
 }
 
 #[tokio::test]

@@ -19,7 +19,7 @@ pub struct Arguments {
     issuance_id: String,
     /// The validator's operator key. Its account pays the fee
     #[arg(long, value_name = "FILE")]
-    operator_key_file: PathBuf,
+    pub operator_key_file: PathBuf,
 }
 
 #[derive(Serialize)]

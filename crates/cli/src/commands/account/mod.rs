@@ -76,7 +76,10 @@ pub struct KeyArguments {
 
 impl Command {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let client = &context.load_client_config()?.create_client()?;
+        let client = &context.create_operator_client(match &self {
+            Self::Issue(arguments) => Some(&arguments.operator_key_file),
+            _ => None,
+        })?;
         let is_authorized = matches!(self, Self::AuthorizeWorker(_) | Self::AuthorizeSubmitter(_));
         if let Self::RevokeWorker { workers, force: false } = &self {
             validate_drained(client, &workers.keys).await?;

@@ -1,12 +1,14 @@
 //! `gerdt batch run-local`
 
 use super::{JobsFileArguments, report::print_report};
-use crate::{context::Context, currency::CurrencyArgument, progress::Progress};
+use crate::{
+    context::Context, currency::CurrencyArgument, output::print_message, progress::Progress,
+};
 use anyhow::Result;
 use gerdt_engine::Engine;
 use gerdt_jobs_file::JobsFileOptions;
 use gerdt_reference::execute_jobs_with_data;
-use gerdt_vm::MachineVersion;
+use gerdt_vm::{MACHINE_VERSION, MachineVersion};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -24,6 +26,11 @@ impl Arguments {
         let currency = self.currency.initialize_format(context)?;
         let options = JobsFileOptions { currency, ..JobsFileOptions::default() };
         let (list, files) = self.input.load_jobs(options, None, true)?;
+        if !context.json {
+            print_message(format_args!(
+                "machine version {MACHINE_VERSION}, as for a new batch; `evidence rerun` checks a stored one"
+            ));
+        }
         let progress = Progress::new("jobs executed", list.jobs.len() as u64);
         let engine = self.engine.unwrap_or_default();
         let run =

@@ -11,8 +11,10 @@ use gerdt_client::files::{load_config, load_genesis, read_consensus_key, read_ke
 use gerdt_client::{Client, Signer};
 use gerdt_types::tables::{Accounts, ActiveProtocolParameters, VerifierBonds};
 use gerdt_types::{AccountId, Amount, PublicKey, Role, ValidatorInfo};
+use gerdt_types::{PROTOCOL_VERSION, get_max_machine_version};
 use gerdt_validator::{SubprocessRunner, ValidatorConfig, get_next_key_path};
 use gerdt_worker::WorkerConfig;
+use reqwest::Url;
 use serde::Serialize;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
@@ -98,10 +100,9 @@ async fn check_node(report: &mut Report, path: &Path, role: NodeRole) -> Result<
     report.add_check("operator_key_file", machine::check_key_mode(&config.operator_key_file));
     report.add_check("rpc_address", machine::check_listener(config.rpc_address));
     if let Some(tls) = &config.tls {
-        report.add_check(
-            "tls",
-            tls.load_acceptor().map(|_| Finding::Passed("the key matches the certificate".into())),
-        );
+        let result = tls.load_acceptor().and_then(|_| tls.validate_period());
+        let detail = "the certificate is current, and the key matches it";
+        report.add_check("tls", result.map(|()| Finding::Passed(detail.into())));
     }
     report.add_check(
         "data_dir",
@@ -171,6 +172,10 @@ fn check_membership(
         ))
     } else if rpc_url.starts_with("https://") != config.tls.is_some() {
         Finding::Warning(format!("the scheme of {rpc_url} does not match the [tls] table"))
+    } else if let Some(tls) = &config.tls
+        && let Err(error) = tls.validate_host(Url::parse(rpc_url)?.host_str().unwrap_or(""))
+    {
+        Finding::Warning(format!("clients use {rpc_url}: {error}"))
     } else {
         Finding::Passed(format!("{name}, at {peer_address} and {rpc_url}"))
     })
@@ -196,10 +201,21 @@ async fn check_worker(report: &mut Report, path: &Path, role: Role) -> Result<()
         network::create_client(genesis, &config.validator_urls, height_file, Some(signer.clone()))
             .await?;
     if network::check_validators(report, &client, None).await {
+        report.add_check("protocol", check_protocol(client.fetch_status().await?.protocol_version));
         report
             .add_check("account", check_account(&client, &signer, role, enroller.is_some()).await);
     }
     Ok(())
+}
+
+/// The ledger registers only workers of its newest machine version.
+fn check_protocol(version: u32) -> Result<Finding> {
+    ensure!(
+        get_max_machine_version(version) == get_max_machine_version(PROTOCOL_VERSION),
+        "the chain is still at protocol version {version}: keep this worker on its release until \
+         version {PROTOCOL_VERSION} is active"
+    );
+    Ok(Finding::Passed(format!("version {version}")))
 }
 
 async fn check_account(
@@ -241,9 +257,22 @@ async fn validate_verifier_bond(
     let parameters = client.get_row::<ActiveProtocolParameters>(&()).await?.value;
     let required =
         parameters.unwrap_or(client.get_genesis().compute_protocol_parameters()).verifier_bond;
+    let fee = client.fetch_parameters().await?.min_fee_per_kib;
     ensure!(
-        bond.amount > Amount::ZERO || balance >= required,
-        "account {account} has a balance of {balance}, and verifier_bond is {required}"
+        bond.amount > Amount::ZERO || balance.0 >= required.0.saturating_add(fee.0),
+        "account {account} has a balance of {balance}, but verifier_bond is {required}, and the \
+         registration's fee at least {fee}"
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_fails_before_the_activation_of_its_protocol() {
+        assert!(check_protocol(PROTOCOL_VERSION).is_ok());
+        assert!(check_protocol(6).is_err_and(|error| error.to_string().contains("version 6")));
+    }
 }
