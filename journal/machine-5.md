@@ -39,7 +39,7 @@ comparison early, and it found neither the payout, the stack nor the times. Now 
 | The payout | It keeps its own buffer | As an ordinary file it would take a slab of 256 KiB from every job's heap |
 | The invalid flag in translated code | A `csrs` also writes the flag at bit 9. That never equals the cached flags, so the existing slow path traps | Leaving translated code at each `csrs` would do so for each inexact 128-bit operation |
 
-None of these rejected options was built or timed. The runtime grew from 19 to 24 KB.
+None of these rejected options was built or timed. The runtime grew from 19 to 25 KB.
 
 ### The working directory
 

@@ -99,7 +99,8 @@ struct file find_dataset_file(char *name);
 
 /* scratch.c */
 extern struct node *first_node;
-extern bool is_latest_time_observed;
+/* The value of `latest_time` when the program last read a status. */
+extern uint64_t observed_time;
 struct node *find_node(const char *name);
 struct node *create_node(const char *name, bool is_directory, unsigned mode);
 void advance_time(uint64_t *time);

@@ -19,6 +19,9 @@
 #define MAX_DESCRIPTOR_COUNT 1024
 #define PROCESS_ID 1
 #define FILE_MODE_MASK 022
+/* A time has its nanoseconds in these low bits, and its seconds above them. */
+#define NANOSECOND_BITS 29
+#define NANOSECOND_MASK ((1ul << NANOSECOND_BITS) - 1)
 
 /* crates/vm/src/runtime.rs describes each reason. */
 enum failure_reason {
@@ -93,6 +96,7 @@ long protect_memory(uintptr_t address, int protection);
 long advise_memory(uintptr_t address, size_t byte_count, int advice);
 
 /* scratch.c */
+extern uint64_t latest_time;
 void relocate_nodes(void);
 
 /* descriptors.c */

@@ -4,16 +4,17 @@
 _Static_assert(sizeof(struct node) <= PAGE_BYTES);
 
 struct node *first_node;
-bool is_latest_time_observed;
+uint64_t latest_time, observed_time;
 static uint32_t node_count;
 
-/* Makes `*time` later than every other time, and than any that the program has seen, in seconds. Consecutive writes
- * share one, so that it fits Fortran's 32 bits. The dataset's files and the clock have the time 0. */
+/* Makes `*time` later than every other time. It is a second later if the program may have seen the old one, and else
+ * a nanosecond, so that alternating writes do not add up to hours. The dataset's files have the time 0. */
 void advance_time(uint64_t *time) {
-    static uint64_t latest_time;
-    if (!*time || *time < latest_time || is_latest_time_observed)
-        *time = ++latest_time;
-    is_latest_time_observed = false;
+    if (*time <= observed_time)
+        latest_time = (latest_time | NANOSECOND_MASK) + 1;
+    else
+        latest_time += *time < latest_time;
+    *time = latest_time;
 }
 
 /* Returns the part of `path` below `directory`, or NULL. */

@@ -1,4 +1,4 @@
-/* Linux system calls for one thread, with a constant clock and a fixed random sequence. */
+/* Linux system calls for one thread, with a clock that only files advance, and a fixed random sequence. */
 #include "runtime.h"
 
 #include <asm/stat.h>
@@ -11,6 +11,7 @@
 #include <linux/resource.h>
 #include <linux/stat.h>
 #include <linux/sysinfo.h>
+#include <linux/time.h>
 #include <linux/times.h>
 #include <linux/uio.h>
 #include <linux/utsname.h>
@@ -119,6 +120,24 @@ static long test_access(int directory, const char *path, int mode) {
     return error ?: mode & EXECUTE_ACCESS && !S_ISDIR(status.st_mode) && !(status.st_mode & 0111) ? -EACCES : 0;
 }
 
+/* Zero until the program examines a file that it has written, which must not lie in the future. fstat() does not
+ * count, because libraries call it for every file. */
+static uint64_t real_time;
+
+static long examine_path(int directory, const char *path, struct stat *status) {
+    long error = describe_path(directory, path, status);
+    if (!error && S_ISREG(status->st_mode) && status->st_mtime)
+        real_time = latest_time;
+    return error;
+}
+
+/* Writes the seconds of `time` and its fraction, in units of `unit_ns`, to the optional `output`. */
+static long return_time(long output, uint64_t time, unsigned unit_ns) {
+    if (output)
+        copy_bytes((void *)output, (uint64_t[]){time >> NANOSECOND_BITS, (time & NANOSECOND_MASK) / unit_ns}, TIME_BYTES);
+    return 0;
+}
+
 static long truncate_path(const char *path, long length) {
     long descriptor = length < 0 ? -EINVAL : open_file(AT_FDCWD, path, O_WRONLY, 0);
     if (descriptor < 0)
@@ -181,7 +200,7 @@ long handle_system_call(long number, const long *arguments) {
     case __NR_newfstatat:
         return !*(const char *)second && arguments[3] & AT_EMPTY_PATH
                    ? describe_descriptor(first, (struct stat *)third)
-                   : describe_path(first, (const char *)second, (struct stat *)third);
+                   : examine_path(first, (const char *)second, (struct stat *)third);
     case __NR_faccessat: return test_access(first, (const char *)second, third);
     case __NR_fchmod: return change_descriptor_mode(first, second);
     case __NR_fchmodat: return change_path_mode(first, (const char *)second, third);
@@ -211,9 +230,9 @@ long handle_system_call(long number, const long *arguments) {
     case __NR_madvise: return advise_memory(remove_bound(first), second, third);
     case __NR_mprotect: return protect_memory(first, third);
 
-    case __NR_clock_gettime:
+    case __NR_clock_gettime: return return_time(second, first == CLOCK_REALTIME || first == CLOCK_REALTIME_COARSE ? real_time : 0, 1);
     case __NR_clock_getres: return return_zeros(second, TIME_BYTES);
-    case __NR_gettimeofday: return return_zeros(first, TIME_BYTES) | return_zeros(second, 2 * sizeof(int));
+    case __NR_gettimeofday: return return_time(first, real_time, 1000) | return_zeros(second, 2 * sizeof(int));
     case __NR_times: return return_zeros(first, sizeof(struct tms));
     case __NR_getrusage: return return_zeros(second, sizeof(struct rusage));
     case __NR_getrandom: fill_random((uint8_t *)first, second); return second;

@@ -32,13 +32,16 @@ fi
 options+=('-D__gerdt_paste(left, right)=left##right' '-D__gerdt_expand(left, right)=__gerdt_paste(left, right)'
     '-D__gerdt_call(function, builtin, number)=__gerdt_expand(__gerdt_call, _MATH_H)(function, builtin, number)'
     '-D__gerdt_call_MATH_H(function, builtin, number)=builtin'
-    '-D__gerdt_call1(function, builtin, number)=(__builtin_constant_p(number) ? builtin : __MATH_TG((number), function, (number)))'
+    '-D__gerdt_call1(function, builtin, number)=(__builtin_constant_p(__builtin_isnan(number)) ? builtin : __gerdt_select(function, number))'
     '-D__builtin_isinf_sign(number)=__gerdt_call(__isinf, __builtin_isinf_sign(number), number)')
 # fpclassify tests for a NaN first, but the optimizer of clang joins its tests to an ordering again.
+# __gerdt_select converts nothing implicitly, on which a model's -Werror could stop.
 if [ "$compiler" = clang ]; then
+    options+=('-D__gerdt_select(function, number)=(__extension__ _Generic((number), float: function##f, long double: function##l, default: function)(number))')
     class='__gerdt_call(__fpclassify, __builtin_fpclassify(0, 1, 4, 3, 2, (number)), number)'
     options+=("-D__builtin_isfinite(number)=($class > 1)" "-D__builtin_isnormal(number)=($class == 4)")
 else
+    options+=('-D__gerdt_select(function, number)=(sizeof(number) == 4 ? function##f((float)(number)) : sizeof(number) == 8 ? function((double)(number)) : function##l((long double)(number)))')
     options+=('-D__builtin_isfinite(number)=__builtin_fpclassify(0, 0, 1, 1, 1, (number))'
         '-D__builtin_isnormal(number)=__builtin_fpclassify(0, 0, 1, 0, 0, (number))'
         '-D__builtin_isinf(number)=__builtin_fpclassify(0, 1, 0, 0, 0, (number))')

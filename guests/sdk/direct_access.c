@@ -80,6 +80,7 @@ void __wrap__gfortran_st_read_done(struct statement *statement) {
     refused_statement = NULL;
     struct stat status;
     int descriptor = _gfortrani_unit_to_fd(statement->unit);
-    if (fstat(descriptor, &status) == 0)
+    /* A file with a time is the job's own, and cannot be truncated. */
+    if (fstat(descriptor, &status) == 0 && status.st_mtime == 0)
         pread(descriptor, &(char){0}, 1, status.st_size);
 }

@@ -15,6 +15,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
+#include <time.h>
 #include <unistd.h>
 
 #define SLOT_COUNT 4
@@ -88,7 +89,10 @@ static void rewrite_file(const char *path, const char *other_path) {
         return;
     usleep(11000);
     write_file(path, buffer, 1);
-    LOG(" %d %d", get_modification_time(path) > old_time, get_modification_time(path) > other_time);
+    long new_time = get_modification_time(path);
+    struct timespec now;
+    clock_gettime(CLOCK_REALTIME, &now);
+    LOG(" %d %d %d", new_time > old_time, new_time > other_time, now.tv_sec >= new_time / 1000000000);
 }
 
 static void forget_unmapped_ranges(void) {

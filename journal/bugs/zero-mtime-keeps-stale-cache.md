@@ -4,6 +4,6 @@
 
 **Cause.** Every file had the time 0.
 
-**Fix.** In [machine 5](../machine-5.md) each written file is at least a second newer than all others. A dataset has no times, so its files all keep 0, as runtime.md now says.
+**Fix.** In [machine 5](../machine-5.md) each written file is newer than all others. A dataset has no times, so its files all keep 0, as runtime.md now says.
 
 **Test.** `generated_system_calls_agree_with_qemu`.

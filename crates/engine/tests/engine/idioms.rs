@@ -211,7 +211,15 @@ fn a_model_classifies_a_nan_without_a_declaration() {
         for option in ["-O0", "-O3"] {
             let elf = compile_guest(
                 compiler,
-                &[option, "-Wall", "-Wpedantic", "-Werror", "tests/classification.c"],
+                &[
+                    option,
+                    "-Wall",
+                    "-Wpedantic",
+                    "-Wconversion",
+                    "-Wdouble-promotion",
+                    "-Werror",
+                    "tests/classification.c",
+                ],
             );
             for (input, classes) in
                 [("nan", "0001 "), ("-inf", "0100 "), ("0", "1000 "), ("-2", "1010 ")]
@@ -344,6 +352,53 @@ fn a_resolved_path_in_the_parent_directory_is_no_file_of_the_job() {
     let [files, _] = list_job_files(&create_data());
     let actual = get_text(&compile("../data"), "", files);
     assert_eq!(actual, Err(Status::Trapped(Violation::AbsentPath.to_trap())));
+}
+
+/// Returns whether a model finds its file under an hour old, if `statements` set `now` and `status`.
+fn has_plausible_age(statements: &str) -> bool {
+    let source = r#"#include <stdio.h>
+        #include <sys/stat.h>
+        #include <time.h>
+        int main(void) {
+            time_t start = time(0), now;
+            struct stat status;
+            FILE *files[] = {fopen("depths", "w"), fopen("log", "w")};
+            for (int index = 0; index < 8000; index++)
+                fputs("1", files[index % 2]), fflush(0);
+            STATEMENTS;
+            printf("%d", status.st_mtime <= now && status.st_mtime > 0 && now - start < 3600);
+        }"#;
+    let elf = compile_source("gerdt-cc", "c", &source.replace("STATEMENTS", statements));
+    run_model(&elf, "").unwrap() == "1"
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_written_file_is_neither_in_the_future_nor_hours_later() {
+    assert!(has_plausible_age(r#"stat("depths", &status), now = time(0)"#));
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue written-file-is-newer-than-clock")]
+fn a_written_file_is_not_in_the_future_of_an_earlier_read_of_the_clock() {
+    let actual = has_plausible_age(r#"now = time(0), stat("depths", &status)"#);
+    assert!(actual, "known issue written-file-is-newer-than-clock");
+}
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu"]
+fn a_model_tests_for_an_absent_record_of_its_new_output() {
+    let source = "open (10, file='totals', access='direct', recl=4)
+        read (10, rec=1, iostat=istat) total
+        if (istat /= 0) write (10, rec=1) 0.5
+        end";
+    let elf = compile_source("gerdt-fortran", "f90", source);
+    let declarations =
+        Declarations { output_paths: ["totals".into()].into(), ..Declarations::default() };
+    let output = run_declared_job(&elf, declarations, "", JobFiles::default());
+    assert_eq!(output.cpu.status, Status::Halted);
+    assert_eq!(output.result[512..516], 0.5f32.to_le_bytes());
 }
 
 #[test]
