@@ -191,8 +191,11 @@ pub(crate) async fn read_records(
     for run in &history.get_batch().runs {
         let exports = history.create_exports(run, &conversion).into_iter().zip(&run.accounts);
         let origin = migrated_runs.get(&run.sequence).copied().filter(|_| !run.is_cancelled());
-        // Release 0.3.0 wrote its files without the unit that a later export has recorded.
-        let is_unconverted = origin == Some(RunOrigin::Version3) && run.header.unit.is_some();
+        let other_unit = match run.header.unit {
+            // Release 0.3.0 wrote its files without the unit that a later export has recorded.
+            Some(_) => (origin == Some(RunOrigin::Version3)).then_some(None),
+            None => Some(Some(PayoutUnit::Hundredths)),
+        };
         let released_ids = run.list_released_files(chain_id, number);
         let files = Vec::from_iter(exports.map(|(export, &accounts)| RunEvidence {
             run: ProvenRun {
@@ -200,7 +203,7 @@ pub(crate) async fn read_records(
                 export,
                 origin: origin.unwrap_or(RunOrigin::Log(accounts, run.get_state())),
             },
-            units: [run.header.unit].into_iter().chain(is_unconverted.then_some(None)).collect(),
+            units: [run.header.unit].into_iter().chain(other_unit).collect(),
         }));
         run_summaries.push(RunSummary {
             state: run.get_state(),

@@ -248,8 +248,8 @@ impl<'a> Exporter<'a> {
         history: &EventHistory,
         run: &RecordedRun,
     ) -> Result<Option<Vec<CheckedFile>>, ExportError> {
-        let (request, PaymentRun { name, unit, .. }) = (self.request, &run.header);
-        if unit.is_some() && *unit != request.payout_unit {
+        let (request, name) = (self.request, &run.header.name);
+        if request.has_other_unit(&run.header) {
             return Err(UnitError::RunConflict(name.clone()).into());
         }
         if run.is_cancelled() && !request.is_preview() {
@@ -475,9 +475,7 @@ impl<'a> Exporter<'a> {
         let request = self.request;
         let previous_run = history.get_batch().runs.iter().rfind(|run| !run.is_cancelled());
         if !request.replaces_payout_unit
-            && previous_run.is_some_and(|run| {
-                run.header.unit.is_some_and(|unit| Some(unit) != request.payout_unit)
-            })
+            && previous_run.is_some_and(|run| request.has_other_unit(&run.header))
         {
             return Err(UnitError::BatchConflict(request.batch_id.clone()).into());
         }

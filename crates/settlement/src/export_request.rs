@@ -5,7 +5,7 @@ use gerdt_payments::{
     MissingAccount, PaymentError, PaymentFormat, RejectedPayments, SchemeViolation, SplitError,
     UnitError,
 };
-use gerdt_types::{PayoutUnit, Refusal, validate_name};
+use gerdt_types::{PaymentRun, PayoutUnit, Refusal, validate_name};
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use serde::Deserialize;
 use std::{
@@ -115,6 +115,11 @@ impl From<PaymentError> for ExportError {
 }
 
 impl ExportRequest {
+    /// Release 0.3.0 recorded no unit, and wrote hundredths.
+    pub(crate) fn has_other_unit(&self, run: &PaymentRun) -> bool {
+        run.unit.or(self.payout_unit.and(Some(PayoutUnit::Hundredths))) != self.payout_unit
+    }
+
     /// Returns the request for a CSV file without accounts.
     pub fn new(batch_id: &str, run_id: &str, output_path: PathBuf) -> Self {
         Self {

@@ -1,5 +1,6 @@
 //! Migrated chains. One is of release 0.3.0 and in yen, so its payouts count a unit that only its operator knows.
 
+use crate::forged_runs::{create_chunk, record_run};
 use crate::{exchange::*, mock::*, withdrawals::create_partial_batch};
 use gerdt_evidence::{PaymentChecks, export_evidence, verify_evidence};
 use gerdt_payments::{UnitConversion, UnitError};
@@ -75,6 +76,28 @@ async fn a_run_keeps_its_unit_and_a_batch_changes_it_only_on_request() {
             );
         }
     }
+}
+
+#[tokio::test]
+async fn a_run_without_a_recorded_unit_counts_hundredths() {
+    let exchange = start_yen_exchange().await;
+    record_run(&exchange, 0, create_chunk(1000), |run| run.name = "morning".into()).await;
+    exchange.settle_jobs(0, [1], true);
+    let result = exchange.export_run(&create_export(&exchange, "morning", Minor)).await;
+    assert!(matches!(result, Err(ExportError::Unit(UnitError::RunConflict(_)))), "{result:?}");
+    let morning = create_export(&exchange, "morning", Hundredths);
+    assert_eq!(exchange.export_run(&morning).await.unwrap().total, "10");
+
+    let (genesis, owner) = (exchange.client.get_genesis(), create_signer(0).get_account());
+    let bundle = export_evidence(&exchange.client, owner, "night").await.unwrap();
+    let conversion = UnitConversion::new(genesis, Some(Hundredths)).ok();
+    let checks =
+        PaymentChecks { paths: vec![morning.output_path], conversion, ..Default::default() };
+    verify_evidence(&bundle, genesis).unwrap().reconcile_files(&checks).unwrap();
+
+    let result = exchange.export_run(&create_export(&exchange, "noon", Minor)).await;
+    let error = result.unwrap_err();
+    assert!(error.to_string().contains("--replace-payout-unit"), "{error}");
 }
 
 #[tokio::test]
