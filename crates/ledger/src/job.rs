@@ -296,8 +296,11 @@ impl Ledger<'_> {
 
     /// Settles `job` if C7 allows it, and writes it with everything that is derived from it.
     pub fn save_job(&mut self, mut job: Box<JobEntry>) -> Result<()> {
-        job.close_verified_window();
-        self.settle_if_undisputed(&mut job)?;
+        // In the grace period, an expired window is about to open again (U6).
+        if self.height > self.grace_end_height {
+            job.close_verified_window();
+            self.settle_if_undisputed(&mut job)?;
+        }
         job.update_runs();
         self.end_obsolete_leases(&mut job)?;
         job.record.status = job.compute_status();

@@ -62,6 +62,18 @@ fn a_lie_on_a_stored_job_can_be_challenged_after_the_grace_period() {
     }
 }
 
+/// A block's transactions precede its postponements.
+#[test]
+fn a_verifier_settles_no_job_in_the_first_block_of_the_grace_period() {
+    let (mut chain, truth) = start_old_chain(&[WATCHER]);
+    chain.claim_history(EXECUTOR, &truth);
+    chain.advance_blocks(100);
+    chain.activate_protocol(7);
+    chain.claim_history(WATCHER, &truth);
+    let settlement = chain.assert_settles_to(&truth);
+    assert!(settlement.is_verified && settlement.height > get_grace_end_height(&chain));
+}
+
 #[test]
 fn the_window_of_a_job_that_is_admitted_in_the_grace_period_starts_at_its_end() {
     let (mut chain, _) = start_old_chain(&[]);
