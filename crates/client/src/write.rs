@@ -428,6 +428,8 @@ impl PendingWrite<'_> {
             Refusal::Duplicate | Refusal::AlreadyRefused { .. } => true,
             // It follows another sequence number, so it has lost a race, or met a validator that is behind.
             Refusal::Payment(_) => true,
+            // A submission has ended before its cancellation.
+            Refusal::BatchComplete(_) => true,
             // The number of validators has changed.
             Refusal::OutOfRange { field, .. } => field == "shard_count",
             _ => false,

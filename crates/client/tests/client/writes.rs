@@ -207,8 +207,17 @@ async fn a_validator_without_memory_for_large_bodies_receives_small_ones() {
 
 #[tokio::test]
 async fn a_refused_shard_count_is_reported_only_once_the_validator_change_can_be_read() {
-    let network = Network::start().await;
     let refusal = Refusal::OutOfRange { field: "shard_count".into(), value: 4, min: 5, max: 5 };
+    assert_refusal_awaits_certification(refusal).await;
+}
+
+#[tokio::test]
+async fn a_cancellation_is_refused_only_once_the_complete_batch_can_be_read() {
+    assert_refusal_awaits_certification(Refusal::BatchComplete(0)).await;
+}
+
+async fn assert_refusal_awaits_certification(refusal: Refusal) {
+    let network = Network::start().await;
     network.set_all_faults(Fault::Censor(Admission::Refused(refusal.clone())));
     network.chain.lock().is_stopped = true;
     let (client, signer) = (network.create_client(), create_signer(0));
