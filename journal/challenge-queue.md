@@ -40,6 +40,7 @@ The slow link has 400 kB/s each way, from the liar's start.
 | Lies | Validators | Link | Ended after | Final on a lie | Warnings |
 |---|---|---|---|---|---|
 | 40,000 with tiny traces | 31 | Fast | 420 s | 0 | None. The watcher took 1,442 MiB |
+| 6,000 with traces of 27 kB, in a burst | 4 | Fast | 274 s | 0 | None. The watcher took 598 MiB |
 | 48 with traces of 27 kB, in a burst | 4 | Slow | Under 200 s | 0 | None |
 | 4,000 with traces of 27 kB, in a burst | 4 | Slow | Stopped after 1,200 s, with 475 still extended or disputed | 0 | 3,474 jobs were named. The link carried 3.6 traces a second |
 | 40,000 with tiny traces, all claimed within 30 s | 4 | Slow | 309 s | 38,645 | `no job is protected`, from before the first was final. The watcher had read only 1,502 jobs, and named 960 |

@@ -57,7 +57,14 @@ impl AsyncWrite for FairStream {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         loop {
-            ready!(self.connection.socket.poll_write_ready(context))?;
+            if self.connection.socket.poll_write_ready(context)?.is_pending() {
+                // Linux reports readiness only once a third of the buffer is free, which can be over a
+                // megabyte. The write timeout polls first, and must see a slow client's progress.
+                return match rustix::io::writev(&self.connection.socket, slices) {
+                    Err(rustix::io::Errno::AGAIN) => Poll::Pending,
+                    result => Poll::Ready(Ok(result?)),
+                };
+            }
             match self.connection.socket.try_write_vectored(slices) {
                 Err(error) if error.kind() == WouldBlock => {}
                 result => return Poll::Ready(result),

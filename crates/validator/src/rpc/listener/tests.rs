@@ -339,6 +339,27 @@ async fn a_connection_without_a_request_is_closed() {
     assert!(!is_served(&mut silent).await && !is_served(&mut idle).await);
 }
 
+#[tokio::test]
+async fn a_client_is_disconnected_only_if_it_stops_reading() {
+    const REPLY_BYTES: usize = 16 << 20;
+    let address =
+        start_server(create_pool(4), Router::new().fallback(async || vec![0u8; REPLY_BYTES]));
+    for (step_bytes, expected) in [(64 << 10, true), (0, false)] {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(b"GET / HTTP/1.1\r\nconnection: close\r\n\r\n").await.unwrap();
+        assert_eq!(read_status(&mut stream).await, 200);
+        let mut received_bytes = 0;
+        for _ in 0..40 {
+            received_bytes += stream.read_exact(&mut vec![0; step_bytes]).await.unwrap();
+            tokio::time::pause();
+            tokio::time::sleep(WRITE_TIMEOUT / 5).await;
+            tokio::time::resume();
+        }
+        received_bytes += stream.read_to_end(&mut Vec::new()).await.unwrap_or(0);
+        assert_eq!(received_bytes > REPLY_BYTES - 4096, expected, "{received_bytes} bytes");
+    }
+}
+
 /// Connects from 127.0.0.`host` and sends `requests`, which does not need a running server.
 async fn send_requests(listener: &TcpListener, host: u8, requests: &str) -> TcpStream {
     let socket = TcpSocket::new_v4().unwrap();
