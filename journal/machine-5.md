@@ -49,9 +49,10 @@ We first kept it at `/`, because programs may rely on `/data`, and declarations 
 |---|---|
 | `/tmp` is the job's `tmp`, and vanishes while it is empty | Built first. A model's own `tmp` vanished too, and three kinds of path failed valid jobs |
 | Keep it once the job has called `getcwd`, or fail the job then | `realpath` beside `tmpfile` is ordinary, and would list or fail wrongly |
-| **`getcwd` gives `/gerdt/job`, and `/tmp` is a tree of its own** | Chosen. Other absolute paths still mean the job's files, and declarations still say `tmp/x`. Only listing `/tmp` beside a dataset's `tmp`, and two outputs with one name, fail |
+| **`getcwd` gives `/gerdt/1/2/3/4/5/6/job`, and `/tmp` is a tree of its own** | Chosen. Other absolute paths still mean the job's files, and declarations still say `tmp/x`. Only listing `/tmp` beside a dataset's `tmp`, and two outputs with one name, fail |
 
-With only `/gerdt`, `realpath("../x")` gave `/x`, and so opened the job's `x`, as on machine 4. That of `../../x` still does.
+With only `/gerdt`, `realpath("../x")` gave `/x`, and so opened the job's `x`, as on machine 4. With `/gerdt/job`, a tester did the same with `../../x`.
+It now takes eight `..`, which reach `/` from most directories on Linux too. Failing such paths once a job has called `getcwd` would refuse a model that logs its directory and reads `/data`.
 
 ### Libraries that hide the end
 

@@ -5,15 +5,18 @@
 #include <asm/stat.h>
 
 /* What getcwd() calls the job's root. A path that a program builds from it cannot be taken for /tmp, /dev or /proc.
- * It has a parent, because realpath() would otherwise turn ../x into /x, which is the job's x. */
-#define ROOT_PARENT "/gerdt"
-#define ROOT_PATH ROOT_PARENT "/job"
+ * It is deep, because realpath() would otherwise turn ../../x into /x, which is the job's x. */
+#define TOP_DIRECTORY "/gerdt"
+#define ROOT_PATH TOP_DIRECTORY "/1/2/3/4/5/6/job"
 
 /* NULL for the root. */
 static struct node *working_directory;
 
 /* Whether `name` is a directory outside the job's root. */
-static bool is_outer_directory(const char *name) { return is_equal(name, TEMPORARY_DIRECTORY) || is_equal(name, ROOT_PARENT); }
+static bool is_outer_directory(const char *name) {
+    const char *remainder = strip_prefix(ROOT_PATH, name);
+    return (remainder && *remainder == '/') || is_equal(name, TEMPORARY_DIRECTORY);
+}
 
 static struct file wrap_node(struct node *node) { return (struct file){node->is_directory ? DIRECTORY : SCRATCH_FILE, .node = node}; }
 
@@ -94,8 +97,8 @@ void update_parent_time(const char *name) {
 static void translate_name(char *name, bool *is_in_linux_tree) {
     if (is_equal(name, ROOT_PATH))
         *name = 0, *is_in_linux_tree = false;
-    else if (*is_in_linux_tree && is_equal(name, get_declared_name(ROOT_PARENT)))
-        copy_text(name, ROOT_PARENT);
+    else if (*is_in_linux_tree && is_equal(name, get_declared_name(TOP_DIRECTORY)))
+        copy_text(name, TOP_DIRECTORY);
     else if (*is_in_linux_tree && is_equal(name, get_declared_name(TEMPORARY_DIRECTORY)))
         copy_text(name, TEMPORARY_DIRECTORY);
     /* Like any other absolute path, one below /tmp finds the dataset's file. */

@@ -1,5 +1,5 @@
 /* Linux system calls for one thread, with a clock that only files advance, and a fixed random sequence. */
-#include "runtime.h"
+#include "files.h"
 
 #include <asm/stat.h>
 #include <asm/unistd.h>
@@ -169,6 +169,9 @@ static bool skips_stream_seek(long number, const long *arguments) {
         fail_job(UNSUPPORTED_ARGUMENTS, __NR_lseek);
     bool is_seek = number == __NR_lseek && arguments[0] == mapped_stream.descriptor && arguments[1] == mapped_stream.length
                    && arguments[2] == SEEK_SET;
+    /* Reads would continue at that offset, whereas the mapping of fdopen() starts at 0. */
+    if (is_seek && get_open_file(arguments[0])->offset)
+        fail_on_file(UNSUPPORTED_ARGUMENTS, __NR_lseek, "a stream that starts within its file cannot have the mode ", "m");
     mapped_stream.state = is_seek ? SEEK_SKIPPED : NO_STREAM;
     return is_seek;
 }

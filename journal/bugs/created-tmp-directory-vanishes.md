@@ -4,7 +4,7 @@
 
 **Cause.** The working directory was `/`, so that path was also Linux's `/tmp`. The runtime guessed which one was meant, and removed the directory while it was empty.
 
-**Fix.** [The working directory is `/gerdt/job`](../machine-5.md#the-working-directory), and `/tmp` is outside it. The guess is deleted.
+**Fix.** [The working directory is `/gerdt/1/2/3/4/5/6/job`](../machine-5.md#the-working-directory), and `/tmp` is outside it. The guess is deleted.
 
 **Cost.** `create_directories` looks for the absent `tmp`, so that model needs `--optional-path tmp`, as for any other name. Without it the sample refuses the batch.
 

@@ -114,6 +114,23 @@ fn a_mapped_stream_without_the_sdk_fails_on_a_truncated_file() {
     assert_eq!(detect_truncation_without_sdk(idioms), [true; 3]);
 }
 
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu and qemu-riscv64"]
+fn a_mapped_stream_that_starts_within_its_file_fails_the_job() {
+    let source = r#"#include <fcntl.h>
+        #include <stdio.h>
+        #include <unistd.h>
+        int main(void) {
+            int descriptor = open("data", O_RDONLY), bytes;
+            read(descriptor, &bytes, COUNT);
+            printf("%d", getc(fdopen(descriptor, "rm")));
+        }"#;
+    let compile = |count| compile_source("gerdt-cc", "c", &source.replace("COUNT", count));
+    assert!(agrees_with_qemu(&compile("0")));
+    let [files, _] = list_job_files(&create_data());
+    assert!(get_text(&compile("3"), "", files).is_err());
+}
+
 /// The runtime answers that seek as only glibc expects.
 #[test]
 #[ignore = "needs gcc-riscv64-linux-gnu and qemu-riscv64"]
@@ -349,9 +366,11 @@ fn a_resolved_path_in_the_parent_directory_is_no_file_of_the_job() {
         int main(void) { printf("%d", !!fopen(realpath("PATH", 0) ?: "", "r")); }"#;
     let compile = |path| compile_source("gerdt-cc", "c", &source.replace("PATH", path));
     assert!(agrees_with_qemu(&compile("./data")));
-    let [files, _] = list_job_files(&create_data());
-    let actual = get_text(&compile("../data"), "", files);
-    assert_eq!(actual, Err(Status::Trapped(Violation::AbsentPath.to_trap())));
+    for path in ["../data", "../../data", "../../../../../../../data"] {
+        let [files, _] = list_job_files(&create_data());
+        let actual = get_text(&compile(path), "", files);
+        assert_eq!(actual, Err(Status::Trapped(Violation::AbsentPath.to_trap())), "{path}");
+    }
 }
 
 /// Returns whether a model finds its file under an hour old, if `statements` set `now` and `status`.
