@@ -158,14 +158,6 @@ static struct node *get_changeable_node(const struct lookup *lookup) {
     return lookup->file.node;
 }
 
-/* Whether the last component of `path` is a dot. */
-static bool ends_with_dot(const char *path) {
-    size_t end = get_length(path);
-    while (end && path[end - 1] == '/')
-        end--;
-    return end && path[end - 1] == '.' && (end == 1 || path[end - 2] == '/');
-}
-
 /* Programs delete the outputs of an earlier run, so an absent path needs no declaration here. */
 long remove_path(int directory, const char *path, int flags) {
     struct lookup lookup;
@@ -210,7 +202,9 @@ long rename_path(int source_directory, const char *source_path, int directory, c
     bool is_payout = is_equal(target.name, PAYOUT_NAME);
     if (target.file.kind == ABSENT && !is_payout && (error = prepare_creation(&target, true)))
         return error;
-    if (path[get_length(path) - 1] == '/')
+    if (ends_with_dot(path))
+        error = flags ? -EEXIST : -EBUSY;
+    else if (path[get_length(path) - 1] == '/')
         error = -ENOTDIR;
     else if (target.file.kind == ABSENT)
         error = 0;

@@ -74,6 +74,7 @@ size_t get_length(const char *text);
 const char *strip_prefix(const char *text, const char *prefix);
 bool is_equal(const char *left, const char *right);
 void copy_text(char *destination, const char *source);
+bool ends_with_dot(const char *path);
 bool matches_pattern(const char *pattern, const char *name);
 const char *get_declared_name(const char *name);
 bool is_declared(enum declaration_kind kind, const char *name);

@@ -167,7 +167,7 @@ static long look_up_path(int directory, const char *path, struct lookup *lookup,
         file = find_file(lookup->name);
     lookup->is_probe = file.kind == ABSENT && (is_linux_file || is_equal(lookup->name, PAYOUT_NAME)
                                                || (lookup->is_in_linux_tree && is_in_system_directory(lookup->name)));
-    if (!is_complete)
+    if (!is_complete || (file.kind != DIRECTORY && ends_with_dot(path)))
         return file.kind == ABSENT ? report_absent_path(lookup) : -ENOTDIR;
     if (!is_linux_file && file.kind == DATASET_FILE)
         validate_dataset_path(lookup->name);

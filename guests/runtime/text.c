@@ -20,6 +20,14 @@ bool is_equal(const char *left, const char *right) { return (left = strip_prefix
 
 void copy_text(char *destination, const char *source) { copy_bytes(destination, source, get_length(source) + 1); }
 
+/* Whether the last component of `path` is a dot. */
+bool ends_with_dot(const char *path) {
+    size_t end = get_length(path);
+    while (end && path[end - 1] == '/')
+        end--;
+    return end && path[end - 1] == '.' && (end == 1 || path[end - 2] == '/');
+}
+
 /* Whether `pattern`, in which a star stands for any text, matches `name` or a directory that contains it. */
 bool matches_pattern(const char *pattern, const char *name) {
     const char *star = NULL, *star_end = NULL;

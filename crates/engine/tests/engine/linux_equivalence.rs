@@ -88,7 +88,8 @@ fn generate_path(rng: &mut ChaCha8Rng, files: &Files, is_changed: bool, is_odd: 
         components.push(SCRATCH_NAMES.choose(rng).unwrap());
     }
     let prefix = if is_odd && rng.random_ratio(1, 3) { "@" } else { "./" };
-    let suffix = if is_odd && rng.random_ratio(1, 16) { "/" } else { "" };
+    let suffix =
+        if is_odd && rng.random_ratio(1, 8) { *["/", "/."].choose(rng).unwrap() } else { "" };
     format!("{prefix}{}{suffix}", components.join("/"))
 }
 
