@@ -1,12 +1,15 @@
 //! The activation of a version that has the live rows (U2), and the grace period after it (U6).
 
+use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};
 use crate::packed::Packed;
+use crate::scheduler::LeaseStage;
 use crate::schema::{GraceCursor, JobStates, ProgramCursor};
 use crate::stage::{Stage, StageEvent};
 use crate::version::ProtocolVersion;
+use gerdt_types::limits::MAX_EXTENSION_COUNT;
 use gerdt_types::tables::{ActiveProtocolVersion, GraceEndHeights, Table};
-use gerdt_types::{Hash, Height, JobId, KeyRange, StateRead, validate_protocol_version};
+use gerdt_types::{Evidence, Hash, Height, JobId, KeyRange, StateRead, validate_protocol_version};
 
 /// The job states that one block visits to postpone their deadlines.
 const POSTPONEMENT_BUDGET: usize = 4096;
@@ -70,10 +73,30 @@ impl Ledger<'_> {
         if job.state.leader.is_some() {
             // An expired window opens again, as for a new leading trace.
             job.state.apply_event(StageEvent::LeaderChanged);
+            // The last extension may be saved with the old deadline. Unlike the others, it buys more than time.
+            if job.record.extension_count == MAX_EXTENSION_COUNT - 1 {
+                self.exhaust_extensions(&mut job);
+            }
         }
         if let Some(height) = &mut job.record.verification_deadline_height {
             *height += grace_blocks;
         }
+        self.index_old_rows(&job)?;
         self.save_job(job)
+    }
+
+    /// Adds the void claims and executed leases of version 6 to the indexes that version 7 reads.
+    fn index_old_rows(&mut self, job: &JobEntry) -> Result<()> {
+        let claim_count = if job.record.void_claim_count > 0 { job.record.claim_count } else { 0 };
+        for index in 0..claim_count {
+            if self.get_claim(job.id, index)?.eliminated_by == Some(Evidence::KeyBarred) {
+                self.index_void_claim(job, index);
+            }
+        }
+        let leases = job.state.schedule.runs.iter().flat_map(|run| &run.leases);
+        for held in leases.filter(|held| held.stage == LeaseStage::Executed) {
+            self.open_executed_lease(job.id, held.lease)?;
+        }
+        Ok(())
     }
 }

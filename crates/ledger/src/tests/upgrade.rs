@@ -3,6 +3,7 @@
 use super::support::*;
 use crate::apply_block;
 use crate::schema::GraceCursor;
+use gerdt_types::limits::MAX_EXTENSION_COUNT;
 
 /// Returns a chain of version 6 on which [`EXECUTOR`] leases [`JOB`].
 fn start_old_chain(verifiers: &[AccountId]) -> (TestChain, History) {
@@ -60,6 +61,27 @@ fn a_lie_on_a_stored_job_can_be_challenged_after_the_grace_period() {
         chain.play_games(&[liar, watcher]);
         chain.assert_settles_to(&truth);
     }
+}
+
+/// Validators have saved that extension, so its sender may be dead.
+#[test]
+fn a_last_extension_that_the_activation_makes_obsolete_still_buys_its_replay() {
+    let (mut chain, truth) = start_old_chain(&[]);
+    chain.claim_history(EXECUTOR, &truth.forge_run(100, 300, 0));
+    let create_extension = |chain: &TestChain| Action::ExtendWindow {
+        job: JOB,
+        deadline_height: chain.get_job().window_deadline_height.unwrap(),
+    };
+    for _ in 1..MAX_EXTENSION_COUNT {
+        chain.apply_action(WATCHER, create_extension(&chain));
+    }
+    let last_extension = create_extension(&chain);
+    chain.activate_protocol(7);
+    chain.advance_blocks(1);
+    chain.assert_refused(WATCHER, last_extension, Refusal::Duplicate);
+    assert_eq!(chain.list_replay_targets(), [ReplayTarget::Job]);
+    chain.serve_replays(&truth);
+    chain.assert_settles_to(&truth);
 }
 
 /// A block's transactions precede its postponements.

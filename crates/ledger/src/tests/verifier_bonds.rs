@@ -163,6 +163,24 @@ fn a_watcher_without_a_balance_releases_its_slot_resumes_and_stores_a_result() {
 }
 
 #[test]
+fn a_drain_after_the_activation_keeps_the_bond_for_a_lease_of_version_6() {
+    let mut scenario = Scenario::new();
+    std::sync::Arc::make_mut(&mut scenario.chain.genesis).protocol_version = 6;
+    scenario.register_key(SECOND_KEY, 0).unwrap();
+    let chain = &mut scenario.chain;
+    chain.empty_account(WATCHER);
+    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1, 1));
+    chain.submit_batch(&[create_job_spec(0, scenario.program, 1000)], &[WATCHER]);
+    chain.advance_blocks(1);
+    chain.submit_worker_action(WATCHER, KEY, Action::ReleaseSlots { jobs: vec![JOB] }).unwrap();
+    chain.activate_protocol(7);
+    chain.advance_blocks(1);
+    scenario.register_key(KEY, 0).unwrap();
+    assert_eq!(scenario.chain.get_account(WATCHER).balance, Amount::ZERO);
+    scenario.chain.assert_invariants();
+}
+
+#[test]
 fn a_faulty_key_costs_its_bond_and_the_checks_that_another_key_repeats() {
     let mut scenario = Scenario::new();
     let ids = scenario.submit_jobs(SUBMITTER, 4, &[WATCHER], None);

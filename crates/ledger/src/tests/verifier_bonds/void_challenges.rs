@@ -233,3 +233,22 @@ fn a_challenge_that_became_void_under_version_6_is_replayed_after_the_activation
     (0..400).for_each(|_| _ = scenario.serve_replays());
     assert_eq!(scenario.wait_for_outcome(JOB), (true, true));
 }
+
+#[test]
+fn a_void_challenge_of_version_6_is_replayed_after_any_number_of_earlier_claims() {
+    let mut scenario = Scenario::with_one_key();
+    std::sync::Arc::make_mut(&mut scenario.chain.genesis).protocol_version = 6;
+    scenario.submit_jobs(SUBMITTER, 1, &[WATCHER], Some(SLOW_RATE));
+    for recipient in (10..10 + UNINDEXED_CLAIM_COUNT as usize).map(get_sybil) {
+        let amount = Amount::from_units(1000);
+        scenario.chain.apply_action(SUBMITTER, Action::Transfer { recipient, amount });
+        scenario.claim_as(recipient, JOB, false);
+    }
+    scenario.check_job(KEY, JOB, true);
+    scenario.convict_key();
+    scenario.chain.advance_blocks(1);
+    assert_eq!(scenario.chain.get_job().void_claim_count, 1);
+    scenario.chain.activate_protocol(7);
+    (0..400).for_each(|_| _ = scenario.serve_replays());
+    assert_eq!(scenario.wait_for_outcome(JOB), (true, true));
+}
