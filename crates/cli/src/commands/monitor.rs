@@ -49,10 +49,8 @@ struct BatchGauges {
     batch_id: String,
     /// The name, description and value of each gauge, in the same order for every batch.
     gauges: Vec<(&'static str, &'static str, u32)>,
-    /// The height of the last settlement, once no job or upload is pending.
+    /// The height of the last settlement, once no gauge can change any more.
     finished_height: Option<Height>,
-    /// No gauge can change any more. A missing result can still be uploaded.
-    is_final: bool,
 }
 
 struct Monitor {
@@ -137,7 +135,7 @@ impl Monitor {
         let mut numbers = Vec::from_iter(names.into_iter().map(|(_, number)| number));
         numbers.retain(|number| {
             !self.expired_batches.contains(number)
-                && self.batches.get(number).is_none_or(|gauges| !gauges.is_final)
+                && self.batches.get(number).is_none_or(|gauges| gauges.finished_height.is_none())
         });
         let batches = self.client.get_rows::<Batches>(&numbers).await?.value;
         for (number, batch) in numbers.into_iter().zip(batches) {
@@ -189,6 +187,5 @@ async fn fetch_gauges(
     let heights = jobs.iter().filter_map(|(_, job)| Some(job.settlement.as_ref()?.height));
     let finished_height = (unsettled_count + results.pending_count == 0)
         .then(|| heights.fold(batch.created_height, Height::max));
-    let is_final = finished_height.is_some() && results.missing_count == 0;
-    Ok(BatchGauges { batch_id: batch.spec.name, gauges, finished_height, is_final })
+    Ok(BatchGauges { batch_id: batch.spec.name, gauges, finished_height })
 }

@@ -21,7 +21,7 @@ pub fn find_metrics_url(log: &str) -> Option<&str> {
 }
 
 /// Returns a running `gerdt monitor` and the URL of its metrics.
-pub async fn start_monitor(network: &TestNetwork) -> (tokio::process::Child, String) {
+async fn start_monitor(network: &TestNetwork) -> (tokio::process::Child, String) {
     let mut command = network.create_command("monitor --listen 127.0.0.1:0 --interval 1");
     let mut monitor = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
     let mut lines = BufReader::new(monitor.stdout.take().unwrap()).lines();

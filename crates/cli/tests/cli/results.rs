@@ -1,6 +1,5 @@
 //! Result storage and shared data files.
 
-use crate::monitoring::{scrape_metrics, start_monitor};
 use crate::support::{TestNetwork, run_failing_command, wait_until};
 use gerdt_client::{Client, ReplyError, ReportRow, encode_result, files};
 use gerdt_devnet::{DevnetOptions, NodeRole, Signal};
@@ -381,37 +380,6 @@ async fn a_result_without_a_verifier_counts_as_stored_only_if_it_decodes() {
 #[tokio::test]
 async fn a_withheld_encoding_does_not_keep_a_stored_result_pending() {
     assert_watcher_stores_results("corrupt_and_withhold", 2, [false, false]).await;
-}
-
-#[tokio::test]
-async fn the_monitor_stops_counting_a_missing_result_that_is_stored_late() {
-    // A result counts as missing after 120 base leases.
-    let parameters =
-        Parameters { base_lease_blocks: 10, block_interval_ms: 50, ..Parameters::for_devnet() };
-    let mut network = TestNetwork::create(DevnetOptions { parameters, ..create_options() }).await;
-    network.devnet.set_behavior("executor-0", &json!({ "result_policy": "withhold" })).unwrap();
-    network.devnet.start_network().await.unwrap();
-    let jobs = format!("job_id,beneficiary,limit,steps,result_bytes\njob-0,p,1,{STEP_COUNT},999\n");
-    fs::write(network.get_file_path("night.csv"), jobs).unwrap();
-    network.run_command("batch submit night.csv --batch-id night --no-verifier").await;
-    network.run_command("batch wait night").await;
-    let client = network.devnet.create_client().unwrap();
-    wait_until("the result is missing", async || {
-        client.count_stored_results(0).await.is_ok_and(|counts| counts.missing_count == 1)
-    })
-    .await;
-    // A monitor that starts now has never seen the upload as pending.
-    let (_monitor, url) = start_monitor(&network).await;
-    let has_count = async |count: u32| {
-        scrape_metrics(&url).await.contains(&format!("missing_results{{batch=\"night\"}} {count}"))
-    };
-    wait_until("the monitor counts it", async || has_count(1).await).await;
-
-    network.run_command("result get night job-0 --output result.bin").await;
-    let result = fs::read(network.get_file_path("result.bin")).unwrap();
-    let upload = encode(&ResultUpload { min_height: client.get_height(), number: 0, result });
-    client.create_storage_client().post_upload(0, RESULT_UPLOAD_PATH, upload.into()).await.unwrap();
-    wait_until("the monitor no longer counts it", async || has_count(0).await).await;
 }
 
 #[tokio::test]
