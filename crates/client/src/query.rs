@@ -306,6 +306,13 @@ impl Client {
                 && self.describe_misconfiguration(reason).is_some()
             {
                 self.validate_urls().await?;
+                // Some URLs are down, but a quorum may know that the key is revoked.
+                if matches!(reason, ReplyError::Status { status: 403, .. })
+                    && self.is_credential_revoked().await
+                {
+                    let reason = format!("validators refuse this client's credential: {reason}");
+                    return Err(ClientError::InvalidConfig(reason));
+                }
             }
             result
         };

@@ -59,6 +59,10 @@ async fn a_foreign_reply_is_an_outage_once_the_urls_have_served_the_chain() {
     network.set_all_faults(Fault::RevokedKey);
     let error = read_through_outage(&network, &client).await.unwrap_err().to_string();
     assert!(error.contains("refuses this client's credential"), "{error}");
+    network.set_faults(&client, Fault::Unavailable, Fault::RevokedKey);
+    let client = create_waiting_client(&client, None, |_| {});
+    let error = run_with_timeout(client.fetch_height()).await.unwrap_err().to_string();
+    assert!(error.contains("refuse this client's credential"), "{error}");
 }
 
 #[tokio::test]
