@@ -131,6 +131,49 @@ static long examine_path(int directory, const char *path, struct stat *status) {
     return error;
 }
 
+static long examine_file(int directory, const char *path, int flags, struct stat *status) {
+    if (*path || !(flags & AT_EMPTY_PATH))
+        return examine_path(directory, path, status);
+    return directory == AT_FDCWD ? describe_path(directory, ".", status) : describe_descriptor(directory, status);
+}
+
+/* Rust tests for this call with a null `path`. */
+static long examine_extended_status(int directory, const char *path, int flags, struct statx *output) {
+    struct stat status;
+    long error = path ? examine_file(directory, path, flags, &status) : -EFAULT;
+    if (error)
+        return error;
+    zero_bytes(output, sizeof *output);
+    output->stx_mask = STATX_BASIC_STATS;
+    output->stx_blksize = status.st_blksize;
+    output->stx_nlink = status.st_nlink;
+    output->stx_mode = status.st_mode;
+    output->stx_ino = status.st_ino;
+    output->stx_size = status.st_size;
+    output->stx_blocks = status.st_blocks;
+    output->stx_atime.tv_sec = output->stx_ctime.tv_sec = output->stx_mtime.tv_sec = status.st_mtime;
+    output->stx_atime.tv_nsec = output->stx_ctime.tv_nsec = output->stx_mtime.tv_nsec = status.st_mtime_nsec;
+    return 0;
+}
+
+/* sendfile() and copy_file_range(), which differ in the `append_error` for a `target` with O_APPEND. */
+static long copy_file_bytes(unsigned source, size_t *source_offset, unsigned target, size_t *target_offset, size_t byte_count,
+                            long append_error) {
+    static uint8_t buffer[PAGE_BYTES];
+    long total_bytes = write_file(target, NULL, 0, target_offset) ?: read_file(source, NULL, 0, source_offset);
+    if (total_bytes == -EBADF)
+        return total_bytes;
+    if (total_bytes || get_inode(&get_open_file(source)->file) == get_inode(&get_open_file(target)->file))
+        fail_job(UNSUPPORTED_ARGUMENTS, __NR_sendfile);
+    if (get_open_file(target)->flags & O_APPEND)
+        return append_error;
+    byte_count = get_minimum(byte_count, INT32_MAX & -PAGE_BYTES);
+    validate_read(source, byte_count, source_offset);
+    for (long part_bytes; (part_bytes = read_file(source, buffer, get_minimum(byte_count - total_bytes, sizeof buffer), source_offset));)
+        total_bytes += write_file(target, buffer, part_bytes, target_offset);
+    return total_bytes;
+}
+
 /* Writes the seconds of `time` and its fraction, in units of `unit_ns`, to the optional `output`. */
 static long return_time(long output, uint64_t time, unsigned unit_ns) {
     if (output)
@@ -198,12 +241,12 @@ long handle_system_call(long number, const long *arguments) {
     case __NR_pwrite64: return write_file(first, (const void *)second, third, &offset);
     case __NR_readv:
     case __NR_writev: return transfer_vectors(number == __NR_writev, first, (const struct iovec *)second, third);
+    case __NR_sendfile: return copy_file_bytes(second, (size_t *)third, first, NULL, arguments[3], -EINVAL);
+    case __NR_copy_file_range: return copy_file_bytes(first, (size_t *)second, third, (size_t *)arguments[3], arguments[4], -EBADF);
     case __NR_ftruncate: return truncate_file(first, second);
     case __NR_fstat: return describe_descriptor(first, (struct stat *)second);
-    case __NR_newfstatat:
-        return !*(const char *)second && arguments[3] & AT_EMPTY_PATH
-                   ? describe_descriptor(first, (struct stat *)third)
-                   : examine_path(first, (const char *)second, (struct stat *)third);
+    case __NR_newfstatat: return examine_file(first, (const char *)second, arguments[3], (struct stat *)third);
+    case __NR_statx: return examine_extended_status(first, (const char *)second, third, (struct statx *)arguments[4]);
     case __NR_faccessat: return test_access(first, (const char *)second, third);
     case __NR_fchmod: return change_descriptor_mode(first, second);
     case __NR_fchmodat: return change_path_mode(first, (const char *)second, third);
@@ -273,9 +316,6 @@ long handle_system_call(long number, const long *arguments) {
     case __NR_getegid: return 0;
 
     /* Libraries probe for these, and fall back on the calls above. */
-    case __NR_copy_file_range:
-    case __NR_sendfile:
-    case __NR_statx:
     case __NR_faccessat2:
     case __NR_rseq:
     case __NR_clone3:

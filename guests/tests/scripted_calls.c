@@ -13,6 +13,7 @@
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <time.h>
@@ -95,6 +96,24 @@ static void rewrite_file(const char *path, const char *other_path) {
     LOG(" %d %d %d", new_time > old_time, new_time > other_time, now.tv_sec >= new_time / 1000000000);
 }
 
+/* Copies between two different regular files. */
+static void copy_file(const char *path, const char *other_path, long size, int choice) {
+    int source = open(other_path, O_RDONLY), target = open(path, O_WRONLY | O_CREAT | (choice % 5 ? 0 : O_APPEND), 0666);
+    struct stat source_status, target_status;
+    off_t offset = get_file_size(source) / 2, *start = choice % 3 ? NULL : &offset;
+    if (get_file_size(source) >= 0 && !fstat(source, &source_status) && !fstat(target, &target_status) && source_status.st_ino != target_status.st_ino) {
+        report(choice % 2 ? sendfile(target, source, start, size) : copy_file_range(source, start, target, NULL, size, 0));
+        LOG(" %ld %ld", offset, lseek(source, 0, SEEK_CUR));
+    }
+    close(source), close(target);
+}
+
+static void log_extended_status(const char *path) {
+    struct statx status;
+    if (report(statx(AT_FDCWD, path, 0, STATX_BASIC_STATS, &status)) == 0)
+        LOG(" %o %llu", status.stx_mode, S_ISREG(status.stx_mode) ? status.stx_size : 0);
+}
+
 static void forget_unmapped_ranges(void) {
     for (int slot = 0; slot < SLOT_COUNT; slot++)
         mappings[slot].bytes = mappings[slot].is_mapped ? mappings[slot].bytes : NULL;
@@ -148,6 +167,8 @@ static void execute_operation(const char *operation, const char *path, const cha
     else if (IS("chdir")) report(chdir(path)), LOG(" %s", getcwd(text, sizeof text) ? text + strlen(root) + (text[strlen(root)] == '/') : "?");
     else if (IS("write_file")) write_file(path, buffer + choice, size);
     else if (IS("rewrite")) rewrite_file(path, other_path);
+    else if (IS("copy")) copy_file(path, other_path, size, choice);
+    else if (IS("statx")) log_extended_status(path);
     else if (IS("read_file")) read_file(path);
     else if (IS("tmpfile")) report(fclose(tmpfile()));
     else if (IS("pay")) write_file("payout_minor_units", text, sprintf(text, "%d", choice + 1));

@@ -35,9 +35,9 @@ const DATA_NAMES: [&str; 9] =
 const SCRATCH_NAMES: [&str; 3] = ["a", "b", "c"];
 const SIZES: [usize; 7] = [0, 1, 255, 4096, 4097, 70_000, 600_000];
 /// These change their path, which therefore ends in one of [`SCRATCH_NAMES`].
-const CHANGING_OPERATIONS: &str = "create truncate chmod remove rename write_file rewrite";
+const CHANGING_OPERATIONS: &str = "create truncate chmod remove rename write_file rewrite copy";
 const OTHER_OPERATIONS: &str = "open dup dup3 fcntl read pread write pwrite lseek ioctl poll ftruncate \
-    fstat stat mode mtime access readlink mkdir list list_inodes list_parent chdir read_file tmpfile \
+    fstat stat statx mode mtime access readlink mkdir list list_inodes list_parent chdir read_file tmpfile \
     pay pay_atomically stack map unmap map_file";
 
 /// A path that ends with a slash is an empty directory.
