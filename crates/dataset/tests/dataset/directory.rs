@@ -81,6 +81,17 @@ fn links_are_followed_and_what_is_no_tree_of_files_is_refused() {
     assert!(matches!(get_error(root.path()), DirectoryError::Walk(_)));
 }
 
+/// A manifest has no links, so a model that skips them reads that file twice.
+#[test]
+#[should_panic(expected = "known issue dataset-symlink-counts-twice")]
+fn a_link_to_a_file_of_the_dataset_is_no_second_regular_file() {
+    let root = write_files(&[("day-2", b"abc".into())]);
+    std::os::unix::fs::symlink("day-2", root.path().join("latest")).unwrap();
+    let entry_count =
+        Directory::scan(root.path()).map(|scan| scan.get_manifest().get_entries().len());
+    assert!(!matches!(entry_count, Ok(2)), "known issue dataset-symlink-counts-twice");
+}
+
 #[test]
 fn an_excerpt_proves_the_digests_and_lets_a_part_of_the_files_be_read() {
     let listing = format!("{DIGEST}  a\n").into_bytes();
