@@ -18,6 +18,9 @@ height to anyone, and the ledger refuses what it signs on an old state. Every co
 **One owner's late lease makes an executor's next lease late 15 s sooner, whoever owns it.** That keeps a hoarder from holding a batch's last job. With a flag per owner, a hoarder
 would have a clean record with each of them. The lease expires no sooner, a job within its declared time still has 15 s to spare, and one claim on time clears the flag. S3 now states it.
 
+**A worker charges no owner for loading its inputs, or for a core that idles while a lease awaits its claim.** Two attempts to starve a watcher with one thread through overstated times failed: the other owner's
+jobs settled at a steady rate, probably because a refund cannot take an owner's lead below zero. A charge for idle time was written and discarded. Hoarded jobs and slow loads were not tried.
+
 **A lagging last header can defer results for an epoch** stays a [known issue](bugs/late-handover-defers-results.md). Its fix would delete an approved set, on whose permanence consensus relies (V3).
 
 `excluded-executor-stalls-batch` [is fixed](bugs/excluded-executor-stalls-batch.md).

@@ -27,4 +27,14 @@ The cost is that large inputs of many owners are downloaded again when they alte
 20 owners each had a program with 7.4 MB of instructions, a data file of 256 MiB, and one job on which a silent executor lied. Each worker had one thread and a snapshot cache of 256 MiB.
 The figures are peaks of anonymous memory and memory files together, from one run of a development build each.
 
-Before the budget, the watcher peaked at 14,427 MiB, the executor at 9,326, the validator at 1,056 and its replay processes at 5,080.
+| MiB | Watcher | Executor | Validator | Its replay processes |
+|---|--:|--:|--:|--:|
+| Before the budget | 14,427 | 9,326 | 1,056 | 5,080 |
+| With it, and with [bounded idle replays](bugs/idle-replays-exceed-validator-memory.md) | 2,790 | 1,658 | 1,337 | 3,780 |
+
+Both runs took about 190 s. The validator's process exceeds 1 GiB by its copies of the running replays' data files, which the sizing guide had omitted.
+
+**Wrong guess: only a lease that runs needs to pin its program.** 16 owners' interleaved jobs then took 58 s of CPU time instead of 16 s, because each waited for a permit and found its program evicted.
+Waiting leases now share the pin: 12 s, and 486 MiB instead of 527.
+
+A start state of 1,065 MB reached two of four validators, which replayed its segment from it. The watcher had no `TMPDIR`, served it from the machine, and peaked at 1,112 MiB.

@@ -10,4 +10,4 @@
 
 **Cost.** Large inputs of many owners are loaded repeatedly.
 
-**Tests.** `waiting_leases_do_not_keep_their_large_programs_in_memory`, `stalled_games_keep_only_the_inputs_that_fit_the_budget`, `an_idle_machine_counts_its_program_against_the_snapshot_cache`.
+**Tests.** `waiting_leases_do_not_keep_their_large_programs_in_memory`, `small_programs_stay_loaded_for_the_leases_that_wait_for_a_permit`, `stalled_games_keep_only_the_inputs_that_fit_the_budget`, `an_idle_machine_counts_its_program_against_the_snapshot_cache`.

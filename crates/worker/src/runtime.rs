@@ -1,6 +1,7 @@
 //! The connection, cores and caches that all tasks of a process share.
 
-use std::{num::NonZeroUsize, sync::Arc};
+use std::sync::{Arc, OnceLock, Weak};
+use std::{collections::HashMap, num::NonZeroUsize};
 
 use futures::future::OptionFuture;
 use gerdt_client::Client;
@@ -43,6 +44,10 @@ const LOAD_PRIORITY: Priority = Priority::Immediate([0; 3]);
 
 /// Concurrent tasks share the loading of each value.
 type SharedCache<K, V> = Mutex<LruCache<K, Arc<OnceCell<V>>>>;
+
+/// The leases of one program share this, also while they wait for a permit. Otherwise the interleaved
+/// leases of many programs would each load theirs again.
+type PinnedProgram = OnceLock<(Arc<LoadedProgram>, InputPin)>;
 
 /// Yields the entries that no task uses, most recent first.
 fn list_unused_entries<K: std::hash::Hash + Eq, V>(
@@ -87,6 +92,7 @@ pub struct WorkerRuntime {
     engine: Engine,
     snapshots: Arc<SnapshotCache>,
     programs: SharedCache<(Hash, MachineVersion), Arc<LoadedProgram>>,
+    pinned_programs: Mutex<HashMap<InputKey, Weak<PinnedProgram>>>,
     machine_versions: SharedCache<BatchNumber, MachineVersion>,
     owners: Mutex<LruCache<BatchNumber, AccountId>>,
     data_files: SharedCache<DataCommitment, Arc<SharedData>>,
@@ -130,6 +136,7 @@ impl WorkerRuntime {
             engine,
             snapshots: SnapshotCache::new(snapshot_cache_bytes).into(),
             programs: LruCache::unbounded().into(),
+            pinned_programs: Mutex::default(),
             machine_versions: LruCache::new(MAX_CACHED_EXECUTION_COUNT).into(),
             owners: LruCache::new(MAX_CACHED_OWNER_COUNT).into(),
             executions: LruCache::new(MAX_CACHED_EXECUTION_COUNT).into(),
@@ -202,11 +209,12 @@ impl WorkerRuntime {
         let loads_data =
             spec.data.is_some() || spec.dataset.is_some_and(|root| !self.has_dataset(root));
         let key = version.map(|version| InputKey::Program(spec.program, version));
+        let cell = key.map(|key| self.get_pinned_program_cell(key));
         let run_job = || async {
             let _dataset = spec.dataset.map(|root| self.get_dataset_cell(root));
-            let _pin =
-                OptionFuture::from(version.map(|version| self.pin_program(spec.program, version)))
-                    .await;
+            if let Some((cell, version)) = cell.as_ref().zip(version) {
+                self.pin_program(cell, spec.program, version).await;
+            }
             run_job().await
         };
         match key.filter(|_| !loads_data).and_then(|key| self.input_budget.find_pin(&key)) {
@@ -215,14 +223,25 @@ impl WorkerRuntime {
         }
     }
 
-    /// After an error the lease keeps its permit, and loads the program again.
-    async fn pin_program(&self, program: Hash, version: MachineVersion) -> Option<InputPin> {
-        let key = InputKey::Program(program, version);
-        if let Some(pin) = self.input_budget.find_pin(&key) {
-            return Some(pin);
+    fn get_pinned_program_cell(&self, key: InputKey) -> Arc<PinnedProgram> {
+        let mut cells = self.pinned_programs.lock();
+        cells.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let cell = Arc::default();
+            cells.retain(|_, cell| cell.strong_count() > 0);
+            cells.insert(key, Arc::downgrade(&cell));
+            cell
+        })
+    }
+
+    /// Fills `cell` if the program fits the budget. After an error the lease loads it again.
+    async fn pin_program(&self, cell: &PinnedProgram, hash: Hash, version: MachineVersion) {
+        if cell.get().is_none()
+            && let Ok(program) = Box::pin(self.load_program(hash, version, None)).await
+            && let key = InputKey::Program(hash, version)
+            && let Some(pin) = self.input_budget.pin_input(key, || program.estimate_size_bytes())
+        {
+            cell.get_or_init(|| (program, pin));
         }
-        let program = Box::pin(self.load_program(program, version, None)).await.ok()?;
-        self.input_budget.pin_input(key, || program.estimate_size_bytes())
     }
 
     /// Reorders the leases, for cores and for permits alike, by a map from `create_map`.

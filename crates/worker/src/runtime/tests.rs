@@ -226,6 +226,31 @@ async fn waiting_leases_do_not_keep_their_large_programs_in_memory() {
     assert!(used_count <= 2, "{used_count} are in use");
 }
 
+#[tokio::test]
+async fn small_programs_stay_loaded_for_the_leases_that_wait_for_a_permit() {
+    let (runtime, _listener) = create_runtime();
+    let mut programs = Vec::new();
+    for index in 0..12 {
+        programs.push(load_program(&runtime, index, Workload::default().get_elf()).await);
+    }
+    let start_round = |first_index: u32, steps| {
+        let runtime = &runtime;
+        join_all((0..12).map(move |index| {
+            let spec = JobSpec { program: Hash([index as u8; 32]), ..create_spec(steps) };
+            run_job(runtime, first_index + index, spec, create_lease((first_index + index).into()))
+        }))
+    };
+    let (first_round, mut second_round) = (start_round(0, 1000), start_round(12, ENDLESS_STEPS));
+    tokio::select! {
+        biased;
+        _ = first_round => {}
+        _ = &mut second_round => unreachable!(),
+    }
+    let programs = Vec::from_iter(programs.into_iter().map(|program| Arc::downgrade(&program)));
+    runtime.evict_large_programs();
+    assert!(programs.iter().all(|program| program.strong_count() > 0));
+}
+
 /// Makes one move in each game, and then waits for its opponent.
 struct StalledGames(tokio::sync::mpsc::UnboundedSender<()>);
 
