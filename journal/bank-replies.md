@@ -169,7 +169,7 @@ The word "already" was first taken for a duplicate. "Account already closed" is 
 ## Limits
 
 - A debit whose file is never imported is not counted.
-- A declaration covers every booking without a date.
+- A declaration covers every booking without a date. The import of a new one lists it.
 - The reports of one day have no order, so an acceptance on the day of a rejection does not end it. The debit then does.
 - A bank that gives all entries one reference, which is no known placeholder, hides a second debit of the same day in another message.
-- A payment that the bank has executed twice and not returned is listed only if one file has both debits. Two references may also be one debit.
+- A payment that the bank has executed twice and not returned is listed only if one file has both debits, or they have different days. Two references may also be one debit.

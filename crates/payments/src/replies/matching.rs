@@ -1,6 +1,7 @@
 //! Matches the entries of a bank's files with recorded payments, and plans the log's new entries.
 
 mod message;
+mod other_files;
 
 use super::{
     entry::{BankEntry, BankFile, UnmatchedEntry},
@@ -119,6 +120,7 @@ impl<'a> Matcher<'a> {
     /// booking that contradicts it.
     pub fn plan_entries(&mut self) -> Vec<Vec<(BatchNumber, PaymentEntry)>> {
         let totals = Vec::from_iter((0..self.files.len()).flat_map(|index| self.match_file(index)));
+        self.list_contradicting_bookings();
         let mut entries = Vec::new();
         for (key, positions) in &self.answers {
             let batch = self.batches.get_mut(&key.batch).expect("an answer has its batch");

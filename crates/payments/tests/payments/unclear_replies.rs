@@ -389,6 +389,51 @@ fn a_later_status_contradicts_only_a_declaration_that_something_is_unpaid() {
 }
 
 #[test]
+fn a_debit_that_another_file_books_on_another_day_is_listed() {
+    let TestRun { ids, message_id, .. } = &create_run();
+    let create_debit = |day, reference| {
+        create_dated_statement(false, day, &[(Debit(&ids[0], 10), Some(reference))])
+    };
+    let table = format!("payment_id,status,booking_date\n{},paid,2026-03-02\n", ids[0]);
+    let confirmation = create_status_report(message_id, "PART", &[(&ids[0], "ACSC")]);
+    for (first, second, problem_count) in [
+        (create_debit(1, 7), create_debit(2, 8), 1),
+        (create_debit(2, 8), create_debit(1, 7), 1),
+        (create_debit(1, 7), table, 1),
+        (create_debit(2, 7), create_debit(2, 8), 0),
+        (confirmation, create_debit(2, 7), 0),
+    ] {
+        let mut run = create_run();
+        assert_eq!(run.import_file(&first, false).1, [""; 0]);
+        for _ in 0..2 {
+            let problems = run.import_file(&second, false).1;
+            assert_eq!(problems.len(), problem_count, "{first}\n{second}");
+            assert!(problems.iter().all(|problem| problem.contains("another day")));
+        }
+        assert_eq!(run.list_statuses()[0], Paid);
+    }
+}
+
+#[test]
+fn a_new_booking_without_a_date_is_listed_if_a_declaration_overrides_it() {
+    let id = &create_run().ids[0];
+    let booking = format!("payment_id,status\n{id},paid\n");
+    let declare_status =
+        |status| format!("payment_id,status,booking_date\n{id},{status},2026-03-01\n");
+    for (earlier, problem_count) in [
+        (vec![declare_status("unpaid")], 1),
+        (vec![declare_status("reinstated")], 0),
+        (vec![booking.clone(), declare_status("unpaid")], 0),
+    ] {
+        let mut run = create_run();
+        earlier.iter().for_each(|text| _ = run.import_file(text, false));
+        let problems = run.import_file(&booking, false).1;
+        assert_eq!(problems.len(), problem_count, "{earlier:?}");
+        assert!(problems.iter().all(|problem| problem.contains("it has no date")));
+    }
+}
+
+#[test]
 fn a_name_or_another_reason_is_no_duplicate() {
     for reason in
         ["please double-check", "Retour J. Dubbeldam", "Doppelmayr", "account already closed"]

@@ -71,7 +71,7 @@ impl Matcher<'_> {
         }
     }
 
-    fn find_target(&self, entry: &BankEntry) -> Option<Target> {
+    pub(super) fn find_target(&self, entry: &BankEntry) -> Option<Target> {
         entry.list_ids().find_map(|id| self.targets.get(id)).copied()
     }
 
