@@ -72,7 +72,8 @@ impl<'a> Key<'a> {
 
     /// Returns whether `attempt` is a result that no newer one replaces.
     fn is_in_force(&self, attempt: &Attempt) -> bool {
-        attempt.is_result() && !self.list_successors(attempt).any(Attempt::is_result)
+        let is_decided = |row: &Attempt| row.is_result() && !row.lacks_answer;
+        is_decided(attempt) && !self.list_successors(attempt).any(is_decided)
     }
 
     pub fn compute_balance(&self, payee: usize) -> Balance<'_, 'a> {

@@ -58,6 +58,12 @@ pub enum Question {
     )]
     UnknownVersion,
     #[error(
+        "equals a version that this correction has replaced, and would undo it, because its own batch was \
+         declared a correction after its submission. To keep that correction, run `payment hold \
+         --all-ambiguous`. To undo it, submit the job again (--corrects)"
+    )]
+    RevertedCorrection,
+    #[error(
         "would be cut, because another payer has paid another beneficiary there under the same policy_id and \
          period. If the payers share one limit, confirm it: run `payment release` with the jobs' ids and the \
          options of any earlier release. If these are two policies, submit the jobs as a correction (--corrects) \
@@ -81,7 +87,7 @@ pub enum PaymentError {
     #[error(
         "{job_count} job(s) are ambiguous; batch {paid_in_batch:?} has {} {job_id:?}. That job {question}{}{}",
         match question {
-            Question::UnknownVersion => "corrected",
+            Question::UnknownVersion | Question::RevertedCorrection => "corrected",
             Question::ChangedBeneficiary | Question::ChangedReading => "a result for",
             Question::ChangedTerms | Question::ChangedPolicy => "a row for",
             Question::SharedPolicy => "used the aggregate limit of",

@@ -31,6 +31,10 @@ pub(crate) struct Attempt<'a> {
     pub lacks_release: bool,
     /// A run has paid or observed its result, which no hold, abort or return then withdraws.
     pub is_applied: bool,
+    /// The correction whose result it would undo, only because its batch was declared a correction afterwards.
+    pub reverted_batch: Option<BatchNumber>,
+    /// It is a correction that replaces nothing until the owner answers for its beneficiary or `reverted_batch`.
+    pub lacks_answer: bool,
     /// The key and the aggregate limit of its own row, or else those that it inherits.
     pub policy: Option<(PaidKey, Amount)>,
     /// What is left of that limit, while a run is planned.
@@ -127,6 +131,7 @@ pub(crate) fn collect_keys(history: &EventHistory) -> Keys<'_> {
         key.mark_observed(history);
         key.assign_versions(&lineages);
         key.assign_roles(history, &mut past_states);
+        key.mark_unanswered(history);
     }
     Keys { batch: own_batch, rows, row_indexes }
 }
@@ -243,6 +248,8 @@ impl<'a> Key<'a> {
             decision,
             lacks_release: batch.is_aborted && !decision.allows_abort,
             is_applied: false,
+            reverted_batch: None,
+            lacks_answer: false,
             policy: job.policy,
             remaining_limit: None,
             instructions: Vec::new(),

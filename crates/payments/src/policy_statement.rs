@@ -126,7 +126,10 @@ impl PolicyStatement {
             let correction = key.find_correction(attempt);
             let awaits_correction = correction.is_some()
                 && !key.list_successors(attempt).any(|row| {
-                    row.version == correction && row.is_result() && !row.decision.is_held
+                    row.version == correction
+                        && row.is_result()
+                        && !row.decision.is_held
+                        && !row.lacks_answer
                 });
             let is_pending = awaits_correction
                 || attempt.lacks_approval()

@@ -1,10 +1,11 @@
 //! The questions that the other attempts at a key raise about a result, and what answers each.
 
 use crate::{
-    Question,
+    EventHistory, Question,
+    event::list_corrections,
     keys::{Attempt, Key, Role, sum_amounts},
 };
-use gerdt_types::{Amount, BatchNumber, Hash};
+use gerdt_types::{Amount, BatchEvent, BatchNumber, Hash};
 
 impl Attempt<'_> {
     /// The results of one version and beneficiary agree if this is equal. Any two zeros do.
@@ -24,6 +25,7 @@ impl Key<'_> {
     pub fn find_question(&self, attempt: &Attempt) -> Option<(Question, BatchNumber)> {
         let questions = [
             (Question::ChangedReading, Self::find_changed_reading as fn(_, _) -> _),
+            (Question::RevertedCorrection, |_, attempt: &Attempt| attempt.reverted_batch),
             (Question::ChangedTerms, Self::find_changed_terms),
             (Question::ChangedPolicy, Self::find_changed_policy),
             (Question::MixedPolicies, Self::find_mixed_policies),
@@ -32,6 +34,51 @@ impl Key<'_> {
         // Its release has answered for it: it is paid as it is, whatever its copies have.
         let questions = questions.into_iter().filter(|_| attempt.role != Role::Extra);
         questions.filter_map(|(question, find)| Some((question, find(self, attempt)?))).next()
+    }
+
+    /// Sets `reverted_batch` and `lacks_answer` of each correction that no run has applied.
+    pub fn mark_unanswered(&mut self, history: &EventHistory) {
+        for position in 0..self.attempts.len() {
+            let attempt = &self.attempts[position];
+            if attempt.version.is_some() && !attempt.is_applied && attempt.role != Role::Extra {
+                let reverted_batch = self.find_reverted_correction(history, attempt);
+                let lacks_answer =
+                    reverted_batch.or(self.find_changed_beneficiary(attempt)).is_some();
+                let attempt = &mut self.attempts[position];
+                (attempt.reverted_batch, attempt.lacks_answer) = (reverted_batch, lacks_answer);
+            }
+        }
+    }
+
+    /// A declaration covers a whole batch, so it also makes corrections of the jobs that no question was about.
+    fn find_reverted_correction(
+        &self,
+        history: &EventHistory,
+        attempt: &Attempt,
+    ) -> Option<BatchNumber> {
+        let submitted = history.batches[&attempt.version?].first_declaration.as_ref()?;
+        let older = self
+            .attempts
+            .iter()
+            .filter(|row| row.payee == attempt.payee && row.version < attempt.version);
+        let corrections = older.clone().filter(|row| !row.is_withdrawn() && !row.is_declined());
+        let correction = corrections.max_by_key(|row| row.version)?;
+        let is_equal = |Attempt { job, .. }: &Attempt| {
+            let own = attempt.job;
+            (job.reading, job.limit, &job.payer) == (own.reading, own.limit, &own.payer)
+                && own.policy.is_none_or(|policy| job.policy.is_none_or(|other| other == policy))
+        };
+        let was_superseded = |version: &BatchNumber| match *submitted {
+            BatchEvent::Corrects(_) => false,
+            BatchEvent::RetryOf(original) => {
+                !list_corrections(&history.batches, original).contains(version)
+            }
+            BatchEvent::Named(_) => true,
+        };
+        let is_repeat = older.clone().any(|row| row.version < correction.version && is_equal(row));
+        correction
+            .version
+            .filter(|version| is_repeat && !is_equal(correction) && was_superseded(version))
     }
 
     fn find_changed_reading(&self, attempt: &Attempt) -> Option<BatchNumber> {

@@ -83,7 +83,9 @@ impl EventHistory {
                 self.policy_totals.get(&id) > Some(&limit)
             });
             let (run_id, job_id) = (run.header.name.clone(), job.job_id.clone());
-            if balance.instructed > balance.owed {
+            let is_contested =
+                key.list_successors(attempt).any(|row| row.is_result() && row.lacks_answer);
+            if balance.instructed > balance.owed || is_contested {
                 return Err(PaymentError::OutdatedRun { run_id, job_id });
             }
             if exceeds_limit {

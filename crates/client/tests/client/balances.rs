@@ -715,3 +715,31 @@ async fn an_empty_cell_does_not_inherit_an_aggregate_limit() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_changed_beneficiary_makes_no_debt_before_its_answer() {
+    let exchange = start_paid_night(&[("acme", 100)]).await;
+    exchange.settle_correction("fix", &[("polder", 100)]).await;
+    let totals = exchange.fetch_statement("acme").await.totals;
+    assert_eq!((totals.owed.0, totals.recoverable.0, totals.pending_count), (100, 0, 1));
+    assert_eq!(exchange.list_debts(0).await, []);
+    exchange.decide_payments(1, AMBIGUOUS, ReleaseDuplicate).await.unwrap();
+    assert_eq!(exchange.list_debts(0).await, [("acme".into(), 100)]);
+}
+
+#[tokio::test]
+async fn a_declaration_undoes_no_correction_of_another_job_without_an_answer() {
+    let exchange = start_night(create_flood(&[("acme", 90), ("polder", 10)])).await;
+    exchange.settle_correction("fix", &[("acme", 20)]).await;
+    exchange.export_amounts("fix", "run").await;
+    exchange.export_amounts("night", "run").await;
+    exchange.settle_retry("again", &[("acme", 90), ("polder", 11)], "night").await;
+    exchange.declare_event(2, create_correction("night"), &[]).await.unwrap_err();
+    exchange.assert_stops("again", "batch \"fix\" has corrected \"job-0\"").await;
+    exchange.decide_payments(2, AMBIGUOUS, Hold).await.unwrap();
+    assert_eq!(exchange.export_amounts("again", "run").await, [1]);
+    assert_eq!(exchange.list_debts(2).await, []);
+    exchange.settle_correction("restored", &[("acme", 90)]).await;
+    exchange.decide_payments(3, JobSelection::InheritedHolds, Release).await.unwrap();
+    assert_eq!(exchange.export_amounts("restored", "run").await, [70]);
+}

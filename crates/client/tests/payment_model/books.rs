@@ -22,6 +22,7 @@ pub struct Batch {
     pub abort_time: Option<Time>,
     /// Whether the owner has replaced its declaration without advice.
     pub is_redeclared: bool,
+    pub first_declaration: Declaration,
 }
 
 /// One job of one batch.
@@ -135,6 +136,7 @@ impl Books {
             distinct_batches: BTreeSet::new(),
             abort_time: None,
             is_redeclared: false,
+            first_declaration: declaration,
         };
         self.batches.insert(batch, row);
         for &job in jobs {

@@ -139,6 +139,7 @@ impl Books {
             key.get_version(row) > key.get_version(attempt)
                 && row.job.beneficiary == attempt.job.beneficiary
                 && key.is_in_force(row)
+                && key.is_answered(row) == Truth::Yes
                 && key.list_peers(row).next().is_none()
         })?;
         let policy =

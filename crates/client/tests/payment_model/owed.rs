@@ -230,10 +230,69 @@ impl<'a> Key<'a> {
         attempt.is_released_as_duplicate.min(is_possible)
     }
 
+    /// Returns whether a later declaration has made `attempt` undo a correction, by repeating an older row.
+    pub fn is_reverting(&self, attempt: &Attempt) -> Truth {
+        let Some(version) = self.get_version(attempt) else { return Truth::No };
+        let older = self.attempts.iter().filter(|row| {
+            row.job.beneficiary == attempt.job.beneficiary && self.get_version(row) < Some(version)
+        });
+        let (corrections, originals): (Vec<&Attempt>, Vec<_>) =
+            older.clone().partition(|row| self.get_version(row).is_some());
+        let is_original_repeated = originals.iter().any(|row| {
+            (row.job.reading, row.job.payer, row.job.policy)
+                == (attempt.job.reading, attempt.job.payer, attempt.job.policy)
+        });
+        match (self.books.batches[&version].first_declaration, &corrections[..]) {
+            (Declaration::Corrects(_), _) | (_, []) => Truth::No,
+            _ if older.clone().all(|row| row.job.reading != attempt.job.reading) => Truth::No,
+            (first, [correction])
+                if is_original_repeated
+                    && correction.job.reading != attempt.job.reading
+                    && self.books.sum_instructed(correction) > 0
+                    && attempt.observations.is_empty()
+                    && attempt.is_released_as_duplicate == Truth::No
+                    && first != Declaration::Unnamed
+                    && first.get_original().is_none_or(|label| label < correction.batch) =>
+            {
+                Truth::Yes
+            }
+            _ => Truth::Maybe,
+        }
+    }
+
+    /// Returns whether `attempt` is no correction that awaits an answer about its beneficiary or an older row.
+    pub fn is_answered(&self, attempt: &Attempt) -> Truth {
+        let version = self.get_version(attempt);
+        if version.is_none()
+            || self.has_standing_run(attempt)
+            || self.is_exported(attempt) == Truth::Yes
+        {
+            return Truth::Yes;
+        }
+        let rows = self.attempts.iter().filter(|row| self.get_version(row) <= version);
+        let (own_rows, others): (Vec<&Attempt>, Vec<_>) =
+            rows.partition(|row| row.job.beneficiary == attempt.job.beneficiary);
+        let is_new = own_rows.iter().all(|row| {
+            !row.has_beneficiary_answer
+                && row.is_released_as_duplicate == Truth::No
+                && row.observations.is_empty()
+        });
+        let has_payee = others.iter().any(|row| {
+            self.books.sum_instructed(row) > 0 && row.is_released_as_duplicate == Truth::No
+        });
+        match self.is_reverting(attempt) {
+            Truth::Yes => Truth::No,
+            _ if is_new && has_payee && attempt.job.get_payout() > 0 => Truth::No,
+            Truth::No if others.is_empty() => Truth::Yes,
+            _ => Truth::Maybe,
+        }
+    }
+
     pub fn list_interpretations(&self) -> Vec<Interpretation<'a>> {
         let mut interpretations = vec![Interpretation::default()];
         for &attempt in &self.attempts {
-            let (is_result, is_duplicate) = (self.is_result(attempt), self.is_duplicate(attempt));
+            let is_result = self.is_result(attempt).min(self.is_answered(attempt));
+            let is_duplicate = self.is_duplicate(attempt);
             for earlier in std::mem::take(&mut interpretations) {
                 if is_result != Truth::No && is_duplicate != Truth::Yes {
                     interpretations.push(earlier.clone());

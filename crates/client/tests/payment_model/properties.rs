@@ -315,6 +315,19 @@ impl Books {
             let attempt = &self.attempts[transfer.attempt];
             let (key, beneficiary) = (self.get_key(attempt), attempt.job.beneficiary);
             require!(!key.is_held(attempt), Holds, "no new file pays a held key", "{attempt}");
+            let is_contested = key.attempts.iter().any(|row| {
+                key.get_version(row) > key.get_version(attempt)
+                    && key.is_in_force(row)
+                    && key.is_answered(row) == Truth::No
+            });
+            require!(
+                !is_contested
+                    || key.is_paid_beside_other(attempt)
+                    || attempt.is_released_as_duplicate != Truth::No,
+                Overpayment,
+                "no run is approved while its correction awaits an answer",
+                "{attempt}"
+            );
             let (sent, owed) = (key.sum_sent(beneficiary), key.list_owed(beneficiary));
             let owed = *owed.last().unwrap();
             require!(
@@ -409,6 +422,7 @@ impl Books {
             let key = self.get_key(attempt);
             key.is_held_by_abort(attempt) != Truth::No
                 || key.may_be_ambiguous(attempt)
+                || key.is_reverting(attempt) != Truth::No
                 || self.may_share_policy(attempt)
         });
         require!(has_cause, Liveness, "an ordinary export succeeds", "{}", format_batch(batch));
