@@ -8,6 +8,6 @@
 
 **Fix.** The decoder limits the nodes of all proofs of a reply.
 
-**Cost, and what remains.** The limit applies to each reply, not to an evidence bundle as a whole.
+A bundle [decodes one reply at a time](hostile-bundle-exhausts-memory.md).
 
 **Test.** `proofs::a_reply_with_more_nodes_than_any_valid_one_is_not_decoded`.

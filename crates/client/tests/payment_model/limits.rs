@@ -15,6 +15,8 @@ impl Books {
                 .any(|row| row.declaration.get_original() == Some(attempt.batch));
         match (attempt.hold_time, key.is_held_by_abort(attempt)) {
             _ if self.sum_instructed(attempt) > 0 => Truth::Yes,
+            // `--all-finished` releases no job that the abort has ended.
+            (None, Truth::No) if attempt.progress == Progress::Aborted => Truth::Maybe,
             (None, Truth::No) => Truth::Yes,
             _ if self.runs.iter().any(|run| run.batch == attempt.batch) => Truth::Maybe,
             (None, Truth::Maybe) => Truth::Maybe,
