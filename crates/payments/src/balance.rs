@@ -59,10 +59,13 @@ impl<'a> Key<'a> {
     }
 
     /// Returns whether the beneficiary of `attempt` was added beside another, in its version or an older one.
-    /// It then replaces only that beneficiary's results.
+    /// It then replaces only that beneficiary's results. Once it is paid, no older version changes the answer.
     fn is_of_further_payee(&self, attempt: &Attempt) -> bool {
-        let mut rows = self.list_attempts(attempt.payee);
-        rows.any(|row| row.role == Role::FurtherPayee && row.version <= attempt.version)
+        let is_paid = self.find_first_instruction(attempt).is_some();
+        self.list_attempts(attempt.payee).any(|row| {
+            row.role == Role::FurtherPayee
+                && (row.version == attempt.version || (row.version < attempt.version && !is_paid))
+        })
     }
 
     /// Returns the newest correction that supersedes `attempt`, which no run then pays.
@@ -191,7 +194,11 @@ impl<'a> Key<'a> {
     pub fn is_additional(&self, attempt: &Attempt) -> bool {
         let mut payers =
             self.attempts.iter().filter(|row| row.version == attempt.version && row.is_paid());
+        let mut older =
+            self.list_attempts(attempt.payee).filter(|row| row.version < attempt.version);
         attempt.role == Role::Extra
+            || (older.any(|row| row.role == Role::FurtherPayee)
+                && self.is_of_further_payee(attempt))
             || (attempt.role == Role::FurtherPayee && attempt.has_instruction())
             || (payers.clone().all(|row| row.payee != attempt.payee)
                 && payers.any(|row| !self.is_further_payee(row.payee)))

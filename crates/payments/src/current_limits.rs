@@ -25,9 +25,21 @@ impl PolicyParties {
         self.beneficiaries.insert(normalize_id(&job.beneficiary));
     }
 
-    pub(crate) fn intersects(&self, other: &Self) -> bool {
+    pub fn add_parties(&mut self, other: &Self) {
+        self.add_payers(other);
+        self.beneficiaries.extend(other.beneficiaries.iter().cloned());
+    }
+
+    pub(crate) fn add_payers(&mut self, other: &Self) {
+        self.payers.extend(other.payers.iter().cloned());
+    }
+
+    pub(crate) fn shares_payer(&self, other: &Self) -> bool {
         !self.payers.is_disjoint(&other.payers)
-            || !self.beneficiaries.is_disjoint(&other.beneficiaries)
+    }
+
+    pub(crate) fn intersects(&self, other: &Self) -> bool {
+        self.shares_payer(other) || !self.beneficiaries.is_disjoint(&other.beneficiaries)
     }
 }
 
@@ -40,17 +52,17 @@ impl LimitSettings {
             let jobs = rows.get(&number).into_iter().flatten();
             let jobs = jobs.filter_map(|job| Some((job, job.policy?)));
             let is_correction = matches!(batch.declaration, Some(BatchEvent::Corrects(_)));
-            for (job, policy) in jobs.clone() {
-                let origin = origins.entry(policy).or_insert(number);
-                let previous = job_policies.insert((&job.normalized_id, policy.0), policy);
-                if is_correction && previous.is_some_and(|previous| previous != policy) {
-                    *origin = number;
-                }
-            }
             let is_original = batches.values().any(|other| {
                 other.declaration.as_ref().and_then(BatchEvent::get_original) == Some(number)
             });
             let is_standing = batch.create_standing_filter(is_correction && is_original);
+            for (job, policy) in jobs.clone() {
+                let origin = origins.entry(policy).or_insert(number);
+                let in_force = job_policies.entry((&job.normalized_id, policy.0)).or_insert(policy);
+                if is_correction && is_standing(job) && *in_force != policy {
+                    (*origin, *in_force) = (number, policy);
+                }
+            }
             for (job, policy @ (key, limit)) in jobs.filter(|row| is_standing(row.0)) {
                 let settings = self.0.entry(key).or_default();
                 settings.entry((origins[&policy], limit)).or_default().add_job(job);

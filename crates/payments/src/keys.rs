@@ -351,13 +351,13 @@ impl<'a> Key<'a> {
         }
         for position in 0..self.attempts.len() {
             if self.attempts[position].role == Role::Ordinary {
-                self.attempts[position].role = self.derive_paid_role(position);
+                self.attempts[position].role = self.derive_paid_role(history, position);
             }
         }
     }
 
     /// Returns the role of the attempt at `position`, which no release has made extra.
-    fn derive_paid_role(&self, position: usize) -> Role {
+    fn derive_paid_role(&self, history: &EventHistory, position: usize) -> Role {
         let attempt = &self.attempts[position];
         // Releases up to 0.5.0 owed each pair of id and beneficiary, as they were spelled.
         let is_old_payment = |row: &Attempt| {
@@ -389,25 +389,56 @@ impl<'a> Key<'a> {
                         && row.instructions.iter().any(is_earlier)
                 })
         });
-        if is_added || self.is_released_beside_other(attempt) {
-            Role::FurtherPayee
-        } else {
-            Role::Ordinary
+        // The first payment of a correction records whether its beneficiary was an added one.
+        let is_marked = attempt.version.is_some_and(|version| {
+            let declaration = history.batches[&version].declaration_log.last();
+            let mut older = self.attempts.iter().filter(|row| row.version < attempt.version);
+            older.any(|row| row.payee == attempt.payee)
+                && self.has_other_payee(attempt)
+                && self.find_first_instruction(attempt).is_some_and(|row| {
+                    row.payment.is_additional
+                        && declaration.is_some_and(|entry| entry.0 < row.get_sequence())
+                })
+        });
+        match is_added || is_marked || self.is_released_beside_other(history, attempt) {
+            true => Role::FurtherPayee,
+            false => Role::Ordinary,
         }
     }
 
-    /// Returns whether a release has added the beneficiary of `attempt`, which no run has paid yet, to one that
-    /// is paid or was submitted first.
-    fn is_released_beside_other(&self, attempt: &Attempt) -> bool {
-        let peers = self.attempts.iter().filter(|row| row.version == attempt.version);
-        let is_first = |row: &Attempt| {
-            row.has_instruction()
-                || (row.batch < attempt.batch && row.is_result() && !row.is_declined())
+    /// Returns the first uncancelled payment to the beneficiary of `attempt` in its version.
+    pub fn find_first_instruction(&self, attempt: &Attempt) -> Option<&Instruction<'a>> {
+        let rows = self
+            .attempts
+            .iter()
+            .filter(|row| (row.version, row.payee) == (attempt.version, attempt.payee));
+        rows.flat_map(Attempt::list_uncancelled).min_by_key(|row| row.get_sequence())
+    }
+
+    /// Returns whether the release of `attempt`, as of its beneficiary's first payment, has added that beneficiary
+    /// to one that was submitted first, or was paid without such a release.
+    fn is_released_beside_other(&self, history: &EventHistory, attempt: &Attempt) -> bool {
+        let is_released = |row: &Attempt| match self.find_first_instruction(row) {
+            Some(first) => {
+                history.batches[&row.batch]
+                    .get_decision_before(row.job, first.get_sequence())
+                    .allows_duplicate
+            }
+            None => row.decision.allows_duplicate && !row.is_withdrawn(),
         };
-        attempt.decision.allows_duplicate
-            && !attempt.is_withdrawn()
-            && peers.clone().all(|row| row.payee != attempt.payee || !row.has_instruction())
-            && peers.filter(|row| row.payee != attempt.payee).any(is_first)
+        let is_first = |row: &Attempt| match row.batch < attempt.batch {
+            true => row.has_instruction() || (row.is_result() && !row.is_declined()),
+            false => {
+                row.has_instruction()
+                    && !is_released(row)
+                    && self.find_first_instruction(attempt).is_none()
+            }
+        };
+        let mut others = self
+            .attempts
+            .iter()
+            .filter(|row| row.version == attempt.version && row.payee != attempt.payee);
+        others.any(is_first) && is_released(attempt)
     }
 
     /// Returns the newest attempt that is paid.

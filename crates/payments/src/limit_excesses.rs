@@ -24,9 +24,11 @@ pub struct LimitUse {
     late_amount: Amount,
     /// That of the result in force.
     limit: Amount,
-    /// The batch of that result, if it has lowered the limit.
+    /// The correction that has lowered the limit to that.
     lowering_batch: Option<BatchNumber>,
     parties: PolicyParties,
+    /// A release of its job may have confirmed that all payers share the policy.
+    is_confirmed: bool,
 }
 
 impl Instruction<'_> {
@@ -36,11 +38,14 @@ impl Instruction<'_> {
 }
 
 impl Key<'_> {
-    /// Returns the limit that a correction in force gives the payments of `attempt`, and its batch.
+    /// Returns the limit that a correction in force gives the payments of `attempt`, and the first batch with it.
     pub fn find_corrected_limit(&self, attempt: &Attempt) -> Option<(Amount, BatchNumber)> {
         let result = self.compute_balance(attempt.payee).result?;
         let ((key, _), (corrected_key, limit)) = attempt.policy.zip(result.policy)?;
-        (result.version > attempt.version && key == corrected_key).then_some((limit, result.batch))
+        let mut sources =
+            self.attempts.iter().filter(|row| row.version > attempt.version && !row.is_withdrawn());
+        let source = sources.find(|row| row.job.policy == result.policy).unwrap_or(result);
+        (result.version > attempt.version && key == corrected_key).then_some((limit, source.batch))
     }
 }
 
@@ -108,6 +113,7 @@ impl EventHistory {
                         limit: correction.map_or(own_limit, |row| row.0),
                         lowering_batch: correction.filter(|row| row.0 < own_limit).map(|row| row.1),
                         parties,
+                        is_confirmed: self.has_confirmation(key, attempt, 0),
                     });
                 }
             }
@@ -118,6 +124,30 @@ impl EventHistory {
 }
 
 impl LimitUse {
+    /// Gives each of `uses` the payers that one batch has beside its own under its policy.
+    pub fn add_sharing_payers(uses: &mut [Self]) {
+        let mut batches = HashMap::<_, BTreeMap<_, PolicyParties>>::new();
+        for row in &*uses {
+            batches
+                .entry(row.policy_key)
+                .or_default()
+                .entry(row.payment.0.batch)
+                .or_default()
+                .add_payers(&row.parties);
+        }
+        for row in uses {
+            let own = row.parties.clone();
+            let sharing =
+                batches[&row.policy_key].values().filter(|other| other.shares_payer(&own));
+            sharing.for_each(|other| row.parties.add_payers(other));
+        }
+    }
+
+    /// Another payer's payment to another beneficiary may be of another policy, and then makes no debt.
+    fn shares_policy(&self, other: &Self) -> bool {
+        self.is_confirmed || other.is_confirmed || self.parties.intersects(&other.parties)
+    }
+
     /// Returns the policy and the parties whose current limit can lower the excess of this payment.
     pub fn get_policy(&self) -> (PaidKey, &PolicyParties) {
         (self.policy_key, &self.parties)
@@ -136,25 +166,30 @@ pub fn compute_limit_excesses(
     uses.sort_by_key(|row| (row.policy_key, row.payment.1, row.payment.0));
     let mut excesses = HashMap::new();
     for uses in uses.chunk_by(|left, right| left.policy_key == right.policy_key) {
-        let mut total = Amount::ZERO;
+        let mut kept_amounts = vec![Amount::ZERO; uses.len()];
         for is_late in [false, true] {
             for (index, row) in uses.iter().enumerate() {
                 let amount = if is_late { row.late_amount } else { row.amount - row.late_amount };
                 let mut excess = Amount::ZERO;
-                let sum = sum_amounts([total, amount].into_iter());
+                let compute_sum = || {
+                    let shared =
+                        uses.iter().zip(&kept_amounts).filter(|other| other.0.shares_policy(row));
+                    sum_amounts(shared.map(|other| *other.1).chain([amount]))
+                };
                 if (is_late || row.lowering_batch.is_some())
                     && amount > Amount::ZERO
+                    && let sum = compute_sum()
                     && sum > row.limit
                 {
                     let later = uses[index..].iter().filter(|other| {
                         other.payment.1 > row.payment.1
                             && Some(other.payment.0.batch) > row.lowering_batch
-                            && other.parties.intersects(&row.parties)
+                            && other.shares_policy(row)
                     });
                     let limits = later.map(|other| other.limit).chain(get_current_limit(row));
                     excess = subtract_amount(sum, limits.fold(row.limit, Amount::max)).min(amount);
                 }
-                total = sum - excess;
+                kept_amounts[index] += amount - excess;
                 if excess > Amount::ZERO {
                     *excesses.entry(row.payment).or_default() += excess;
                 }

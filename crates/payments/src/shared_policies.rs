@@ -88,7 +88,12 @@ impl EventHistory {
 
     /// Returns whether `attempt` has a release after the entry `sequence` that permitted nothing else. One
     /// that ended a hold, for example, answered another question.
-    fn has_confirmation(&self, key: &Key, attempt: &Attempt, sequence: PaymentSequence) -> bool {
+    pub(crate) fn has_confirmation(
+        &self,
+        key: &Key,
+        attempt: &Attempt,
+        sequence: PaymentSequence,
+    ) -> bool {
         let mut decision = attempt.decision;
         while decision.sequence > sequence {
             let previous = self.get_batch().get_decision_before(attempt.job, decision.sequence);

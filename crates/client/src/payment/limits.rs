@@ -129,6 +129,7 @@ impl<S: RowSource> LogReader<'_, S> {
             first_batch = payer.batches.keys().copied().fold(first_batch, BatchNumber::min);
             uses.extend(payer.list_limit_uses(&policy_keys, &policy_runs));
         }
+        LimitUse::add_sharing_payers(&mut uses);
         // The current limits can only lower an excess, and are costly to read.
         let excesses = compute_limit_excesses(&uses, |_| None);
         let exceeding = uses.iter().filter(|row| excesses.contains_key(&row.payment));

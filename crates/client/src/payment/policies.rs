@@ -91,15 +91,20 @@ impl StatementBuilder {
         for (key, total) in &mut history.policy_totals {
             total.0 = total.0.saturating_add(self.policy_dues.get(key).map_or(0, |due| due.0));
         }
+        let mut selected_keys = BTreeSet::new();
         let dues = self.statement.add_jobs(&history, |job, policy_key| {
             let is_beneficiary = self.beneficiaries.contains(&normalize_id(&job.beneficiary));
             let is_policy = policy_key.is_some_and(|key| self.own_policy_keys.contains(&key));
             self.matches[usize::from(!is_beneficiary)] |= is_beneficiary || is_policy;
             if let Some(key) = policy_key.filter(|_| is_beneficiary || is_policy) {
                 self.parties.entry(key).or_default().add_job(job);
+                selected_keys.insert(key);
             }
             is_beneficiary || is_policy
         });
+        for (key, parties) in history.list_policy_parties(&selected_keys) {
+            self.parties.entry(key).or_default().add_parties(&parties);
+        }
         for (key, due) in dues {
             *self.policy_dues.entry(key).or_default() += due;
         }

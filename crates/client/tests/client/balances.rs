@@ -377,6 +377,8 @@ async fn a_job_is_pending_until_its_correction_for_another_beneficiary_has_a_res
     exchange.submit_batch(&correction).await.unwrap();
     assert_eq!(exchange.fetch_statement("seller").await.totals.pending_count, 1);
     exchange.settle_jobs(1, [0], true);
+    assert_eq!(exchange.fetch_statement("seller").await.totals.pending_count, 1);
+    exchange.decide_payments(1, AMBIGUOUS, ReleaseDuplicate).await.unwrap();
     assert_eq!(exchange.fetch_statement("seller").await.totals, Default::default());
 }
 
@@ -395,6 +397,7 @@ async fn the_statements_of_an_event_list_each_overpayment_once() {
     exchange.settle_correction("gauge", &[("seller", 150)]).await;
     exchange.export_amounts("gauge", "run").await;
     exchange.settle_correction("sale", &[("buyer", 150)]).await;
+    exchange.decide_payments(2, AMBIGUOUS, ReleaseDuplicate).await.unwrap();
     assert_eq!(exchange.list_credits(3).await, [(None, 100), (None, 50)]);
 }
 
@@ -742,4 +745,91 @@ async fn a_declaration_undoes_no_correction_of_another_job_without_an_answer() {
     exchange.settle_correction("restored", &[("acme", 90)]).await;
     exchange.decide_payments(3, JobSelection::InheritedHolds, Release).await.unwrap();
     assert_eq!(exchange.export_amounts("restored", "run").await, [70]);
+}
+
+#[tokio::test]
+async fn an_added_beneficiary_stays_one_after_an_early_export_or_an_abort() {
+    for is_exported in [true, false] {
+        let exchange = start_night(create_flood(&[("acme", 100)])).await;
+        exchange.settle_retry("again", &[("bank", 200)], "night").await;
+        exchange.decide_payments(1, AMBIGUOUS, ReleaseDuplicate).await.unwrap();
+        if is_exported {
+            assert_eq!(exchange.export_amounts("again", "run").await, [200]);
+        }
+        exchange.settle_correction("fix", &[("bank", 220)]).await;
+        assert_eq!(
+            exchange.export_amounts("fix", "run").await,
+            [if is_exported { 20 } else { 220 }]
+        );
+        exchange.abort_batch(1).await;
+        for (beneficiary, expected) in [("acme", 100), ("bank", 220)] {
+            assert_eq!(exchange.fetch_statement(beneficiary).await.totals.owed, Amount(expected));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_beneficiary_that_a_run_of_release_0_6_0_has_replaced_stays_replaced() {
+    let exchange = start_paid_night(&[("acme", 100)]).await;
+    exchange.settle_retry("again", &[("bank", 100)], "night").await;
+    exchange.decide_payments(1, AMBIGUOUS, ReleaseDuplicate).await.unwrap();
+    exchange.settle_correction("fix", &[("bank", 100)]).await;
+    crate::forged_runs::record_run(&exchange, 2, crate::forged_runs::create_chunk(100), |_| {})
+        .await;
+    assert_eq!(exchange.list_debts(2).await, [("acme".into(), 100)]);
+}
+
+#[tokio::test]
+async fn a_correction_with_the_limit_in_force_sets_none() {
+    let exchange = start_night(add_policy(create_flood(&[("acme", 90)]), "2027", 50)).await;
+    for (name, event, limit) in [
+        ("typo", create_correction("night"), 500),
+        ("storm", create_event("storm"), 100),
+        ("fix", create_correction("night"), 50),
+    ] {
+        exchange
+            .settle_batch(&add_policy(create_batch(name, &[("acme", 95)], event), "2027", limit))
+            .await
+            .unwrap();
+    }
+    exchange.abort_batch(1).await;
+    assert!(!exchange.is_export_complete("fix", "run").await);
+}
+
+#[tokio::test]
+async fn a_correction_that_inherits_a_lowered_limit_revives_no_debt() {
+    let exchange = start_night(add_policy(create_flood(&[("acme", 90)]), "2027", 600)).await;
+    exchange.export_amounts("night", "run").await;
+    for (name, payout, event, limit) in [
+        ("fix", 90, create_correction("night"), 60),
+        ("storm", 10, create_event("storm"), 100),
+        ("hail", 11, create_event("hail"), 70),
+    ] {
+        exchange
+            .settle_batch(&add_policy(
+                create_batch(name, &[("acme", payout)], event),
+                "2027",
+                limit,
+            ))
+            .await
+            .unwrap();
+        exchange.export_amounts(name, "run").await;
+    }
+    exchange.settle_correction("second", &[("acme", 95)]).await;
+    assert_eq!(exchange.list_debts(4).await, []);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue declared-correction-keeps-removed-limit")]
+async fn an_empty_cell_inherits_no_limit_through_a_later_declaration() {
+    let exchange = start_night(add_policy(create_flood(&[("acme", 90)]), "2027", 60)).await;
+    let text =
+        "job_id,beneficiary,limit,policy_id,period,aggregate_limit\njob-0,acme,0.90,P-1,2027,\n";
+    let mut request = create_batch("fix", &[("acme", 90)], None);
+    request.jobs[0].policy =
+        gerdt_jobs_file::read_jobs(text.as_bytes(), None).unwrap().jobs.remove(0).policy;
+    exchange.settle_batch(&request).await.unwrap();
+    let is_declared = exchange.declare_event(1, create_correction("night"), &[]).await.is_ok();
+    let is_cut = is_declared && exchange.export_amounts("fix", "run").await != [90];
+    assert!(!is_cut, "known issue declared-correction-keeps-removed-limit");
 }

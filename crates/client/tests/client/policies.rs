@@ -338,3 +338,29 @@ async fn a_beneficiary_that_shares_the_policy_of_its_own_id_is_an_ambiguous_refe
         exchange.client.fetch_policy_statement(create_signer(0).get_account(), "P-1", None).await;
     assert_eq!(result, Err(gerdt_client::PaymentError::AmbiguousReference("P-1".into()).into()));
 }
+
+#[tokio::test]
+async fn only_a_payer_that_shares_a_policy_changes_the_debts_and_the_limit_of_another() {
+    for is_shared in [true, false] {
+        let parties = [("nord", "acme"), ("sued", "polder")];
+        let exchange = Exchange::start(create_genesis()).await;
+        let first_parties = &parties[..1 + usize::from(is_shared)];
+        let mut number = 0;
+        for (name, parties, event, limit) in [
+            ("first", first_parties, create_event("first"), 500),
+            ("second", &parties[1..], create_event("second"), 500),
+            ("fix", &parties[1..], create_correction("second"), 100),
+        ] {
+            let mut request = BatchRequest { event, ..create_insured_night(name, parties) };
+            request
+                .jobs
+                .iter_mut()
+                .for_each(|job| job.policy.as_mut().unwrap().aggregate_limit = Amount(limit));
+            number = exchange.settle_batch(&request).await.unwrap();
+            export_total(&exchange, name).await;
+        }
+        assert_eq!(exchange.list_debts(number).await.len(), usize::from(is_shared));
+        let limit = exchange.fetch_statement("acme").await.limits[0].policy.aggregate_limit;
+        assert_eq!(limit, Amount(if is_shared { 100 } else { 500 }));
+    }
+}

@@ -26,14 +26,26 @@ impl Books {
     }
 
     /// Returns whether `attempt` is a correction that gives its job another limit.
-    fn changes_limit(&self, attempt: &Attempt) -> bool {
-        let key = self.get_key(attempt);
-        let earlier = key.attempts.iter().filter(|other| other.batch < attempt.batch);
-        let policy_key = attempt.job.policy.map(|policy| policy.key);
-        let policies = earlier.filter_map(|other| other.job.policy);
-        let mut policies = policies.filter(|policy| Some(policy.key) == policy_key);
-        key.get_version(attempt) == Some(attempt.batch)
-            && policies.next_back().is_some_and(|policy| Some(policy) != attempt.job.policy)
+    fn changes_limit(&self, attempt: &Attempt) -> Truth {
+        let (key, policy) = (self.get_key(attempt), attempt.job.policy.unwrap());
+        let is_correction = |row: &Attempt| {
+            self.is_limit_standing(row).min((key.get_version(row) == Some(row.batch)).into())
+        };
+        let mut limits = BTreeSet::new();
+        for other in key.attempts.iter().filter(|other| other.batch < attempt.batch) {
+            let Some(row) = other.job.policy.filter(|row| row.key == policy.key) else { continue };
+            match is_correction(other) {
+                Truth::Yes => limits = [row.limit].into(),
+                Truth::No if !limits.is_empty() => {}
+                _ => _ = limits.insert(row.limit),
+            }
+        }
+        let is_changed = match (limits.contains(&policy.limit), limits.len()) {
+            (_, 0) | (true, 1) => Truth::No,
+            (true, _) => Truth::Maybe,
+            (false, _) => Truth::Yes,
+        };
+        is_changed.min(is_correction(attempt))
     }
 
     /// Returns whether the row of `attempt` is of the policy of `holder`, and not of another payer's with its id.
@@ -68,15 +80,13 @@ impl Books {
         self.select_current_limits(policy, |attempt| {
             let holders = self.attempts.iter().filter(|row| row.job.beneficiary == beneficiary);
             let truths = holders.map(|holder| {
-                let is_linked =
-                    holder.job.payer == attempt.job.payer || attempt.job.beneficiary == beneficiary;
                 let has_policy = match holder.job.policy {
                     Some(row) => (row.key == policy).into(),
                     None => {
                         Truth::Maybe.min((!self.list_key_limits(holder, policy).is_empty()).into())
                     }
                 };
-                has_policy.min(is_linked.into())
+                has_policy.min(self.is_same_policy(holder, attempt))
             });
             truths.max().unwrap_or(Truth::No)
         })
@@ -95,13 +105,16 @@ impl Books {
                     && self.get_event(other.batch) == self.get_event(attempt.batch)
             });
             let equal_rows = Vec::from_iter(equal_rows.map(|row| row.0));
-            let change = equal_rows.iter().rfind(|other| self.changes_limit(other));
-            let origin = change.unwrap_or(&equal_rows[0]).batch;
-            (self.is_limit_standing(attempt).min(is_counted(attempt)), origin, limit)
+            let origins = [Truth::Yes, Truth::Maybe].map(|min_truth| {
+                let change =
+                    equal_rows.iter().rfind(|other| self.changes_limit(other) >= min_truth);
+                change.unwrap_or(&equal_rows[0]).batch
+            });
+            (self.is_limit_standing(attempt).min(is_counted(attempt)), origins, limit)
         }));
         let certain_rows = rows.iter().filter(|row| row.0 == Truth::Yes);
-        let min_origin = certain_rows.map(|row| row.1).max();
-        let rows = rows.iter().filter(|&&(is_standing, origin, _)| {
+        let min_origin = certain_rows.map(|row| row.1[0]).max();
+        let rows = rows.iter().filter(|&&(is_standing, [_, origin], _)| {
             min_origin.is_none_or(|min_origin| is_standing != Truth::No && origin >= min_origin)
         });
         rows.map(|row| row.2).collect()
@@ -146,7 +159,8 @@ impl Books {
         })?;
         let policy =
             correction.job.policy.filter(|row| row.key == own.key && row.limit < own.limit)?;
-        Some((policy, correction.batch))
+        let first = key.attempts.iter().find(|row| row.job.policy == Some(policy))?;
+        Some((policy, first.batch))
     }
 
     /// Checks that what a corrected job was sent keeps to its lowered limit, once its debts are recovered.
@@ -182,7 +196,12 @@ impl Books {
             let Some(policy) = transfer.policy.filter(|_| transfer.instructed > 0) else {
                 continue;
             };
-            let is_counted = |row: &Transfer| row.policy == Some(policy) && self.is_written(row);
+            let holder = &self.attempts[transfer.attempt];
+            let is_counted = |row: &Transfer| {
+                row.policy == Some(policy)
+                    && self.is_written(row)
+                    && self.attempts[row.attempt].job.payer == holder.job.payer
+            };
             let keys = self.list_keys().filter(|key| key.list_transfers().any(is_counted));
             let debts: u64 = keys.map(|key| sum_debts(&key)).sum();
             // A lowered limit makes no debt of what was paid before.

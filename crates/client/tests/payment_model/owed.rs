@@ -196,9 +196,7 @@ impl<'a> Key<'a> {
             match transfers.map(|transfer| transfer.is_beside_other).max() {
                 Some(true) if is_plain => Truth::No,
                 Some(_) => Truth::Maybe,
-                None if self.is_paid_beside_other(row) && !self.has_standing_run(row) => {
-                    Truth::Maybe
-                }
+                None if self.is_paid_beside_other(row) => Truth::Maybe,
                 None => Truth::Yes,
             }
         });
