@@ -20,8 +20,8 @@ use tokio::time::{Instant, sleep};
 const SENDER_COUNT: usize = 4;
 /// An upload fails after this many `base_lease_blocks` without progress.
 const STALL_LEASE_COUNT: u32 = 4;
-/// It waits this long in any case, for the timeouts of frozen validators.
-const MIN_STALL_TIME: Duration = Duration::from_secs(60);
+/// It waits this long in any case. At 300 kbit/s the first shard can take over 90 s, whatever the chain's rules are.
+pub(crate) const MIN_STALL_TIME: Duration = Duration::from_secs(240);
 /// The encodings whose checks one poll reads.
 const POLLED_CHECK_COUNT: usize = 256;
 

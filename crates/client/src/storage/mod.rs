@@ -15,6 +15,8 @@ pub use coding::{
     compute_max_holder_bytes, compute_shard_commitment, decode_result, encode_result, verify_shard,
 };
 pub use data_plan::{UploadPlan, run_blocking};
+#[cfg(test)]
+pub(crate) use data_upload::MIN_STALL_TIME;
 pub use data_upload::UploadProgress;
 pub use result_state::{ResultCounts, ResultState};
 pub use transfer::{DownloadError, StorageClient};

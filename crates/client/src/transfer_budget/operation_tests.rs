@@ -1,6 +1,7 @@
 //! Each bulk operation at its largest size, on the slowest documented link and on one that falls to it.
 
 use crate::simulation::{DOCUMENTED_BYTES_PER_S, Link, SimulatedNetwork};
+use crate::storage::MIN_STALL_TIME;
 use crate::{Client, ShardSender, compute_shard_commitment, encode_result};
 use futures::future::join_all;
 use gerdt_types::archive::{MAX_DOWNLOAD_PAGE_BYTES, PAGE_DOWNLOAD_PATH, PageReference, hash_page};
@@ -15,8 +16,6 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
 const MAX_RESULT_BYTES: usize = gerdt_vm::layout::MAX_RESULT_BYTES as usize;
-/// The upload of a dataset fails after this time without a further holder of a pack.
-const STALL_TIMEOUT: Duration = Duration::from_secs(240);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Operation {
@@ -127,7 +126,7 @@ impl Fixture {
                 times.extend(join_all(uploads).await.concat());
                 times.sort();
                 self.operation == Operation::ResultUpload
-                    || times.windows(2).all(|pair| pair[1] - pair[0] < STALL_TIMEOUT)
+                    || times.windows(2).all(|pair| pair[1] - pair[0] < MIN_STALL_TIME)
             }
             _ => {
                 let rows = [(0, encoding.clone())];
