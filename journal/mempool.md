@@ -92,4 +92,4 @@ Beyond capacity, goodput falls. With 30,000 transfers/s offered to four validato
 17,000), one run saved 11,141/s and an earlier one on a busier machine 6,950/s. All balances were
 right. The profile is flat, with about half the CPU on the HTTP threads. A transaction's state and
 signature are checked before it is refused as `overloaded`, and clients then repeat it to every
-validator. A full lane now refuses before the signature check; its gain is not measured.
+validator. A full lane now refuses before the signature check; its gain is not measured. [Later measurements](inherent-limits.md#overload-which-stays-open).
