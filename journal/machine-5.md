@@ -72,15 +72,15 @@ for a record of 4,000 that is cut to 3,000: the only read is of 131,072 bytes. q
 ## Real models
 
 Each has unchanged sources, and was built by the SDK of the release that ran it. SFINCS has binary output, and was linked without netCDF's C library. The inputs are synthetic.
-Both machines needed only `--output-file` and a default payout, and gave the same result root. The builds of 0.6.0 give it on machine 5 too. Nothing was timed.
+Both machines needed only `--output-file` and a default payout, and gave the same result root. Nothing was timed.
 
 | Model | Steps with 0.6.0 | On machine 5 |
 |---|--:|--:|
-| SWMM, 150 conduits | 2,786,426,647 | 2,244 more |
-| LISFLOOD-FP 5.9, 14,400 cells, acceleration solver | 2,512,973,092 | 10,442 more |
-| The same, Roe solver | 3,543,192,911 | 13,082 more |
-| The same, diffusive solver | 2,201,402,581 | 14,012 more |
-| SFINCS, 14,400 cells | 15,325,079,477 | 178,558 more |
+| SWMM, 150 conduits | 2,786,426,647 | 6,279 more |
+| LISFLOOD-FP 5.9, 14,400 cells, acceleration solver | 2,512,973,092 | 20,878 fewer |
+| The same, Roe solver | 3,543,192,911 | 8,614 fewer |
+| The same, diffusive solver | 2,201,402,581 | 2,904 fewer |
+| SFINCS, 14,400 cells | 15,325,079,477 | 527,697 more |
 
 A Rust model that uses `/tmp`, listings, `canonicalize`, file times and a `BufReader` printed and paid what it does under qemu-user, and failed on a truncated file.
 
