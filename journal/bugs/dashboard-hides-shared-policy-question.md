@@ -6,8 +6,8 @@
 
 **Cause.** The dashboard had its own update of a cached history, which omitted the reads that depend on the payouts.
 
-**Fix.** That copy is deleted. The dashboard calls the client's update, and skips it only while no batch of the owner gets jobs or is aborted.
+**Fix.** That copy is deleted. The dashboard calls the client's update, and skips it only while no batch of the owner gets jobs, ends or is aborted, and no payment exceeds a limit. A model that tested the fix found an excess that outlasted another event's correction.
 
 **Cost.** While a batch runs, each refresh also reads its event's other batches and its runs.
 
-**Test.** `a_question_about_a_policy_that_arises_after_the_first_request_is_shown` and `a_recoverable_excess_follows_the_abort_of_another_event`.
+**Test.** `a_question_about_a_policy_that_arises_after_the_first_request_is_shown` and the two named `a_recoverable_excess_follows_...`.

@@ -6,7 +6,7 @@
 
 **Cause.** Any sheet with one required column was a candidate. `in` was known only before a code.
 
-**Fix.** A sheet with one required column yields to one with several. `in` may precede a sign, which must be the chain's.
+**Fix.** A sheet with one required column and no unknown one yields to any other. At first any with one required column did, and a model that tested the fix lost a sheet of `Claim,Insured,limit,input`. `in` may precede a sign, which must be the chain's.
 
 **Not changed.** `period` without `aggregate_limit` still needs `--ignore-column`: it may be a model's return period. The guide had omitted that. A second sheet with `beneficiary` and `limit` is still refused, because it may hold jobs.
 

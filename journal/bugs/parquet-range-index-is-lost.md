@@ -6,6 +6,8 @@
 
 **Cause.** pandas stores such an index only as a range in the file's metadata.
 
-**Fix.** A named range is a column. If it no longer fits the number of rows, its cells are refused.
+**Fix.** A range with the name of a column that is read is refused, with the advice `index=True`. Any other is ignored.
 
-**Test.** `test_a_named_range_index_is_a_column`.
+**Failed attempt.** The first fix computed the values from the range. A model that tested it sorted such a file with pyarrow, which keeps the metadata, and each payout went to another beneficiary. An index called `row` was refused too.
+
+**Test.** `test_a_range_index_is_refused_only_as_a_column_that_is_read`.

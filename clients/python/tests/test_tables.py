@@ -219,14 +219,18 @@ def test_the_fields_of_a_struct_are_columns(read_jobs, tmp_path):
     assert "Arrow type" in read_jobs(tmp_path / "nested", "--column=arguments=terms.year")
 
 
-@pytest.mark.parametrize("ids", [range(7, 7 + ROW_COUNT), range(90, 90 - 5 * ROW_COUNT, -5)])
-def test_a_named_range_index_is_a_column(read_jobs, tmp_path, ids):
+def test_a_range_index_is_refused_only_as_a_column_that_is_read(read_jobs, tmp_path):
+    ids = range(7, 7 + ROW_COUNT)
     frame, path = create_frame(job_id=ids), tmp_path / "indexed.parquet"
     expected = read_jobs(write_table(tmp_path, "pandas-csv", frame))
     assert [job[0] for job in expected] == [str(job_id) for job_id in ids]
-    frame.index = pd.RangeIndex.from_range(ids, name="job_id")
-    for table in [frame, frame.drop(columns="job_id")]:
-        table.to_parquet(path)
+    for name in ["row", "job_id"]:
+        frame.set_index(pd.RangeIndex.from_range(ids, name=name)).to_parquet(path)
         assert read_jobs(path) == expected
-    pyarrow.parquet.write_table(pyarrow.parquet.read_table(path).slice(1), path)
-    assert "index=True" in read_jobs(path)
+    for name in ["payer", "job_id"]:
+        index = pd.RangeIndex.from_range(ids, name=name)
+        indexed = frame.drop(columns=name, errors="ignore").set_index(index)
+        indexed.to_parquet(path)
+        assert "index=True" in read_jobs(path)
+        indexed.to_parquet(path, index=True)
+        assert read_jobs(path) == expected

@@ -48,9 +48,9 @@ pub struct JobView<'a> {
 /// The result of a lookup.
 pub struct BatchPayments {
     pub history: EventHistory,
-    /// The added jobs and the abort of each of the owner's batches, which have no sequence number.
+    /// The added jobs, their end and the abort of each of the owner's batches, which have no sequence number.
     /// Any batch can change a policy's limit.
-    batch_versions: Vec<(u32, bool)>,
+    batch_versions: Vec<(u32, bool, bool)>,
     /// In the order of the jobs.
     pub rows: Vec<Payment>,
     /// Oldest first.
@@ -228,14 +228,16 @@ impl BatchSnapshot {
     ) -> Result<Arc<BatchPayments>, ClientError> {
         let (number, batch) = (self.records.header.number, self.get_batch());
         let batches = client.fetch_batches(batch.owner).await?.value.into_iter();
-        let batch_versions =
-            Vec::from_iter(batches.map(|(_, batch)| (batch.added_count, batch.is_aborted())));
+        let batch_versions = Vec::from_iter(batches.map(|(_, batch)| {
+            (batch.added_count, batch.settled_count == batch.added_count, batch.is_aborted())
+        }));
         let payments = (previous.and_then(|row| row.payments.as_ref()))
             .filter(|payments| payments.rows.len() == self.specs.len());
         if let Some(payments) = payments
             && previous.is_some_and(|row| row.has_equal_jobs(&self.records))
             && payments.history.sequence == client.fetch_payment_sequence(batch.owner).await?
             && payments.batch_versions == batch_versions
+            && payments.history.limit_excesses.is_empty()
             && !has_unsettled_attempts(&payments.history)
         {
             return Ok(payments.clone());

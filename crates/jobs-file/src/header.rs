@@ -2,6 +2,7 @@
 
 use crate::{
     number::resembles_number,
+    pandas_index::RANGE_INDEX,
     policies::POLICY_NAME_COLUMNS,
     record::{CellKind, Reading, Record, TableError, create_cell_error, format_value_error},
     units::states_other_unit,
@@ -209,11 +210,14 @@ impl Schema {
             headings.iter().filter(|text| names.iter().any(|name| is_heading(text, name))).count()
         };
         match count_headings(&required) {
-            2.. => Some(HeaderMatch::SeveralRequired),
+            2.. => Some(HeaderMatch::Table),
+            1 if headings.len() >= 2 && count_headings(&known) == headings.len() => {
+                Some(HeaderMatch::Summary)
+            }
             1 if count_headings(&known) >= 2
                 && !headings.iter().any(|heading| resembles_number(heading)) =>
             {
-                Some(HeaderMatch::OneRequired)
+                Some(HeaderMatch::Table)
             }
             _ => None,
         }
@@ -305,11 +309,12 @@ pub(crate) fn names_other_currency(text: &str, currency: Currency) -> bool {
         || words.filter_map(Currency::from_code).any(|code| code != currency)
 }
 
-/// How many of a schema's required columns a header has.
+/// What can be below a header.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum HeaderMatch {
-    OneRequired,
-    SeveralRequired,
+    /// It has one required column, and no unknown one that could be another.
+    Summary,
+    Table,
 }
 
 /// What becomes of a column's cells.
@@ -402,6 +407,7 @@ impl<'a> Header<'a> {
             // pandas and R write the row index there, and no shifted value can reach it.
             "" if index == 0 => Role::Ignored,
             "__index_level_0__" => Role::Ignored,
+            _ if self.record.cells[index].kind == RANGE_INDEX => Role::Ignored,
             "" => Role::Unnamed,
             _ if schema.is_column_ignored(self.record, index, self.reading) => Role::Ignored,
             _ if schema.refuses_other_columns => {

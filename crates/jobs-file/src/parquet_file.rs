@@ -2,7 +2,7 @@
 
 use crate::{
     arrow_schema::list_encoded_flags,
-    pandas_index::RangeIndex,
+    pandas_index::{RANGE_INDEX, find_range_index},
     record::{Cell, CellKind, MAX_TABLE_BYTES, Reading, Record, TableError, Violation},
 };
 use parquet::{
@@ -65,21 +65,18 @@ pub(crate) fn list_records(
     let mut header = create_record(1, Vec::new());
     let fields = schema.root_schema().get_fields();
     let columns = list_columns(fields, "", reading, &mut encoded_flags, &mut header);
-    let index = RangeIndex::find_in_file(reader.metadata().file_metadata())
-        .filter(|_| reading == Reading::Checked);
-    header.cells.extend(index.iter().map(|index| Cell::new(&index.name, CellKind::Text)));
+    let index =
+        find_range_index(reader.metadata().file_metadata()).filter(|_| reading == Reading::Checked);
+    header.cells.extend(index.iter().map(|name| Cell::new(name, RANGE_INDEX)));
     let mut rows = catch_panic(|| RowIter::from_file_into(Box::new(reader)))?;
     let rows =
         std::iter::from_fn(move || catch_panic(|| rows.next()).transpose()).map(move |row| {
             let mut cells = Vec::new();
             add_cells(Some(row?.map_err(convert_error)?), &columns, &mut cells);
+            cells.extend(index.iter().map(|_| Cell::new("", RANGE_INDEX)));
             Ok(cells)
         });
-    let records = rows.zip(0..).map(move |(cells, row_index): (Result<_, TableError>, _)| {
-        let mut cells = cells?;
-        cells.extend(index.iter().map(|index| index.create_cell(row_index)));
-        Ok(create_record(row_index + 2, cells))
-    });
+    let records = rows.zip(2..).map(|(cells, line)| cells.map(|cells| create_record(line, cells)));
     Ok(std::iter::once(Ok(header)).chain(records))
 }
 

@@ -14,7 +14,16 @@ use std::{collections::HashMap, io::Read};
 const SCHEMA: Schema = Schema {
     required: &["beneficiary", "name", "iban"],
     optional: &["bic"],
-    supplementary: &["address_street", "address_postcode", "address_town", "address_country"],
+    supplementary: &[
+        "address_street",
+        "address_postcode",
+        "address_town",
+        "address_country",
+        "street_name",
+        "zip_code",
+        "bic_code",
+        "swift_code",
+    ],
     refuses_other_columns: false,
     aliases: &[
         ("address_street", "street"),
@@ -24,22 +33,18 @@ const SCHEMA: Schema = Schema {
         ("address_town", "town"),
         ("address_town", "city"),
         ("address_country", "country"),
-        ("address_street", "street_name"),
-        ("address_street", "street_address"),
-        ("address_postcode", "zip_code"),
-        ("bic", "bic_code"),
-        ("bic", "bic_swift"),
-        ("bic", "bic_swift_code"),
-        ("bic", "swift"),
-        ("bic", "swift_code"),
-        ("bic", "swift_bic"),
-        ("bic", "swift_bic_code"),
+        ("street_name", "street_address"),
+        ("swift_code", "swift"),
+        ("swift_code", "swift_bic"),
+        ("swift_code", "swift_bic_code"),
+        ("bic_code", "bic_swift"),
+        ("bic_code", "bic_swift_code"),
     ],
     currency: None,
     declarations: ColumnDeclarations { mappings: Vec::new(), ignored_headings: Vec::new() },
 };
-/// Release 0.6.0 had only the first aliases.
-const RECORDED_ALIAS_COUNT: usize = 7;
+/// Release 0.6.0 ignored the later supplementary columns. They only stand in for an absent value.
+const RECORDED_COLUMN_COUNT: usize = 4;
 /// Far above any legal name. A pain.001 file holds its first [`MAX_NAME_LENGTH`] characters.
 const MAX_TEXT_BYTES: usize = 1024;
 const MAX_POSTCODE_LENGTH: usize = 16;
@@ -132,14 +137,13 @@ impl BankDetails {
                 None => Ok(()),
             }
         };
+        let recorded =
+            Schema { supplementary: &SCHEMA.supplementary[..RECORDED_COLUMN_COUNT], ..SCHEMA };
         match rules {
             DetailRules::Current => read_table(input, &SCHEMA, add_row),
-            DetailRules::Recorded => {
-                let aliases = &SCHEMA.aliases[..RECORDED_ALIAS_COUNT];
-                read_recorded_table(input, &Schema { aliases, ..SCHEMA }, add_row)
-            }
+            DetailRules::Recorded => read_recorded_table(input, &recorded, add_row),
             DetailRules::Migrated => {
-                read_recorded_table(input, &Schema { aliases: &[], ..SCHEMA }, add_row)
+                read_recorded_table(input, &Schema { aliases: &[], ..recorded }, add_row)
             }
         }?;
         Ok(Self { accounts, rules })
@@ -166,7 +170,9 @@ impl DetailRules {
         Ok(BankAccount {
             name: row.parse_required("name", |text| self.parse_text(text))?,
             iban: row.parse_required("iban", str::parse)?,
-            bic: row.parse_optional("bic", |text| self.parse_bic(text))?,
+            bic: (["bic", "bic_code", "swift_code"].into_iter())
+                .find_map(|name| row.parse_optional(name, |text| self.parse_bic(text)).transpose())
+                .transpose()?,
             address: self.parse_address(row)?,
         })
     }
@@ -195,6 +201,12 @@ impl DetailRules {
         ) {
             (None, None, None, None) => Ok(None),
             (street, postcode, Some(town), Some(country)) => {
+                let complete_field = |value: Option<String>, name| match value {
+                    None => row.parse_optional(name, parse_text),
+                    value => Ok(value),
+                };
+                let street = complete_field(street, "street_name")?;
+                let postcode = complete_field(postcode, "zip_code")?;
                 Ok(Some(Address { street, postcode, town, country }))
             }
             _ => Err(row.create_row_error("an address needs address_town and address_country")),

@@ -281,6 +281,9 @@ fn exactly_one_visible_sheet_has_the_header() {
     let misspelled = format_sheet(&[["job", "beneficiary", "limit"], ["k", "p", "9"]]);
     let workbook = create_workbook(&[("visible", table), ("visible", misspelled.as_bytes())]);
     assert_refused(read_bytes(workbook), "both have a header");
+    let renamed = format_sheet(&[["Claim", "Insured", "limit", "payer"], ["k", "p", "9", "nord"]]);
+    let workbook = create_workbook(&[("visible", table), ("visible", renamed.as_bytes())]);
+    assert_refused(read_bytes(workbook), "both have a header");
     assert_refused(read_bytes(create_workbook(&[("visible", notes)])), "no header row");
     assert_refused(read_bytes(b"\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1"), "save it as .xlsx");
 }

@@ -485,4 +485,11 @@ fn common_headings_of_bank_details_are_read_except_for_a_run_of_release_0_6_0() 
         assert_eq!(read_account(headings, cells, Current), expected, "{headings}");
         assert_eq!(read_account(headings, cells, Recorded), read_account("", "", Current));
     }
+    let both = read_account(",BIC,SWIFT code", ",COBADEFFXXX,COBADEFF", Current);
+    assert_eq!(both, read_account(",bic", ",COBADEFFXXX", Current));
+    let text = "beneficiary,name,iban,Zip code\np,A,DE89370400440532013000,53111";
+    assert_eq!(
+        BankDetails::from_csv(text.as_bytes()).unwrap().get_account("p").unwrap().address,
+        None
+    );
 }

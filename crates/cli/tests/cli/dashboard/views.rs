@@ -281,6 +281,43 @@ async fn a_recoverable_excess_follows_the_abort_of_another_event() {
     wait_for_recoverable("0.05").await;
 }
 
+#[tokio::test]
+async fn a_recoverable_excess_follows_the_result_of_a_correction_of_another_event() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let mut network = TestNetwork::start(options).await;
+    let (_server, url) = start_dashboard(&network, &format_cutoff(7200)).await;
+    let write_file = |network: &TestNetwork, name: &str, text: String| {
+        fs::write(network.get_file_path(name), text).unwrap();
+    };
+    let header = "job_id,beneficiary,limit,steps,policy_id,period,aggregate_limit";
+    for (name, job_id, limit) in
+        [("night", "a", "0.20"), ("storm", "b", "0.20"), ("fix", "b", "0.05")]
+    {
+        write_file(&network, name, format!("{header}\n{job_id},acme,{limit},100000,P,2027,0.25\n"));
+    }
+    network.run_command("settle night --batch-id night --output night.csv").await;
+    let text = fs::read_to_string(network.get_file_path("night.csv")).unwrap();
+    let id = text.lines().nth(1).unwrap().split(',').nth(5).unwrap();
+    for status in ["rejected", "reinstated"] {
+        write_file(
+            &network,
+            status,
+            format!("payment_id,status,booking_date\n{id},{status},2026-03-02\n"),
+        );
+    }
+    network.run_command("payment reconcile rejected").await;
+    network.run_command("settle storm --batch-id storm --output storm.csv").await;
+    network.run_command("payment reconcile reinstated").await;
+    network.devnet.kill_nodes(|node| node.name == "executor-0").unwrap();
+    network.run_command("batch submit fix --batch-id fix --corrects storm").await;
+    let fetch_excess =
+        async || fetch_json(&url, "batches/0/payments").await["payments"][0]["recoverable"].clone();
+    assert_eq!(fetch_excess().await, "0.15");
+    network.devnet.start_nodes(|node| node.name == "executor-0").unwrap();
+    network.run_command("batch wait fix").await;
+    wait_until("the excess is gone", async || fetch_excess().await == "0.00").await;
+}
+
 /// Returns a network whose batch `night` has cut, corrected, partly paid and conflicting payments.
 async fn start_irregular_night() -> TestNetwork {
     let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
