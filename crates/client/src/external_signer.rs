@@ -11,7 +11,7 @@ use tokio::{
 };
 
 /// Long enough to enter a PIN, and shorter than the lifetime of a transaction.
-const SIGNING_TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const SIGNING_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_OUTPUT_BYTES: u64 = 1024;
 
 /// A hardware token serves one request at a time.

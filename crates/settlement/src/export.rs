@@ -117,7 +117,10 @@ impl<'a> Exporter<'a> {
         if !request.is_preview()
             && client.fetch_payment_run(owner, number, &request.run_id).await?.is_none()
         {
-            client.wait_for_pending_run(owner).await?;
+            match self.sent_sequence {
+                None => client.wait_for_pending_run(owner).await?,
+                sequence => client.wait_for_concurrent_run(owner, sequence).await?,
+            }
         }
         let mut attempts = Attempts::default();
         let (mut history, files) = loop {
@@ -134,7 +137,7 @@ impl<'a> Exporter<'a> {
             };
             match files {
                 Some(files) => break (history, files),
-                None => client.wait_for_pending_run(owner).await?,
+                None => client.wait_for_concurrent_run(owner, self.sent_sequence).await?,
             }
             self.cache.history = Some(history);
         };

@@ -1,5 +1,6 @@
 //! Writes to an owner's payment log. Each names the sequence number that it was derived from.
 
+use crate::external_signer::SIGNING_TIMEOUT;
 use crate::{
     BatchError, Client, ClientError, Signer, WriteError, decode_rows, poller::BlockPoller,
 };
@@ -41,6 +42,29 @@ impl Client {
     /// Waits while the chunks of a run of `owner` arrive. Any other change would discard that run,
     /// so two exporters could otherwise interrupt each other for ever.
     pub async fn wait_for_pending_run(&self, owner: AccountId) -> Result<(), ClientError> {
+        self.wait_while_chunks_arrive(owner, |_| ABANDONMENT_BLOCKS).await
+    }
+
+    /// Like [`Client::wait_for_pending_run`], for an exporter that has just sent a change. A pending run
+    /// other than its own, which would complete as `own_sequence`, has a live exporter, whose signer may be slow.
+    pub async fn wait_for_concurrent_run(
+        &self,
+        owner: AccountId,
+        own_sequence: Option<PaymentSequence>,
+    ) -> Result<(), ClientError> {
+        let signing_blocks = SIGNING_TIMEOUT.div_duration_f64(self.get_block_interval()) as u64;
+        let get_max_idle_blocks = |log: &PaymentLog| match own_sequence == Some(log.sequence + 1) {
+            true => ABANDONMENT_BLOCKS,
+            false => ABANDONMENT_BLOCKS + signing_blocks,
+        };
+        self.wait_while_chunks_arrive(owner, get_max_idle_blocks).await
+    }
+
+    async fn wait_while_chunks_arrive(
+        &self,
+        owner: AccountId,
+        get_max_idle_blocks: impl Fn(&PaymentLog) -> u64,
+    ) -> Result<(), ClientError> {
         let (ranges, mut poller) =
             ([PaymentLogs::get_prefix_range(&owner)], BlockPoller::new(self));
         let (mut last_log, mut change_height) = (PaymentLog::default(), 0);
@@ -54,7 +78,8 @@ impl Client {
             if log != last_log {
                 (last_log, change_height) = (log, reply.height);
             }
-            if last_log.pending_run.is_none() || reply.height >= change_height + ABANDONMENT_BLOCKS
+            if last_log.pending_run.is_none()
+                || reply.height >= change_height + get_max_idle_blocks(&last_log)
             {
                 return Ok(());
             }

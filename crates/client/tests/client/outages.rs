@@ -324,6 +324,41 @@ async fn repeated_exports_record_a_run_with_a_signer_that_keeps_failing() {
     assert!(is_recorded, "known issue failed-signer-restarts-run");
 }
 
+#[tokio::test]
+async fn an_export_that_has_lost_its_run_waits_for_the_other_exporters_signer() {
+    let (exchange, owner) = (Exchange::start(create_genesis()).await, create_signer(0));
+    let night = create_night("night", 1, &[10; MAX_CHUNK_PAYMENT_COUNT + 1], None);
+    exchange.settle_batch(&night).await.unwrap();
+    let (client, directory, account) =
+        (&exchange.client, exchange.get_path(""), owner.get_account());
+    let run_other_exporter = async {
+        write_signature(&directory, &owner, &wait_for_digest(&directory).await);
+        let chunk_digest = wait_for_digest(&directory).await;
+        let log = client.get_row::<tables::PaymentLogs>(&account).await.unwrap().value.unwrap();
+        let run = PaymentRun { name: "other".into(), ..log.pending_run.unwrap().run };
+        let change = LogChange::StartRun { run, first_chunk: RunChunk::default() };
+        assert_eq!(client.submit_change(&owner, 0, log.sequence, change).await, Ok(true));
+        write_signature(&directory, &owner, &chunk_digest);
+        // Its next signature takes 200 blocks.
+        let end_height = client.get_height() + 200;
+        while exchange.network.chain.lock().get_height() < end_height {
+            assert!(!directory.join("digest").exists(), "the export discards the other run");
+            sleep(POLL_INTERVAL).await;
+        }
+        exchange.decide_payments(0, select_jobs(&[0]), PaymentDecision::Hold).await.unwrap();
+        loop {
+            write_signature(&directory, &owner, &wait_for_digest(&directory).await);
+        }
+    };
+    let (request, load_signer) =
+        (exchange.create_export("night", "run"), || Ok(create_file_signer(&directory)));
+    let summary = tokio::select! {
+        result = run_with_timeout(export_with_signer(client, account, &load_signer, &request)) => result,
+        () = run_other_exporter => unreachable!(),
+    };
+    assert_eq!(summary.unwrap().payment_count, MAX_CHUNK_PAYMENT_COUNT);
+}
+
 /// A token locks itself after a few wrong PINs.
 #[tokio::test]
 async fn a_signer_that_fails_runs_once() {
