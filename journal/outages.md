@@ -16,6 +16,7 @@ Dropping the handle ends the waits of its clones, because a thread that reads a 
 **Wrong guess:** that this makes the outer loop unnecessary. While a request waits, a transaction can expire, its receipt be pruned, an upload be deleted or a watcher be
 suspended. A list of those would be `find_outage` again. The rule now needs none: a refusal or an unknown outcome is final only if its attempt has met no outage.
 A real refusal costs one more attempt, and the attempt repeats its local executions.
+At first that also held after the cutoff, so with full disks the command ended a whole upload timeout late.
 
 **The test.** A night for each request would take an hour. Proxies instead fail every request at all validators until it is repeated, so one night meets all outages.
 With a fixed delay of 2 s that would take minutes, so the delay now starts at 50 ms. A lost quorum takes 20 s to detect, so that test runs on the mock chain with a timeout of 1 s.

@@ -7,7 +7,7 @@ planned or sent an upload, executed `--min-executions` or wrote the evidence. Py
 
 **Fix.** The client itself waits at the request that fails ([design](../outages.md)).
 
-**Cost.** An upload that validators refuse for good, as with full disks, now waits until the cutoff and prints the refusal.
+**Cost.** An upload that validators refuse for good, as with full disks, now waits until the cutoff and prints the refusal. If its packs expire meanwhile, it pays for them again.
 
 **Tests.** `settle_outages` of the command, `a_lost_quorum_or_transaction_at_each_write_only_delays_the_night`, `a_stalled_upload_is_an_outage`,
 and Python's `test_a_night_survives_an_outage_at_each_request`.

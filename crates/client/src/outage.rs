@@ -100,6 +100,10 @@ impl WaitingClient {
         self.policy.state.lock().deadline = deadline;
     }
 
+    pub fn get_deadline(&self) -> Timestamp {
+        self.policy.state.lock().deadline
+    }
+
     /// Returns the number of failures that an outage has caused before the deadline.
     pub fn get_outage_count(&self) -> u64 {
         self.policy.state.lock().outage_count

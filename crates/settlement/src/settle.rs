@@ -166,7 +166,7 @@ pub fn create_waiting_client(
 }
 
 /// Each request waits for the end of an outage, but meanwhile a transaction or an upload can expire, or
-/// a watcher be suspended. So a failure is final only if its attempt has met no outage.
+/// a watcher be suspended. So before the cutoff, a failure is final only if its attempt has met no outage.
 async fn repeat_night(
     client: &WaitingClient,
     submission: &Submission,
@@ -180,7 +180,8 @@ async fn repeat_night(
         match attempt_night(client, submission, request, renderer.clone(), &mut on_event).await {
             Err(error)
                 if error.get_kind().may_follow_outage()
-                    && client.get_outage_count() > outage_count =>
+                    && client.get_outage_count() > outage_count
+                    && Timestamp::now() < client.get_deadline() =>
             {
                 tracing::warn!("repeating the unfinished steps after an outage: {error}")
             }

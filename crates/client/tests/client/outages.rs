@@ -6,7 +6,8 @@ use gerdt_client::{
     Client, ClientError, ClientOptions, ExternalSigner, MaybeOutage, Signer, WriteError,
 };
 use gerdt_settlement::{
-    SettleEvent, Submission, create_waiting_client, export_with_signer, settle_batch,
+    SettleEvent, Submission, SubmissionEvent, create_waiting_client, export_with_signer,
+    settle_batch,
 };
 use gerdt_types::*;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
@@ -147,6 +148,15 @@ fn describe_kind(action: &Action) -> String {
     text.chars().take_while(char::is_ascii_alphabetic).collect()
 }
 
+async fn skip_time_until(is_done: impl Fn() -> bool) {
+    while !is_done() {
+        sleep(Duration::from_secs(2)).await;
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(86_400)).await;
+        tokio::time::resume();
+    }
+}
+
 /// The chain's servers store no shards. The test skips the time that the upload may take.
 #[tokio::test]
 async fn a_stalled_upload_is_an_outage() {
@@ -156,23 +166,29 @@ async fn a_stalled_upload_is_an_outage() {
     let submission = Submission { dataset: Some(dataset.into()), ..create_submission(&night) };
     let (request, stall_count) =
         (create_settle_request(&exchange, "night", None), AtomicUsize::new(0));
+    // The upload stalls again after the cutoff, which must not start it a second time.
+    let cutoff = jiff::Timestamp::now() + Duration::from_secs(8);
+    let (cut_request, mut plan_count) =
+        (create_settle_request(&exchange, "night", Some(&cutoff.to_string())), 0);
+    let settlement = settle_batch(&exchange.client, &submission, &cut_request, |event| {
+        plan_count +=
+            u32::from(matches!(event, SettleEvent::Submission(SubmissionEvent::Planned(_))));
+    });
+    tokio::select! {
+        result = settlement => assert!(result.is_err()),
+        () = skip_time_until(|| false) => unreachable!(),
+    }
+    assert!(plan_count <= 1, "{plan_count}");
+
     let settlement = settle_batch(&exchange.client, &submission, &request, |event| {
         if matches!(event, SettleEvent::Progress(Err(reason)) if reason.contains("stopped storing"))
         {
             stall_count.fetch_add(1, SeqCst);
         }
     });
-    let wait_for_stalls = async {
-        while stall_count.load(SeqCst) < 2 {
-            sleep(Duration::from_secs(2)).await;
-            tokio::time::pause();
-            tokio::time::advance(Duration::from_secs(86_400)).await;
-            tokio::time::resume();
-        }
-    };
     tokio::select! {
         result = settlement => panic!("{result:?}"),
-        () = wait_for_stalls => {}
+        () = skip_time_until(|| stall_count.load(SeqCst) >= 2) => {}
     }
 }
 
