@@ -10,9 +10,9 @@ pub type PolicyRows = BTreeMap<BatchNumber, Vec<JobFacts>>;
 /// Those who share a policy. Another payer's row for another beneficiary may be of another policy with its id.
 #[derive(Clone, Debug, Default)]
 pub struct PolicyParties {
-    payers: HashSet<Option<String>>,
+    pub(crate) payers: HashSet<Option<String>>,
     /// Normalized.
-    beneficiaries: HashSet<String>,
+    pub(crate) beneficiaries: HashSet<String>,
 }
 
 /// By policy, the limits that stand, each with the batch that has set it and the parties of its rows.
@@ -38,7 +38,7 @@ impl PolicyParties {
         !self.payers.is_disjoint(&other.payers)
     }
 
-    pub(crate) fn intersects(&self, other: &Self) -> bool {
+    fn intersects(&self, other: &Self) -> bool {
         self.shares_payer(other) || !self.beneficiaries.is_disjoint(&other.beneficiaries)
     }
 }

@@ -418,13 +418,19 @@ impl<'a> Key<'a> {
     /// Returns whether the release of `attempt`, as of its beneficiary's first payment, has added that beneficiary
     /// to one that was submitted first, or was paid without such a release.
     fn is_released_beside_other(&self, history: &EventHistory, attempt: &Attempt) -> bool {
-        let is_released = |row: &Attempt| match self.find_first_instruction(row) {
-            Some(first) => {
-                history.batches[&row.batch]
-                    .get_decision_before(row.job, first.get_sequence())
-                    .allows_duplicate
-            }
-            None => row.decision.allows_duplicate && !row.is_withdrawn(),
+        // A hold and its end do not take the answer back.
+        let is_released = |row: &Attempt| {
+            let first = self.find_first_instruction(row);
+            let find_before = |sequence| {
+                Some(history.batches[&row.batch].get_decision_before(row.job, sequence))
+                    .filter(|decision| decision.sequence > 0)
+            };
+            let latest =
+                first.map_or(Some(row.decision), |first| find_before(first.get_sequence()));
+            let mut decisions =
+                std::iter::successors(latest, |decision| find_before(decision.sequence));
+            (first.is_some() || !(row.is_withdrawn() || row.decision.is_held))
+                && decisions.any(|decision| decision.allows_duplicate)
         };
         let is_first = |row: &Attempt| match row.batch < attempt.batch {
             true => row.has_instruction() || (row.is_result() && !row.is_declined()),

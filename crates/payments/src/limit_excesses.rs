@@ -123,7 +123,19 @@ impl EventHistory {
     }
 }
 
+/// The payments of one policy that share it with the same payers.
+struct PayerGroup<'a> {
+    first: &'a LimitUse,
+    /// What they keep of the limit so far.
+    total: Amount,
+    limits: BTreeSet<(PaymentSequence, BatchNumber, Amount)>,
+}
+
 impl LimitUse {
+    fn get_run_limit(&self) -> (PaymentSequence, BatchNumber, Amount) {
+        (self.payment.1, self.payment.0.batch, self.limit)
+    }
+
     /// Gives each of `uses` the payers that one batch has beside its own under its policy.
     pub fn add_sharing_payers(uses: &mut [Self]) {
         let mut batches = HashMap::<_, BTreeMap<_, PolicyParties>>::new();
@@ -144,8 +156,8 @@ impl LimitUse {
     }
 
     /// Another payer's payment to another beneficiary may be of another policy, and then makes no debt.
-    fn shares_policy(&self, other: &Self) -> bool {
-        self.is_confirmed || other.is_confirmed || self.parties.intersects(&other.parties)
+    fn shares_payer(&self, other: &Self) -> bool {
+        self.is_confirmed || other.is_confirmed || self.parties.shares_payer(&other.parties)
     }
 
     /// Returns the policy and the parties whose current limit can lower the excess of this payment.
@@ -166,30 +178,58 @@ pub fn compute_limit_excesses(
     uses.sort_by_key(|row| (row.policy_key, row.payment.1, row.payment.0));
     let mut excesses = HashMap::new();
     for uses in uses.chunk_by(|left, right| left.policy_key == right.policy_key) {
+        // A pooled policy has thousands of payments, but few payers and runs.
+        let (mut groups, mut by_payee) = (Vec::<PayerGroup>::new(), HashMap::<_, Vec<_>>::new());
+        let mut group_indexes = Vec::new();
+        for (index, &row) in uses.iter().enumerate() {
+            let position = groups.iter().position(|group| {
+                group.first.is_confirmed == row.is_confirmed
+                    && group.first.parties.payers == row.parties.payers
+            });
+            let position = position.unwrap_or_else(|| {
+                groups.push(PayerGroup {
+                    first: row,
+                    total: Amount::ZERO,
+                    limits: BTreeSet::new(),
+                });
+                groups.len() - 1
+            });
+            groups[position].limits.insert(row.get_run_limit());
+            group_indexes.push(position);
+            by_payee.entry(row.parties.beneficiaries.iter().next()).or_default().push(index);
+        }
         let mut kept_amounts = vec![Amount::ZERO; uses.len()];
         for is_late in [false, true] {
             for (index, row) in uses.iter().enumerate() {
                 let amount = if is_late { row.late_amount } else { row.amount - row.late_amount };
                 let mut excess = Amount::ZERO;
-                let compute_sum = || {
-                    let shared =
-                        uses.iter().zip(&kept_amounts).filter(|other| other.0.shares_policy(row));
-                    sum_amounts(shared.map(|other| *other.1).chain([amount]))
-                };
-                if (is_late || row.lowering_batch.is_some())
-                    && amount > Amount::ZERO
-                    && let sum = compute_sum()
-                    && sum > row.limit
-                {
-                    let later = uses[index..].iter().filter(|other| {
-                        other.payment.1 > row.payment.1
-                            && Some(other.payment.0.batch) > row.lowering_batch
-                            && other.shares_policy(row)
+                if (is_late || row.lowering_batch.is_some()) && amount > Amount::ZERO {
+                    let sharing = groups.iter().filter(|group| group.first.shares_payer(row));
+                    let has_other_payer = sharing.clone().count() < groups.len();
+                    let payee_rows = by_payee[&row.parties.beneficiaries.iter().next()].iter();
+                    let others = payee_rows
+                        .take_while(|_| has_other_payer)
+                        .filter(|&&other| !uses[other].shares_payer(row));
+                    let totals = sharing
+                        .clone()
+                        .map(|group| group.total)
+                        .chain(others.clone().map(|&other| kept_amounts[other]));
+                    let limits = sharing
+                        .flat_map(|group| group.limits.iter().copied())
+                        .chain(others.map(|&other| uses[other].get_run_limit()));
+                    let later = limits.filter(|&(run, batch, _)| {
+                        run > row.payment.1 && Some(batch) > row.lowering_batch
                     });
-                    let limits = later.map(|other| other.limit).chain(get_current_limit(row));
-                    excess = subtract_amount(sum, limits.fold(row.limit, Amount::max)).min(amount);
+                    let limit = later
+                        .map(|other| other.2)
+                        .chain(get_current_limit(row))
+                        .fold(row.limit, Amount::max);
+                    excess =
+                        subtract_amount(sum_amounts(totals.chain([amount])), limit).min(amount);
                 }
                 kept_amounts[index] += amount - excess;
+                let group = &mut groups[group_indexes[index]];
+                group.total = sum_amounts([group.total, amount - excess].into_iter());
                 if excess > Amount::ZERO {
                     *excesses.entry(row.payment).or_default() += excess;
                 }

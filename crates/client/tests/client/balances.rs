@@ -833,3 +833,15 @@ async fn an_empty_cell_inherits_no_limit_through_a_later_declaration() {
     let is_cut = is_declared && exchange.export_amounts("fix", "run").await != [90];
     assert!(!is_cut, "known issue declared-correction-keeps-removed-limit");
 }
+
+#[tokio::test]
+async fn an_added_beneficiary_stays_one_after_a_hold_has_ended() {
+    let exchange = start_paid_night(&[("acme", 100)]).await;
+    exchange.settle_retry("again", &[("bank", 200)], "night").await;
+    for decision in [ReleaseDuplicate, Hold, Release] {
+        exchange.decide_payments(1, select_jobs(&[0]), decision).await.unwrap();
+    }
+    exchange.settle_correction("fix", &[("acme", 150)]).await;
+    assert_eq!(exchange.export_amounts("fix", "run").await, [50]);
+    assert_eq!(exchange.export_amounts("again", "run").await, [200]);
+}
