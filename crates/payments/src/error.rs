@@ -184,7 +184,7 @@ pub enum PaymentError {
     )]
     OutdatedRun { run_id: String, job_id: String },
     #[error(
-        "run {run_id:?} would pay job {job_id:?} beyond its policy's aggregate limit, because of a later \
+        "run {run_id:?} could pay job {job_id:?} beyond its policy's aggregate limit, because of a later \
          correction or reply of the bank; cancel it, and export a new run"
     )]
     ExceededLimit { run_id: String, job_id: String },

@@ -88,7 +88,12 @@ impl EventHistory {
             if balance.instructed > balance.owed || is_contested {
                 return Err(PaymentError::OutdatedRun { run_id, job_id });
             }
-            if exceeds_limit {
+            // The payment of a job without a policy would never count towards the limit that a correction has added.
+            let evades_limit = attempt.policy.is_none()
+                && balance
+                    .result
+                    .is_some_and(|row| row.version > attempt.version && row.policy.is_some());
+            if exceeds_limit || evades_limit {
                 return Err(PaymentError::ExceededLimit { run_id, job_id });
             }
             if let Some(hold) = key.find_hold(attempt) {

@@ -4,7 +4,7 @@
 use super::{LogReader, RowSource};
 use gerdt_payments::{COMPLETE_RUN_KEY, EventHistory, JobFacts, JobOutcome};
 use gerdt_types::{
-    Amount, BatchEvent, BatchNumber, PaidKey, normalize_id,
+    Amount, BatchEvent, BatchNumber, JobId, PaidKey, normalize_id,
     tables::{BatchNames, Batches, DeclaredBatches, JobSpecs},
 };
 use rayon::prelude::*;
@@ -13,6 +13,15 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 /// The jobs of the nearest batches that one lookup compares, of those with the same data and of the corrections.
 /// Without a bound, an owner without data files would read its whole history in every export.
 const MAX_COMPARED_JOB_COUNT: u64 = 400_000;
+
+/// Lets a statement, which reads many histories, read the jobs of each old batch once.
+#[derive(Default)]
+pub(super) struct ComparedJobs {
+    /// The normalized ids of the jobs of all its histories. Nothing is kept if it is empty.
+    pub job_ids: HashSet<String>,
+    /// By batch, the index and the normalized content key of each job with one of those ids.
+    rows: HashMap<BatchNumber, Vec<(u32, PaidKey)>>,
+}
 
 impl<S: RowSource> LogReader<'_, S> {
     /// Returns the lookup keys of `jobs` that a batch has paid, each with that batch. `has_old_payer` says
@@ -104,12 +113,24 @@ impl<S: RowSource> LogReader<'_, S> {
     ) -> Result<Vec<PaidKey>, S::Error> {
         let job_ids = HashSet::<_>::from_iter(jobs.iter().map(|job| &job.normalized_id));
         let keys = HashSet::<_>::from_iter(jobs.iter().flat_map(|job| job.list_lookup_keys()));
-        let specs = self.source.scan_rows::<JobSpecs>(&number).await?.value;
-        let equal_specs = specs.into_par_iter().filter(|(id, spec)| {
-            job_ids.contains(&normalize_id(&spec.name))
-                && keys.contains(&JobFacts::new(id.index, spec, None).normalized_content_key)
-        });
-        let ids: Vec<_> = equal_specs.map(|row| row.0).collect();
+        let rows = match self.compared_jobs.rows.remove(&number) {
+            Some(rows) => rows,
+            None => {
+                let specs = self.source.scan_rows::<JobSpecs>(&number).await?.value;
+                let later_ids = &self.compared_jobs.job_ids;
+                let rows = specs.into_par_iter().filter_map(|(JobId { index, .. }, spec)| {
+                    let id = normalize_id(&spec.name);
+                    (job_ids.contains(&id) || later_ids.contains(&id))
+                        .then(|| (index, JobFacts::new(index, &spec, None).normalized_content_key))
+                });
+                rows.collect()
+            }
+        };
+        let equal_rows = rows.iter().filter(|row| keys.contains(&row.1));
+        let ids = Vec::from_iter(equal_rows.map(|row| JobId { batch: number, index: row.0 }));
+        if !self.compared_jobs.job_ids.is_empty() {
+            self.compared_jobs.rows.insert(number, rows);
+        }
         if ids.is_empty() {
             return Ok(Vec::new());
         }

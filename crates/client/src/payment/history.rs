@@ -2,7 +2,7 @@
 //!
 //! Entries never change. So those up to one sequence number are a snapshot, however many pages it takes.
 
-use super::{RowSource, RunLocation, SavedJob};
+use super::{RowSource, RunLocation, SavedJob, content_payers::ComparedJobs};
 use gerdt_payments::{
     BatchHistory, EventBatches, EventHistory, JobFacts, RecordedRun, has_event_name,
 };
@@ -26,6 +26,7 @@ pub struct LogReader<'a, S> {
     chain_id: ChainId,
     pub(super) owner: AccountId,
     pub sequence: PaymentSequence,
+    pub(super) compared_jobs: ComparedJobs,
 }
 
 pub fn create_job_facts(jobs: &[SavedJob]) -> Vec<JobFacts> {
@@ -39,7 +40,8 @@ impl<'a, S: RowSource> LogReader<'a, S> {
         owner: AccountId,
     ) -> Result<Self, S::Error> {
         let log = source.get_rows::<PaymentLogs>(&[owner]).await?.remove(0);
-        Ok(Self { source, chain_id, owner, sequence: log.unwrap_or_default().sequence })
+        let (sequence, compared_jobs) = (log.unwrap_or_default().sequence, ComparedJobs::default());
+        Ok(Self { source, chain_id, owner, sequence, compared_jobs })
     }
 
     /// Returns the history of batch `number`, which has `jobs`.

@@ -150,7 +150,10 @@ pub async fn read_policy_statement<S: RowSource, E: From<S::Error> + From<BatchE
     let mut totals = reader.read_checked_totals(keys.clone()).await?;
     let rows = selection.list_policy_rows(&keys);
     let settings = reader.read_limit_settings(&keys, &numbers, rows, |_, _| false).await?;
-    for (number, jobs) in selection.into_batches() {
+    let batches = Vec::from_iter(selection.into_batches());
+    let jobs = batches.iter().flat_map(|row| &row.1);
+    reader.compared_jobs.job_ids = jobs.map(|job| job.normalized_id.clone()).collect();
+    for (number, jobs) in batches {
         let mut history = reader.read_history(number, jobs).await?;
         for (key, total) in &mut history.policy_totals {
             *total = totals.get(key).copied().unwrap_or(*total);

@@ -488,6 +488,15 @@ async fn an_approver_that_reads_while_the_night_settles_accuses_no_key() {
 }
 
 #[tokio::test]
+async fn an_approval_fails_once_a_correction_has_added_a_limit() {
+    let exchange = start_exchange().await;
+    let request = record_run(&exchange, "night").await;
+    let correction = create_night("fix", 1, &[100], create_correction("night"));
+    exchange.settle_batch(&add_policy(correction, "2027", 60)).await.unwrap();
+    assert_unapprovable(&exchange, &request, "beyond its policy's aggregate limit").await;
+}
+
+#[tokio::test]
 async fn an_approval_fails_once_a_correction_has_lowered_the_limit() {
     let exchange = start_exchange().await;
     let flood = create_batch("flood", &[("acme", 90)], create_event("flood"));

@@ -222,3 +222,26 @@ async fn a_copy_of_a_correction_that_release_0_6_0_did_not_index_stops() {
     exchange.declare_event(2, create_event("copy"), &["fix"]).await.unwrap();
     assert_eq!(exchange.export_amounts("copy", "run").await, [80]);
 }
+
+#[tokio::test]
+async fn a_statement_reads_each_night_of_release_0_6_0_a_bounded_number_of_times() {
+    let exchange = Exchange::start(create_genesis()).await;
+    for night in 0..6 {
+        let request = create_named_night(&format!("night-{night}"), night, &[100, 100]);
+        record_released_run(&exchange, exchange.settle_batch(&request).await.unwrap()).await;
+    }
+    let mut unpaid = create_named_night("unpaid", 0, &[100]);
+    for night in 6..12 {
+        (unpaid.name, unpaid.event, unpaid.jobs[0].input) =
+            (format!("night-{night}"), create_event(&format!("event-{night}")), vec![night]);
+        exchange.settle_batch(&unpaid).await.unwrap();
+    }
+    let owner = create_signer(0).get_account();
+    let bundle = gerdt_evidence::export_policy_evidence(&exchange.client, owner, "payee", None)
+        .await
+        .unwrap();
+    let job_id = encode(&"job-1");
+    let copy_count = bundle.windows(job_id.len()).filter(|bytes| *bytes == job_id).count();
+    // The statement has each night once, and its comparison once more.
+    assert!((6..=12).contains(&copy_count), "{copy_count}");
+}

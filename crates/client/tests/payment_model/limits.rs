@@ -143,8 +143,17 @@ impl Books {
             let current_limit = *self.list_current_limits(policy.key, attempt).first().unwrap();
             (limit < policy.limit
                 || transfer.rebooking_run.is_some_and(|run| run > transfer.run + 1))
-                && self.sum_possible_policy(policy.key) >= limit.max(current_limit) + excess
+                && self.sum_shared_policy(policy.key, attempt) >= limit.max(current_limit) + excess
         })
+    }
+
+    /// Returns all that may count towards the limit of `policy`, less what is certainly of another payer's policy.
+    fn sum_shared_policy(&self, policy: PolicyKey, holder: &Attempt) -> u64 {
+        let foreign = self.sum_policy(policy, |row| {
+            let other = &self.attempts[row.attempt];
+            !other.may_confirm_limit && self.is_same_policy(holder, other) == Truth::No
+        });
+        self.sum_possible_policy(policy) - foreign
     }
 
     /// Returns the policy of a correction in force, if it certainly lowers the limit of the payments of `attempt`.

@@ -181,12 +181,7 @@ impl Key<'_> {
 
     /// `total` is what the policy has with the payment for `attempt`.
     pub fn check_limit(&self, attempt: &Attempt, policy: Policy, total: u64) -> Verdict {
-        // A later night can raise the limit, unless the owner has rejected its row.
-        let later_rows = self.books.list_limits(policy.key, attempt.batch + 1);
-        let later_rows = later_rows.filter(|(other, _)| {
-            other.hold_time.is_none() || self.books.get_key(other).is_exported(other) != Truth::No
-        });
-        let limit = later_rows.map(|row| row.1).fold(policy.limit, u64::max);
+        let limit = policy.limit;
         require!(
             total <= limit,
             Limits,
