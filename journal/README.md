@@ -73,6 +73,8 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [One payment per job across batches](duplicate-payments.md)
 - [The index of paid jobs says who has paid, not only that someone has](duplicate-checks.md)
 - [One balance per key and beneficiary](payment-balance.md)
+- [One account for each policy](policy-account.md)
+- [Limits of payments, tables and events that remain](remaining-payment-limits.md)
 - [Which payouts are valid](payout-validity.md)
 - [A job as a command line](command-lines.md)
 - [Machine version 4: rules in the machine instead of the compiler](machine-4.md)
@@ -84,6 +86,8 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [The speed of an export](export-speed.md)
 - [Aggregate limits and the statement of a policy](policies.md)
 - [The nightly command, and the files of a run](nightly-command.md)
+- [Where `settle` waits for an outage](outages.md)
+- [How a bulk write avoids raising its own fee](fee-pacing.md)
 - [A receipt for one payout](receipts.md)
 - [Enrolment keys](enrolment.md)
 - [Account keys and approvals](account-keys.md)
@@ -135,6 +139,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [Translating RV64IM to x86-64](engine-translator.md)
 - [Redesigning the translator around trees](engine-trees.md)
 - [Proving each translation](engine-equivalence.md)
+- [Budgets for the translator](translator-budgets.md)
 - [Translating floating point](engine-floating-point.md)
 - [Real models on the warm engine](engine-real-models.md)
 - [Hashes and snapshots](engine-commitments.md)
@@ -150,6 +155,8 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [Permits for leases follow the pool's order](lease-permits.md)
 - [The verifying client](client.md)
 - [One transfer budget for each direction](transfer-budget.md)
+- [Limits of workers that stay](admitted-worker-limits.md)
+- [Limits that no change can remove](inherent-limits.md)
 - [Serving readers](serving-readers.md)
 - [TLS for the API](https.md)
 - [Authenticated connections](authenticated-connections.md)
