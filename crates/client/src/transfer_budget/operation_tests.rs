@@ -229,3 +229,20 @@ async fn an_upload_that_others_overtake_fails_after_one_period() {
     assert_eq!(join_all(uploads).await, [Ok(()), Err(crate::ReplyError::Timeout)]);
     assert_eq!(start.elapsed().as_secs(), 15);
 }
+
+/// A cut ends every request, and the caller then repeats the download.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue cut-slow-link-never-downloads-pack")]
+async fn a_pack_arrives_over_a_slow_link_that_is_cut_every_25_seconds() {
+    let item = Arc::new(Item::new(DATA_CHUNK_BYTES, 4));
+    let fixture = Fixture::start(Operation::DatasetDownload, &item);
+    fixture.get_link().lock().bytes_per_s = DOCUMENTED_BYTES_PER_S;
+    let (storage, rows) = (fixture.client.create_storage_client(), [(0, item.encoding.clone())]);
+    let mut has_arrived = false;
+    for _ in 0..10 {
+        let download =
+            tokio::time::timeout(Duration::from_secs(25), storage.download_results(&rows));
+        has_arrived |= download.await.is_ok_and(|results| results[0].is_ok());
+    }
+    assert!(has_arrived, "known issue cut-slow-link-never-downloads-pack");
+}
