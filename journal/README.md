@@ -127,6 +127,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. �
 - [Storing and fetching datasets](datasets.md)
 - [Moving a night's results](result-transfer.md)
 - [One rule for results](result-deadlines.md)
+- [Making "stored" true](true-storage-count.md)
 - [Results that nobody owed](result-runs.md) †
 - [The upload deadline](upload-deadline.md) †
 
