@@ -11,3 +11,6 @@
 **Cost.** One failing system call for each poll of a blocked write.
 
 **Test.** `a_client_is_disconnected_only_if_it_stops_reading`.
+
+The test's first form failed 82 of 400 parallel runs. Its client's receive buffer could grow to 32 MiB, and Linux then announces no window for reads of 64 KiB, so no server
+could see them. With a fixed receive buffer, and the same reads and timeouts, it passed 2,000 of 2,000. A real slow link never fills such a buffer.

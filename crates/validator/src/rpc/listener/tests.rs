@@ -345,7 +345,11 @@ async fn a_client_is_disconnected_only_if_it_stops_reading() {
     let address =
         start_server(create_pool(4), Router::new().fallback(async || vec![0u8; REPLY_BYTES]));
     for (step_bytes, expected) in [(64 << 10, true), (0, false)] {
-        let mut stream = TcpStream::connect(address).await.unwrap();
+        // Linux announces free space in parts of the receive buffer. One that has grown to megabytes
+        // would hide these reads from the server.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(64 << 10).unwrap();
+        let mut stream = socket.connect(address).await.unwrap();
         stream.write_all(b"GET / HTTP/1.1\r\nconnection: close\r\n\r\n").await.unwrap();
         assert_eq!(read_status(&mut stream).await, 200);
         let mut received_bytes = 0;
