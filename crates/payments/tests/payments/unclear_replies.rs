@@ -415,6 +415,26 @@ fn a_debit_that_another_file_books_on_another_day_is_listed() {
 }
 
 #[test]
+fn a_batch_booking_that_another_file_repeats_on_another_day_is_listed() {
+    let TestRun { ids, message_id, .. } = &create_run();
+    let rejection = create_status_report(message_id, "PART", &[(&ids[0], "RJCT AC04")]);
+    let create_booking = |day, booking| create_dated_statement(false, day, &[(booking, Some(7))]);
+    for (booking, day, problem_count) in [
+        (BatchDebit(message_id, 50), 2, 1),
+        (Debit(&ids[2], 30), 2, 1),
+        (BatchDebit(message_id, 50), 1, 0),
+    ] {
+        let mut run = create_run();
+        for text in [rejection.clone(), create_booking(1, BatchDebit(message_id, 50))] {
+            assert_eq!(run.import_file(&text, false).1, [""; 0]);
+        }
+        let problems = run.import_file(&create_booking(day, booking), false).1;
+        assert_eq!(problems.len(), problem_count, "{problems:?}");
+        assert!(problems.iter().all(|problem| problem.contains("another day")));
+    }
+}
+
+#[test]
 fn a_new_booking_without_a_date_is_listed_if_a_declaration_overrides_it() {
     let id = &create_run().ids[0];
     let booking = format!("payment_id,status\n{id},paid\n");

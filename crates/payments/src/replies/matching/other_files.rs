@@ -2,10 +2,11 @@
 
 use super::{Matcher, PaymentLocation};
 use crate::replies::status::list_positions;
-use gerdt_types::BankAnswer::{Paid, PartlyPaid, Unpaid};
+use gerdt_types::BankAnswer::{BookedTotal, Paid, PartlyPaid, Unpaid};
 use hashbrown::HashMap;
+use std::collections::BTreeMap;
 
-const REPEATED_DEBIT: &str = "another file books it on another day, so it may be paid twice";
+const REPEATED_DEBIT: &str = "another entry books it on another day, so it may be paid twice";
 const UNDATED_BOOKING: &str = "it has no date, so your declaration that it is not paid in full overrides it; import it with its booking_date";
 
 /// What earlier files say about one payment.
@@ -26,20 +27,15 @@ impl Matcher<'_> {
     pub(super) fn list_contradicting_bookings(&mut self) {
         let mut known = self.collect_bookings();
         for file in self.files {
-            let mut debits = HashMap::new();
+            let mut debits = BTreeMap::new();
             for entry in file.messages.iter().flatten().filter(|entry| entry.answer == Some(Paid)) {
-                // A part of a file's total is judged with its other parts.
-                let Some(target) = self.find_target(entry).filter(|target| {
-                    entry.find_amount(self.currency).is_none_or(|amount| amount == target.amount)
-                }) else {
-                    continue;
-                };
+                let Some(target) = self.find_target(entry) else { continue };
                 let location = target.locate_payment(target.start);
                 let is_overridden =
                     |row: &Bookings| row.is_declared_unpaid && !row.has_undated_confirmation;
                 match entry.booking_date {
                     Some(date) if entry.is_debit => {
-                        let (dates, _) = debits.entry(location).or_insert(((date, date), entry));
+                        let (dates, _) = debits.entry(target).or_insert(((date, date), entry));
                         *dates = widen_range(Some(*dates), (date, date));
                     }
                     None if known.get(&location).is_some_and(is_overridden) => {
@@ -48,17 +44,17 @@ impl Matcher<'_> {
                     _ => {}
                 }
             }
-            let mut repeated = Vec::new();
-            for (location, (dates, entry)) in debits {
-                let known_dates = &mut known.entry(location).or_default().debit_dates;
-                if *known_dates.insert(widen_range(*known_dates, dates)) != dates {
-                    repeated.push((location, entry));
+            for (target, (dates, entry)) in debits {
+                let mut is_repeated = false;
+                for position in target.start..target.end {
+                    let row = known.entry(target.locate_payment(position)).or_default();
+                    is_repeated |=
+                        *row.debit_dates.insert(widen_range(row.debit_dates, dates)) != dates;
+                }
+                if is_repeated {
+                    self.unmatched.push(entry.describe_problem(file, REPEATED_DEBIT.into()));
                 }
             }
-            repeated.sort_unstable_by_key(|row| row.0);
-            let problems =
-                repeated.into_iter().map(|row| row.1.describe_problem(file, REPEATED_DEBIT.into()));
-            self.unmatched.extend(problems);
         }
     }
 
@@ -67,15 +63,15 @@ impl Matcher<'_> {
         for (&number, batch) in &self.batches {
             for (run_index, run) in batch.runs.iter().enumerate() {
                 let replies = run.replies.iter();
-                for reply in
-                    replies.filter(|row| matches!(row.answer, Paid | Unpaid | PartlyPaid(_)))
-                {
+                for reply in replies.filter(|row| {
+                    matches!(row.answer, Paid | BookedTotal(_) | Unpaid | PartlyPaid(_))
+                }) {
                     for position in list_positions(reply, run.payments.len()) {
                         let row = known.entry((number, run_index, position)).or_default();
                         match (reply.answer, reply.booking_date) {
-                            (Paid, None) => row.has_undated_confirmation = true,
+                            (Paid | BookedTotal(_), None) => row.has_undated_confirmation = true,
                             (Paid, Some(_)) if reply.booking_ids.is_empty() => {}
-                            (Paid, Some(date)) => {
+                            (Paid | BookedTotal(_), Some(date)) => {
                                 row.debit_dates = Some(widen_range(row.debit_dates, (date, date)));
                             }
                             _ => row.is_declared_unpaid = true,
