@@ -72,7 +72,7 @@ for a record of 4,000 that is cut to 3,000: the only read is of 131,072 bytes. q
 ## Real models
 
 Each has unchanged sources, and was built by the SDK of the release that ran it. SFINCS has binary output, and was linked without netCDF's C library. The inputs are synthetic.
-Both machines needed only `--output-file` and a default payout, and gave the same result root. Nothing was timed.
+Both machines needed only `--output-file` and a default payout, and gave the same result root, before [the clock moved](file-times.md) by a second. Nothing was timed.
 
 | Model | Steps with 0.6.0 | On machine 5 |
 |---|--:|--:|

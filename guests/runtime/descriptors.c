@@ -330,9 +330,8 @@ long describe_file(const struct file *file, struct stat *status) {
     status->st_mode = file->kind == DIRECTORY ? S_IFDIR : is_seekable(file) ? S_IFREG : S_IFCHR;
     status->st_mode |= has_node(file) ? file->node->permissions : is_seekable(file) ? 0666 & ~FILE_MODE_MASK : 0666;
     uint64_t time = has_node(file) ? file->node->modification_time : file->kind == PAYOUT ? payout_modification_time : 0;
-    status->st_atime = status->st_ctime = status->st_mtime = time >> NANOSECOND_BITS;
-    status->st_atime_nsec = status->st_ctime_nsec = status->st_mtime_nsec = time & NANOSECOND_MASK;
-    observed_time = latest_time;
+    status->st_atime = status->st_ctime = status->st_mtime = time / SECOND_US;
+    status->st_atime_nsec = status->st_ctime_nsec = status->st_mtime_nsec = time % SECOND_US * 1000;
     status->st_nlink = !has_node(file) || !file->node->is_removed;
     status->st_size = get_size(file);
     status->st_blksize = PAGE_BYTES;

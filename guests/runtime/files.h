@@ -100,8 +100,7 @@ struct file find_dataset_file(char *name);
 
 /* scratch.c */
 extern struct node *first_node;
-/* The value of `latest_time` when the program last read a status. */
-extern uint64_t observed_time;
+extern uint64_t elapsed_us;
 struct node *find_node(const char *name);
 struct node *create_node(const char *name, bool is_directory, unsigned mode);
 void advance_time(uint64_t *time);

@@ -19,9 +19,9 @@
 #define MAX_DESCRIPTOR_COUNT 1024
 #define PROCESS_ID 1
 #define FILE_MODE_MASK 022
-/* A time has its nanoseconds in these low bits, and its seconds above them. */
-#define NANOSECOND_BITS 29
-#define NANOSECOND_MASK ((1ul << NANOSECOND_BITS) - 1)
+#define SECOND_US 1000000
+/* Times are microseconds since 1970. The dataset's files have the time 0, a whole second before the job starts. */
+#define START_TIME_US SECOND_US
 
 /* crates/vm/src/runtime.rs describes each reason. */
 enum failure_reason {
@@ -96,7 +96,6 @@ long protect_memory(uintptr_t address, int protection);
 long advise_memory(uintptr_t address, size_t byte_count, int advice);
 
 /* scratch.c */
-extern uint64_t latest_time;
 void relocate_nodes(void);
 
 /* descriptors.c */

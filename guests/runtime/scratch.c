@@ -4,18 +4,11 @@
 _Static_assert(sizeof(struct node) <= PAGE_BYTES);
 
 struct node *first_node;
-uint64_t latest_time, observed_time;
+uint64_t elapsed_us;
 static uint32_t node_count;
 
-/* Makes `*time` later than every other time. It is a second later if the program may have seen the old one, and else
- * a nanosecond, so that alternating writes do not add up to hours. The dataset's files have the time 0. */
-void advance_time(uint64_t *time) {
-    if (*time <= observed_time)
-        latest_time = (latest_time | NANOSECOND_MASK) + 1;
-    else
-        latest_time += *time < latest_time;
-    *time = latest_time;
-}
+/* Advances the real-time clock by a microsecond, about the least that a write takes on Linux, and sets `*time` to it. */
+void advance_time(uint64_t *time) { *time = START_TIME_US + ++elapsed_us; }
 
 /* Returns the part of `path` below `directory`, or NULL. */
 const char *strip_directory(const char *path, const struct node *directory) {

@@ -67,7 +67,6 @@ void reset_payout(void) {
     GERDT_OUTPUT->payout = NO_PAYOUT;
     resize_content(PAYOUT, 0);
     is_payout_discarded = has_payout_file;
-    start_time = 0;
     advance_time(&start_time);
 }
 

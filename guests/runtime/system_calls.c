@@ -1,4 +1,4 @@
-/* Linux system calls for one thread, with a clock that only files advance, and a fixed random sequence. */
+/* Linux system calls for one thread, with a clock that only writes and sleeps advance, and a fixed random sequence. */
 #include "files.h"
 
 #include <asm/stat.h>
@@ -120,20 +120,9 @@ static long test_access(int directory, const char *path, int mode) {
     return error ?: mode & EXECUTE_ACCESS && !S_ISDIR(status.st_mode) && !(status.st_mode & 0111) ? -EACCES : 0;
 }
 
-/* Zero until the program examines a file that it has written, which must not lie in the future. fstat() does not
- * count, because libraries call it for every file. */
-static uint64_t real_time;
-
-static long examine_path(int directory, const char *path, struct stat *status) {
-    long error = describe_path(directory, path, status);
-    if (!error && S_ISREG(status->st_mode) && status->st_mtime)
-        real_time = latest_time;
-    return error;
-}
-
 static long examine_file(int directory, const char *path, int flags, struct stat *status) {
     if (*path || !(flags & AT_EMPTY_PATH))
-        return examine_path(directory, path, status);
+        return describe_path(directory, path, status);
     return directory == AT_FDCWD ? describe_path(directory, ".", status) : describe_descriptor(directory, status);
 }
 
@@ -174,10 +163,21 @@ static long copy_file_bytes(unsigned source, size_t *source_offset, unsigned tar
     return total_bytes;
 }
 
-/* Writes the seconds of `time` and its fraction, in units of `unit_ns`, to the optional `output`. */
-static long return_time(long output, uint64_t time, unsigned unit_ns) {
+/* Writes the real-time clock's seconds and their fraction to the optional `output`. */
+static long return_time(long output, unsigned units_per_us) {
+    uint64_t time = START_TIME_US + elapsed_us;
     if (output)
-        copy_bytes((void *)output, (uint64_t[]){time >> NANOSECOND_BITS, (time & NANOSECOND_MASK) / unit_ns}, TIME_BYTES);
+        copy_bytes((void *)output, (uint64_t[]){time / SECOND_US, time % SECOND_US * units_per_us}, TIME_BYTES);
+    return 0;
+}
+
+/* Advances the real-time clock by `duration`, without waiting. */
+static long simulate_sleep(const struct __kernel_timespec *duration) {
+    if (!duration)
+        return -EFAULT;
+    if (duration->tv_sec < 0 || (uint64_t)duration->tv_nsec >= SECOND_US * 1000)
+        return -EINVAL;
+    elapsed_us += (uint64_t)duration->tv_sec * SECOND_US + (duration->tv_nsec + 999) / 1000;
     return 0;
 }
 
@@ -276,9 +276,12 @@ long handle_system_call(long number, const long *arguments) {
     case __NR_madvise: return advise_memory(remove_bound(first), second, third);
     case __NR_mprotect: return protect_memory(first, third);
 
-    case __NR_clock_gettime: return return_time(second, first == CLOCK_REALTIME || first == CLOCK_REALTIME_COARSE ? real_time : 0, 1);
+    case __NR_nanosleep: return simulate_sleep((const void *)first);
+    case __NR_clock_nanosleep: return second & TIMER_ABSTIME ? 0 : simulate_sleep((const void *)third);
+    case __NR_clock_gettime:
+        return first == CLOCK_REALTIME || first == CLOCK_REALTIME_COARSE ? return_time(second, 1000) : return_zeros(second, TIME_BYTES);
     case __NR_clock_getres: return return_zeros(second, TIME_BYTES);
-    case __NR_gettimeofday: return return_time(first, real_time, 1000) | return_zeros(second, 2 * sizeof(int));
+    case __NR_gettimeofday: return return_time(first, 1) | return_zeros(second, 2 * sizeof(int));
     case __NR_times: return return_zeros(first, sizeof(struct tms));
     case __NR_getrusage: return return_zeros(second, sizeof(struct rusage));
     case __NR_getrandom: fill_random((uint8_t *)first, second); return second;
@@ -305,8 +308,6 @@ long handle_system_call(long number, const long *arguments) {
             fail_job(UNSUPPORTED_ARGUMENTS, number);
         return 0;
 
-    case __NR_nanosleep:
-    case __NR_clock_nanosleep:
     case __NR_sched_yield:
     case __NR_set_robust_list:
     case __NR_getppid:

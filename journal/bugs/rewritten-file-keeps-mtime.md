@@ -4,6 +4,6 @@
 
 **Cause.** A write advanced a file's time only if another file was newer.
 
-**Fix.** It also does once the program has read a status. A second for every write would overflow Fortran's 32 bits in a long job.
+**Fix.** [Every write](../file-times.md) advances it, by a microsecond.
 
 **Test.** The operation `rewrite` of `generated_system_calls_agree_with_qemu`.

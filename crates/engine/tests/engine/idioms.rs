@@ -373,36 +373,15 @@ fn a_resolved_path_in_the_parent_directory_is_no_file_of_the_job() {
     }
 }
 
-/// Returns whether a model finds its file under an hour old, if `statements` set `now` and `status`.
-fn has_plausible_age(statements: &str) -> bool {
-    let source = r#"#include <stdio.h>
-        #include <sys/stat.h>
-        #include <time.h>
-        int main(void) {
-            time_t start = time(0), now;
-            struct stat status;
-            FILE *files[] = {fopen("depths", "w"), fopen("log", "w")};
-            for (int index = 0; index < 8000; index++)
-                fputs("1", files[index % 2]), fflush(0);
-            STATEMENTS;
-            printf("%d", status.st_mtime <= now && status.st_mtime > 0 && now - start < 3600);
-        }"#;
-    let elf = compile_source("gerdt-cc", "c", &source.replace("STATEMENTS", statements));
-    run_model(&elf, "").unwrap() == "1"
-}
-
 #[test]
-#[ignore = "needs gcc-riscv64-linux-gnu"]
-fn a_written_file_is_neither_in_the_future_nor_hours_later() {
-    assert!(has_plausible_age(r#"stat("depths", &status), now = time(0)"#));
-}
-
-#[test]
-#[ignore = "needs gcc-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue written-file-is-newer-than-clock")]
-fn a_written_file_is_not_in_the_future_of_an_earlier_read_of_the_clock() {
-    let actual = has_plausible_age(r#"now = time(0), stat("depths", &status)"#);
-    assert!(actual, "known issue written-file-is-newer-than-clock");
+#[ignore = "needs gcc-riscv64-linux-gnu and qemu-riscv64"]
+fn file_times_and_the_clock_agree_with_qemu() {
+    let elf = compile_guest("gerdt-cc", &["tests/file_times.c"]);
+    let expected = run_under_qemu(&elf, "");
+    assert!(expected.lines().all(|line| line.ends_with(": 1")), "{expected}");
+    for files in list_job_files(&create_data()) {
+        assert_eq!(get_text(&elf, "", files).unwrap(), expected);
+    }
 }
 
 #[test]

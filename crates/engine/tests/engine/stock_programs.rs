@@ -95,7 +95,7 @@ fn files_and_memory_behave_as_on_linux() {
             output.standard_error == native.stderr[native.stderr.len().saturating_sub(64 << 10)..]
         );
     }
-    assert_eq!(run_program(&elf, "environment", &[]).result, b"0 1 Thu Jan  1 00:00:00 1970\n");
+    assert_eq!(run_program(&elf, "environment", &[]).result, b"0 1 Thu Jan  1 00:00:01 1970\n");
     assert_eq!(run_program(&elf, "largest_result", &[]).result.len(), 32 << 20);
 }
 
