@@ -5,7 +5,7 @@
 On machine 4 every time is 0, so [a written file was no newer than the dataset](bugs/zero-mtime-keeps-stale-cache.md). Each of three patches left a wrong answer:
 [a rewritten file kept its time](bugs/rewritten-file-keeps-mtime.md), [files lay in the future](bugs/written-file-is-newer-than-clock.md), and [the clock ran away](bugs/appended-log-advances-clock.md).
 
-The wrong guess behind them was that two writes must differ in whole seconds. On Linux they do so reliably only if the program sleeps between them.
+The wrong guess behind them was that two writes must differ in whole seconds. On Linux that depends on the computer's speed, unless the program sleeps between them.
 `guests/tests/file_times.c` states what does hold in every run there:
 
 - a written file is newer than the inputs, also in whole seconds, and no older than an earlier one;
@@ -34,4 +34,4 @@ The other clocks stay 0, because no file is compared with them.
 
 **Cost.** Printed dates differ from machine 4's by a second, and so does the result root of a model that prints one, such as SWMM.
 A seed from the real-time clock differs too, except in glibc's `srand(time(0))`, where 0 means 1. Such a model has no repeatable payout on Linux.
-A model that counts on long computation between two writes to separate their whole seconds finds them equal, as on machine 4 or on a fast computer.
+A model that counts on long computation between two writes to separate their whole seconds finds them equal, as on machine 4: that [stays open](bugs/rewritten-file-is-not-newer.md).

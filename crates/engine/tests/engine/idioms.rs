@@ -385,6 +385,26 @@ fn file_times_and_the_clock_agree_with_qemu() {
 }
 
 #[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue rewritten-file-is-not-newer")]
+fn seconds_of_computation_separate_the_times_of_two_files() {
+    let source = r#"#include <stdio.h>
+        #include <sys/stat.h>
+        int main(void) {
+            struct stat losses, depths;
+            volatile unsigned long state = 1, divisor = 7;
+            fclose(fopen("losses", "w"));
+            for (long index = 0; index < 500000000; index++)
+                state = state / divisor + index;
+            fclose(fopen("depths", "w"));
+            stat("losses", &losses), stat("depths", &depths);
+            printf("%d", depths.st_mtime > losses.st_mtime);
+        }"#;
+    let actual = get_text(&compile_source("gerdt-cc", "c", source), "", JobFiles::default());
+    assert_eq!(actual.unwrap(), "1", "known issue rewritten-file-is-not-newer");
+}
+
+#[test]
 #[ignore = "needs gfortran-riscv64-linux-gnu"]
 fn a_model_tests_for_an_absent_record_of_its_new_output() {
     let source = "open (10, file='totals', access='direct', recl=4)

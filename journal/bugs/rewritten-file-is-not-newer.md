@@ -1,0 +1,12 @@
+# A file that was rewritten seconds after another had the same time
+
+**Found by** a model that tested the fix of [files in the clock's future](written-file-is-newer-than-clock.md). A model that recomputes stale outputs paid 50,000.00 for 75,000.00, as on machine 4.
+
+**Cause.** A sleep did not advance the clock, and a write added only a nanosecond unless the program had read a status.
+
+**Fix.** A sleep adds its duration to [the counter](../file-times.md) of the clock and the files.
+
+**Still open** if computation separates the writes, and the model compares whole seconds. A second for each write was built, and [made the clock run away](appended-log-advances-clock.md).
+A clock that counts steps was not tried: it would stop a model with a time limit early wherever the assumed speed is below that of the model's own computer.
+
+**Test.** `file_times_and_the_clock_agree_with_qemu`. Expected failure: `seconds_of_computation_separate_the_times_of_two_files`.
