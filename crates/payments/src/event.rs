@@ -33,6 +33,21 @@ pub(crate) fn find_past_event(
     events.take(batches.len() + 1).last().expect("the first event is given")
 }
 
+/// Returns the corrections that batch `number` was or repeated just before the entry `sequence`.
+pub(crate) fn list_past_corrections(
+    batches: &EventBatches,
+    number: BatchNumber,
+    sequence: PaymentSequence,
+) -> impl Iterator<Item = BatchNumber> {
+    let find_declaration = move |number: &BatchNumber| {
+        let log = &batches.get(number)?.declaration_log;
+        log.iter().rfind(|row| row.0 < sequence).map(|row| &row.1)
+    };
+    std::iter::successors(Some(number), move |number| find_declaration(number)?.get_original())
+        .take(batches.len())
+        .filter(move |number| matches!(find_declaration(number), Some(BatchEvent::Corrects(_))))
+}
+
 /// Returns the corrections that batch `number` is or repeats, the nearest first.
 pub(crate) fn list_corrections(batches: &EventBatches, number: BatchNumber) -> Vec<BatchNumber> {
     let is_correction = |number: &BatchNumber| {

@@ -21,6 +21,8 @@ pub struct BatchHistory {
     pub declaration: Option<BatchEvent>,
     /// That of its submission, unless the submission had none.
     pub first_declaration: Option<BatchEvent>,
+    /// A submission logs its declaration before it adds a job.
+    pub first_declaration_height: Height,
     /// The batches that the owner has stated to be other events than this one.
     pub distinct_batches: BTreeSet<BatchNumber>,
     /// Oldest first.
@@ -108,7 +110,10 @@ impl BatchHistory {
         for (sequence, height, entry) in entries {
             match entry {
                 PaymentEntry::Declaration { event, distinct_batches } => {
-                    history.first_declaration.get_or_insert_with(|| event.clone());
+                    if history.first_declaration.is_none() {
+                        history.first_declaration = Some(event.clone());
+                        history.first_declaration_height = height;
+                    }
                     if history.declaration.as_ref() != Some(&event) {
                         history.declaration_log.push((sequence, event.clone()));
                     }

@@ -40,6 +40,8 @@ pub struct JobFacts {
     pub outcome: JobOutcome,
     /// The most that runs can have paid. Protocol version 3 settled a negative payout at the limit.
     pub settled_payout: Amount,
+    /// Absent before the submission.
+    pub added_height: Option<Height>,
     /// 0 unless the job has settled.
     pub settled_height: Height,
 }
@@ -125,6 +127,7 @@ impl JobFacts {
             normalized_id,
             outcome: job.map_or(JobOutcome::Unsettled, JobOutcome::new),
             settled_payout: job.map_or(Amount::ZERO, Job::get_payout),
+            added_height: job.map(|job| job.added_height),
             settled_height: job.map_or(0, get_settled_height),
         }
     }

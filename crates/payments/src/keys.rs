@@ -3,7 +3,7 @@
 use crate::{
     BankState, BankStatus, BatchHistory, EventHistory, JobFacts, JobOutcome, PaymentLocator,
     RecordedRun, RunState,
-    event::{find_past_event, list_corrections},
+    event::{find_past_event, list_corrections, list_past_corrections},
     history::JobDecision,
     list_lineage,
 };
@@ -391,13 +391,15 @@ impl<'a> Key<'a> {
         });
         // The first payment of a correction records whether its beneficiary was an added one.
         let is_marked = attempt.version.is_some_and(|version| {
-            let declaration = history.batches[&version].declaration_log.last();
             let mut older = self.attempts.iter().filter(|row| row.version < attempt.version);
             older.any(|row| row.payee == attempt.payee)
                 && self.has_other_payee(attempt)
                 && self.find_first_instruction(attempt).is_some_and(|row| {
+                    let mut corrections =
+                        list_past_corrections(&history.batches, version, row.get_sequence());
                     row.payment.is_additional
-                        && declaration.is_some_and(|entry| entry.0 < row.get_sequence())
+                        && corrections
+                            .any(|number| self.attempts.iter().any(|row| row.batch == number))
                 })
         });
         match is_added || is_marked || self.is_released_beside_other(history, attempt) {
@@ -429,7 +431,14 @@ impl<'a> Key<'a> {
                 first.map_or(Some(row.decision), |first| find_before(first.get_sequence()));
             let mut decisions =
                 std::iter::successors(latest, |decision| find_before(decision.sequence));
-            (first.is_some() || !(row.is_withdrawn() || row.decision.is_held))
+            // A correction to zero has no payment that could record the answer.
+            let is_zeroed = self.attempts.iter().any(|other| {
+                other.payee == row.payee
+                    && other.version > row.version
+                    && other.is_result()
+                    && other.job.get_payout() == Amount::ZERO
+            });
+            (first.is_some() || is_zeroed || !(row.is_withdrawn() || row.decision.is_held))
                 && decisions.any(|decision| decision.allows_duplicate)
         };
         let is_first = |row: &Attempt| match row.batch < attempt.batch {

@@ -3,7 +3,7 @@
 //! or cancellation. It is then measured again, and what does not fit is recoverable.
 
 use crate::{
-    EventHistory, PolicyParties,
+    EventHistory, PolicyParties, PolicyRows,
     balance::subtract_amount,
     keys::{Attempt, Instruction, Key, collect_keys, sum_amounts},
 };
@@ -136,9 +136,24 @@ impl LimitUse {
         (self.payment.1, self.payment.0.batch, self.limit)
     }
 
-    /// Gives each of `uses` the payers that one batch has beside its own under its policy.
-    pub fn add_sharing_payers(uses: &mut [Self]) {
+    /// Returns whether one policy has `uses` of different payers.
+    pub fn has_several_payers(uses: &[Self]) -> bool {
+        let mut payers = HashMap::new();
+        uses.iter().any(|row| {
+            *payers.entry(row.policy_key).or_insert(&row.parties.payers) != &row.parties.payers
+        })
+    }
+
+    /// Gives each of `uses` the payers that one batch has beside its own under its policy. `rows` has the jobs
+    /// of their batches, paid or not.
+    pub fn add_sharing_payers(uses: &mut [Self], rows: &PolicyRows) {
         let mut batches = HashMap::<_, BTreeMap<_, PolicyParties>>::new();
+        for (&number, jobs) in rows {
+            for (job, policy) in jobs.iter().filter_map(|job| Some((job, job.policy?))) {
+                let parties = batches.entry(policy.0).or_default().entry(number).or_default();
+                parties.payers.insert(job.payer.clone());
+            }
+        }
         for row in &*uses {
             batches
                 .entry(row.policy_key)

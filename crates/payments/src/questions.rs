@@ -56,7 +56,11 @@ impl Key<'_> {
         history: &EventHistory,
         attempt: &Attempt,
     ) -> Option<BatchNumber> {
-        let submitted = history.batches[&attempt.version?].first_declaration.as_ref()?;
+        let batch = &history.batches[&attempt.version?];
+        let declared = self.attempts.iter().find(|row| Some(row.batch) == attempt.version)?;
+        let is_late =
+            declared.job.added_height.is_some_and(|height| height < batch.first_declaration_height);
+        let submitted = batch.first_declaration.as_ref()?;
         let older = self
             .attempts
             .iter()
@@ -69,7 +73,7 @@ impl Key<'_> {
                 && own.policy.is_none_or(|policy| job.policy.is_none_or(|other| other == policy))
         };
         let was_superseded = |version: &BatchNumber| match *submitted {
-            BatchEvent::Corrects(_) => false,
+            BatchEvent::Corrects(_) => is_late,
             BatchEvent::RetryOf(original) => {
                 !list_corrections(&history.batches, original).contains(version)
             }

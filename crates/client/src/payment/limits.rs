@@ -124,17 +124,27 @@ impl<S: RowSource> LogReader<'_, S> {
             batch_jobs.entry(payment.job.batch).or_default().insert(payment.job);
         }
         let (mut uses, mut first_batch) = (Vec::new(), BatchNumber::MAX);
-        for (number, ids) in batch_jobs {
-            let payer = self.read_partial_history(number, &Vec::from_iter(ids)).await?;
+        for (&number, ids) in &batch_jobs {
+            let payer =
+                self.read_partial_history(number, &Vec::from_iter(ids.iter().copied())).await?;
             first_batch = payer.batches.keys().copied().fold(first_batch, BatchNumber::min);
             uses.extend(payer.list_limit_uses(&policy_keys, &policy_runs));
         }
-        LimitUse::add_sharing_payers(&mut uses);
+        // Sharing payers cannot give a single payer an excess, and take a scan of each paying batch.
+        let mut rows = PolicyRows::new();
+        if LimitUse::has_several_payers(&uses)
+            || !compute_limit_excesses(&uses, |_| None).is_empty()
+        {
+            for &number in batch_jobs.keys() {
+                self.read_policy_rows(number, &keys, &mut rows).await?;
+            }
+        }
+        LimitUse::add_sharing_payers(&mut uses, &rows);
         // The current limits can only lower an excess, and are costly to read.
         let excesses = compute_limit_excesses(&uses, |_| None);
         let exceeding = uses.iter().filter(|row| excesses.contains_key(&row.payment));
         let policies = Vec::from_iter(exceeding.map(LimitUse::get_policy));
-        let settings = self.read_newest_settings(&policies, first_batch, PolicyRows::new()).await?;
+        let settings = self.read_newest_settings(&policies, first_batch, rows).await?;
         history.limit_excesses = compute_limit_excesses(&uses, |row| {
             let (key, parties) = row.get_policy();
             Some(settings.find_newest(key, parties)?.1)

@@ -845,3 +845,48 @@ async fn an_added_beneficiary_stays_one_after_a_hold_has_ended() {
     assert_eq!(exchange.export_amounts("fix", "run").await, [50]);
     assert_eq!(exchange.export_amounts("again", "run").await, [200]);
 }
+
+#[tokio::test]
+async fn a_paid_correction_of_an_added_beneficiary_stays_one_after_a_declaration() {
+    for is_retried in [false, true] {
+        let exchange = start_paid_night(&[("acme", 100)]).await;
+        exchange.settle_retry("added", &[("bank", 200)], "night").await;
+        exchange.decide_payments(1, AMBIGUOUS, ReleaseDuplicate).await.unwrap();
+        exchange.export_amounts("added", "run").await;
+        exchange.settle_correction("fix", &[("bank", 220)]).await;
+        if is_retried {
+            exchange.settle_retry("again", &[("bank", 220)], "fix").await;
+        }
+        let (name, number) = if is_retried { ("again", 3) } else { ("fix", 2) };
+        assert_eq!(exchange.export_amounts(name, "run").await, [20]);
+        exchange.declare_event(number, create_correction("added"), &[]).await.unwrap();
+        assert_eq!(exchange.list_debts(number).await, []);
+        assert_eq!(exchange.fetch_statement("acme").await.totals.owed, Amount(100));
+    }
+}
+
+#[tokio::test]
+async fn the_first_declaration_of_a_batch_undoes_no_correction_without_an_answer() {
+    let exchange = start_night(create_flood(&[("acme", 90), ("polder", 10)])).await;
+    exchange.settle_correction("fix", &[("acme", 20)]).await;
+    let request = create_batch("again", &[("acme", 90), ("polder", 11)], None);
+    exchange.settle_batch(&request).await.unwrap();
+    exchange.export_amounts("fix", "run").await;
+    exchange.export_amounts("night", "run").await;
+    _ = exchange.declare_event(2, create_correction("night"), &[]).await;
+    exchange.assert_stops("again", "batch \"fix\" has corrected \"job-0\"").await;
+    exchange.decide_payments(2, AMBIGUOUS, Hold).await.unwrap();
+    assert_eq!(exchange.export_amounts("again", "run").await, [1]);
+}
+
+#[tokio::test]
+async fn an_added_beneficiary_that_is_corrected_to_zero_stays_one_after_an_abort() {
+    let exchange = start_paid_night(&[("acme", 100)]).await;
+    exchange.settle_retry("added", &[("bank", 200)], "night").await;
+    exchange.decide_payments(1, AMBIGUOUS, ReleaseDuplicate).await.unwrap();
+    exchange.settle_correction("fix", &[("bank", 0)]).await;
+    exchange.export_amounts("fix", "run").await;
+    assert_eq!(exchange.list_debts(2).await, []);
+    exchange.abort_batch(1).await;
+    assert_eq!(exchange.list_debts(2).await, []);
+}

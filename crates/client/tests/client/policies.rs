@@ -364,3 +364,25 @@ async fn only_a_payer_that_shares_a_policy_changes_the_debts_and_the_limit_of_an
         assert_eq!(limit, Amount(if is_shared { 100 } else { 500 }));
     }
 }
+
+#[tokio::test]
+async fn a_payer_that_its_batch_has_not_paid_shares_the_limit_of_a_late_booking() {
+    let exchange = Exchange::start(create_genesis()).await;
+    let create_request = |name, parties: &[(&str, &str)]| {
+        let mut request = create_insured_night(name, parties);
+        for job in &mut request.jobs {
+            job.policy.as_mut().unwrap().aggregate_limit = Amount(60);
+        }
+        request
+    };
+    let parties = [("nord", "acme"), ("sued", "polder")];
+    exchange.settle_batch(&create_request("first", &parties)).await.unwrap();
+    assert_eq!(export_total(&exchange, "first").await, "0.60");
+    let id = exchange.fetch_payments(0).await.remove(0).payment_id;
+    exchange.import_status(&id, "rejected", 1).await;
+    exchange.settle_batch(&create_request("second", &parties[1..])).await.unwrap();
+    assert_eq!(export_total(&exchange, "second").await, "0.60");
+    exchange.import_status(&id, "reinstated", 2).await;
+    assert_eq!(exchange.list_debts(0).await, [("acme".into(), 60)]);
+    assert_eq!(exchange.fetch_payments(0).await[0].recoverable, Amount(60));
+}
