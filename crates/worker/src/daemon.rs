@@ -148,9 +148,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
             let find_entry = |batch| Some((batch, runtime.find_owner(batch)?));
             view.owners.extend(batches.into_iter().filter_map(find_entry));
         }
-        if let Some(order) = loan_meter.compute_order(view) {
-            runtime.change_lease_ranks(|| order.create_rank_map());
-        }
+        runtime.apply_lending_order(loan_meter.compute_order(view));
     }
 
     fn push_future(&self, future: impl Future<Output = Event> + Send + 'a) {
@@ -338,7 +336,7 @@ pub(crate) async fn run_task(
         .filter(|_| matches!(task, Task::Execute { .. }))
         .map(|directory| directory.retain_file(job));
     let run_attempts = || retry_task(runtime, signer, hooks, job, &spec, &task);
-    match get_lease_rank(job, &task, &spec) {
+    match get_lease_rank(job, &task, &spec).map(|rank| runtime.map_lease_rank(rank)) {
         Some(rank) => runtime.run_in_background((job, &spec), rank, run_attempts).await,
         None => run_attempts().await,
     }

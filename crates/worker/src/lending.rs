@@ -40,14 +40,35 @@ impl LendingOrder {
             let indexes = indexes.get_mut(&(assigned_height, late_height, batch));
             match indexes.and_then(VecDeque::pop_front) {
                 None => rank,
-                Some(index) if index < kept_count => [assigned_height, late_height, batch.into()],
                 Some(index) => {
-                    let field = (index as u64) << BatchNumber::BITS | u64::from(batch);
-                    [FIRST_LENT_RANK + field, assigned_height, late_height]
+                    compute_rank((assigned_height, late_height, batch), index, kept_count)
                 }
             }
         }
     }
+
+    /// Returns what the next map gives a lease that starts again with its original `rank`.
+    pub fn map_restarted_rank(
+        &self,
+        rank @ [assigned_height, late_height, field]: [u64; 3],
+    ) -> [u64; 3] {
+        let key = (assigned_height, late_height, field as BatchNumber);
+        // Among leases with equal keys, the newest execution is the last.
+        let index = self.leases.iter().rposition(|other| *other == key);
+        index.map_or(rank, |index| compute_rank(key, index, self.kept_count))
+    }
+}
+
+fn compute_rank(
+    (assigned_height, late_height, batch): LeaseKey,
+    index: usize,
+    kept_count: usize,
+) -> [u64; 3] {
+    if index < kept_count {
+        return [assigned_height, late_height, batch.into()];
+    }
+    let field = (index as u64) << BatchNumber::BITS | u64::from(batch);
+    [FIRST_LENT_RANK + field, assigned_height, late_height]
 }
 
 /// Measures the time that leases have had since one began to lend its core.

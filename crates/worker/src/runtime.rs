@@ -22,6 +22,7 @@ use crate::file_thread::FileThread;
 use crate::game::GameResources;
 use crate::input_budget::{InputBudget, InputKey, InputPin};
 use crate::lease_permits::LeasePermits;
+use crate::lending::LendingOrder;
 use crate::progress::ProgressDirectory;
 use crate::supply::SupplyPermits;
 use crate::{WorkerError, results::ResultBuffer, sweep::Sweep};
@@ -86,6 +87,7 @@ pub struct WorkerRuntime {
     pub(crate) supply_permits: SupplyPermits,
     pub(crate) state_file_thread: Arc<FileThread>,
     data_lease_permits: LeasePermits,
+    lending_order: Mutex<Option<LendingOrder>>,
     pub(crate) input_budget: InputBudget,
     pub(crate) sweep: Sweep,
     pub(crate) games: GameResources,
@@ -123,6 +125,7 @@ impl WorkerRuntime {
         Arc::new(Self {
             progress,
             cpu_meter: CpuMeter::default(),
+            lending_order: Mutex::default(),
             results: ResultBuffer::new(thread_count.get()),
             client,
             pool: ComputePool::new(thread_count),
@@ -244,13 +247,18 @@ impl WorkerRuntime {
         }
     }
 
-    /// Reorders the leases, for cores and for permits alike, by a map from `create_map`.
-    pub(crate) fn change_lease_ranks<M: FnMut([u64; 3]) -> [u64; 3]>(
-        &self,
-        create_map: impl Fn() -> M,
-    ) {
-        self.pool.change_background_ranks(create_map());
-        self.data_lease_permits.change_ranks(create_map());
+    /// Reorders the leases, for cores and for permits alike, and those that start again later.
+    pub(crate) fn apply_lending_order(&self, order: Option<LendingOrder>) {
+        if let Some(order) = &order {
+            self.pool.change_background_ranks(order.create_rank_map());
+            self.data_lease_permits.change_ranks(order.create_rank_map());
+        }
+        *self.lending_order.lock() = order;
+    }
+
+    /// With its original `rank`, a cancelled lease would cancel the one whose turn it is.
+    pub(crate) fn map_lease_rank(&self, rank: [u64; 3]) -> [u64; 3] {
+        self.lending_order.lock().as_ref().map_or(rank, |order| order.map_restarted_rank(rank))
     }
 
     /// Frees the snapshots of a short `job` whose disputes have ended, so that the next dispute

@@ -109,13 +109,10 @@ impl TaskContext {
                 let step = self.get_start_step(segment_index);
                 Priority::Urgent(self.runtime.sweep.compute_rank(self.job, step))
             }
-            _ => {
-                Priority::Background(get_lease_rank(self.job, &self.task, &self.spec).unwrap_or([
-                    self.runtime.client.get_height(),
-                    0,
-                    0,
-                ]))
-            }
+            _ => Priority::Background(match get_lease_rank(self.job, &self.task, &self.spec) {
+                Some(rank) => self.runtime.map_lease_rank(rank),
+                None => [self.runtime.client.get_height(), 0, 0],
+            }),
         };
         self.run_with_priority(loaded, priority, work).await
     }

@@ -92,6 +92,30 @@ async fn a_lease_preempts_the_recomputation_of_a_result() {
     assert_lease_preempts(Task::Store { number: 0 }).await;
 }
 
+/// The daemon applies no further order here, so each lease keeps the rank with which it starts.
+#[tokio::test]
+async fn a_lending_lease_that_starts_again_takes_no_core_from_those_before_it() {
+    // The short lease is on time, or else lends its core and has the turn.
+    for leases in [vec![(5, 0, 0)], vec![(9, 0, 0), (5, 0, 0)]] {
+        for has_data in [false, true] {
+            let (runtime, _listener) = create_runtime();
+            runtime
+                .apply_lending_order(Some(LendingOrder { leases: leases.clone(), kept_count: 0 }));
+            let data = has_data.then(|| insert_data(&runtime, 0));
+            let create_job = |steps| JobSpec {
+                data: data.as_ref().map(|data| data.get_commitment()),
+                ..create_spec(steps)
+            };
+            tokio::select! {
+                biased;
+                _ = run_job(&runtime, 0, create_job(ENDLESS_STEPS), create_lease(5)) => unreachable!(),
+                _ = run_job(&runtime, 1, create_job(1000), create_lease(9)) => {}
+                () = tokio::time::sleep(Duration::from_secs(60)) => panic!("the lease got no core"),
+            }
+        }
+    }
+}
+
 /// The third lease on the only core cancels the first, and then saves its own progress.
 #[tokio::test]
 async fn a_cancelled_lease_keeps_its_saved_progress_until_it_ends() {
@@ -160,7 +184,7 @@ async fn late_leases_with_data_files_yield_one_permit_to_the_leases_that_are_on_
     assert!((&mut short_leases).now_or_never().is_none());
 
     let order = crate::lending::LendingOrder { leases: vec![(5, 8, 0); 2], kept_count: 0 };
-    runtime.change_lease_ranks(|| order.create_rank_map());
+    runtime.apply_lending_order(Some(order));
     assert!((&mut late_leases).now_or_never().is_none());
     // The test, the cache and a loaded execution each have a reference.
     let is_loaded = |index: usize| Arc::strong_count(&files[index]) > 2;
