@@ -7,5 +7,6 @@
 **Cause.** A declaration overrides undated bookings, or it could never close a conflict with one.
 
 **Fix.** The import that first records such a booking lists it, and asks for its date. With that it is a conflict.
+At first a declaration that a later one had replaced counted too, which a model that tested the fix found.
 
 **Test.** `a_new_booking_without_a_date_is_listed_if_a_declaration_overrides_it`.

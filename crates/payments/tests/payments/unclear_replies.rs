@@ -443,6 +443,8 @@ fn a_new_booking_without_a_date_is_listed_if_a_declaration_overrides_it() {
     for (earlier, problem_count) in [
         (vec![declare_status("unpaid")], 1),
         (vec![declare_status("reinstated")], 0),
+        (vec![declare_status("unpaid"), declare_status("reinstated").replace("-01\n", "-02\n")], 0),
+        (vec![declare_status("unpaid").replace("-01\n", "-02\n"), declare_status("reinstated")], 1),
         (vec![booking.clone(), declare_status("unpaid")], 0),
     ] {
         let mut run = create_run();

@@ -2,7 +2,7 @@
 
 use super::{Matcher, PaymentLocation};
 use crate::replies::status::list_positions;
-use gerdt_types::BankAnswer::{BookedTotal, Paid, PartlyPaid, Unpaid};
+use gerdt_types::BankAnswer::{BookedTotal, Paid, PartlyPaid, Reinstated, Unpaid};
 use hashbrown::HashMap;
 use std::collections::BTreeMap;
 
@@ -14,7 +14,8 @@ const UNDATED_BOOKING: &str = "it has no date, so your declaration that it is no
 struct Bookings {
     /// The first and the last date of a booked debit.
     debit_dates: Option<(u32, u32)>,
-    is_declared_unpaid: bool,
+    /// The date of the latest declaration, and whether it says that all is paid.
+    declaration: Option<(Option<u32>, bool)>,
     has_undated_confirmation: bool,
 }
 
@@ -31,8 +32,10 @@ impl Matcher<'_> {
             for entry in file.messages.iter().flatten().filter(|entry| entry.answer == Some(Paid)) {
                 let Some(target) = self.find_target(entry) else { continue };
                 let location = target.locate_payment(target.start);
-                let is_overridden =
-                    |row: &Bookings| row.is_declared_unpaid && !row.has_undated_confirmation;
+                let is_overridden = |row: &Bookings| {
+                    row.declaration.is_some_and(|(_, is_paid)| !is_paid)
+                        && !row.has_undated_confirmation
+                };
                 match entry.booking_date {
                     Some(date) if entry.is_debit => {
                         let (dates, _) = debits.entry(target).or_insert(((date, date), entry));
@@ -64,7 +67,10 @@ impl Matcher<'_> {
             for (run_index, run) in batch.runs.iter().enumerate() {
                 let replies = run.replies.iter();
                 for reply in replies.filter(|row| {
-                    matches!(row.answer, Paid | BookedTotal(_) | Unpaid | PartlyPaid(_))
+                    matches!(
+                        row.answer,
+                        Paid | BookedTotal(_) | Reinstated | Unpaid | PartlyPaid(_)
+                    )
                 }) {
                     for position in list_positions(reply, run.payments.len()) {
                         let row = known.entry((number, run_index, position)).or_default();
@@ -74,7 +80,10 @@ impl Matcher<'_> {
                             (Paid | BookedTotal(_), Some(date)) => {
                                 row.debit_dates = Some(widen_range(row.debit_dates, (date, date)));
                             }
-                            _ => row.is_declared_unpaid = true,
+                            (answer, date) => {
+                                row.declaration =
+                                    row.declaration.max(Some((date, answer == Reinstated)));
+                            }
                         }
                     }
                 }
