@@ -36,3 +36,6 @@ held the sender near it for good. A step of 8 KiB a block also paid more than on
 | 20,000 jobs of 4 KB | 412,335.27 in 25 s, with blocks of 250 ms | 1,004.94, the minimum, in 62 s |
 | 40,000 jobs of 30 bytes, three times | 7.4, 5.6 and 5.7 s | 7.7, 5.6 and 5.7 s, at the same fees |
 | The same, beside an unpaced rival that fills the blocks | | 7 s, for 3,159.23 of a stated maximum of 57,730.38 |
+
+**A race in its test.** `a_lone_submitter_sends_no_more_than_a_block_takes` produced blocks until the first jobs arrived, and failed once on a busy machine.
+A block in that gap rightly admits more, so the test itself had made the backlog. It now produces none after the batch's creation, and also requires that over half a block is sent.

@@ -400,6 +400,7 @@ async fn a_lone_submitter_sends_no_more_than_a_block_takes() {
         .iter_mut()
         .for_each(|job| job.input = Vec::from_iter((0..4000).map(|_| rand::random())));
     exchange.network.chain.lock().is_stopped = true;
+    let mut sent_bytes = 0;
     let wait_for_backlog = async {
         loop {
             sleep(POLL_INTERVAL).await;
@@ -409,8 +410,11 @@ async fn a_lone_submitter_sends_no_more_than_a_block_takes() {
                 .iter()
                 .filter(|row| matches!(row.body.action, Action::AddJobs { .. }));
             let jobs = std::collections::HashSet::<_>::from_iter(jobs.map(encode));
-            match jobs.iter().map(Vec::len).sum::<usize>() {
-                0 => chain.produce_block(),
+            sent_bytes = jobs.iter().map(Vec::len).sum();
+            // A block after the batch's creation would admit further jobs, also while the first are in flight.
+            let is_created = chain.get_state().get_row::<tables::Batches>(&0).unwrap().is_some();
+            match sent_bytes {
+                0 if !is_created => chain.produce_block(),
                 size_bytes if size_bytes > limits::MAX_BLOCK_BYTES => break,
                 _ => {}
             }
@@ -420,7 +424,7 @@ async fn a_lone_submitter_sends_no_more_than_a_block_takes() {
         result = timeout(Duration::from_secs(60), wait_for_backlog) => result.is_ok(),
         _ = exchange.submit_batch(&night) => false,
     };
-    assert!(!has_backlog);
+    assert!(!has_backlog && sent_bytes > limits::MAX_BLOCK_BYTES / 2, "{sent_bytes} bytes");
 }
 
 #[tokio::test]
