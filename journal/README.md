@@ -137,6 +137,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [Machine version 2: floating point, system calls and compatibility](machine-2.md)
 - [System calls for stock programs](runtime.md)
 - [Machine 5: the runtime against qemu-user](machine-5.md)
+- [File times and the clock share one counter](file-times.md)
 - [Translating RV64IM to x86-64](engine-translator.md)
 - [Redesigning the translator around trees](engine-trees.md)
 - [Proving each translation](engine-equivalence.md)
