@@ -106,9 +106,14 @@ async fn a_lending_lease_that_starts_again_takes_no_core_from_those_before_it() 
                 data: data.as_ref().map(|data| data.get_commitment()),
                 ..create_spec(steps)
             };
+            // With data, two of them can hold every permit.
+            let long_leases =
+                join_all([0, 2].map(|index| {
+                    run_job(&runtime, index, create_job(ENDLESS_STEPS), create_lease(5))
+                }));
             tokio::select! {
                 biased;
-                _ = run_job(&runtime, 0, create_job(ENDLESS_STEPS), create_lease(5)) => unreachable!(),
+                _ = long_leases => unreachable!(),
                 _ = run_job(&runtime, 1, create_job(1000), create_lease(9)) => {}
                 () = tokio::time::sleep(Duration::from_secs(60)) => panic!("the lease got no core"),
             }

@@ -26,10 +26,11 @@ impl Arguments {
         let currency = self.currency.initialize_format(context)?;
         let options = JobsFileOptions { currency, ..JobsFileOptions::default() };
         let (list, files) = self.input.load_jobs(options, None, true)?;
-        if !context.json {
-            print_message(format_args!(
+        match context.json {
+            true => print_message(serde_json::json!({ "machine_version": MACHINE_VERSION })),
+            false => print_message(format_args!(
                 "machine version {MACHINE_VERSION}, as for a new batch; `evidence rerun` checks a stored one"
-            ));
+            )),
         }
         let progress = Progress::new("jobs executed", list.jobs.len() as u64);
         let engine = self.engine.unwrap_or_default();
