@@ -431,14 +431,17 @@ impl<'a> Key<'a> {
                 first.map_or(Some(row.decision), |first| find_before(first.get_sequence()));
             let mut decisions =
                 std::iter::successors(latest, |decision| find_before(decision.sequence));
-            // A correction to zero has no payment that could record the answer.
-            let is_zeroed = self.attempts.iter().any(|other| {
+            // A correction to zero, or that a limit cuts to it, has no payment that could record the answer.
+            let has_unpaid_correction = self.attempts.iter().any(|other| {
                 other.payee == row.payee
                     && other.version > row.version
                     && other.is_result()
-                    && other.job.get_payout() == Amount::ZERO
+                    && (other.job.get_payout() == Amount::ZERO
+                        || (other.is_applied && other.instructions.is_empty()))
             });
-            (first.is_some() || is_zeroed || !(row.is_withdrawn() || row.decision.is_held))
+            (first.is_some()
+                || has_unpaid_correction
+                || !(row.is_withdrawn() || row.decision.is_held))
                 && decisions.any(|decision| decision.allows_duplicate)
         };
         let is_first = |row: &Attempt| match row.batch < attempt.batch {

@@ -890,3 +890,19 @@ async fn an_added_beneficiary_that_is_corrected_to_zero_stays_one_after_an_abort
     exchange.abort_batch(1).await;
     assert_eq!(exchange.list_debts(2).await, []);
 }
+
+#[tokio::test]
+async fn an_added_beneficiary_whose_correction_a_limit_cuts_stays_one_after_an_abort() {
+    let add_limit = |request| add_policy(request, "2027", 100);
+    let exchange = start_night(add_limit(create_flood(&[("acme", 100)]))).await;
+    exchange.export_amounts("night", "run").await;
+    let added = create_batch("added", &[("bank", 200)], create_event("flood"));
+    exchange.settle_batch(&add_limit(added)).await.unwrap();
+    exchange.decide_payments(1, AMBIGUOUS, ReleaseDuplicate).await.unwrap();
+    let correction = create_batch("fix", &[("bank", 220)], create_correction("night"));
+    exchange.settle_batch(&add_limit(correction)).await.unwrap();
+    assert_eq!(exchange.export_amounts("fix", "run").await, [0; 0]);
+    exchange.abort_batch(1).await;
+    assert_eq!(exchange.list_debts(2).await, []);
+    assert_eq!(exchange.fetch_statement("acme").await.totals.owed, Amount(100));
+}
