@@ -386,3 +386,26 @@ async fn a_payer_that_its_batch_has_not_paid_shares_the_limit_of_a_late_booking(
     assert_eq!(exchange.list_debts(0).await, [("acme".into(), 60)]);
     assert_eq!(exchange.fetch_payments(0).await[0].recoverable, Amount(60));
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue unpaid-shared-batch-hides-limit-debt")]
+async fn the_payers_of_a_batch_without_payments_share_the_limit_of_a_late_booking() {
+    let exchange = Exchange::start(create_genesis()).await;
+    let pay_batch = async |name, parties: &[(&str, &str)]| {
+        let mut request = create_insured_night(name, parties);
+        for job in &mut request.jobs {
+            job.policy.as_mut().unwrap().aggregate_limit = Amount(60);
+        }
+        exchange.settle_batch(&request).await.unwrap();
+        export_total(&exchange, name).await
+    };
+    let parties = [("nord", "acme"), ("sued", "polder")];
+    assert_eq!(pay_batch("first", &parties[..1]).await, "0.60");
+    assert_eq!(pay_batch("shared", &parties).await, "0.00");
+    let id = exchange.fetch_payments(0).await.remove(0).payment_id;
+    exchange.import_status(&id, "rejected", 1).await;
+    assert_eq!(pay_batch("third", &parties[1..]).await, "0.60");
+    exchange.import_status(&id, "reinstated", 2).await;
+    let debts = exchange.list_debts(0).await;
+    assert_eq!(debts, [("acme".into(), 60)], "known issue unpaid-shared-batch-hides-limit-debt");
+}

@@ -404,6 +404,40 @@ fn seconds_of_computation_separate_the_times_of_two_files() {
     assert_eq!(actual.unwrap(), "1", "known issue rewritten-file-is-not-newer");
 }
 
+/// `statements` fill `status` after the file `losses` has been written.
+fn assert_file_time_advances(statements: &str) {
+    let source = r#"#include <poll.h>
+        #include <stdio.h>
+        #include <sys/stat.h>
+        #include <unistd.h>
+        int main(void) {
+            struct stat losses, status;
+            fclose(fopen("losses", "w")), stat("losses", &losses);
+            STATEMENTS;
+            printf("%d", status.st_ctime > losses.st_ctime);
+        }"#;
+    let elf = compile_source("gerdt-cc", "c", &source.replace("STATEMENTS", statements));
+    assert!(run_under_qemu(&elf, "").ends_with('1'));
+    let actual = get_text(&elf, "", JobFiles::default()).unwrap();
+    assert!(actual.ends_with('1'), "known issue rare-file-times-stay");
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu and qemu-riscv64"]
+#[should_panic(expected = "known issue rare-file-times-stay")]
+fn a_timeout_of_poll_advances_the_clock() {
+    assert_file_time_advances(
+        "poll(0, 0, 3100), fclose(fopen(\"depths\", \"w\")), stat(\"depths\", &status)",
+    );
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu and qemu-riscv64"]
+#[should_panic(expected = "known issue rare-file-times-stay")]
+fn a_change_of_mode_advances_the_status_time() {
+    assert_file_time_advances("sleep(3), chmod(\"losses\", 0600), stat(\"losses\", &status)");
+}
+
 #[test]
 #[ignore = "needs gfortran-riscv64-linux-gnu"]
 fn a_model_tests_for_an_absent_record_of_its_new_output() {
