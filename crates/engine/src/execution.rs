@@ -493,11 +493,32 @@ pub fn replay_segment(
     step_count: u64,
     cancellation: &Cancellation,
 ) -> Result<Hash, EngineError> {
-    let mut instance = Instance::from_state(job, state)?;
+    replay_steps(|| Instance::from_state(job, state), start_hash, step_count, cancellation)
+}
+
+/// Like [`replay_segment`], from the state before the job's first step. It takes no snapshot.
+pub fn replay_first_segment(
+    job: &JobDefinition,
+    start_hash: Hash,
+    step_count: u64,
+    cancellation: &Cancellation,
+) -> Result<Hash, EngineError> {
+    replay_steps(|| Instance::for_trace(job), start_hash, step_count, cancellation)
+}
+
+fn replay_steps(
+    create_instance: impl Fn() -> Result<Instance, EngineError>,
+    start_hash: Hash,
+    step_count: u64,
+    cancellation: &Cancellation,
+) -> Result<Hash, EngineError> {
+    let mut instance = create_instance()?;
     let actual = instance.compute_hash();
     if actual != start_hash {
         return Err(EngineError::WrongStartHash { expected: start_hash, actual });
     }
-    instance.run_steps(step_count, cancellation, || Instance::from_state(job, state))?;
-    Ok(instance.compute_hash())
+    instance.run_steps(step_count, cancellation, create_instance)?;
+    let end_hash = instance.compute_hash();
+    instance.offer_memory();
+    Ok(end_hash)
 }

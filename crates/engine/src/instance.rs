@@ -73,9 +73,10 @@ impl Instance {
         }
     }
 
-    /// Decodes the untrusted, exported `state`.
+    /// Decodes the untrusted, exported `state`, for a caller like that of [`Self::for_trace`].
     pub fn from_state(job: &JobDefinition, state: &[u8]) -> Result<Self, EngineError> {
-        let mut instance = Self::new(job)?;
+        let mut instance = Self::for_trace(job)?;
+        instance.memory.space.remove_protection()?;
         if gerdt_vm::is_routine_state(state) {
             instance.enter_routine()?;
         }

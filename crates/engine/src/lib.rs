@@ -61,7 +61,9 @@ pub use gerdt_workloads as workloads;
 pub use alteration::Alteration;
 pub use cancellation::Cancellation;
 pub use error::EngineError;
-pub use execution::{Execution, ExecutionCache, JobDefinition, JobOutput, replay_segment};
+pub use execution::{
+    Execution, ExecutionCache, JobDefinition, JobOutput, replay_first_segment, replay_segment,
+};
 pub use pool::{ComputePool, Priority};
 pub use program::{Engine, LoadedProgram};
 pub use progress::ProgressStore;

@@ -8,7 +8,7 @@ use gerdt_vm::assembler::*;
 use gerdt_vm::layout::INPUT_BASE;
 use gerdt_vm::{MachineConfig, Status, verify_step};
 use rand::RngExt;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::differential::{compute_output, create_jobs, for_each_seed};
 use crate::support::{create_execution, create_job, create_reference};
@@ -250,9 +250,32 @@ fn jobs_that_reuse_a_memory_agree() {
                 JobDefinition { config, stride: STRIDE, ..job.clone() }
             });
             // A new thread has no spare memory.
-            let expected = std::thread::spawn(|| compute_output(reference)).join().unwrap();
+            let step = rng.random_range(0..8 * iteration_count);
+            let compute_expected = move || {
+                let (execution, cancellation) =
+                    (create_execution(&reference), &Cancellation::default());
+                let steps = [0, STRIDE, step, step + STRIDE];
+                let hashes = execution.compute_hashes(&steps, cancellation).unwrap();
+                let state = execution.export_state(step, cancellation).unwrap();
+                (compute_output(reference), hashes, state)
+            };
+            let (expected, hashes, state) = std::thread::spawn(compute_expected).join().unwrap();
             assert_eq!(expected.cpu.status == Status::Halted, writes_input == 0);
-            assert_eq!(compute_output(job), expected);
+            let (mut operation_indices, cancellation) = ([0, 1, 2], &Cancellation::default());
+            operation_indices.shuffle(rng);
+            for index in operation_indices {
+                match index {
+                    0 => assert_eq!(compute_output(job.clone()), expected),
+                    1 => {
+                        let actual = replay_first_segment(&job, hashes[0], STRIDE, cancellation);
+                        assert_eq!(actual.unwrap(), hashes[1]);
+                    }
+                    _ => {
+                        let actual = replay_segment(&job, &state, hashes[2], STRIDE, cancellation);
+                        assert_eq!(actual.unwrap(), hashes[3]);
+                    }
+                }
+            }
         }
     });
 }

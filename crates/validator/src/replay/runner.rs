@@ -5,7 +5,8 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{FutureExt, future::BoxFuture};
 use gerdt_engine::{
-    Cancellation, Engine, Execution, JobDefinition, LoadedProgram, SnapshotCache, replay_segment,
+    Cancellation, Engine, EngineError, Execution, JobDefinition, LoadedProgram, SnapshotCache,
+    replay_first_segment, replay_segment,
 };
 use gerdt_types::{Hash, JobId};
 use gerdt_vm::{MachineConfig, MachineVersion, SharedData, TerminalState, dataset::Dataset};
@@ -121,10 +122,18 @@ impl Replayer {
             }
             Operation::ReplaySegment { start_hash } => {
                 let job = execution.get_job();
-                match replay_segment(job, start_state, start_hash, stride, cancellation) {
-                    Err(error) if error.is_invalid_state() => ReplayOutput::WrongStartState,
-                    result => ReplayOutput::Segment { end_hash: result? },
-                }
+                convert_segment_result(replay_segment(
+                    job,
+                    start_state,
+                    start_hash,
+                    stride,
+                    cancellation,
+                ))?
+            }
+            // A later segment has another class, and so another process, which a snapshot would not reach.
+            Operation::RecomputeSegment { segment_index: 0, start_hash } => {
+                let job = execution.get_job();
+                convert_segment_result(replay_first_segment(job, start_hash, stride, cancellation))?
             }
             Operation::RecomputeSegment { segment_index, start_hash } => {
                 let step = u64::from(segment_index) * stride;
@@ -153,6 +162,13 @@ impl Replayer {
         };
         Ok(&self.latest_execution.insert((command.job, execution)).1)
     }
+}
+
+fn convert_segment_result(result: Result<Hash, EngineError>) -> Result<ReplayOutput> {
+    Ok(match result {
+        Err(error) if error.is_invalid_state() => ReplayOutput::WrongStartState,
+        result => ReplayOutput::Segment { end_hash: result? },
+    })
 }
 
 /// Interprets each request on the calling thread, without isolation. It is for simulations and

@@ -18,6 +18,8 @@ use std::sync::Arc;
 
 /// Takes the place of a reply's length.
 pub(super) const CHUNK_REQUEST_TAG: u32 = u32::MAX;
+/// A larger buffer for start states is freed after its replay. A new one costs a fault per page.
+const MAX_KEPT_BUFFER_BYTES: usize = 32 << 20;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Setup {
@@ -49,8 +51,13 @@ pub fn serve_replay_requests(engine: Engine) -> Result<()> {
     let dataset = tree.map(|tree| Dataset::new(tree, Box::new(ParentProcess)).into());
     let mut replayer = Replayer::new(&elf, machine_version, data, dataset, engine)?;
     write_frame(&[])?;
+    let mut state_buffer = Vec::new();
     loop {
-        let output = replayer.run_command(&decode(&read_frame()?)?, &read_frame()?)?;
+        let command = decode(&read_frame()?)?;
+        let output = replayer.run_command(&command, read_frame_into(&mut state_buffer)?)?;
+        if state_buffer.len() > MAX_KEPT_BUFFER_BYTES {
+            state_buffer = Vec::new();
+        }
         write_frame(&encode(&output))?;
     }
 }
@@ -69,11 +76,21 @@ impl ChunkSource for ParentProcess {
 }
 
 fn read_frame() -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    read_frame_into(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// Returns the frame, which is a prefix of `buffer`. Only a shorter `buffer` is replaced.
+fn read_frame_into(buffer: &mut Vec<u8>) -> io::Result<&[u8]> {
     let mut length = [0; 4];
     io::stdin().read_exact(&mut length)?;
-    let mut bytes = vec![0; u32::from_le_bytes(length) as usize];
-    io::stdin().read_exact(&mut bytes)?;
-    Ok(bytes)
+    let length = u32::from_le_bytes(length) as usize;
+    if buffer.len() < length {
+        *buffer = vec![0; length];
+    }
+    io::stdin().read_exact(&mut buffer[..length])?;
+    Ok(&buffer[..length])
 }
 
 fn write_frame(bytes: &[u8]) -> io::Result<()> {

@@ -139,6 +139,10 @@ async fn transfer_frames<F: Future<Output = std::io::Result<Arc<Chunk>>>>(
         }
         if let Some(state) = state {
             let size_bytes = state.get_size_bytes();
+            if size_bytes > STATE_CHUNK_BYTES {
+                // Each filling of the pipe costs two context switches. A refusal leaves its 64 KiB.
+                let _ = rustix::pipe::fcntl_setpipe_size(&*stdin, STATE_CHUNK_BYTES);
+            }
             stdin.write_u32_le(size_bytes as u32).await?;
             for offset in (0..size_bytes).step_by(STATE_CHUNK_BYTES) {
                 let range = offset..size_bytes.min(offset + STATE_CHUNK_BYTES);
