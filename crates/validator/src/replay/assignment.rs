@@ -2,7 +2,7 @@
 
 use super::{queue::Class, runner::Operation};
 use gerdt_types::start_state::ReplayKey;
-use gerdt_types::tables::{Batches, JobSpecs, Replays, Table};
+use gerdt_types::tables::{Batches, DeclaredRates, JobSpecs, Replays, Table};
 use gerdt_types::{
     AccountId, Genesis, Height, JobTerms, KeyRange, PublicKey, Replay, ReplayTarget, StateRead,
     StorageError, TableRead, TableRow, ValidatorIndex, ValidatorSet, hash_value,
@@ -17,10 +17,13 @@ const BACKUP_DELAY_COUNT: u64 = 512;
 /// A pseudorandom further delay is below this. The backups that start while one attestation travels
 /// to the ledger are wasted, so a smaller range ends the median dispute sooner and the last later.
 const BACKUP_SPREAD_COUNT: u64 = 2048;
-/// A replay yields to one later request per this many steps by which that one is shorter.
-const STEPS_PER_DELAY: u64 = 1 << 15;
-/// Replays of more steps count as equal, which bounds that delay.
-const MAX_RANKED_STEPS: u64 = 1 << 28;
+/// A replay yields to this many later requests that take half of its time.
+const DELAY_COUNT_PER_DOUBLING: u64 = 4096;
+/// Shorter and longer replays count as these limits, which bounds that delay.
+const MIN_RANKED_TIME_S: f64 = 0.004;
+const MAX_RANKED_TIME_S: f64 = 1.024;
+/// A start state is accepted this many requests before its turn, because suppliers offer it in rounds.
+const STATE_LEAD_COUNT: u64 = 4096;
 /// Each pending replay of a job delays its next one by this many requests.
 const ROUND_ROBIN_COUNT: u64 = 64;
 const MAX_ROUND_INDEX: usize = 32;
@@ -38,6 +41,8 @@ pub struct ReplayAssignment {
     pub start_height: Height,
     /// The position in the queue for a core.
     pub rank: u64,
+    /// The start state is refused while a replay of the same owner waits at a lower rank than this.
+    pub state_rank: u64,
     /// Whether a segment replay of the same job precedes this replay.
     pub follows_segment: bool,
     /// The size limit of the start state, unless the replay starts at c_0.
@@ -64,11 +69,11 @@ impl ReplayAssignment {
             KeyRange { end: Some(Replays::encode_key(&key)), ..Replays::get_prefix_range(&key.0) };
         let round_index = state.scan_bytes(&earlier_replays, MAX_ROUND_INDEX)?.len() as u64;
         let terms = genesis.compute_job_terms(&spec);
-        let max_steps = match key.1 {
-            ReplayTarget::Segment { .. } => terms.stride.min(spec.step_limit),
-            ReplayTarget::Job => spec.step_limit,
-        };
-        let delay_count = compute_length_delay(max_steps) + round_index * ROUND_ROBIN_COUNT;
+        // An owner's declarations order only its own replays.
+        let rate = state.get_row::<DeclaredRates>(&(key.0.batch, spec.program))?;
+        let rate = rate.unwrap_or_else(|| genesis.parameters.compute_default_rate());
+        let delay_count = compute_length_delay(estimate_steps(key.1, &terms), rate)
+            + round_index * ROUND_ROBIN_COUNT;
         let (start_height, rank) = compute_schedule(key, &replay, validators, index, delay_count);
         let max_state_bytes = matches!(key.1, ReplayTarget::Segment { segment_index: 1.., .. })
             .then(|| {
@@ -83,6 +88,7 @@ impl ReplayAssignment {
             memory_bytes: spec.memory_bytes,
             start_height,
             rank,
+            state_rank: rank.saturating_sub(STATE_LEAD_COUNT * get_committee_size(validators)),
             follows_segment: round_index > 0,
             max_state_bytes,
         }))
@@ -93,9 +99,27 @@ impl ReplayAssignment {
     }
 }
 
-/// Returns by how many requests a replay of `max_steps` is delayed, so that short ones end first.
-fn compute_length_delay(max_steps: u64) -> u64 {
-    max_steps.min(MAX_RANKED_STEPS) / STEPS_PER_DELAY
+/// Returns the steps of `target` if the job has its declared length.
+fn estimate_steps(target: ReplayTarget, &JobTerms { stride, run_steps, .. }: &JobTerms) -> u64 {
+    match target {
+        ReplayTarget::Segment { segment_index, .. } => {
+            stride.min(run_steps.saturating_sub(u64::from(segment_index) * stride))
+        }
+        ReplayTarget::Job => run_steps,
+    }
+}
+
+/// Returns by how many requests a replay of `step_count` steps is delayed, so that short ones end
+/// first. `rate` is in steps per second. The order of two replays depends only on the ratio of their
+/// times, and so not on the machine that has measured the rates.
+fn compute_length_delay(step_count: u64, rate: u64) -> u64 {
+    let time_s = (step_count as f64 / rate as f64).clamp(MIN_RANKED_TIME_S, MAX_RANKED_TIME_S);
+    ((time_s / MIN_RANKED_TIME_S).log2() * DELAY_COUNT_PER_DOUBLING as f64).round() as u64
+}
+
+/// Each request advances the rotation's offset, and so the rank, by this.
+fn get_committee_size(validators: &ValidatorSet) -> u64 {
+    validators.get_max_faulty_count() as u64 + 1
 }
 
 /// Returns the start height of `replay` at the validator `index`, and its rank, which is that of
@@ -112,8 +136,7 @@ fn compute_schedule(
     delay_count: u64,
 ) -> (Height, u64) {
     let &Replay { requested_height, widening_height, rotation_offset, .. } = replay;
-    // Each request advances the offset by f+1.
-    let committee_size = validators.get_max_faulty_count() as u64 + 1;
+    let committee_size = get_committee_size(validators);
     let compute_rank =
         |backup_count| rotation_offset + (delay_count + backup_count) * committee_size;
     let is_member_at = |height| replay.get_replay_committee(validators, height).contains(&index);

@@ -177,6 +177,13 @@ impl ReplayQueue {
         self.running.iter().filter(|entry| entry.class == class).count() < self.slot_count
     }
 
+    /// Returns the lowest rank above 0 among the waiting entries of `owner` in `class`. Large entries
+    /// do not count, because they can wait beside a free slot.
+    pub fn find_next_rank(&self, class: Class, owner: AccountId) -> Option<u64> {
+        let first = Entry { class, owner, rank: 1, is_large: false, id: 0, restart_count: 0 };
+        Some(self.shares.get(&class)?.get(&owner)?.waiting[0].range(first..).next()?.rank)
+    }
+
     fn find_next_entry(&self, class: Class) -> Option<Entry> {
         let candidates = self.shares[&class].values().filter_map(|share| {
             let entries = share.waiting.iter().filter_map(BTreeSet::first);

@@ -2,6 +2,7 @@
 
 use super::queue::{Class, Entry, ReplayQueue};
 use crate::node::wait_for_condition;
+use gerdt_types::AccountId;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -17,6 +18,8 @@ struct State {
     next_id: u64,
     /// Dropping a sender wakes the task of that entry.
     wakers: BTreeMap<u64, oneshot::Sender<()>>,
+    /// The same for the callers of [`Slots::wait_for_rank`], by their arguments and an id.
+    rank_wakers: BTreeMap<(Class, AccountId, u64, u64), oneshot::Sender<()>>,
 }
 
 /// The right to execute one replay, until it is dropped.
@@ -29,8 +32,8 @@ pub struct Slot<'a> {
 
 impl Slots {
     pub fn new(slot_count: usize) -> Self {
-        let state =
-            State { queue: ReplayQueue::new(slot_count), next_id: 0, wakers: BTreeMap::new() };
+        let (queue, (wakers, rank_wakers)) = (ReplayQueue::new(slot_count), Default::default());
+        let state = State { queue, next_id: 0, wakers, rank_wakers };
         Self { state: state.into(), spare_slot_signal: Notify::new() }
     }
 
@@ -47,6 +50,17 @@ impl Slots {
         slot
     }
 
+    /// Waits until no small replay of `owner` waits in `class` at a rank between 0 and `rank`.
+    pub async fn wait_for_rank(&self, class: Class, owner: AccountId, rank: u64) {
+        let (sender, receiver) = oneshot::channel();
+        self.update_state(|state| {
+            state.rank_wakers.insert((class, owner, rank, state.next_id), sender);
+            state.next_id += 1;
+            state.wake_reached_ranks(class, owner);
+        });
+        let _ = receiver.await;
+    }
+
     /// Waits until [`Class::Urgent`] and `class` each have a free slot.
     pub async fn wait_for_free_slots(&self, class: Class) {
         let has_free_slots = || {
@@ -61,10 +75,19 @@ impl Slots {
         update(&mut state);
         while let Some(entry) = state.queue.start_next_entry() {
             state.wakers.remove(&entry.id);
+            state.wake_reached_ranks(entry.class, entry.owner);
         }
         if state.queue.has_free_slot(Class::Urgent) {
             self.spare_slot_signal.notify_waiters();
         }
+    }
+}
+
+impl State {
+    fn wake_reached_ranks(&mut self, class: Class, owner: AccountId) {
+        let next_rank = self.queue.find_next_rank(class, owner).unwrap_or(u64::MAX);
+        let keys = (class, owner, 0, 0)..=(class, owner, next_rank, u64::MAX);
+        self.rank_wakers.extract_if(keys, |_, _| true).for_each(drop);
     }
 }
 
@@ -81,6 +104,7 @@ impl Drop for Slot<'_> {
         self.slots.update_state(|state| {
             state.wakers.remove(&self.entry.id);
             state.queue.remove_entry(self.entry, self.cpu_time_ms.load(Ordering::Relaxed));
+            state.wake_reached_ranks(self.entry.class, self.entry.owner);
         });
     }
 }
@@ -114,6 +138,34 @@ mod tests {
         assert_eq!((&mut wait).now_or_never(), None);
         drop(last_slot);
         assert_eq!(wait.now_or_never(), Some(()));
+    }
+
+    #[test]
+    fn a_rank_is_reached_once_its_owner_has_no_earlier_small_replay_waiting() {
+        let (slots, class) = (Slots::new(1), Class::Urgent);
+        let [owner, other_owner] = [1, 2].map(|byte| gerdt_types::PublicKey([byte; 32]));
+        let mut acquisitions = [(5, false), (0, false), (1, true), (10, false), (20, false)].map(
+            |(rank, is_large)| {
+                let entry = Entry { class, owner, rank, is_large, id: 0, restart_count: 0 };
+                Some(slots.acquire_slot(entry).boxed())
+            },
+        );
+        let running_slot = acquisitions[0].take().unwrap().now_or_never().unwrap();
+        assert!(acquisitions.iter_mut().flatten().all(|future| future.now_or_never().is_none()));
+        let is_reached =
+            |class, owner, rank| slots.wait_for_rank(class, owner, rank).now_or_never().is_some();
+        assert!(is_reached(class, owner, 10) && !is_reached(class, owner, 11));
+        assert!(is_reached(class, other_owner, 30) && is_reached(Class::Segment, owner, 30));
+
+        let mut waits = [15, 25].map(|rank| slots.wait_for_rank(class, owner, rank).boxed());
+        let mut poll_waits = |index: usize| (&mut waits[index]).now_or_never().is_some();
+        assert!(!poll_waits(0) && !poll_waits(1));
+        // The entry of rank 10 is cancelled, and then that of rank 20 starts.
+        acquisitions[1..4].fill_with(|| None);
+        assert!(poll_waits(0) && !poll_waits(1));
+        drop(running_slot);
+        assert!(poll_waits(1));
+        assert!(slots.state.lock().rank_wakers.is_empty());
     }
 
     #[test]

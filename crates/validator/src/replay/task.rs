@@ -141,12 +141,15 @@ impl<E: Runtime> ReplayService<E> {
         start_hash: Hash,
         request: StateRequest,
     ) -> Result<(Hash, StartState)> {
-        // A received state occupies memory, so it goes before its owner's other replays.
+        // A received state occupies memory, so it goes before its owner's other replays. Until its turn
+        // is near, suppliers are therefore told that this validator is busy.
+        let operation = Operation::ReplaySegment { start_hash };
+        let class = assignment.derive_class(operation);
+        self.slots.wait_for_rank(class, assignment.owner, assignment.state_rank).await;
         let assignment = ReplayAssignment { rank: 0, ..assignment };
         loop {
             let state = request.receive_state().await;
             self.add_to_counter("received_state_bytes", state.contents.get_size_bytes() as u64);
-            let operation = Operation::ReplaySegment { start_hash };
             let output = self.run_operation(assignment, operation, state.contents.clone()).await?;
             if let ReplayOutput::Segment { end_hash } = output {
                 self.add_to_counter("supplied_segments", 1);

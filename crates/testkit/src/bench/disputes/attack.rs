@@ -166,7 +166,7 @@ async fn submit_batch(
         vec![Action::RegisterWorker(Registration::new(Role::Watcher, 1, 1, machine_version))];
     submit_actions(network, verifier, actions).await?;
     let request = BatchRequest {
-        rates: Default::default(),
+        rates: network.choose_rates(&list)?,
         event: None,
         name: format!("attack-{}", verifier.get_account()),
         jobs: list.jobs,

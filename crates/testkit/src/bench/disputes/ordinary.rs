@@ -17,6 +17,7 @@ use gerdt_types::limits::MAX_BATCH_JOB_COUNT;
 use gerdt_types::{Action, Amount, BatchNumber, BatchSpec, Job, JobSpec};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeBounds};
 use std::time::Duration;
 use tokio::task::JoinSet;
@@ -38,6 +39,8 @@ pub struct OrdinaryFigures {
     pub inclusion_s: Option<Distribution>,
     /// From a job's arrival to the certified state in which it is settled.
     pub final_s: Option<Distribution>,
+    /// The parts of that after the admission.
+    pub phases_s: BTreeMap<&'static str, Distribution>,
 }
 
 /// An open batch of the submitter, to which each arrival adds one job.
@@ -158,11 +161,13 @@ impl OrdinaryFigures {
             }))
         };
         let records = Vec::from_iter(jobs.clone().map(|(_, job)| job.clone()));
+        let phases_s = measure_phases(&records, clock);
         Self {
             job_count: records.len(),
             admission_s: measure_latency(|job| Some(job.added_height)),
-            inclusion_s: measure_phases(&records, clock).remove("check"),
+            inclusion_s: phases_s.get("check").copied(),
             final_s: measure_latency(|job| Some(job.settlement.as_ref()?.height)),
+            phases_s,
         }
     }
 

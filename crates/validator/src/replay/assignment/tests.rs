@@ -1,6 +1,7 @@
 use super::*;
-use gerdt_types::{JobId, ValidatorInfo};
-use std::collections::VecDeque;
+use crate::fixture;
+use gerdt_types::{Action, Amount, Batch, JobId, JobSpec, ValidatorInfo, encode};
+use std::collections::{BTreeMap, VecDeque};
 
 const VALIDATOR_COUNT: ValidatorIndex = 100;
 const THRESHOLD: usize = 34;
@@ -79,6 +80,54 @@ fn half_of_a_storm_ends_long_before_its_last_replay() {
 
 #[test]
 fn a_short_replay_passes_a_bounded_number_of_longer_ones() {
-    let delays = [1 << 20, 1 << 27, 1 << 28, u64::MAX].map(compute_length_delay);
-    assert_eq!(delays, [32, 4096, 8192, 8192]);
+    let delays = [0, 4, 8, 256, 1024, u64::MAX].map(|steps| compute_length_delay(steps, 1000));
+    assert_eq!(delays, [0, 0, 4096, 24_576, 32_768, 32_768]);
+}
+
+#[test]
+fn replays_are_ranked_by_their_declared_time() {
+    let genesis = fixture::create_genesis(&[[1, 2]]);
+    let (operator, stride) =
+        (genesis.validators.0[0].operator_key, genesis.parameters.min_stride_steps);
+    let actions = fixture::sign_lease_setup(&genesis).map(|transaction| transaction.body.action);
+    let [_, Action::CreateBatch(spec), Action::AddJobs { jobs, .. }, _] = actions else { panic!() };
+    let batch = Batch {
+        owner: operator,
+        spec,
+        created_height: 0,
+        added_count: 1,
+        settled_count: 0,
+        escrow: Amount::ZERO,
+        total_payout: Amount::ZERO,
+        end_index: 1,
+        termination: None,
+        allows_late_close: false,
+    };
+    let (job, program) = (fixture::get_job(0), jobs[0].program);
+    let derive_rank = |target, expected_steps, rate: Option<u64>| {
+        let spec = JobSpec { expected_steps, step_limit: 4 * stride, ..jobs[0].clone() };
+        let mut state = BTreeMap::from([
+            (JobSpecs::encode_key(&job), encode(&spec)),
+            (Batches::encode_key(&job.batch), encode(&batch)),
+        ]);
+        state.extend(rate.map(|rate| (DeclaredRates::encode_key(&(0, program)), encode(&rate))));
+        let replay = Replay {
+            rotation_offset: 0,
+            requested_height: 0,
+            widening_height: 1,
+            attestations: Vec::new(),
+        };
+        let row = ((job, target), replay);
+        ReplayAssignment::derive(&genesis, &operator, &state, row).unwrap().unwrap().rank
+    };
+    let segment = |segment_index| ReplayTarget::Segment { segment_index, start_hash: program };
+    let (fast_rate, slow_rate) = (Some(32 * stride), Some(8 * stride));
+    let ranks = [
+        derive_rank(segment(2), 2 * stride + stride / 2, fast_rate),
+        derive_rank(segment(1), 2 * stride + stride / 2, fast_rate),
+        derive_rank(ReplayTarget::Job, 2 * stride, fast_rate),
+        derive_rank(ReplayTarget::Job, stride, slow_rate),
+        derive_rank(ReplayTarget::Job, stride, None),
+    ];
+    assert!(ranks.is_sorted_by(|left, right| left < right), "{ranks:?}");
 }
