@@ -1,6 +1,6 @@
 //! A local directory as a dataset.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
@@ -47,6 +47,11 @@ pub enum DirectoryError {
         "{0:?} holds a secret key, and a dataset is public for good; move it out of the directory"
     )]
     SecretKey(PathBuf),
+    #[error(
+        "{link:?} is a symbolic link to {target:?}, which the dataset has too, and a job would find both \
+         as files of their own; remove the link, or replace it by a copy if the model should read it"
+    )]
+    InternalLink { link: PathBuf, target: PathBuf },
     #[error("the dataset's {LISTING_NAME} files have more than {MAX_LISTING_BYTES} bytes")]
     ListingsTooLarge,
     #[error(transparent)]
@@ -61,6 +66,8 @@ pub struct Directory {
     tree: ChunkTree,
     unlisted_paths: Vec<String>,
     key_paths: Vec<PathBuf>,
+    /// A symbolic link, and its target that the dataset has too.
+    internal_link: Option<(PathBuf, PathBuf)>,
 }
 
 /// What one read of a file has found.
@@ -83,7 +90,8 @@ impl Directory {
         path: &Path,
         on_progress: impl Fn(u64, u64) + Sync,
     ) -> Result<Self, DirectoryError> {
-        let mut files = list_files(path)?;
+        let (mut files, link_paths) = list_files(path)?;
+        let internal_link = find_internal_link(path, link_paths)?;
         // A directory beyond the limits is refused before it is read.
         let read_listing = |entry: &FileEntry| {
             let (path, mut bytes) = (path.join(&entry.path), Vec::new());
@@ -116,7 +124,15 @@ impl Directory {
         let roots = manifest_bytes.chunks(CHUNK_BYTES as usize).map(compute_chunk_root);
         let roots = roots.chain(contents.into_iter().flat_map(|content| content.chunk_roots));
         let tree = ChunkTree::new(roots.collect()).expect("a manifest fits its chunks");
-        Ok(Self { path: path.into(), manifest, manifest_bytes, tree, unlisted_paths, key_paths })
+        Ok(Self {
+            path: path.into(),
+            manifest,
+            manifest_bytes,
+            tree,
+            unlisted_paths,
+            key_paths,
+            internal_link,
+        })
     }
 
     /// Trusts nothing under `path`: each chunk is compared with `tree` when it is read.
@@ -128,11 +144,13 @@ impl Directory {
             tree,
             unlisted_paths: Vec::new(),
             key_paths: Vec::new(),
+            internal_link: None,
         }
     }
 
     /// Checks that the files may go to the chain of `genesis`, which is absent for a local run. None may
-    /// hold a key, and each needs a digest unless it is a test network or the owner `waives_digests`.
+    /// hold a key or be a link to another, and each needs a digest unless it is a test network or the
+    /// owner `waives_digests`.
     pub fn validate_publication(
         &self,
         waives_digests: bool,
@@ -140,6 +158,9 @@ impl Directory {
     ) -> Result<(), DirectoryError> {
         if let Some(path) = genesis.and(self.key_paths.first()) {
             return Err(DirectoryError::SecretKey(path.clone()));
+        }
+        if let Some((link, target)) = self.internal_link.clone() {
+            return Err(DirectoryError::InternalLink { link, target });
         }
         let is_needed = !waives_digests && genesis.is_some_and(|genesis| !genesis.is_test_network);
         let Some(path) = self.unlisted_paths.first().filter(|_| is_needed) else { return Ok(()) };
@@ -180,15 +201,16 @@ fn create_read_error(path: &Path) -> impl Fn(io::Error) -> DirectoryError {
     move |reason| DirectoryError::Read { path: path.into(), reason }
 }
 
-/// Returns the sizes of the files under `root`, and its empty directories.
-fn list_files(root: &Path) -> Result<Files, DirectoryError> {
-    let mut files = Files::new();
+/// Returns the sizes of the files under `root` with its empty directories, and its symbolic links.
+fn list_files(root: &Path) -> Result<(Files, Vec<PathBuf>), DirectoryError> {
+    let (mut files, mut link_paths) = (Files::new(), Vec::new());
     for entry in WalkDir::new(root).min_depth(1).follow_links(true) {
         let (metadata, entry) = (entry.and_then(|entry| Ok((entry.metadata()?, entry))))
             .map_err(|error| DirectoryError::Walk(error.to_string()))?;
         let name = entry.path().strip_prefix(root).ok().and_then(Path::to_str);
         let name = (name.filter(|_| metadata.is_file() || metadata.is_dir()))
             .ok_or_else(|| DirectoryError::UnsupportedFile(entry.path().into()))?;
+        link_paths.extend(entry.path_is_symlink().then(|| entry.path().into()));
         files.remove(&name[..name.rfind('/').map_or(0, |index| index + 1)]);
         match metadata.is_dir() {
             true => files.insert(format!("{name}/"), FileProperties::default()),
@@ -199,7 +221,21 @@ fn list_files(root: &Path) -> Result<Files, DirectoryError> {
             Err(ManifestError::TooManyFiles)?;
         }
     }
-    if files.is_empty() { Err(DirectoryError::Empty(root.into())) } else { Ok(files) }
+    if files.is_empty() { Err(DirectoryError::Empty(root.into())) } else { Ok((files, link_paths)) }
+}
+
+/// Returns one of `link_paths` and its target, if that is below `root` or below the target of another.
+/// A manifest has no links, so a model that skips them would read that target twice.
+fn find_internal_link(
+    root: &Path,
+    link_paths: Vec<PathBuf>,
+) -> Result<Option<(PathBuf, PathBuf)>, DirectoryError> {
+    let resolve_path = |path: &Path| path.canonicalize().map_err(create_read_error(path));
+    let targets =
+        link_paths.iter().map(|path| resolve_path(path)).collect::<Result<Vec<_>, _>>()?;
+    let trees = BTreeSet::from_iter(targets.iter().cloned().chain([resolve_path(root)?]));
+    let is_internal = |target: &Path| target.ancestors().skip(1).any(|tree| trees.contains(tree));
+    Ok(link_paths.into_iter().zip(targets).find(|(_, target)| is_internal(target)))
 }
 
 /// Returns the directory, with its final slash, whose files the listing at `path` names.

@@ -81,15 +81,63 @@ fn links_are_followed_and_what_is_no_tree_of_files_is_refused() {
     assert!(matches!(get_error(root.path()), DirectoryError::Walk(_)));
 }
 
-/// A manifest has no links, so a model that skips them reads that file twice.
+/// Scans `root` in a fixed tree, to which it first adds each of `links` with its target.
+fn scan_with_links(links: &[(&str, &str)], root: &str) -> Directory {
+    let paths = ["root/rain/day-2", "root-old/day-1", "archive/rain/day-1"];
+    let parent = write_files(&paths.map(|path| (path, b"abc".into())));
+    for (link, target) in links {
+        std::os::unix::fs::symlink(target, parent.path().join(link)).unwrap();
+    }
+    Directory::scan(&parent.path().join(root)).unwrap()
+}
+
 #[test]
-#[should_panic(expected = "known issue dataset-symlink-counts-twice")]
 fn a_link_to_a_file_of_the_dataset_is_no_second_regular_file() {
-    let root = write_files(&[("day-2", b"abc".into())]);
-    std::os::unix::fs::symlink("day-2", root.path().join("latest")).unwrap();
-    let entry_count =
-        Directory::scan(root.path()).map(|scan| scan.get_manifest().get_entries().len());
-    assert!(!matches!(entry_count, Ok(2)), "known issue dataset-symlink-counts-twice");
+    let cases: [&[_]; 7] = [
+        &[("root/rain/latest", "day-2")],
+        &[("root/latest", "rain")],
+        &[("root/latest", "../root/rain/day-2")],
+        &[("archive/latest", "../root/rain/day-2"), ("root/latest", "../archive/latest")],
+        &[("root/old", "../archive"), ("archive/rain/latest", "day-1")],
+        &[("root/old", "../archive"), ("root/latest", "../archive/rain/day-1")],
+        &[("root/old", "../archive"), ("archive/latest", "../root/rain")],
+    ];
+    for links in cases {
+        for root in ["root", "current"] {
+            let directory = scan_with_links(&[links, &[("current", "root")]].concat(), root);
+            let result = directory.validate_publication(true, None);
+            assert!(
+                matches!(&result, Err(DirectoryError::InternalLink { link, .. }) if link.ends_with("latest")),
+                "{links:?}: {result:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_directory_that_is_a_link_or_has_links_to_other_files_is_accepted() {
+    let cases: [&[_]; 4] = [
+        &[],
+        &[("root/old", "../archive")],
+        &[("root/rain/day-1", "../../root-old/day-1")],
+        &[("root/old", "../archive/rain/day-1"), ("root/default", "../archive/rain/day-1")],
+    ];
+    for links in cases {
+        for root in ["root", "current", "current/", "archive/../current/."] {
+            let directory = scan_with_links(&[links, &[("current", "root")]].concat(), root);
+            directory.validate_publication(true, None).unwrap();
+        }
+    }
+}
+
+/// A link to a file elsewhere is the usual way to stage one, and a manifest cannot mark it.
+#[test]
+#[should_panic(expected = "known issue external-symlink-becomes-file")]
+fn a_link_to_another_file_is_no_regular_file() {
+    let directory = scan_with_links(&[("root/rain/day-1", "../../root-old/day-1")], "root");
+    let has_file = directory.get_manifest().find_entry("rain/day-1").is_some();
+    let is_accepted = directory.validate_publication(true, None).is_ok();
+    assert!(!(has_file && is_accepted), "known issue external-symlink-becomes-file");
 }
 
 #[test]
