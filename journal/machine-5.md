@@ -67,7 +67,11 @@ for a record of 4,000 that is cut to 3,000: the only read is of 131,072 bytes. q
 | None | All pay | |
 | `GFORTRAN_UNFORMATTED_BUFFER_SIZE=1` in every job | The first fails. The others pay, because their reads look like glibc's and Rust's buffers | A strided read of 100,000 values takes 51.0 million steps instead of 17.4. `getenv` differs from Linux |
 | No excuse for a short read of 131,072 bytes | All fail, and so does every whole file | Each such model declares `--read-to-end`, and loses all checks. Not built |
+| The first, and no excuse for a short read on a descriptor with `O_CLOEXEC`, which libgfortran sets. Formatted files get a buffer of 8,191 bytes, which keeps its excuse | All fail, and a short last record stays valid. But a record of 8,191 bytes still pays, as does a formatted one that is read as one field | A million small sequential records take 16 times the CPU time (3.56 s for 0.22), and a strided read of 500,000 values 6 times. The runtime cannot tell a direct-access file, so every unformatted one pays that. Built, and dropped |
 | **The SDK wraps libgfortran's reads** | All fail | Chosen. A build without the SDK stays `stock-libraries-hide-truncation` |
+
+With libgfortran's own buffers, the length that a statement needs never reaches a system call, formatted or not. A fix must therefore disable those buffers, as above, or change the library, as the SDK does.
+Reading that length from the library's registers would hold for one build of it, and was not tried.
 
 ## Real models
 
