@@ -28,10 +28,38 @@ The other four were rejected by reasoning, and not built.
 ## Choice
 
 The last. A write takes about a microsecond or more on Linux, so elapsed time lies between that of machine 4, which is none, and that of Linux.
-A model on whose time limit those two agree therefore pays the same. No read changes any time.
-
-The other clocks stay 0, because no file is compared with them.
+A model on whose time limit those two agree therefore pays the same.
 
 **Cost.** Printed dates differ from machine 4's by a second, and so does the result root of a model that prints one, such as SWMM.
 A seed from the real-time clock differs too, except in glibc's `srand(time(0))`, where 0 means 1. Such a model has no repeatable payout on Linux.
-A model that counts on long computation between two writes to separate their whole seconds finds them equal, as on machine 4: that [stays open](bugs/rewritten-file-is-not-newer.md).
+
+## Computing
+
+Computing took no time, so [an hour of it did not separate two files](bugs/rewritten-file-is-not-newer.md). No deterministic clock can give Linux's answer in every case, because Linux has no single one.
+These ran under qemu-user 7.2 on one busy AMD EPYC:
+
+| Program between two writes | Steps | Seconds | Steps in a microsecond | The whole seconds differ |
+|---|--:|--:|--:|---|
+| 50 million divisions | 0.35 billion | 0.21 to 0.30 | 1,500 | In 2 of 10 runs |
+| The same binary, with `-singlestep` as a slower host | 0.35 billion | 2.84 | 120 | Always |
+| 500 million divisions, the expected failure | 3.5 billion | 2.27 | 1,500 | Always, but not on a host that is 2.3 times as fast |
+| Independent additions | 4.1 billion | 0.32 | 12,800 | In a third, by its duration |
+| Floating-point divisions | 0.12 billion | 0.50 | 240 | In half, by its duration |
+
+So one binary has both answers, even on one host. And no rate fits that host: the fourth program has more steps than the third, and takes a seventh of its time.
+
+| Steps in a microsecond | What goes wrong |
+|---|---|
+| Infinite, as before | Any length of computing leaves two files in one second, and a model that computes until a deadline never stops |
+| A typical rate, such as 2,000 | It would pass the expected failure. But the additions would take 2 s, so a model whose budget is six times what it needs would stop early, and pay less than on Linux and on machine 4. [That has happened](bugs/appended-log-advances-clock.md). Not built |
+| 16,384 | Our first guess at a bound, until qemu-user reached 12,800 |
+| **32,768** (built) | Computing that takes between a second and a few minutes on Linux may take under a second |
+
+**The promise** is a bound: between two points of a job, at least 1 s passes for every 32.8 billion steps, and no more passes than on any host below that speed.
+So elapsed time still lies between that of machine 4 and that of Linux, and a model on which those agree pays the same.
+
+The runtime gets the steps from a new call of the machine, `0x4703`. They are part of the state already, so the state and its witnesses keep their formats.
+
+The monotonic clocks use the same counter. Had they counted only sleeps, a model that computes and then sleeps until a deadline would have added its computing twice. Processor time stays 0.
+
+**Cost.** A model that prints its elapsed time now prints more than 0, so its result root differs from machine 4's. That holds for the log of SFINCS, whose other files are unchanged.

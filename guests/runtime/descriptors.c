@@ -14,8 +14,6 @@ static bool closes_on_exec[MAX_DESCRIPTOR_COUNT];
 
 struct open_file *get_open_file(unsigned descriptor) { return descriptor < MAX_DESCRIPTOR_COUNT ? descriptors[descriptor] : NULL; }
 
-static bool has_node(const struct file *file) { return file->kind == SCRATCH_FILE || file->kind == DIRECTORY; }
-
 static bool is_immutable(const struct file *file) { return file->kind == STANDARD_INPUT || file->kind == DATA || file->kind == DATASET_FILE; }
 
 static bool is_seekable(const struct file *file) { return file->kind != STANDARD_ERROR && file->kind != NULL_DEVICE; }
@@ -44,6 +42,8 @@ static void resize_file(const struct file *file, size_t length) {
         resize_node(file->node, length);
     else
         resize_content(file->kind, length);
+    if (is_seekable(file))
+        record_modification(get_times(file));
 }
 
 static long allocate_descriptor(struct open_file *open_file, unsigned descriptor, int flags) {
@@ -75,6 +75,8 @@ void open_standard_streams(void) {
     create_open_file((struct file){.kind = GERDT_OUTPUT->is_standard_output_diverted ? STANDARD_ERROR : STANDARD_OUTPUT}, O_WRONLY);
     create_open_file((struct file){.kind = STANDARD_ERROR}, O_WRONLY);
     descriptors[STANDARD_OUTPUT]->offset = GERDT_OUTPUT->result_length;
+    for (unsigned descriptor = STANDARD_OUTPUT; descriptor <= STANDARD_ERROR && !is_routine(); descriptor++)
+        record_creation(get_times(&descriptors[descriptor]->file));
 }
 
 long open_file(int directory, const char *path, int flags, unsigned mode) {
@@ -102,8 +104,7 @@ long open_file(int directory, const char *path, int flags, unsigned mode) {
     if (is_new && is_equal(lookup.name, PAYOUT_NAME)) {
         *file = (struct file){.kind = PAYOUT};
         has_payout_file = true;
-        update_parent_time(lookup.name);
-        resize_file(file, 0);
+        resize_content(PAYOUT, 0);
     } else if (is_new) {
         if ((error = prepare_creation(&lookup, true)))
             return error;
@@ -111,13 +112,15 @@ long open_file(int directory, const char *path, int flags, unsigned mode) {
         if (flags & O_EXCL ? mode != (S_IRUSR | S_IWUSR) : !(flags & O_TRUNC))
             validate_absence(&lookup);
         *file = (struct file){SCRATCH_FILE, .node = create_node(lookup.name, false, mode)};
-        update_parent_time(lookup.name);
-        advance_time(&file->node->modification_time);
         /* Fortran opens an input like this, unless the program says that it must exist. */
         file->node->has_been_written = (flags & O_ACCMODE) == O_WRONLY || flags & O_EXCL || is_declared(OPTIONAL_PATH, lookup.name);
     }
     if (flags & O_TRUNC)
         resize_file(file, 0);
+    if (is_new) {
+        update_parent_time(lookup.name);
+        record_creation(get_times(file));
+    }
     return create_open_file(*file, flags);
 }
 
@@ -242,6 +245,8 @@ long read_file(unsigned descriptor, void *buffer, size_t byte_count, size_t *off
         fail_on_file(UNKNOWN_FILE, 0, ABSENT_PATH_MESSAGE, file->node->name);
     if (file->kind == PAYOUT && byte_count && is_payout_discarded)
         fail_on_file(UNKNOWN_FILE, 0, "a routine cannot read the model's ", "payout_minor_units");
+    if (byte_count)
+        record_access(get_times(file));
     byte_count = *offset < length ? get_minimum(byte_count, length - *offset) : 0;
     /* These bytes of the log are not stored. The machine traps with the limit's name. */
     if (file->kind == STANDARD_OUTPUT && byte_count && *offset + byte_count > GERDT_MAX_RESULT_BYTES)
@@ -268,6 +273,8 @@ long write_file(unsigned descriptor, const void *buffer, size_t byte_count, size
     /* Output files replace standard output in the result, so it is only a log. */
     if (file->kind == STANDARD_ERROR || (file->kind == STANDARD_OUTPUT && find_declaration(OUTPUT_PATH, NULL)))
         write_standard_error(buffer, byte_count);
+    if (file->kind == STANDARD_ERROR && byte_count)
+        record_modification(get_times(file));
     if (!is_seekable(file) || byte_count == 0)
         return byte_count;
     size_t length = get_size(file);
@@ -301,6 +308,7 @@ long change_file_mode(const struct file *file, unsigned mode) {
         fail_on_data(READ_ONLY_FILE, 0, file);
     if (has_node(file))
         file->node->permissions = mode & 07777;
+    record_change(get_times(file));
     return 0;
 }
 
@@ -329,9 +337,10 @@ long describe_file(const struct file *file, struct stat *status) {
     status->st_ino = get_inode(file);
     status->st_mode = file->kind == DIRECTORY ? S_IFDIR : is_seekable(file) ? S_IFREG : S_IFCHR;
     status->st_mode |= has_node(file) ? file->node->permissions : is_seekable(file) ? 0666 & ~FILE_MODE_MASK : 0666;
-    uint64_t time = has_node(file) ? file->node->modification_time : file->kind == PAYOUT ? payout_modification_time : 0;
-    status->st_atime = status->st_ctime = status->st_mtime = time / SECOND_US;
-    status->st_atime_nsec = status->st_ctime_nsec = status->st_mtime_nsec = time % SECOND_US * 1000;
+    const struct file_times *times = get_times(file);
+    status->st_atime = times->access / SECOND_US, status->st_atime_nsec = times->access % SECOND_US * 1000;
+    status->st_mtime = times->modification / SECOND_US, status->st_mtime_nsec = times->modification % SECOND_US * 1000;
+    status->st_ctime = times->change / SECOND_US, status->st_ctime_nsec = times->change % SECOND_US * 1000;
     status->st_nlink = !has_node(file) || !file->node->is_removed;
     status->st_size = get_size(file);
     status->st_blksize = PAGE_BYTES;

@@ -113,6 +113,7 @@ long list_directory(unsigned descriptor, void *buffer, unsigned capacity_bytes) 
     char name[sizeof TEMPORARY_DIRECTORY + 1] = TEMPORARY_DIRECTORY;
     if (is_equal(open_file->file.node->name, TEMPORARY_DIRECTORY) && find_dataset_file(name + 1).kind == DIRECTORY)
         fail_on_file(UNSUPPORTED_ARGUMENTS, __NR_getdents64, AMBIGUOUS_PATH_MESSAGE, name);
+    record_access(get_times(&open_file->file));
     size_t used_bytes = 0;
     for (struct child child; find_child(open_file->file.node, open_file->offset, &child); open_file->offset = child.next_offset) {
         if (!child.name)
@@ -147,7 +148,7 @@ long create_directory(int directory, const char *path, unsigned mode) {
     if ((error = lookup.file.kind != ABSENT ? -EEXIST : error ?: prepare_creation(&lookup, lookup.is_in_linux_tree && is_in_linux_directory(lookup.name))))
         return error;
     update_parent_time(lookup.name);
-    advance_time(&create_node(lookup.name, true, mode)->modification_time);
+    record_creation(&create_node(lookup.name, true, mode)->times);
     return 0;
 }
 
@@ -188,6 +189,7 @@ static void replace_payout(struct node *node) {
     has_payout_file = true;
     resize_content(PAYOUT, node->length);
     transfer_node_bytes(node, 0, get_content(PAYOUT).bytes, node->length, false);
+    *get_times(&(struct file){.kind = PAYOUT}) = node->times;
     remove_node(node);
 }
 
@@ -210,10 +212,13 @@ long rename_path(int source_directory, const char *source_path, int directory, c
         error = 0;
     else if (flags || target.file.kind == DIRECTORY)
         error = flags ? -EEXIST : strip_directory(node->name, target.file.node) ? -ENOTEMPTY : -EISDIR;
-    else if (!is_payout && get_changeable_node(&target) != node)
+    else if (!is_payout && get_changeable_node(&target) == node)
+        return 0;
+    else if (!is_payout)
         remove_node(target.file.node);
     if (error)
         return error;
+    record_change(&node->times);
     if (is_payout)
         replace_payout(node);
     else

@@ -21,12 +21,17 @@
 /* The first three equal their descriptors. */
 enum file_kind { STANDARD_INPUT, STANDARD_OUTPUT, STANDARD_ERROR, DATA, PAYOUT, NULL_DEVICE, DATASET_FILE, SCRATCH_FILE, DIRECTORY, ABSENT };
 
+/* `change` is that of the content, the mode or the name. */
+struct file_times {
+    uint64_t access, modification, change;
+};
+
 /* A scratch file, or a directory that the job has created or visited. It fills at most a page. */
 struct node {
     /* In the order of creation. */
     struct node *next;
     size_t length;
-    uint64_t modification_time;
+    struct file_times times;
     uint32_t serial_number, open_count;
     /* Every mapping of the file lies between these addresses. The end is zero if there is none. */
     uint32_t mapping_start, mapping_end;
@@ -57,6 +62,8 @@ struct file {
         struct node *node;
     };
 };
+
+static inline bool has_node(const struct file *file) { return file->kind == SCRATCH_FILE || file->kind == DIRECTORY; }
 
 /* A resolved path. */
 struct lookup {
@@ -89,7 +96,19 @@ void resize_content(enum file_kind kind, size_t length);
 void write_standard_error(const void *buffer, size_t byte_count);
 _Noreturn void fail_on_file(enum failure_reason reason, uint32_t detail, const char *message, const char *name);
 extern bool has_payout_file, is_payout_discarded;
-extern uint64_t payout_modification_time;
+
+/* times.c */
+struct __kernel_timespec;
+uint64_t read_time(void);
+uint64_t advance_time(void);
+uint64_t read_clock(int clock);
+long simulate_sleep(uint64_t start_us, const struct __kernel_timespec *end);
+/* A DIRECTORY without a node is the root. */
+struct file_times *get_times(const struct file *file);
+void record_creation(struct file_times *times);
+void record_modification(struct file_times *times);
+void record_change(struct file_times *times);
+void record_access(struct file_times *times);
 
 /* dataset.c */
 void read_dataset(void *buffer, uint64_t offset, size_t byte_count);
@@ -100,10 +119,8 @@ struct file find_dataset_file(char *name);
 
 /* scratch.c */
 extern struct node *first_node;
-extern uint64_t elapsed_us;
 struct node *find_node(const char *name);
 struct node *create_node(const char *name, bool is_directory, unsigned mode);
-void advance_time(uint64_t *time);
 const char *strip_directory(const char *path, const struct node *directory);
 bool has_children(const struct node *directory);
 void remove_node(struct node *node);

@@ -87,9 +87,7 @@ void update_parent_time(const char *name) {
     char parent_name[MAX_PATH_BYTES + 2];
     copy_text(parent_name, name);
     remove_last_component(parent_name);
-    struct node *parent = find_node(parent_name);
-    if (parent)
-        advance_time(&parent->modification_time);
+    record_modification(get_times(&(struct file){DIRECTORY, .node = find_node(parent_name)}));
 }
 
 /* Translates a `name` that has just gained a component, if that is one of Linux's tree. Clears `*is_in_linux_tree` when

@@ -4,11 +4,7 @@
 _Static_assert(sizeof(struct node) <= PAGE_BYTES);
 
 struct node *first_node;
-uint64_t elapsed_us;
 static uint32_t node_count;
-
-/* Advances the real-time clock by a microsecond, about the least that a write takes on Linux, and sets `*time` to it. */
-void advance_time(uint64_t *time) { *time = START_TIME_US + ++elapsed_us; }
 
 /* Returns the part of `path` below `directory`, or NULL. */
 const char *strip_directory(const char *path, const struct node *directory) {
@@ -51,6 +47,7 @@ struct node *create_node(const char *name, bool is_directory, unsigned mode) {
 void remove_node(struct node *node) {
     *find_link(node) = node->next;
     node->is_removed = true;
+    record_change(&node->times);
     node->open_count++;
     release_node(node);
 }
@@ -101,7 +98,6 @@ void resize_node(struct node *node, size_t length) {
         zero_bytes(last_page + length % PAGE_BYTES, PAGE_BYTES - length % PAGE_BYTES);
     node->length = length;
     node->has_been_written = true;
-    advance_time(&node->modification_time);
 }
 
 static void relocate_pointers(uint32_t *pointers, size_t pointer_count, bool are_tables) {

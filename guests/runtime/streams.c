@@ -12,7 +12,6 @@ static uint64_t payout_length;
 bool has_payout_file;
 /* Whether the routine has not yet written the file, which was emptied at its start. */
 bool is_payout_discarded;
-uint64_t payout_modification_time;
 /* The running program has written the files whose time is later. */
 static uint64_t start_time;
 
@@ -56,7 +55,6 @@ void resize_content(enum file_kind kind, size_t length) {
             exit_machine(0);
     } else if (kind == PAYOUT) {
         is_payout_discarded = false;
-        advance_time(&payout_modification_time);
         if ((payout_length = length) > MAX_PAYOUT_BYTES)
             fail_job(PAYOUT_NOT_A_NUMBER, 0);
     }
@@ -67,13 +65,13 @@ void reset_payout(void) {
     GERDT_OUTPUT->payout = NO_PAYOUT;
     resize_content(PAYOUT, 0);
     is_payout_discarded = has_payout_file;
-    advance_time(&start_time);
+    start_time = read_time();
 }
 
 /* A program that has changed its directory probably means such a file as its payout. */
 static void validate_no_nested_payout(void) {
     for (struct node *node = first_node; node; node = node->next)
-        if (!node->is_directory && node->modification_time > start_time && matches_pattern("*/" PAYOUT_NAME, node->name))
+        if (!node->is_directory && node->times.modification > start_time && matches_pattern("*/" PAYOUT_NAME, node->name))
             fail_on_file(NESTED_PAYOUT, 0, "the job has written ", node->name);
 }
 

@@ -1,4 +1,4 @@
-/* Linux system calls for one thread, with a clock that only writes and sleeps advance, and a fixed random sequence. */
+/* Linux system calls for one thread, with deterministic clocks and a fixed random sequence. */
 #include "files.h"
 
 #include <asm/stat.h>
@@ -79,15 +79,17 @@ static long transfer_vectors(bool is_write, unsigned descriptor, const struct io
     return total_bytes;
 }
 
-/* Every file is always ready. */
-static long poll_files(struct pollfd *requests, size_t request_count) {
+/* Every file is always ready, so nothing but the `timeout` could end a wait. */
+static long poll_files(struct pollfd *requests, size_t request_count, const struct __kernel_timespec *timeout) {
     long ready_count = 0;
     for (; request_count--; requests++) {
         bool is_open = control_file(requests->fd, F_GETFD, 0) >= 0;
         requests->revents = requests->fd < 0 ? 0 : is_open ? requests->events & (POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM) : POLLNVAL;
         ready_count += requests->revents != 0;
     }
-    return ready_count;
+    if (!ready_count && !timeout)
+        fail_job(UNSUPPORTED_ARGUMENTS, __NR_ppoll);
+    return ready_count ?: simulate_sleep(0, timeout);
 }
 
 static long get_resource_limit(int resource, struct rlimit *limit) {
@@ -140,8 +142,9 @@ static long examine_extended_status(int directory, const char *path, int flags, 
     output->stx_ino = status.st_ino;
     output->stx_size = status.st_size;
     output->stx_blocks = status.st_blocks;
-    output->stx_atime.tv_sec = output->stx_ctime.tv_sec = output->stx_mtime.tv_sec = status.st_mtime;
-    output->stx_atime.tv_nsec = output->stx_ctime.tv_nsec = output->stx_mtime.tv_nsec = status.st_mtime_nsec;
+    output->stx_atime.tv_sec = status.st_atime, output->stx_atime.tv_nsec = status.st_atime_nsec;
+    output->stx_mtime.tv_sec = status.st_mtime, output->stx_mtime.tv_nsec = status.st_mtime_nsec;
+    output->stx_ctime.tv_sec = status.st_ctime, output->stx_ctime.tv_nsec = status.st_ctime_nsec;
     return 0;
 }
 
@@ -163,21 +166,11 @@ static long copy_file_bytes(unsigned source, size_t *source_offset, unsigned tar
     return total_bytes;
 }
 
-/* Writes the real-time clock's seconds and their fraction to the optional `output`. */
-static long return_time(long output, unsigned units_per_us) {
-    uint64_t time = START_TIME_US + elapsed_us;
+/* Writes the seconds of `clock` and their fraction to the optional `output`. */
+static long return_time(int clock, long output, unsigned units_per_us) {
+    uint64_t time = read_clock(clock);
     if (output)
         copy_bytes((void *)output, (uint64_t[]){time / SECOND_US, time % SECOND_US * units_per_us}, TIME_BYTES);
-    return 0;
-}
-
-/* Advances the real-time clock by `duration`, without waiting. */
-static long simulate_sleep(const struct __kernel_timespec *duration) {
-    if (!duration)
-        return -EFAULT;
-    if (duration->tv_sec < 0 || (uint64_t)duration->tv_nsec >= SECOND_US * 1000)
-        return -EINVAL;
-    elapsed_us += (uint64_t)duration->tv_sec * SECOND_US + (duration->tv_nsec + 999) / 1000;
     return 0;
 }
 
@@ -252,7 +245,7 @@ long handle_system_call(long number, const long *arguments) {
     case __NR_fchmodat: return change_path_mode(first, (const char *)second, third);
     case __NR_truncate: return truncate_path((const char *)first, second);
     case __NR_readlinkat: return describe_path(first, (const char *)second, &status) ?: -EINVAL;
-    case __NR_ppoll: return poll_files((struct pollfd *)first, second);
+    case __NR_ppoll: return poll_files((struct pollfd *)first, second, (const void *)third);
     case __NR_getcwd: return get_working_directory((char *)first, second);
     case __NR_chdir: return change_directory((const char *)first);
     case __NR_fchdir: return change_to_descriptor(first);
@@ -276,12 +269,11 @@ long handle_system_call(long number, const long *arguments) {
     case __NR_madvise: return advise_memory(remove_bound(first), second, third);
     case __NR_mprotect: return protect_memory(first, third);
 
-    case __NR_nanosleep: return simulate_sleep((const void *)first);
-    case __NR_clock_nanosleep: return second & TIMER_ABSTIME ? 0 : simulate_sleep((const void *)third);
-    case __NR_clock_gettime:
-        return first == CLOCK_REALTIME || first == CLOCK_REALTIME_COARSE ? return_time(second, 1000) : return_zeros(second, TIME_BYTES);
+    case __NR_nanosleep: return simulate_sleep(0, (const void *)first);
+    case __NR_clock_nanosleep: return simulate_sleep(second & TIMER_ABSTIME ? read_clock(first) : 0, (const void *)third);
+    case __NR_clock_gettime: return return_time(first, second, 1000);
     case __NR_clock_getres: return return_zeros(second, TIME_BYTES);
-    case __NR_gettimeofday: return return_time(first, 1) | return_zeros(second, 2 * sizeof(int));
+    case __NR_gettimeofday: return return_time(CLOCK_REALTIME, first, 1) | return_zeros(second, 2 * sizeof(int));
     case __NR_times: return return_zeros(first, sizeof(struct tms));
     case __NR_getrusage: return return_zeros(second, sizeof(struct rusage));
     case __NR_getrandom: fill_random((uint8_t *)first, second); return second;

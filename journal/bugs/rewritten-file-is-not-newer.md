@@ -4,9 +4,8 @@
 
 **Cause.** A sleep did not advance the clock, and a write added only a nanosecond unless the program had read a status.
 
-**Fix.** A sleep adds its duration to [the counter](../file-times.md) of the clock and the files.
+**Fix.** A sleep adds its duration to [the counter](../file-times.md) of the clock and the files, and computing adds a second for 33 billion steps.
 
-**Still open** if computation separates the writes, and the model compares whole seconds. A second for each write was built, and [made the clock run away](appended-log-advances-clock.md).
-A clock that counts steps was not tried: it would stop a model with a time limit early wherever the assumed speed is below that of the model's own computer.
+**Still open** if fewer steps separate the writes, and the model compares whole seconds. There Linux's own answer [depends on the host](../file-times.md#computing).
 
-**Test.** `file_times_and_the_clock_agree_with_qemu`. Expected failure: `seconds_of_computation_separate_the_times_of_two_files`.
+**Tests.** `file_times_and_the_clock_agree_with_qemu` and `a_long_computation_separates_the_times_of_two_files_as_under_qemu`. Expected failure: `seconds_of_computation_separate_the_times_of_two_files`.

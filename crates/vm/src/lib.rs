@@ -80,7 +80,9 @@ pub use routine::{RoutineImage, START_ROUTINE_CALL};
 pub use rules::raises_invalid_flag;
 pub use runtime::{AbsentBytes, Violation, read_standard_error};
 pub use state::{Cpu, Extension, FileEnds, Outcome, OutcomeError, Status, TerminalState, Trap};
-pub use step::{EXIT_SYSCALL, Memory, StepError, execute_step, execute_steps, split_access};
+pub use step::{
+    COUNT_STEPS_CALL, EXIT_SYSCALL, Memory, StepError, execute_step, execute_steps, split_access,
+};
 pub use transfer::{
     ImportedState, StateError, compute_max_state_bytes, create_state_reader, export_state,
     import_state, is_routine_state, write_state,

@@ -19,6 +19,8 @@ use crate::{AbsentBytes, BOUNDED_FLAG, Cpu, Extension, MachineVersion, Status, T
 
 /// The value of `a7` with which `ecall` exits, as on Linux.
 pub const EXIT_SYSCALL: u64 = 93;
+/// The value of `a7` with which the runtime of version 5 reads the steps so far, without those that waited for chunks.
+pub const COUNT_STEPS_CALL: u64 = 0x4703;
 
 /// Little-endian storage for [`execute_step`], which checks permissions before each call.
 ///
@@ -231,6 +233,11 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
             return Ok(if read_dataset(cpu, memory)? { next_pc } else { pc });
         }
         Instruction::Ecall if cpu.has_routine_call() => return start_routine(cpu, memory),
+        Instruction::Ecall
+            if version >= MachineVersion::V5 && cpu.get_register(A7) == COUNT_STEPS_CALL =>
+        {
+            cpu.set_register(A0, cpu.step_count.saturating_sub(cpu.count_fetch_steps()));
+        }
         Instruction::Ecall => {
             validate_exit(cpu, memory)?;
             return Err(Status::Halted.into());

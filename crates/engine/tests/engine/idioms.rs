@@ -60,9 +60,11 @@ fn run_under_qemu(elf: &[u8], input: &str) -> String {
     fs::write(directory.path().join("input"), input).unwrap();
     let mut qemu = Command::new("qemu-riscv64");
     qemu.arg(&program).stdin(File::open(directory.path().join("input")).unwrap());
-    let output = qemu.current_dir(&directory).output().unwrap();
-    assert!(output.status.success(), "{input}: {output:?}");
-    String::from_utf8(output.stdout).unwrap()
+    let [result, log] = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
+    qemu.stdout(File::create(&result).unwrap()).stderr(File::create(&log).unwrap());
+    let status = qemu.current_dir(&directory).status().unwrap();
+    assert!(status.success(), "{input}: {status}: {:?}", fs::read_to_string(log));
+    fs::read_to_string(result).unwrap()
 }
 
 fn has_met_end(result: &Result<String, Status>) -> bool {
@@ -385,6 +387,64 @@ fn file_times_and_the_clock_agree_with_qemu() {
 }
 
 #[test]
+#[ignore = "needs gcc-riscv64-linux-gnu and qemu-riscv64"]
+fn every_operation_changes_the_same_times_as_under_qemu() {
+    let elf = compile_guest("gerdt-cc", &["tests/changed_times.c"]);
+    let expected = run_under_qemu(&elf, "");
+    for files in list_job_files(&create_data()) {
+        let actual = get_text(&elf, "", files).unwrap();
+        let differences = actual.lines().zip(expected.lines()).filter(|pair| pair.0 != pair.1);
+        assert!(actual == expected, "actual and expected: {:#?}", Vec::from_iter(differences));
+    }
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_poll_that_never_returns_on_linux_fails_the_job() {
+    let source = "#include <poll.h>\nint main(void) { return poll(0, 0, -1); }";
+    assert!(get_text(&compile_source("gerdt-cc", "c", source), "", JobFiles::default()).is_err());
+}
+
+/// The model writes a file, reads the dataset, executes `iteration_count` times 102 steps, and writes another. Returns whether the
+/// whole seconds of the files differ, and the nanoseconds that have passed, under qemu-user and in a job.
+fn time_computation(iteration_count: u64) -> [(bool, u64); 2] {
+    let source = r#"#include <stdio.h>
+        #include <sys/stat.h>
+        #include <time.h>
+        int main(void) {
+            struct stat losses, depths;
+            struct timespec start, end;
+            long count, left = 1, right = 2;
+            scanf("%ld", &count);
+            clock_gettime(CLOCK_REALTIME, &start), fclose(fopen("losses", "w"));
+            getc(fopen("data", "r"));
+            __asm__ volatile("1: .rept 25; add %1, %1, %0; add %2, %2, %0; xor %1, %1, %0; xor %2, %2, %0; .endr\n"
+                             "addi %0, %0, -1; bnez %0, 1b" : "+r"(count), "+r"(left), "+r"(right));
+            fclose(fopen("depths", "w")), clock_gettime(CLOCK_REALTIME, &end);
+            stat("losses", &losses), stat("depths", &depths);
+            printf("%d %ld", depths.st_mtime > losses.st_mtime,
+                   (end.tv_sec - start.tv_sec) * 1000000000 + end.tv_nsec - start.tv_nsec);
+        }"#;
+    let (elf, input) = (compile_source("gerdt-cc", "c", source), format!("{iteration_count}\n"));
+    let [_, files] = list_job_files(&create_data());
+    [run_under_qemu(&elf, &input), get_text(&elf, &input, files).unwrap()].map(|text| {
+        let words = Vec::from_iter(text.split(' '));
+        (words[0] == "1", words[1].parse().unwrap())
+    })
+}
+
+/// The loop has only two chains of dependent instructions, so a host would need 16 GHz to finish within a second.
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu and qemu-riscv64"]
+fn a_long_computation_separates_the_times_of_two_files_as_under_qemu() {
+    let iteration_count = 330_000_000;
+    let [expected, actual] = time_computation(iteration_count);
+    assert!(expected.0 && actual.0 && actual.1 <= expected.1, "{actual:?}, expected {expected:?}");
+    // The rest is that of the files. The steps that wait for a chunk would add 2,048 microseconds.
+    assert!((0..20).contains(&(actual.1 / 1000 - iteration_count * 102 / 32_768)), "{actual:?}");
+}
+
+#[test]
 #[ignore = "needs gcc-riscv64-linux-gnu"]
 #[should_panic(expected = "known issue rewritten-file-is-not-newer")]
 fn seconds_of_computation_separate_the_times_of_two_files() {
@@ -419,12 +479,11 @@ fn assert_file_time_advances(statements: &str) {
     let elf = compile_source("gerdt-cc", "c", &source.replace("STATEMENTS", statements));
     assert!(run_under_qemu(&elf, "").ends_with('1'));
     let actual = get_text(&elf, "", JobFiles::default()).unwrap();
-    assert!(actual.ends_with('1'), "known issue rare-file-times-stay");
+    assert!(actual.ends_with('1'), "{statements}");
 }
 
 #[test]
 #[ignore = "needs gcc-riscv64-linux-gnu and qemu-riscv64"]
-#[should_panic(expected = "known issue rare-file-times-stay")]
 fn a_timeout_of_poll_advances_the_clock() {
     assert_file_time_advances(
         "poll(0, 0, 3100), fclose(fopen(\"depths\", \"w\")), stat(\"depths\", &status)",
@@ -433,7 +492,6 @@ fn a_timeout_of_poll_advances_the_clock() {
 
 #[test]
 #[ignore = "needs gcc-riscv64-linux-gnu and qemu-riscv64"]
-#[should_panic(expected = "known issue rare-file-times-stay")]
 fn a_change_of_mode_advances_the_status_time() {
     assert_file_time_advances("sleep(3), chmod(\"losses\", 0600), stat(\"losses\", &status)");
 }
