@@ -74,10 +74,16 @@ impl Committee {
 
     /// Returns the leaders of the views of `epoch` from `first_view` on.
     pub fn get_leaders(&self, epoch: u64, first_view: u64) -> impl Iterator<Item = PublicKey> {
-        let elector =
-            Config::<Scheme>::build(self.create_leader_order(epoch), self.verifier.participants());
+        self.get_leader_keys(epoch, first_view).map(to_public_key)
+    }
+
+    /// Like [`Self::get_leaders`], in the library's terms.
+    pub fn get_leader_keys(&self, epoch: u64, first_view: u64) -> impl Iterator<Item = &PeerKey> {
+        let participants = self.verifier.participants();
+        let elector = Config::<Scheme>::build(self.create_leader_order(epoch), participants);
         (first_view..u64::MAX).map(move |view| {
-            self.get_operator_key(elector.elect(Round::new(Epoch::new(epoch), View::new(view)), ()))
+            let leader = elector.elect(Round::new(Epoch::new(epoch), View::new(view)), ());
+            &participants[usize::from(leader)]
         })
     }
 

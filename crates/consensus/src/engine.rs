@@ -3,6 +3,7 @@
 use crate::archive::{FETCH_RETRY_DELAY, FETCH_TIMEOUT, IO_BUFFER_BYTES, VIEW_RETENTION};
 use crate::archive::{Marshal, create_page_cache};
 use crate::automaton::{Automaton, BlockRules};
+use crate::collectors::CollectorOutbox;
 use crate::committee::{Certificate, Committee, PeerKey};
 use crate::guard::outbox::{CertificateInbox, VoteOutbox};
 use crate::hooks::{ConsensusHooks, broadcast_vote};
@@ -18,6 +19,7 @@ use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, Skip
 use commonware_consensus::{marshal::standard::Inline, types::Epoch};
 use commonware_cryptography::certificate::Scheme as _;
 use commonware_p2p::utils::mux::{SubReceiver, SubSender};
+use commonware_p2p::{Recipients, Sender as _};
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_utils::NZDuration;
@@ -80,11 +82,22 @@ impl<A: Application> EngineFactory<A> {
             self.marshal.clone(),
             self.shared.create_epocher(),
         );
-        let [(mut vote_sender, vote_receiver), (certificate_sender, receiver), requests] = channels;
+        let [(mut vote_sender, vote_receiver), (mut certificate_sender, receiver), requests] =
+            channels;
         let (hooks, signer) = (self.hooks.clone(), scheme.clone());
-        let outbox = VoteOutbox::new(committee.clone(), move |vote| {
-            broadcast_vote(&mut vote_sender, &signer, &*hooks, &vote);
-        });
+        let collector_outbox = CollectorOutbox::new(
+            self.shared.clone(),
+            epoch,
+            committee.clone(),
+            move |peers, vote| broadcast_vote(&mut vote_sender, &signer, &*hooks, peers, vote),
+            move |encoding| drop(certificate_sender.send(Recipients::All, encoding, true)),
+        );
+        let (timer_outbox, released_votes) = (collector_outbox.clone(), collector_outbox.clone());
+        context
+            .child("deferrals")
+            .spawn(|clock| async move { timer_outbox.run_timer(&clock).await });
+        let outbox =
+            VoteOutbox::new(committee.clone(), move |vote| released_votes.publish_vote(vote));
         let monitor = self.start_monitor(&context, epoch, committee.clone(), outbox.clone());
         let observer = Observer {
             context: context.child("observer"),
@@ -134,7 +147,11 @@ impl<A: Application> EngineFactory<A> {
             first_message,
             take_activity_message,
         };
-        engine.start((outbox.into_sender(), vote_receiver), (certificate_sender, inbox), requests)
+        engine.start(
+            (outbox.into_sender(), vote_receiver),
+            (collector_outbox.into_sender(), inbox),
+            requests,
+        )
     }
 
     /// Yields a certificate of `epoch` for each peer that is disconnected when the first one exists.

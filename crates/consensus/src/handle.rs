@@ -110,6 +110,8 @@ pub(crate) struct SharedState {
     status: Mutex<ConsensusStatus>,
     /// Signals a change of the executed height, the verifier or the consensus keys.
     progress: Notify,
+    /// Signals a certificate to all peers, whose packets another message can share.
+    pub broadcast_signal: Notify,
     /// Signals a new entry in the status's `equivocations`.
     pub equivocation_signal: Notify,
     /// The unprocessed argument of [`ConsensusHandle::add_validator_changes`].
@@ -139,6 +141,7 @@ impl SharedState {
             block_timeout_count: Mutex::default(),
             status: Mutex::default(),
             progress: Notify::new(),
+            broadcast_signal: Notify::new(),
             equivocation_signal: Notify::new(),
             supplied_changes: Mutex::default(),
             supplied_changes_signal: Notify::new(),

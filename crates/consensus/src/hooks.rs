@@ -73,11 +73,12 @@ impl PublishedVote {
     }
 }
 
-/// Sends `vote` to all peers, subject to `hooks`.
+/// Sends `vote` to `recipients`, subject to `hooks`.
 pub(crate) fn broadcast_vote(
     sender: &mut impl Sender<PublicKey = PeerKey>,
     scheme: &Scheme,
     hooks: &dyn ConsensusHooks,
+    recipients: Recipients<PeerKey>,
     vote: &Vote,
 ) {
     let mut send_vote = |recipients, vote: &Vote| {
@@ -95,7 +96,7 @@ pub(crate) fn broadcast_vote(
         send_vote(Recipients::All, vote);
         send_vote(Recipients::Some(select_half(1)), &conflicting_vote);
     } else {
-        send_vote(Recipients::All, vote);
+        send_vote(recipients, vote);
     }
 }
 

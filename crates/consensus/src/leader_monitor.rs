@@ -7,7 +7,7 @@
 //! It acts by advancing the engine's clock to the leader timeout. The engine may time out at any
 //! moment, so a wrong verdict can cost a view but never safety.
 
-use crate::committee::{Committee, PeerKey, decode_key};
+use crate::committee::{Committee, PeerKey};
 use crate::guard::outbox::VoteOutbox;
 use crate::{network::ConnectionCheck, timeouts::TimeoutScale};
 use commonware_cryptography::certificate::Scheme as _;
@@ -49,8 +49,8 @@ impl LeaderMonitor {
         if view <= views.current_view {
             return;
         }
-        let leader = self.committee.get_leaders(self.epoch, view).next();
-        let leader = leader.map(|key| decode_key(&key.0)).filter(|key| *key != self.local_key);
+        let leader = self.committee.get_leader_keys(self.epoch, view).next();
+        let leader = leader.filter(|key| **key != self.local_key).cloned();
         views.current_view = view;
         views.awaited_leader = leader.map(|key| (key, self.timeout_scale.get_leader_deadline(now)));
         views.start_times.push_back((view, now));

@@ -20,6 +20,7 @@ mod archive;
 mod automaton;
 mod block_relay;
 mod broadcast_sender;
+mod collectors;
 mod committee;
 mod delivery;
 mod disk_probe;

@@ -14,6 +14,7 @@ use commonware_utils::{NZU32, NZUsize};
 use dialing::{DIAL_TIMEOUT, DialAttempt, DialPauses};
 use gerdt_types::{ChainId, MAX_VALIDATOR_COUNT, SecretKey};
 use handshakes::{HandshakeLimiter, MAX_PENDING_HANDSHAKE_COUNT};
+use parking_lot::Mutex;
 use std::{net::SocketAddr, num::NonZeroUsize, sync::Arc, time::Duration};
 
 type NetworkContext<E> = WrappedContext<WrappedContext<E, DialAttempt>, HandshakeLimiter>;
@@ -69,10 +70,16 @@ pub(crate) fn register_channel<E: Runtime>(
 }
 
 /// The library lists its connections only as the recipients of a broadcast. That counts toward a
-/// channel's rate, so the check has its own.
+/// channel's rate, so the check has its own. Only calls within one tick of the clock exceed it, and
+/// they use the previous list.
 pub(crate) fn create_connection_check<E: Runtime>((sender, _): Channel<E>) -> ConnectionCheck {
+    let state = Mutex::new((sender, Vec::new()));
     Arc::new(move |peer| {
-        sender.clone().check(Recipients::All).ok().is_none_or(|all| all.recipients().contains(peer))
+        let (sender, peers) = &mut *state.lock();
+        if let Ok(all) = sender.check(Recipients::All) {
+            *peers = all.recipients();
+        }
+        peers.contains(peer)
     })
 }
 

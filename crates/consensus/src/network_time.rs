@@ -16,7 +16,7 @@ const MAX_LOCAL_ERROR_MS: u64 = 1000;
 /// The offset above which the status and the log report the local clock.
 pub const MAX_CLOCK_OFFSET_MS: u64 = 10_000;
 
-/// Peers send a reading every second, so an older one is from a peer that is down or disconnected.
+/// Peers send a reading every 1 to 1.5 s, so an older one is from a peer that is down or disconnected.
 const MAX_READING_AGE_MS: u64 = 5000;
 
 struct ClockReading {

@@ -259,6 +259,11 @@ impl Host {
         self.interface.lock().upload_bits_per_s = bits_per_s;
     }
 
+    /// Returns how often the host has written to a socket. Each write costs at least one packet.
+    pub fn get_write_count(&self) -> u64 {
+        self.interface.lock().write_count
+    }
+
     pub fn is_running(&self) -> bool {
         self.process.is_some() && self.get_exit_message().is_none()
     }

@@ -8,6 +8,7 @@ use crate::{ConsensusError, Runtime, VotingState, handle::SharedState, membershi
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::Encode;
 use commonware_consensus::Epochable;
+use commonware_macros::select;
 use commonware_p2p::{Receiver as _, Recipients, Sender as _};
 use commonware_parallel::Sequential;
 use gerdt_types::{certificate::FinalityProof, decode, encode};
@@ -24,6 +25,8 @@ const REQUEST_INTERVAL_TICKS: u64 = 8;
 /// f Byzantine peers; without it, this validator counts as one of the f.
 const EXTRA_REPLY_TIMEOUT_TICKS: u64 = 40;
 const CLOCK_BROADCAST_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a due reading waits for a certificate, so that it needs no packets of its own.
+const MAX_CLOCK_BROADCAST_DELAY: Duration = Duration::from_millis(500);
 /// Fits a validator set change.
 const MAX_MESSAGE_BYTES: usize = 2 * crate::wire::MAX_HEADER_BYTES;
 
@@ -148,6 +151,10 @@ impl<E: Runtime> Surveyor<E> {
                 _ => {}
             }
             context.sleep(CLOCK_BROADCAST_INTERVAL).await;
+            select! {
+                _ = self.shared.broadcast_signal.notified() => {},
+                _ = context.sleep(MAX_CLOCK_BROADCAST_DELAY) => {},
+            }
         }
     }
 

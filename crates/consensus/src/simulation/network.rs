@@ -17,6 +17,8 @@ pub(super) struct Interface {
     pub partition_mask: u32,
     pub upload_bits_per_s: u64,
     pub drops_inbound_connections: bool,
+    /// The writes to all sockets so far.
+    pub write_count: u64,
     /// When the last queued byte leaves.
     idle_time: Duration,
 }
@@ -27,6 +29,7 @@ impl Default for Interface {
             partition_mask: u32::MAX,
             upload_bits_per_s: u64::MAX,
             drops_inbound_connections: false,
+            write_count: 0,
             idle_time: Duration::ZERO,
         }
     }
@@ -138,6 +141,7 @@ impl Sink for SocketWriter {
     async fn send(&mut self, buffers: impl Into<IoBufs> + Send) -> Result<(), Error> {
         let latency = Duration::from_millis(self.simulation.sample_range(ONE_WAY_LATENCY_MS));
         let (bytes, mut interface) = (buffers.into().coalesce(), self.interface.lock());
+        interface.write_count += 1;
         for offset in (0..bytes.len()).step_by(MAX_SEGMENT_BYTES) {
             let bytes = bytes.slice(offset..bytes.len().min(offset + MAX_SEGMENT_BYTES));
             let upload_ns = bytes.len() as u64 * 8_000_000_000 / interface.upload_bits_per_s;

@@ -3,6 +3,7 @@
 mod certificates;
 mod clocks;
 mod cluster;
+mod collectors;
 mod connections;
 mod faulty_validators;
 mod library;
