@@ -6,14 +6,17 @@ use super::slots::{EvictionOrder, SharedSlotTable, Slot, SlotTable};
 use super::{fairness::FairQueue, identity::Identity};
 use gerdt_types::{api::Credential, limits::MAX_QUERY_WAIT_MS};
 use hyper::header::HeaderValue;
-use parking_lot::Mutex;
-use std::{net::IpAddr, num::NonZeroUsize, sync::Arc, time::Duration};
-use tokio::{net::TcpStream, sync::Semaphore, time::Instant};
+use parking_lot::{Mutex, MutexGuard};
+use std::sync::{Arc, Weak};
+use std::{net::IpAddr, num::NonZeroUsize, time::Duration};
+use tokio::sync::{Notify, Semaphore};
+use tokio::{net::TcpStream, time::Instant};
 use tokio_util::sync::CancellationToken;
 
-/// A connection closes after this time without a request.
+/// An anonymous connection closes after this time without a request.
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_millis(2 * MAX_QUERY_WAIT_MS as u64);
-const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The same for an established connection: three times the interval at which workers refresh theirs.
+pub(super) const ESTABLISHED_IDLE_TIMEOUT: Duration = Duration::from_secs(150);
 const RESERVED_CONNECTION_COUNT: usize = 4;
 /// The reads and requests that a holder starts per round of the scheduler and per thread.
 const TURNS_PER_THREAD: usize = 4;
@@ -28,6 +31,10 @@ pub(super) struct ConnectionPool {
     turns: FairQueue,
     /// For connections before their first request, which would otherwise wait behind anonymous requests.
     handshake_turns: FairQueue,
+    /// The connections whose credentials [`Self::run_rechecks`] visits.
+    connections: Mutex<Vec<Weak<Connection>>>,
+    /// Signals that [`Self::is_contended`] holds.
+    contention_signal: Notify,
 }
 
 impl ConnectionPool {
@@ -43,6 +50,45 @@ impl ConnectionPool {
             established_slots: SlotTable::for_established_connections(RESERVED_CONNECTION_COUNT),
             turns: FairQueue::new(TURNS_PER_THREAD * thread_count.get()),
             handshake_turns: FairQueue::new(TURNS_PER_THREAD * thread_count.get()),
+            connections: Mutex::default(),
+            contention_signal: Notify::new(),
+        }
+    }
+
+    /// The last quarter of the connections lets new ones arrive.
+    fn get_max_established_count(&self) -> usize {
+        self.max_connection_count * 3 / 4
+    }
+
+    fn is_contended(&self) -> bool {
+        2 * self.established_slots.lock().slot_count > self.get_max_established_count()
+    }
+
+    fn add_connection(&self, connection: &Arc<Connection>) {
+        let mut connections = self.connections.lock();
+        if connections.len() == connections.capacity() {
+            connections.retain(|connection| connection.strong_count() > 0);
+            let open_count = connections.len();
+            connections.reserve(open_count);
+        }
+        connections.push(Arc::downgrade(connection));
+    }
+
+    /// Rechecks the credentials of silent connections in each block interval, while over half of the
+    /// established slots are taken. The same funds could otherwise move through many accounts and
+    /// fill them. Below that, a silent connection displaces nobody.
+    pub async fn run_rechecks(self: Arc<Self>) {
+        let Some(verifier) = &self.verifier else { return };
+        loop {
+            self.contention_signal.notified().await;
+            while self.is_contended() {
+                let connections = self.connections.lock().clone();
+                for connection in connections.iter().filter_map(Weak::upgrade) {
+                    connection.recheck_if_established();
+                    tokio::task::coop::consume_budget().await;
+                }
+                tokio::time::sleep(verifier.get_block_interval()).await;
+            }
         }
     }
 
@@ -58,6 +104,8 @@ struct ConnectionState {
     credential: Option<(HeaderValue, Credential)>,
     /// That of `credential`, if it is eligible.
     identity: Option<Identity>,
+    /// When `identity` was resolved.
+    check_time: Instant,
     is_established: bool,
     has_had_request: bool,
     request_count: usize,
@@ -77,11 +125,12 @@ pub(super) struct Connection {
 
 impl Connection {
     /// At the limit this evicts an anonymous connection.
-    pub fn new(pool: Arc<ConnectionPool>, socket: TcpStream, address: IpAddr) -> Self {
+    pub fn new(pool: Arc<ConnectionPool>, socket: TcpStream, address: IpAddr) -> Arc<Self> {
         let state = Mutex::new(ConnectionState {
             slot: None,
             credential: None,
             identity: None,
+            check_time: Instant::now(),
             is_established: false,
             has_had_request: false,
             request_count: 0,
@@ -89,9 +138,31 @@ impl Connection {
         });
         let (address, disconnection) = (Identity::from_address(address), CancellationToken::new());
         let own_buffer = Semaphore::new(1).into();
-        let connection = Self { socket, pool, address, disconnection, own_buffer, state };
+        let connection = Arc::new(Self { socket, pool, address, disconnection, own_buffer, state });
         connection.acquire_anonymous_slot(&mut connection.state.lock());
+        connection.pool.add_connection(&connection);
         connection
+    }
+
+    fn recheck_if_established(&self) {
+        let mut state = self.state.lock();
+        if state.is_established {
+            // The next request reports an error.
+            let _ = self.update_identity(&mut state);
+        }
+    }
+
+    /// Returns the state with an `identity` that is at most one block interval old.
+    fn lock_current_state(&self) -> MutexGuard<'_, ConnectionState> {
+        let mut state = self.state.lock();
+        if let Some(verifier) = &self.pool.verifier
+            && state.identity.is_some()
+            && state.check_time.elapsed() >= verifier.get_block_interval()
+        {
+            // The next request reports an error.
+            let _ = self.update_identity(&mut state);
+        }
+        state
     }
 
     fn acquire_anonymous_slot(&self, state: &mut ConnectionState) {
@@ -107,7 +178,7 @@ impl Connection {
 
     /// Applies the credential `header` of a new request. A proxy can reuse a connection for another client.
     pub fn authenticate(&self, header: Option<&HeaderValue>) -> Result<Identity, CredentialError> {
-        let mut state = self.state.lock();
+        let mut state = self.lock_current_state();
         state.has_had_request = true;
         if state.credential.as_ref().map(|(header, _)| header) != header {
             state.credential =
@@ -117,7 +188,7 @@ impl Connection {
                     // A clone would keep the connection's read buffer allocated.
                     Some((HeaderValue::from_bytes(header.as_bytes()).ok()?, credential))
                 });
-        } else if let Some(identity) = state.identity.filter(|_| state.is_established) {
+        } else if let Some(identity) = state.identity {
             return Ok(identity);
         }
         self.update_identity(&mut state)
@@ -134,16 +205,18 @@ impl Connection {
         if state.is_established && state.identity.map(get_key) != identity.map(get_key) {
             self.acquire_anonymous_slot(state);
         }
-        state.identity = identity;
+        (state.identity, state.check_time) = (identity, Instant::now());
         match (identity, &state.slot) {
             (Some(identity), Some(slot)) if state.is_established => slot.set_funds(identity.funds),
             (Some(identity), _) if !self.disconnection.is_cancelled() => {
-                // The last quarter lets new connections arrive.
                 let (max_count, token) =
-                    (self.pool.max_connection_count * 3 / 4, self.disconnection.clone());
+                    (self.pool.get_max_established_count(), self.disconnection.clone());
                 let slot = Slot::acquire(&self.pool.established_slots, max_count, identity, token);
                 if slot.is_some() {
                     (state.slot, state.is_established) = (slot, true);
+                }
+                if self.pool.is_contended() {
+                    self.pool.contention_signal.notify_one();
                 }
             }
             _ => {}
@@ -157,7 +230,7 @@ impl Connection {
         &self,
         header: Option<&HeaderValue>,
     ) -> Result<Identity, String> {
-        let state = self.state.lock();
+        let state = self.lock_current_state();
         if let Some(identity) = state.identity.filter(|_| state.is_established) {
             return Ok(identity);
         }
@@ -174,7 +247,7 @@ impl Connection {
 
     /// Returns a wait for the turn of the connection's present identity.
     pub fn wait_for_turn(&self) -> impl Future<Output = ()> + use<> {
-        let (state, pool) = (self.state.lock(), self.pool.clone());
+        let (state, pool) = (self.lock_current_state(), self.pool.clone());
         let (identity, is_new) = (state.identity.unwrap_or(self.address), !state.has_had_request);
         async move {
             let queue = if is_new { &pool.handshake_turns } else { &pool.turns };
@@ -201,20 +274,22 @@ impl Connection {
         self.record_progress();
     }
 
-    /// Returns once the connection has been idle for [`IDLE_TIMEOUT`]. Meanwhile it rechecks the credential
-    /// in each block interval: the same funds could otherwise move through many established accounts.
+    /// Returns once the connection has been idle for [`IDLE_TIMEOUT`] or [`ESTABLISHED_IDLE_TIMEOUT`].
     pub async fn wait_for_idle_timeout(&self) {
-        let block_interval = self.pool.verifier.as_ref().map(|inner| inner.get_block_interval());
-        let mut interval = block_interval;
-        loop {
-            tokio::time::sleep(interval.unwrap_or(IDLE_CHECK_INTERVAL)).await;
-            let mut state = self.state.lock();
-            if state.request_count == 0 && state.last_request_time.elapsed() >= IDLE_TIMEOUT {
-                return;
+        let compute_remaining_time = || {
+            let state = self.lock_current_state();
+            let timeout =
+                if state.is_established { ESTABLISHED_IDLE_TIMEOUT } else { IDLE_TIMEOUT };
+            match state.request_count {
+                0 => timeout.saturating_sub(state.last_request_time.elapsed()),
+                _ => timeout,
             }
-            // The next request reports an error.
-            let is_eligible = state.identity.is_some() && self.update_identity(&mut state).is_ok();
-            interval = block_interval.filter(|_| is_eligible);
+        };
+        // An established connection can become anonymous meanwhile.
+        while let duration = compute_remaining_time().min(IDLE_TIMEOUT)
+            && !duration.is_zero()
+        {
+            tokio::time::sleep(duration).await;
         }
     }
 }

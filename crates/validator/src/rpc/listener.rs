@@ -10,7 +10,7 @@ use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 use tokio::{net::TcpListener, task::JoinSet, time::timeout};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
-use tokio_util::either::Either;
+use tokio_util::{either::Either, task::AbortOnDropHandle};
 
 /// A client that reads nothing for this long is disconnected, which frees its reply.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -45,6 +45,7 @@ pub(super) async fn serve_streams(
     let max_task_count =
         pool.max_connection_count + MAX_CLOSING_CONNECTION_COUNT.min(pool.max_connection_count / 2);
     let (pool, service) = (Arc::new(pool), Arc::new(RequestService::new(router)));
+    let _rechecks = AbortOnDropHandle::new(tokio::spawn(pool.clone().run_rechecks()));
     let mut tasks = JoinSet::new();
     loop {
         let (socket, address) = Listener::accept(&mut listener).await;
@@ -57,7 +58,7 @@ pub(super) async fn serve_streams(
         }
         // This fails only if the client has already disconnected.
         let _ = socket.set_nodelay(true);
-        let connection = Arc::new(Connection::new(pool.clone(), socket, address.ip()));
+        let connection = Connection::new(pool.clone(), socket, address.ip());
         let serving = serve_connection(connection.clone(), acceptor.clone(), service.clone());
         tasks.spawn(async move {
             tokio::select! {

@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 
 mod buffers;
 mod handshakes;
+mod idle;
 
 // The seeds of keys.
 const WATCHER: u8 = 1;
