@@ -10,11 +10,15 @@ use gerdt_types::game::{MAILBOX_PATH, MOVES_PATH};
 use gerdt_types::{api::VALIDATOR_CHANGES_PATH, start_state::START_STATE_PATH, storage};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, sync::Weak, time::Duration};
-use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
+use tokio::{sync::Notify, task::JoinHandle};
+use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
-/// A third of the time after which a validator closes an idle connection.
+/// A third of the time after which a validator closes an idle established connection, and below the
+/// 60 s of common proxies.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(50);
+/// Replaces it once any connection has failed, because an outage may have closed the idle ones too.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(20);
 /// Doubles with each failure, up to [`REFRESH_INTERVAL`].
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,19 +44,25 @@ const MULTIPLEXED_PATHS: [&str; 8] = [
 
 #[derive(Default)]
 pub(crate) struct EstablishedConnections {
-    /// The HTTP/2 client of each URL that has confirmed its connection.
-    clients: Mutex<BTreeMap<String, reqwest::Client>>,
+    /// The HTTP/2 client of each URL that has confirmed its connection. Dropping the guard wakes its task.
+    clients: Mutex<BTreeMap<String, (reqwest::Client, DropGuard)>>,
+    /// Signals the loss of an established connection.
+    failure_signal: Arc<Notify>,
     task: Mutex<Option<JoinHandle<()>>>,
 }
 
 impl EstablishedConnections {
     pub fn get_client(&self, rpc_url: &str, path: &str) -> Option<reqwest::Client> {
-        self.clients.lock().get(rpc_url).filter(|_| MULTIPLEXED_PATHS.contains(&path)).cloned()
+        let clients = self.clients.lock();
+        let (http, _) = clients.get(rpc_url).filter(|_| MULTIPLEXED_PATHS.contains(&path))?;
+        Some(http.clone())
     }
 
     /// Makes requests to `rpc_url` use HTTP/1.1 until its connection is established again.
     pub fn record_failure(&self, rpc_url: &str) {
-        self.clients.lock().remove(rpc_url);
+        if self.clients.lock().remove(rpc_url).is_some() {
+            self.failure_signal.notify_waiters();
+        }
     }
 
     /// Starts the task that holds the connections, unless it runs. It ends with the client or the runtime.
@@ -98,39 +108,47 @@ async fn hold_connections(shared: Weak<SharedState>) {
 async fn hold_connection(shared: Weak<SharedState>, factory: Arc<ClientFactory>, rpc_url: String) {
     let (mut retry_interval, mut has_logged_refusal) = (MIN_RETRY_INTERVAL, false);
     // A failed request need not mean a failed connection, so only a failed probe drops `last_http`.
-    let (mut refresh_time, mut last_http) = (Instant::now(), None);
+    let mut last_http = None;
     while let Some(client) = shared.upgrade().map(|shared| Client { shared, outage_policy: None }) {
         let Some(connections) = &client.shared.established else { return };
-        let mut interval = MIN_RETRY_INTERVAL;
-        let is_established = connections.clients.lock().contains_key(&rpc_url);
-        if !is_established || refresh_time.elapsed() > REFRESH_INTERVAL {
-            match probe_connection(&client, last_http.take(), &factory, &rpc_url).await {
-                Ok(http) => {
-                    connections
-                        .clients
-                        .lock()
-                        .insert(rpc_url.clone(), last_http.insert(http).clone());
-                    (refresh_time, retry_interval) = (Instant::now(), MIN_RETRY_INTERVAL);
+        match probe_connection(&client, last_http.take(), &factory, &rpc_url).await {
+            Ok(http) => {
+                let (removal, signal) =
+                    (CancellationToken::new(), connections.failure_signal.clone());
+                let entry = (last_http.insert(http).clone(), removal.clone().drop_guard());
+                connections.clients.lock().insert(rpc_url.clone(), entry);
+                retry_interval = MIN_RETRY_INTERVAL;
+                drop(client);
+                wait_for_refresh(&removal, &signal).await;
+            }
+            Err(error) => {
+                connections.record_failure(&rpc_url);
+                if let ReplyError::Status { status: 403, message } = error
+                    && !std::mem::replace(&mut has_logged_refusal, true)
+                {
+                    tracing::warn!(
+                        rpc_url,
+                        reason = message,
+                        "the validator refuses an established connection, so other traffic can delay this worker"
+                    );
                 }
-                Err(error) => {
-                    connections.record_failure(&rpc_url);
-                    (interval, retry_interval) =
-                        (retry_interval, REFRESH_INTERVAL.min(2 * retry_interval));
-                    if let ReplyError::Status { status: 403, message } = error
-                        && !std::mem::replace(&mut has_logged_refusal, true)
-                    {
-                        tracing::warn!(
-                            rpc_url,
-                            reason = message,
-                            "the validator refuses an established connection, so other traffic can delay this worker"
-                        );
-                    }
-                }
+                drop(client);
+                sleep(retry_interval).await;
+                retry_interval = REFRESH_INTERVAL.min(2 * retry_interval);
             }
         }
-        drop(client);
-        sleep(interval).await;
     }
+}
+
+/// Waits until a connection that was just confirmed needs its next probe.
+async fn wait_for_refresh(removal: &CancellationToken, failure_signal: &Notify) {
+    let wait_for_failure = async {
+        tokio::select! {
+            _ = async { tokio::join!(removal.cancelled(), sleep(MIN_RETRY_INTERVAL)) } => {}
+            _ = async { tokio::join!(failure_signal.notified(), sleep(REFRESH_INTERVAL)) } => {}
+        }
+    };
+    let _ = timeout(KEEP_ALIVE_INTERVAL, wait_for_failure).await;
 }
 
 /// Returns `http`, or else a new client, once the validator has confirmed its connection.
@@ -160,12 +178,43 @@ impl ClientFactory {
             return Ok(http.clone());
         }
         let builder = configure_client(1)
-            .pool_idle_timeout(3 * REFRESH_INTERVAL)
+            .pool_idle_timeout(3 * KEEP_ALIVE_INTERVAL)
+            // The probes detect a dead peer.
+            .tcp_keepalive(None)
+            .tcp_keepalive_interval(None)
+            .tcp_keepalive_retries(None)
             .http2_prior_knowledge()
             .http2_initial_connection_window_size(RECEIVE_WINDOW_BYTES)
             .http2_keep_alive_interval(PING_INTERVAL)
             .http2_keep_alive_timeout(PING_TIMEOUT);
         let http = if is_https { builder } else { builder.tls_certs_only([]) }.build()?;
         Ok(entry.insert((Instant::now(), http)).1.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_failure_advances_the_refresh_of_its_connection_and_of_the_others() {
+        for (failed_url, failure_s, expected_s) in
+            [("unknown", 5, 50), ("own", 0, 1), ("own", 5, 5), ("other", 5, 20), ("other", 30, 30)]
+        {
+            let connections = EstablishedConnections::default();
+            let [removal, _] = ["own", "other"].map(|url| {
+                let http = configure_client(1).tls_certs_only([]).build().unwrap();
+                let removal = CancellationToken::new();
+                connections.clients.lock().insert(url.into(), (http, removal.clone().drop_guard()));
+                removal
+            });
+            let start = Instant::now();
+            let record_failure = async {
+                sleep(Duration::from_secs(failure_s)).await;
+                connections.record_failure(failed_url);
+            };
+            tokio::join!(wait_for_refresh(&removal, &connections.failure_signal), record_failure);
+            assert_eq!(start.elapsed().as_secs(), expected_s, "{failed_url} after {failure_s} s");
+        }
     }
 }
