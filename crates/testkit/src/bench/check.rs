@@ -65,7 +65,11 @@ impl Violations {
 
     /// Adds the differences between a batch's payment file and `expected_rows`. Call it after
     /// [`Self::check_batch`], because stuck jobs explain missing payments.
-    pub fn check_payment_file(&mut self, path: &Path, expected_rows: &[ReportRow]) -> Result<()> {
+    pub fn check_payment_file(
+        &mut self,
+        path: Option<&Path>,
+        expected_rows: &[ReportRow],
+    ) -> Result<()> {
         let expected_payments = expected_rows.iter().filter_map(|row| {
             let payout = row.payout.filter(|payout| *payout > Amount::ZERO)?.to_string();
             Some(PaymentRow {
@@ -75,7 +79,8 @@ impl Violations {
             })
         });
         let mut unpaid_rows = HashSet::<_>::from_iter(expected_payments);
-        for row in csv::Reader::from_path(path)?.deserialize::<PaymentRow>() {
+        let reader = path.map(csv::Reader::from_path).transpose()?;
+        for row in reader.into_iter().flat_map(csv::Reader::into_deserialize::<PaymentRow>) {
             self.wrong_payouts += usize::from(!unpaid_rows.remove(&row?));
         }
         if self.stuck_jobs == 0 {
@@ -153,7 +158,7 @@ mod tests {
         ] {
             std::fs::write(&file, format!("job_id,beneficiary,payout\n{lines}")).unwrap();
             let mut violations = Violations::default();
-            violations.check_payment_file(file.path(), &[create_row()]).unwrap();
+            violations.check_payment_file(Some(file.path()), &[create_row()]).unwrap();
             assert_eq!(
                 (violations.wrong_payouts, violations.undelivered_jobs),
                 expected,

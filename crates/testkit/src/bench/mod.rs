@@ -10,6 +10,7 @@ mod jobs;
 pub mod ledger;
 mod network;
 pub mod night;
+mod owner;
 mod phases;
 mod reference;
 pub mod rejoin;

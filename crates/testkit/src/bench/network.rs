@@ -6,7 +6,6 @@ use anyhow::Result;
 use gerdt_client::{BatchError, BatchRequest, Client, Signer, WriteError};
 use gerdt_devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole, ResourceUsage};
 use gerdt_jobs_file::JobList;
-use gerdt_settlement::{ExportRequest, export_with_signer};
 use gerdt_types::{AccountId, BatchNumber, Hash, Parameters, tables::Workers};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,7 +15,7 @@ use std::{
 use tempfile::TempDir;
 use tracing::info;
 
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+pub(super) const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The options that every benchmark on a network takes.
 #[derive(Clone, Debug, clap::Args)]
@@ -117,9 +116,13 @@ impl BenchNetwork {
 
     /// Submits `list` as a new batch that the submitter's watchers verify.
     pub async fn submit_jobs(&self, list: JobList) -> Result<BatchNumber> {
+        self.submit_batch(&self.create_new_request(list)?).await
+    }
+
+    /// Returns the request of a batch with a random name and measured rates.
+    pub(super) fn create_new_request(&self, list: JobList) -> Result<BatchRequest> {
         let rates = self.choose_rates(&list)?;
-        let name = format!("bench-{:016x}", rand::random::<u64>());
-        self.submit_batch(&self.create_request(name, list, rates)).await
+        Ok(self.create_request(format!("bench-{:016x}", rand::random::<u64>()), list, rates))
     }
 
     /// Measures the programs of `list`, as a submission does.
@@ -176,14 +179,9 @@ impl BenchNetwork {
         Ok(())
     }
 
-    /// Exports the payable jobs of a batch of `owner`, and returns the path of the CSV file.
-    pub async fn export_batch(&self, owner: &Signer, number: BatchNumber) -> Result<PathBuf> {
-        let name = self.client.fetch_batch(number).await?.spec.name;
-        let path = self.temporary_directory.path().join(format!("payments-{number}.csv"));
-        let request = ExportRequest::new(&name, "bench", path.clone());
-        export_with_signer(&self.client, owner.get_account(), &|| Ok(owner.clone()), &request)
-            .await?;
-        Ok(path)
+    /// Returns a path that is deleted with the network.
+    pub(super) fn get_temporary_path(&self, name: &str) -> PathBuf {
+        self.temporary_directory.path().join(name)
     }
 
     /// Whether the workers run on this machine.

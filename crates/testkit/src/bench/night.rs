@@ -1,5 +1,7 @@
 //! The main job: settle a batch, and compare the time with the compute floor.
 
+use super::catastrophe::wait_for_creation;
+use super::owner::PaidBatch;
 use super::phases::{measure_phases, write_timeline};
 use super::reference::ReferenceOptions;
 use super::results::{StorageFigures, measure_storage};
@@ -15,7 +17,7 @@ use gerdt_devnet::{DevnetOptions, NodeRole, Signal};
 use gerdt_jobs_file::JobList;
 use gerdt_reference::ReferenceRun;
 use gerdt_types::{
-    Amount, Batch, BatchNumber, JobSpec, ProgramRates,
+    Amount, Batch, JobSpec, ProgramRates,
     tables::{Batches, ProgramCaps},
 };
 use std::{collections::BTreeMap, num::NonZeroUsize, path::PathBuf, time::Duration};
@@ -168,19 +170,18 @@ async fn settle_night(
         settle_burst(network, options, burst, index, &clock)
     });
     let expects_exit = options.network.network.is_some() || options.killed_validators > 0;
-    let (numbers, submission_times_s): (Vec<_>, Vec<_>) = tokio::select! {
+    let (batches, submission_times_s): (Vec<_>, Vec<_>) = tokio::select! {
         result = try_join_all(bursts) => result?.into_iter().unzip(),
         error = network.devnet.wait_for_node_exit(), if !expects_exit => return Err(error),
     };
-    let settled_s = clock.get_elapsed_s();
-    let exports = numbers.iter().map(|&number| network.export_batch(&network.submitter, number));
-    let payment_paths = try_join_all(exports).await?;
+    let settled_s = batches.iter().map(|batch| batch.settled_s).fold(0.0, f64::max);
+    let numbers = Vec::from_iter(batches.iter().map(|batch| batch.number));
     let (elapsed_s, block_interval_s) = (clock.get_elapsed_s(), clock.get_block_interval_s());
     info!("the night took {elapsed_s:.1} s");
 
     let (mut violations, mut jobs) = (Violations::default(), Vec::new());
-    let batches = numbers.iter().zip(&payment_paths);
-    for ((&number, path), expected_rows) in batches.zip(expected_rows.chunks(burst_size)) {
+    for (batch, expected_rows) in batches.iter().zip(expected_rows.chunks(burst_size)) {
+        let (number, path) = (batch.number, batch.payment_path.as_deref());
         violations.check_batch(network, number, expected_rows).await?;
         violations.check_payment_file(path, expected_rows)?;
         jobs.extend(network.client.fetch_jobs(number).await?.value.into_iter().map(|row| row.1));
@@ -232,34 +233,38 @@ async fn settle_night(
     Ok(BenchReport { violations, elapsed_s, figures })
 }
 
-/// Submits burst `index` at its time and waits for it. Returns its batch and submission time.
+/// Settles and pays burst `index` from its time on. Returns its batch and submission time.
 async fn settle_burst(
     network: &BenchNetwork,
     options: &NightOptions,
     burst: JobList,
     index: u32,
     clock: &HeightClock,
-) -> Result<(BatchNumber, f64)> {
+) -> Result<(PaidBatch, f64)> {
     tokio::time::sleep(Duration::from_secs(options.burst_interval.into()) * index).await;
     let start_s = clock.get_elapsed_s();
-    let number = network.submit_jobs(burst).await?;
-    let submission_s = clock.get_elapsed_s() - start_s;
+    let request = network.create_new_request(burst)?;
+    let name = request.name.clone();
     tokio::select! {
-        result = network.wait_for_batch(number) => result.map(|()| (number, submission_s)),
-        Err(error) = kill_validators_at_peak(network, number, options.killed_validators) => Err(error),
+        result = network.settle_request(&network.submitter, request, clock) => {
+            let batch = result?;
+            let submission_s = batch.submitted_s - start_s;
+            Ok((batch, submission_s))
+        }
+        Err(error) = kill_validators_at_peak(network, &name, options.killed_validators) => Err(error),
     }
 }
 
 /// Kills the last `count` validators, which are not the scenario's censors.
-async fn kill_validators_at_peak(
-    network: &BenchNetwork,
-    number: BatchNumber,
-    count: usize,
-) -> Result<()> {
+async fn kill_validators_at_peak(network: &BenchNetwork, name: &str, count: usize) -> Result<()> {
+    if count == 0 {
+        return Ok(());
+    }
+    let number = wait_for_creation(&network.client, network.submitter.get_account(), name).await;
     let validators: Vec<_> = network.devnet.list_nodes(NodeRole::Validator).collect();
     let mut watch = network.client.watch_rows::<Batches>(&number);
     let is_at_peak = |(_, batch): &(_, Batch)| batch.settled_count >= batch.spec.job_count / 4;
-    while count > 0 && !watch.wait_for_update().await?.value.iter().any(is_at_peak) {}
+    while !watch.wait_for_update().await?.value.iter().any(is_at_peak) {}
     for node in validators.iter().rev().take(count) {
         node.send_signal(Signal::KILL);
     }

@@ -193,8 +193,15 @@ fn format_batch_name(seed: u64) -> String {
 }
 
 /// Waits through any outage until `owner` has the batch `name`.
-async fn wait_for_creation(client: &Client, owner: AccountId, name: &str) {
-    while client.find_batch(owner, name).await.is_err() {
+pub(super) async fn wait_for_creation(
+    client: &Client,
+    owner: AccountId,
+    name: &str,
+) -> gerdt_types::BatchNumber {
+    loop {
+        if let Ok(number) = client.find_batch(owner, name).await {
+            return number;
+        }
         tokio::time::sleep(BATCH_POLL_INTERVAL).await;
     }
 }

@@ -3,7 +3,6 @@
 use super::faults::FaultSchedule;
 use super::floor::{Arrival, compute_floor_s};
 use super::owners::{OwnerBatch, prepare_accounts, split_jobs};
-use crate::bench::network::submit_until_decided;
 use crate::bench::phases::{measure_phases, write_timeline};
 use crate::bench::results::{StorageFigures, measure_storage};
 use crate::bench::{BenchNetwork, BenchReport, Distribution, HeightClock, RoleUsage, Violations};
@@ -73,7 +72,7 @@ pub struct OwnerFigures {
     pub arrival_s: f64,
     /// The time from its arrival to its payment file.
     pub wait_s: f64,
-    /// What its plan has projected for the last final payout. Absent if its submission was faster.
+    /// What its plan has projected for the last final payout.
     pub planned_s: Option<f64>,
     /// The parts of `wait_s` that its submission and its export took.
     pub submission_s: f64,
@@ -83,7 +82,7 @@ pub struct OwnerFigures {
 
 struct PaidBatch {
     number: BatchNumber,
-    payment_path: PathBuf,
+    payment_path: Option<PathBuf>,
     figures: OwnerFigures,
 }
 
@@ -145,7 +144,7 @@ impl Night<'_> {
             (Violations::default(), Vec::new(), Vec::new());
         for (paid, batch) in paid_batches.iter().zip(&batches) {
             violations.check_batch(network, paid.number, &batch.expected_rows).await?;
-            violations.check_payment_file(&paid.payment_path, &batch.expected_rows)?;
+            violations.check_payment_file(paid.payment_path.as_deref(), &batch.expected_rows)?;
             for (_, job) in network.client.fetch_jobs(paid.number).await?.value {
                 let final_s =
                     job.settlement.as_ref().map(|settled| clock.get_time_s(settled.height));
@@ -196,28 +195,18 @@ impl Night<'_> {
     ) -> Result<PaidBatch> {
         let (network, arrival_s) = (self.network, batch.arrival_s);
         let request = network.create_request(self.name.clone(), batch.list.clone(), rates.clone());
-        let (client, account) = (network.client.clone(), signer.get_account());
-        let planned_request = request.clone();
         let delay_s = (arrival_s - clock.get_elapsed_s()).max(0.0);
         tokio::time::sleep(Duration::from_secs_f64(delay_s)).await;
-        let plan =
-            tokio::spawn(async move { client.plan_batch(account, &planned_request, None).await });
-        let number =
-            submit_until_decided(&network.client, signer, &request, network.timeout).await?;
-        let submitted_s = clock.get_elapsed_s();
-        network.wait_for_batch(number).await?;
-        let settled_s = clock.get_elapsed_s();
-        let payment_path = network.export_batch(signer, number).await?;
-        let paid_s = clock.get_elapsed_s();
+        let paid = network.settle_request(signer, request, clock).await?;
         let figures = OwnerFigures {
             job_count: batch.list.jobs.len(),
             arrival_s,
-            wait_s: paid_s - arrival_s,
-            planned_s: plan.await?.ok().flatten().map(|plan| plan.duration_s),
-            submission_s: submitted_s - arrival_s,
-            export_s: paid_s - settled_s,
+            wait_s: paid.paid_s - arrival_s,
+            planned_s: paid.planned_s,
+            submission_s: paid.submitted_s - arrival_s,
+            export_s: paid.paid_s - paid.settled_s,
             longest_job_s: batch.longest_job_s,
         };
-        Ok(PaidBatch { number, payment_path, figures })
+        Ok(PaidBatch { number: paid.number, payment_path: paid.payment_path, figures })
     }
 }
