@@ -109,7 +109,7 @@ async fn hold_connection(shared: Weak<SharedState>, factory: Arc<ClientFactory>,
     let (mut retry_interval, mut has_logged_refusal) = (MIN_RETRY_INTERVAL, false);
     // A failed request need not mean a failed connection, so only a failed probe drops `last_http`.
     let mut last_http = None;
-    while let Some(client) = shared.upgrade().map(|shared| Client { shared, outage_policy: None }) {
+    while let Some(client) = shared.upgrade().map(Client::from_shared) {
         let Some(connections) = &client.shared.established else { return };
         match probe_connection(&client, last_http.take(), &factory, &rpc_url).await {
             Ok(http) => {

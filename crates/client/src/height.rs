@@ -169,7 +169,7 @@ impl Client {
         let ((sender, receiver), shared) = (mpsc::sync_channel(1), Arc::downgrade(&self.shared));
         std::thread::spawn(move || {
             for shared in receiver.iter().map_while(|()| shared.upgrade()) {
-                let client = Client { shared, outage_policy: None };
+                let client = Client::from_shared(shared);
                 let result = match client.merge_optional_file() {
                     Ok(()) => Ok(()),
                     Err(MergeError::Io(error) | MergeError::File(error)) => Err(error),

@@ -28,6 +28,7 @@ mod program;
 mod progress;
 mod query;
 mod read;
+mod read_cache;
 mod receipts;
 mod send;
 #[cfg(any(test, feature = "simulation"))]
@@ -120,6 +121,8 @@ pub struct Client {
     shared: Arc<SharedState>,
     /// Present in the clones of a [`WaitingClient`].
     outage_policy: Option<Arc<outage::OutagePolicy>>,
+    /// Present in the result of [`Client::with_read_cache`], and in its clones.
+    read_cache: Option<Arc<Mutex<read_cache::ReadCache>>>,
 }
 
 struct SharedState {
@@ -198,9 +201,13 @@ impl Client {
             timeout,
             retries_refused_reads,
         };
-        let client = Self { shared: Arc::new(shared), outage_policy: None };
+        let client = Self::from_shared(Arc::new(shared));
         client.load_floor()?;
         Ok(client)
+    }
+
+    fn from_shared(shared: Arc<SharedState>) -> Self {
+        Self { shared, outage_policy: None, read_cache: None }
     }
 
     pub fn get_genesis(&self) -> &Genesis {

@@ -128,7 +128,7 @@ impl Drop for WaitingClient {
 impl Client {
     /// Returns a clone whose calls fail in an outage.
     pub(crate) fn without_outage_policy(&self) -> Self {
-        Self { shared: self.shared.clone(), outage_policy: None }
+        Self::from_shared(self.shared.clone())
     }
 
     /// Returns whether `error` is an outage through which this client waits, and if so reports it.

@@ -41,11 +41,19 @@ impl<'a> BlockPoller<'a> {
         ranges: &[KeyRange],
         create_condition: impl FnOnce(Height) -> WaitCondition,
     ) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
+        if self.last_height.is_none()
+            && let Some(page) = self.client.find_cached_page(ranges).await?
+        {
+            self.last_height = Some(page.height);
+            let value = page.ranges.into_iter().map(|range| range.rows).collect();
+            return Ok(Verified { height: page.height, value });
+        }
         let condition = self.last_height.map_or(WaitCondition::None, create_condition);
-        let start = Instant::now();
+        // Each chunk of a bulk write has a poller, so their queries do not refresh the cache.
+        let (client, start) = (self.client.without_read_cache(), Instant::now());
         loop {
             let retry_time = Instant::now() + RETRY_DELAY;
-            let error = match self.client.read_pages(ranges.to_vec(), condition, 0).await {
+            let error = match client.read_pages(ranges.to_vec(), condition, 0).await {
                 Ok(reply) if Some(reply.height) > self.last_height => {
                     self.last_height = Some(reply.height);
                     return Ok(reply);

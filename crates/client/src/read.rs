@@ -3,6 +3,7 @@
 use crate::{
     Client, ClientError, LiveSource, RowSource,
     query::{RETRY_DELAY, WaitCondition},
+    read_cache::count_row_bytes,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use gerdt_types::{
@@ -58,7 +59,7 @@ pub(crate) async fn read_concurrently<T>(
 impl Client {
     /// Returns the height of the latest certified state.
     pub async fn fetch_height(&self) -> Result<Height, ClientError> {
-        Ok(self.query_page(&[], WaitCondition::None).await?.height)
+        Ok(self.read_state_page(&[], WaitCondition::None, 0).await?.height)
     }
 
     /// Returns the value at `key`, or `None` if its absence is proven.
@@ -158,12 +159,12 @@ impl Client {
                 .map(|&index| ranges[index].clone())
                 .collect();
             let unrequested_count = pending.len() - request.len();
-            let page = self.query_complete_page(&request, condition, complete_count).await?;
+            let page = self.read_state_page(&request, condition, complete_count).await?;
             let height = *first_height.get_or_insert(page.height);
             let mut page_bytes = 0;
             for range in page.ranges {
                 let index = pending.pop_front().expect("a page has at most the requested ranges");
-                page_bytes += range.rows.iter().map(|row| row.0.len() + row.1.len()).sum::<usize>();
+                page_bytes += count_row_bytes(&range.rows);
                 rows[index].extend(range.rows);
                 if let Some(resume_key) = range.resume_key {
                     ranges[index].start = resume_key;

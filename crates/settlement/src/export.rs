@@ -43,11 +43,13 @@ pub async fn export_with_signer(
     request: &ExportRequest,
 ) -> Result<ExportSummary, ExportError> {
     let renderer = RunRenderer::new(client.get_genesis(), request)?;
-    Exporter::new(client, owner, load_signer, renderer)?.export_run().await
+    let exporter = Exporter::new(client, owner, load_signer, renderer)?;
+    exporter.export_run(client.find_batch(owner, &request.batch_id).await?).await
 }
 
 pub(crate) struct Exporter<'a> {
-    client: &'a Client,
+    /// It has a read cache of its own.
+    client: Client,
     request: &'a ExportRequest,
     load_signer: SignerLoader<'a>,
     owner: AccountId,
@@ -69,7 +71,7 @@ pub(crate) struct Exporter<'a> {
 impl<'a> Exporter<'a> {
     /// Makes the checks that need no batch.
     pub fn new(
-        client: &'a Client,
+        client: &Client,
         owner: AccountId,
         load_signer: SignerLoader<'a>,
         renderer: RunRenderer<'a>,
@@ -77,7 +79,7 @@ impl<'a> Exporter<'a> {
         let request = renderer.request;
         PaymentOutput::open(&request.output_path)?;
         Ok(Self {
-            client,
+            client: client.without_read_cache().with_read_cache([]),
             request,
             load_signer,
             owner,
@@ -92,8 +94,7 @@ impl<'a> Exporter<'a> {
         })
     }
 
-    pub async fn export_run(mut self) -> Result<ExportSummary, ExportError> {
-        let number = self.client.find_batch(self.owner, &self.request.batch_id).await?;
+    pub async fn export_run(mut self, number: BatchNumber) -> Result<ExportSummary, ExportError> {
         self.write_run(number).await.map_err(|error| match error {
             ExportError::Batch(error @ (BatchError::Read(_) | BatchError::Write(_)))
                 if self.has_sent_change =>
@@ -106,11 +107,12 @@ impl<'a> Exporter<'a> {
 
     /// Reads what is known of batch `number` so far, so that the export has little left to read.
     pub async fn prefetch_history(&mut self, number: BatchNumber) {
-        self.cache.prefetch_history(self.client, self.owner, number).await;
+        self.cache.prefetch_history(&self.client, self.owner, number).await;
     }
 
     async fn write_run(&mut self, number: BatchNumber) -> Result<ExportSummary, ExportError> {
-        let Self { client, request, owner, .. } = *self;
+        let (request, owner) = (self.request, self.owner);
+        let client = &self.client.with_payment_cache(owner, number);
         if self.find_writer().is_none() || !self.send_first_run(number).await? {
             self.wait_for_current_state().await?;
         }
@@ -187,7 +189,7 @@ impl<'a> Exporter<'a> {
     /// of its event has ended, and the ledger refuses a run that has missed an entry or an abort.
     /// Returns whether the run has started. Its receipt is then as good as that of a barrier.
     async fn send_first_run(&mut self, number: BatchNumber) -> Result<bool, ExportError> {
-        let Self { client, request, owner, .. } = *self;
+        let (client, request, owner) = (&self.client.clone(), self.request, self.owner);
         let observed_height = client.get_height();
         let history = self.cache.fetch_history(client, owner, number).await?;
         if history.batches.len() == 1
@@ -223,7 +225,9 @@ impl<'a> Exporter<'a> {
         let indexes = history.list_jobs_to_execute(min_count.get(), is_new_run);
         if !indexes.is_subset(&self.second_opinion.executed_indexes) {
             // That takes the jobs' full time.
-            self.second_opinion.execute_jobs(self.client, &self.cache.jobs, &indexes).await?;
+            self.second_opinion
+                .execute_jobs(&self.client.without_read_cache(), &self.cache.jobs, &indexes)
+                .await?;
             self.sent_files = None;
             self.renderer.reload_details()?;
             self.wait_for_current_state().await?;
@@ -264,7 +268,7 @@ impl<'a> Exporter<'a> {
         }
         let keys = [(history.number, run.sequence)];
         let is_migrated = self.renderer.is_migrated_chain
-            && LiveSource(self.client).get_rows::<MigratedRuns>(&keys).await?[0].is_some();
+            && LiveSource(&self.client).get_rows::<MigratedRuns>(&keys).await?[0].is_some();
         let is_sent = self.sent_sequence == Some(run.sequence) && skipped_count == 0;
         let sent_files = self.sent_files.take().filter(|_| is_sent);
         let mut check_files = |rules| self.check_files_with_rules(history, run, rules);
@@ -408,7 +412,7 @@ impl<'a> Exporter<'a> {
         mut header: PaymentRun,
         chunks: Vec<RunChunk>,
     ) -> Result<Option<PaymentSequence>, ExportError> {
-        let (client, signer) = (self.client, self.load_owner_key()?);
+        let (client, signer) = (&self.client, self.load_owner_key()?);
         client.validate_roles(&signer, &[KeyRole::Submitter]).await?;
         header.needs_approval = client.fetch_key_policy(self.owner).await?.approval_count > 0;
         self.has_sent_change = true;
@@ -423,7 +427,7 @@ impl<'a> Exporter<'a> {
         history: &EventHistory,
         observed_height: Height,
     ) -> Result<Option<Vec<CheckedFile>>, ExportError> {
-        let Self { client, request, .. } = *self;
+        let (client, request) = (&self.client.clone(), self.request);
         // A run of an earlier release may have such an id.
         validate_csv_name(&request.run_id).map_err(ExportError::InvalidRunId)?;
         validate_complete(&client.fetch_batch(history.number).await?)?;
@@ -449,7 +453,7 @@ impl<'a> Exporter<'a> {
         let run = RecordedRun { payments, ..RecordedRun::new(PaymentSequence::MAX, 0, header) };
         let files = self.check_new_run(history, &run);
         if files.is_err()
-            && client
+            && (client.without_read_cache())
                 .fetch_payment_run(self.owner, history.number, &request.run_id)
                 .await?
                 .is_some()

@@ -11,6 +11,7 @@ pub async fn fetch_file_options(
     name: &str,
     event: Option<&EventDeclaration>,
 ) -> Result<JobsFileOptions, BatchError> {
+    let client = &client.with_declaration_cache(owner, name, event);
     let original_digest = match event {
         Some(EventDeclaration::RetryOf(original)) => fetch_digest(client, owner, original).await?,
         _ => None,

@@ -222,13 +222,14 @@ async fn attempt_night(
         Err(ExportError::InvalidRequest(reason))?;
     }
     let (jobs, mut has_run, mut saved_number) = (&submission.request.jobs, false, None);
-    match client.find_batch(owner, &export.batch_id).await {
+    let reader = &client.with_submission_cache(&submission.signer, &submission.request);
+    match reader.find_batch(owner, &export.batch_id).await {
         Err(BatchError::UnknownBatch { .. }) => validate_payer_count(jobs)?,
         number => {
             let number = number.map_err(ExportError::from)?;
-            has_run = client.fetch_payment_run(owner, number, &export.run_id).await?.is_some();
+            has_run = reader.fetch_payment_run(owner, number, &export.run_id).await?.is_some();
             // A submission refuses an aborted batch, whose run or released jobs must still be paid.
-            let batch = client.fetch_batch(number).await?;
+            let batch = reader.fetch_batch(number).await?;
             let is_submitted =
                 (has_run || batch.is_aborted()) && batch.spec.jobs_digest == hash_jobs(jobs);
             saved_number = is_submitted.then_some(number);
@@ -237,7 +238,7 @@ async fn attempt_night(
     if !has_run {
         // These would otherwise appear only in the morning.
         validate_csv_name(&export.run_id).map_err(ExportError::InvalidRunId)?;
-        export.validate_date(client.fetch_timestamp_s().await?)?;
+        export.validate_date(reader.fetch_timestamp_s().await?)?;
         exporter.renderer.validate_vacant_paths(jobs).map_err(ExportError::from)?;
         let missing =
             exporter.renderer.apply_rules(DetailRules::Current)?.list_missing_accounts(jobs)?;
@@ -250,12 +251,12 @@ async fn attempt_night(
     }
     let number = match saved_number {
         Some(number) => {
-            let validity = client.validate_saved_options(number, &submission.request).await;
+            let validity = reader.validate_saved_options(number, &submission.request).await;
             validity.map(|()| number).map_err(SubmissionError::from)?
         }
         None => {
             submission
-                .submit_within_fee_limit(client, true, |event| {
+                .submit_within_fee_limit(reader, true, |event| {
                     on_event(SettleEvent::Submission(event))
                 })
                 .await?
@@ -264,7 +265,7 @@ async fn attempt_night(
     };
     let mut deadline = Timestamp::MAX;
     if let Some(cutoff) = request.cutoff {
-        let time = fetch_cutoff_time(client, number, cutoff).await?;
+        let time = fetch_cutoff_time(reader, number, cutoff).await?;
         on_event(SettleEvent::Cutoff(&time));
         deadline = time.timestamp();
         client.set_deadline(deadline);
@@ -278,7 +279,7 @@ async fn attempt_night(
     }
     on_event(SettleEvent::Exporting);
     exporter.renderer.reload_details()?;
-    let export = exporter.export_run().await?;
+    let export = exporter.export_run(number).await?;
     let omissions = export.describe_omissions();
     let outcome = match (export.files.is_empty(), omissions) {
         (false, None) => SettleOutcome::Complete,

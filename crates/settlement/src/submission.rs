@@ -1,8 +1,8 @@
 //! The steps from loaded jobs to a complete batch.
 
 use gerdt_client::{
-    BatchError, BatchPlan, BatchRequest, Client, Signer, SubmittedBatch, TransferError, UploadPlan,
-    UploadProgress,
+    BatchError, BatchPlan, BatchRequest, Client, PlannedRequest, Signer, SubmittedBatch,
+    TransferError, UploadPlan, UploadProgress,
 };
 use gerdt_types::{Amount, KeyRole};
 use gerdt_vm::SharedData;
@@ -41,7 +41,9 @@ pub enum SubmissionError {
 impl Submission {
     /// Makes every check and spends nothing. Returns the plan of the jobs that the ledger lacks.
     pub async fn plan_jobs(&self, client: &Client) -> Result<Option<BatchPlan>, SubmissionError> {
-        match self.plan_new_batch(client, self.plan_upload(client).await?.as_ref()).await? {
+        let upload = self.plan_upload(client).await?;
+        let client = &client.with_submission_cache(&self.signer, &self.request);
+        match self.plan_new_batch(client, upload.as_ref()).await?.plan {
             None => Ok(client.plan_missing_jobs(self.signer.get_account(), &self.request).await?),
             plan => Ok(plan),
         }
@@ -64,26 +66,40 @@ impl Submission {
         mut on_event: impl FnMut(SubmissionEvent),
     ) -> Result<SubmittedBatch, SubmissionError> {
         let Self { signer, request, allows_late_close, .. } = self;
+        let (transfer_client, client) =
+            (&client.without_read_cache(), &client.with_submission_cache(signer, request));
         client.validate_roles(signer, &[KeyRole::Submitter]).await?;
-        let upload = self.plan_upload(client).await?;
-        let plan = self.plan_new_batch(client, upload.as_ref()).await?;
-        if let Some(plan) = &plan {
+        let upload = self.plan_upload(transfer_client).await?;
+        let planned = self.plan_new_batch(client, upload.as_ref()).await?;
+        if let Some(plan) = &planned.plan {
             on_event(SubmissionEvent::Planned(plan));
             let export_fees = if includes_export { plan.funds.export_fees.0 } else { 0 };
             let fees = Amount(plan.funds.total_fees.0.saturating_add(export_fees));
             client.validate_key_fees(signer, fees).await?;
         }
-        match plan {
+        match &planned.plan {
             _ if *allows_late_close => {}
             Some(plan) => plan.validate_close()?,
             None => client.validate_resumed_close(signer.get_account(), request).await?,
         }
-        if let Some(upload) = upload {
+        if let Some(upload) = &upload {
             let on_progress = |progress| on_event(SubmissionEvent::UploadingData(progress));
-            client.upload_planned_data(signer, &upload, on_progress).await?;
+            transfer_client.upload_planned_data(signer, upload, on_progress).await?;
         }
         let on_progress = |job_count| on_event(SubmissionEvent::Saved { job_count });
-        Ok(client.submit_checked_batch(signer, request, *allows_late_close, on_progress).await?)
+        // An upload can take hours, so the checks are repeated after it.
+        Ok(match upload {
+            Some(_) => {
+                client
+                    .submit_checked_batch(signer, request, *allows_late_close, on_progress)
+                    .await?
+            }
+            None => {
+                client
+                    .submit_planned_batch(signer, planned, *allows_late_close, on_progress)
+                    .await?
+            }
+        })
     }
 
     /// Returns whether the data file, or a file of the dataset, starts like the file at `path`.
@@ -113,12 +129,12 @@ impl Submission {
         &self,
         client: &Client,
         upload: Option<&UploadPlan>,
-    ) -> Result<Option<BatchPlan>, BatchError> {
+    ) -> Result<PlannedRequest<'_>, BatchError> {
         let account = self.signer.get_account();
-        let plan = client.plan_batch(account, &self.request, upload).await?;
-        if plan.is_none() && self.has_stated_rate {
+        let planned = client.plan_request(account, &self.request, upload).await?;
+        if planned.plan.is_none() && self.has_stated_rate {
             client.validate_saved_rates(account, &self.request).await?;
         }
-        Ok(plan)
+        Ok(planned)
     }
 }

@@ -1,13 +1,15 @@
 //! The workers and funds that are available to a batch.
 
 use super::{BatchError, BatchRequest};
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, decode_rows};
 use futures::future::try_join_all;
-use gerdt_types::tables::{AccountWorkers, DefaultOwners, Programs, WorkerStates, Workers};
-use gerdt_types::{AccountId, Role, Worker, WorkerId, WorkerState, hash_program};
+use gerdt_types::tables::{
+    AccountWorkers, DefaultOwners, KeyPart, Programs, Table, WorkerStates, Workers,
+};
+use gerdt_types::{AccountId, Role, Worker, WorkerState, hash_program};
 use gerdt_types::{get_max_machine_version, tables::ActiveProtocolVersion};
 use gerdt_vm::{MachineVersion, Program};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What a verifier has to check jobs with.
 #[derive(Clone, Copy, Debug)]
@@ -73,8 +75,8 @@ impl Client {
         let latest = get_max_machine_version(
             protocol_version.unwrap_or(self.get_genesis().protocol_version),
         );
-        let hashes = BTreeSet::from_iter(request.jobs.iter().map(|job| job.program));
-        let records = self.get_rows::<Programs>(&Vec::from_iter(hashes.iter().copied())).await?;
+        let hashes = request.list_program_hashes();
+        let records = self.get_rows::<Programs>(&hashes).await?;
         let commitments = hashes.into_iter().zip(records.value).filter_map(|(hash, record)| {
             record.map(|record| record.commitment).or_else(|| {
                 let elf = request.programs.iter().find(|elf| hash_program(elf) == hash)?;
@@ -88,18 +90,23 @@ impl Client {
         } as u32)
     }
 
-    /// Pairs each of `workers` with its state.
-    async fn fetch_worker_states(
+    /// Returns the workers whose ids start with one of `prefixes`, each with its state.
+    async fn fetch_workers(
         &self,
-        workers: impl Iterator<Item = (WorkerId, Worker)>,
+        prefixes: &[impl KeyPart],
     ) -> Result<Vec<(Worker, WorkerState)>, ClientError> {
-        let (ids, workers): (Vec<_>, Vec<_>) = workers.unzip();
-        let states = self.get_rows::<WorkerStates>(&ids).await?.value.into_iter();
-        let create_default = || WorkerState { machine_version: 1, ..WorkerState::default() };
-        Ok(workers
-            .into_iter()
-            .zip(states.map(|state| state.unwrap_or_else(create_default)))
-            .collect())
+        let ranges = prefixes.iter().flat_map(|prefix| {
+            [Workers::get_prefix_range(prefix), WorkerStates::get_prefix_range(prefix)]
+        });
+        let mut workers = Vec::new();
+        for rows in self.read_live_ranges(ranges.collect()).await?.value.chunks(2) {
+            let mut states = BTreeMap::from_iter(decode_rows::<WorkerStates>(&rows[1])?);
+            let create_default = || WorkerState { machine_version: 1, ..WorkerState::default() };
+            for (id, worker) in decode_rows::<Workers>(&rows[0])? {
+                workers.push((worker, states.remove(&id).unwrap_or_else(create_default)));
+            }
+        }
+        Ok(workers)
     }
 
     pub(super) async fn fetch_verifier_capacity(
@@ -109,9 +116,7 @@ impl Client {
     ) -> Result<VerifierCapacity, ClientError> {
         let rows = self.scan_rows::<AccountWorkers>(&verifier).await?;
         let ids = Vec::from_iter(rows.value.into_iter().map(|((_, _, worker), ())| worker));
-        let records = self.get_rows::<Workers>(&ids).await?.value;
-        let workers = ids.into_iter().zip(records).filter_map(|(id, record)| Some((id, record?)));
-        let workers = self.fetch_worker_states(workers).await?;
+        let workers = self.fetch_workers(&ids).await?;
         Ok(VerifierCapacity {
             core_count: count_cores(&workers, Role::Watcher, machine_version),
             max_machine_version: find_max_version(&workers, Role::Watcher),
@@ -134,18 +139,13 @@ impl Client {
         verifiers: &[AccountId],
         machine_version: u32,
     ) -> Result<ExecutorCapacity, ClientError> {
-        let (workers, row) = tokio::try_join!(
-            self.scan_rows::<Workers>(&()),
-            self.get_row::<DefaultOwners>(&owner)
-        )?;
-        let independent = workers.value.into_iter().filter(|(_, worker)| {
-            worker.role == Role::Executor && !verifiers.contains(&worker.account)
-        });
-
+        let (mut workers, row) =
+            tokio::try_join!(self.fetch_workers(&[()]), self.get_row::<DefaultOwners>(&owner))?;
         let is_default_owner = self.get_genesis().is_default_owner(&owner, row.value);
-        let mut workers = self.fetch_worker_states(independent).await?;
-        workers.retain(|(_, state)| {
-            state.owners.contains(&owner) || (state.owners.is_empty() && is_default_owner)
+        workers.retain(|(worker, state)| {
+            worker.role == Role::Executor
+                && !verifiers.contains(&worker.account)
+                && (state.owners.contains(&owner) || (state.owners.is_empty() && is_default_owner))
         });
         Ok(ExecutorCapacity {
             accounts: workers.iter().map(|(worker, _)| worker.account).collect(),

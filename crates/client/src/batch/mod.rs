@@ -1,6 +1,7 @@
 //! Batches: submission, progress, reports and job details.
 
 mod abort;
+mod cached_ranges;
 mod cancel;
 mod capacity;
 mod funds;
@@ -26,7 +27,7 @@ pub use outcomes::OutcomeCounts;
 pub use plan::{BatchPlan, Bottleneck, LateClose, PlannedRate};
 pub use report::{ReportRow, create_report};
 pub use state::SubmissionState;
-pub use submit::{BatchRequest, SubmittedBatch};
+pub use submit::{BatchRequest, PlannedRequest, SubmittedBatch};
 pub use timeline::TimelineEntry;
 pub use waiting::WaitReason;
 

@@ -1,6 +1,8 @@
 //! What a batch will cost and how long it will take, before anything is spent.
 
-use super::{BatchError, BatchRequest, FundsEstimate, pricing::Pricing, validate_complete};
+use super::{
+    BatchError, BatchRequest, FundsEstimate, PlannedRequest, pricing::Pricing, validate_complete,
+};
 use crate::Client;
 use gerdt_types::Backlog;
 use gerdt_types::late_close::MAX_UNCONFIRMED_CLOSE_S;
@@ -148,7 +150,8 @@ fn list_planned_rates<'a>(
     jobs: impl Iterator<Item = &'a JobSpec>,
 ) -> Vec<PlannedRate> {
     let default_rate = pricing.parameters.compute_default_rate();
-    let programs = std::collections::BTreeSet::from_iter(jobs.map(|job| job.program));
+    let mut programs = std::collections::BTreeSet::new();
+    programs.extend(jobs.map(|job| job.program));
     Vec::from_iter(programs.into_iter().map(|program| {
         let rates = pricing.get_rates(&program);
         let [rate, cap] = [rates.declared, rates.cap].map(|rate| rate.unwrap_or(default_rate));
@@ -207,9 +210,21 @@ impl Client {
         request: &BatchRequest,
         upload: Option<&crate::UploadPlan>,
     ) -> Result<Option<BatchPlan>, BatchError> {
+        Ok(self.plan_request(account, request, upload).await?.plan)
+    }
+
+    /// Like [`Client::plan_batch`]. [`Client::submit_planned_batch`] takes its result.
+    pub async fn plan_request<'a>(
+        &self,
+        account: AccountId,
+        request: &'a BatchRequest,
+        upload: Option<&crate::UploadPlan>,
+    ) -> Result<PlannedRequest<'a>, BatchError> {
         let machine_version = self.fetch_machine_version(request).await?;
-        let estimate_funds = self.validate_submission(account, request, upload);
-        self.project_jobs(account, request, machine_version, estimate_funds).await
+        let spec = request.create_spec().map_err(BatchError::InvalidBatch)?;
+        let estimate_funds = self.validate_accounts(account, request, &spec, upload);
+        let plan = self.project_jobs(account, request, machine_version, estimate_funds).await?;
+        Ok(PlannedRequest { request, spec, plan })
     }
 
     /// Projects the jobs that the existing batch of `request` lacks, after [`Client::plan_batch`]

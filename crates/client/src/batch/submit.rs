@@ -1,7 +1,8 @@
 //! Batch submission. Each step starts from the ledger's state, so an interrupted submission resumes.
 
+use super::cached_ranges::list_batch_ranges;
 use super::order::{list_missing_ranges, plan_index_ranges};
-use super::{BatchError, FundsEstimate, validate_complete};
+use super::{BatchError, BatchPlan, FundsEstimate, validate_complete};
 use crate::{Client, EventDeclaration, Signer};
 use futures::future::try_join_all;
 use gerdt_types::tables::RetiredCommitments;
@@ -16,7 +17,7 @@ use gerdt_vm::MACHINE_VERSION;
 use gerdt_vm::MachineVersion;
 use serde::Serialize;
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, BTreeSet},
     sync::OnceLock,
 };
 
@@ -40,6 +41,25 @@ pub struct BatchRequest {
     pub event: Option<EventDeclaration>,
 }
 
+/// A request that has passed the checks of [`Client::plan_request`].
+pub struct PlannedRequest<'a> {
+    pub(super) request: &'a BatchRequest,
+    pub(super) spec: BatchSpec,
+    /// Absent if the batch exists already.
+    pub plan: Option<BatchPlan>,
+}
+
+/// What the checks before a submission have found.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    /// The batch does not exist, and may be created.
+    New,
+    /// It exists, and is that of the request.
+    Checked,
+    /// A batch with its name exists.
+    Unchecked,
+}
+
 /// A batch whose jobs are all in final blocks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct SubmittedBatch {
@@ -54,13 +74,17 @@ pub struct SubmittedBatch {
 
 impl BatchRequest {
     /// Validates the request and returns what identifies it on the ledger.
-    fn create_spec(&self) -> Result<BatchSpec, String> {
+    pub(super) fn create_spec(&self) -> Result<BatchSpec, String> {
         let job_count = self.jobs.len();
         if !(1..=MAX_BATCH_JOB_COUNT as usize).contains(&job_count) {
             return Err(format!("it has {job_count} jobs, expected 1 to {MAX_BATCH_JOB_COUNT}"));
         }
-        let mut names = HashSet::with_capacity(job_count);
-        if let Some(job) = self.jobs.iter().find(|job| !names.insert(&job.name)) {
+        let find_repeated_job = || {
+            let mut names = hashbrown::HashSet::with_capacity(job_count);
+            self.jobs.iter().find(|job| !names.insert(&job.name))
+        };
+        let (repeated_job, jobs_digest) = rayon::join(find_repeated_job, || hash_jobs(&self.jobs));
+        if let Some(job) = repeated_job {
             return Err(format!("job {:?} occurs twice", job.name));
         }
         validate_name("batch id", &self.name)
@@ -90,9 +114,15 @@ impl BatchRequest {
             machine_version: MachineVersion::V1 as u32,
             job_count: job_count as u32,
             total_limit,
-            jobs_digest: hash_jobs(&self.jobs),
+            jobs_digest,
             verifiers,
         })
+    }
+
+    /// Returns the distinct programs of the jobs.
+    pub(super) fn list_program_hashes(&self) -> Vec<Hash> {
+        let groups = self.jobs.chunk_by(|left, right| left.program == right.program);
+        Vec::from_iter(BTreeSet::from_iter(groups.map(|jobs| jobs[0].program)))
     }
 }
 
@@ -120,28 +150,69 @@ impl Client {
         on_progress: impl FnMut(u32),
     ) -> Result<SubmittedBatch, BatchError> {
         let spec = request.create_spec().map_err(BatchError::InvalidBatch)?;
-        let number = match self.find_batch(signer.get_account(), &spec.name).await {
+        let (client, account) = (self.with_submission_cache(signer, request), signer.get_account());
+        let verdict = match client.find_batch(account, &spec.name).await {
             Err(BatchError::UnknownBatch { .. }) => {
-                self.create_batch(signer, request, &spec).await?
+                let estimate = client.validate_accounts(account, request, &spec, None).await?;
+                if estimate.is_some() { Verdict::New } else { Verdict::Checked }
             }
-            result => result?,
+            number => number.map(|_| Verdict::Unchecked)?,
         };
-        (self.complete_batch(signer, number, request, spec, allows_late_close, on_progress).await)
-            .map_err(|error| error.with_saved_write(CREATED_BATCH))
+        client.save_batch(signer, request, spec, verdict, allows_late_close, on_progress).await
     }
 
-    /// Adds the event and the jobs of `request` that the existing batch `number` lacks.
+    /// Like [`Client::submit_checked_batch`], without the checks that the signer's account has just passed.
+    pub async fn submit_planned_batch(
+        &self,
+        signer: &Signer,
+        PlannedRequest { request, spec, plan }: PlannedRequest<'_>,
+        allows_late_close: bool,
+        on_progress: impl FnMut(u32),
+    ) -> Result<SubmittedBatch, BatchError> {
+        let client = self.with_submission_cache(signer, request);
+        let verdict = if plan.is_some() { Verdict::New } else { Verdict::Checked };
+        client.save_batch(signer, request, spec, verdict, allows_late_close, on_progress).await
+    }
+
+    /// Creates and completes the batch. Every check precedes it, because a batch that cannot be completed
+    /// would keep its escrow.
+    async fn save_batch(
+        &self,
+        signer: &Signer,
+        request: &BatchRequest,
+        spec: BatchSpec,
+        verdict: Verdict,
+        allows_late_close: bool,
+        on_progress: impl FnMut(u32),
+    ) -> Result<SubmittedBatch, BatchError> {
+        let number = match verdict {
+            Verdict::New => self.create_batch(signer, request, &spec).await?,
+            _ => self.find_batch(signer.get_account(), &spec.name).await?,
+        };
+        let client = self.with_read_cache(list_batch_ranges(signer.get_account(), number));
+        let completion = async {
+            let batch = client.fetch_batch(number).await?;
+            // A concurrent command may have created or withdrawn it since the checks.
+            if verdict != Verdict::Checked || batch.termination.is_some() {
+                client.validate_existing_batch(number, &batch, &spec).await?;
+            }
+            client
+                .complete_batch(signer, number, request, batch, allows_late_close, on_progress)
+                .await
+        };
+        completion.await.map_err(|error| error.with_saved_write(CREATED_BATCH))
+    }
+
+    /// Adds the event and the jobs of `request` that its existing `batch` lacks.
     async fn complete_batch(
         &self,
         signer: &Signer,
         number: BatchNumber,
         request: &BatchRequest,
-        spec: BatchSpec,
+        batch: Batch,
         allows_late_close: bool,
         mut on_progress: impl FnMut(u32),
     ) -> Result<SubmittedBatch, BatchError> {
-        let batch = self.fetch_batch(number).await?;
-        self.validate_existing_batch(number, &batch, &spec).await?;
         self.declare_submitted_event(signer, number, request).await?;
         if validate_complete(&batch).is_err() {
             let result = self
@@ -153,8 +224,8 @@ impl Client {
                     &mut on_progress,
                 )
                 .await;
-            // A concurrent cancellation fails the above, and an aborted job counts as settled.
-            if result.is_ok() && self.fetch_batch(number).await?.settled_count > 0 {
+            // A concurrent cancellation fails the above, but an abort does not.
+            if result.is_ok() && self.fetch_batch(number).await?.termination.is_some() {
                 self.validate_not_withdrawn(number).await?;
             } else if matches!(&result, Err(BatchError::Write(error)) if error.get_refusal().is_some())
                 && let Err(error @ BatchError::Withdrawn { .. }) =
@@ -164,9 +235,9 @@ impl Client {
             }
             result?;
         }
-        let BatchSpec { name: batch_id, job_count, total_limit, .. } = spec;
+        let BatchSpec { name: batch_id, job_count, total_limit, machine_version, .. } = batch.spec;
         on_progress(job_count);
-        let (height, machine_version) = (self.get_height(), batch.spec.machine_version);
+        let height = self.get_height();
         Ok(SubmittedBatch { batch_id, number, job_count, total_limit, height, machine_version })
     }
 
@@ -182,7 +253,7 @@ impl Client {
         self.validate_accounts(account, request, &spec, upload).await
     }
 
-    async fn validate_accounts(
+    pub(super) async fn validate_accounts(
         &self,
         account: AccountId,
         request: &BatchRequest,
@@ -283,19 +354,14 @@ impl Client {
         Ok(())
     }
 
-    /// Makes every check before `CreateBatch`, because a batch that cannot be completed would
-    /// keep its escrow.
     async fn create_batch(
         &self,
         signer: &Signer,
         request: &BatchRequest,
         spec: &BatchSpec,
     ) -> Result<BatchNumber, BatchError> {
-        if self.validate_accounts(signer.get_account(), request, spec, None).await?.is_none() {
-            return self.find_batch(signer.get_account(), &spec.name).await;
-        }
         try_join_all(request.programs.iter().map(|elf| self.upload_program(signer, elf))).await?;
-        let version = self.validate_jobs(&request.jobs).await?;
+        let version = self.validate_jobs(request).await?;
         let new_spec = BatchSpec { machine_version: version, ..spec.clone() };
         let action = match !request.rates.is_empty() {
             true => Action::CreateRatedBatch { spec: new_spec, rates: request.rates.clone() },
@@ -309,10 +375,10 @@ impl Client {
         })
     }
 
-    /// Returns the machine version of the stored programs of `jobs`.
-    async fn validate_jobs(&self, jobs: &[JobSpec]) -> Result<u32, BatchError> {
+    /// Returns the machine version of the stored programs of `request`.
+    async fn validate_jobs(&self, request: &BatchRequest) -> Result<u32, BatchError> {
         let mut version = MachineVersion::V1;
-        let programs = Vec::from_iter(jobs.iter().map(|job| job.program).collect::<HashSet<_>>());
+        let (jobs, programs) = (&request.jobs, request.list_program_hashes());
         let records = self.get_rows::<Programs>(&programs).await?.value;
         let latest_keys =
             Vec::from_iter(programs.iter().map(|&program| (program, MACHINE_VERSION)));

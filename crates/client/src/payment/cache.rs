@@ -22,11 +22,10 @@ impl HistoryCache {
         owner: AccountId,
         number: BatchNumber,
     ) -> Result<EventHistory, ClientError> {
+        let client = &client.with_payment_cache(owner, number);
         let source = &mut LiveSource(client);
-        let (mut reader, batch) = tokio::try_join!(
-            LogReader::open(source, client.get_chain_id(), owner),
-            client.fetch_batch(number)
-        )?;
+        let mut reader = LogReader::open(source, client.get_chain_id(), owner).await?;
+        let batch = client.fetch_batch(number).await?;
         let mut previous = self.history.take();
         if self.jobs.len() == batch.spec.job_count as usize {
             let open_jobs = self.jobs.iter().filter(|(_, (_, job))| !job.has_ended());

@@ -11,6 +11,7 @@ use gerdt_types::{
     hash_jobs, hash_name, normalize_id,
     tables::{FormerEventNames, JobSpecs},
 };
+use rayon::prelude::*;
 use std::collections::HashSet;
 
 /// Stands for a batch that is not submitted yet, and is therefore newer than every other.
@@ -155,7 +156,8 @@ impl Client {
             Some(_) => return Err(PaymentError::EventConflict(request.name.clone()).into()),
             None => validate_move(&reader.read_event(batch).await?, batch, &event, &[])?,
         }
-        self.read_joined_event(&mut reader, &event, &list_requested_jobs(request)).await?;
+        let jobs = event.get_original().map_or_else(Vec::new, |_| list_requested_jobs(request));
+        self.read_joined_event(&mut reader, &event, &jobs).await?;
         Ok(Some((reader.sequence, event)))
     }
 
@@ -182,7 +184,10 @@ impl Client {
         owner: AccountId,
         request: &BatchRequest,
     ) -> Result<(), BatchError> {
-        let (source, jobs) = (&mut LiveSource(self), list_requested_jobs(request));
+        let source = &mut LiveSource(self);
+        // A named event is checked without its jobs.
+        let is_named = matches!(request.event, Some(EventDeclaration::Event(_)));
+        let jobs = if is_named { Vec::new() } else { list_requested_jobs(request) };
         let mut reader = LogReader::open(source, self.get_chain_id(), owner).await?;
         let (mut batches, mut batch) = (EventBatches::new(), BatchHistory::default());
         if let Some(declaration) = &request.event {
@@ -269,5 +274,6 @@ impl Client {
 }
 
 fn list_requested_jobs(request: &BatchRequest) -> Vec<JobFacts> {
-    (0..).zip(&request.jobs).map(|(index, spec)| JobFacts::new(index, spec, None)).collect()
+    let jobs = request.jobs.par_iter().enumerate();
+    jobs.map(|(index, spec)| JobFacts::new(index as u32, spec, None)).collect()
 }

@@ -54,7 +54,8 @@ impl Client {
         owner: AccountId,
         number: BatchNumber,
     ) -> Result<EventHistory, ClientError> {
-        let source = &mut LiveSource(self);
+        let client = self.with_payment_cache(owner, number);
+        let source = &mut LiveSource(&client);
         let mut reader = LogReader::open(source, self.get_chain_id(), owner).await?;
         let jobs = create_job_facts(&reader.read_jobs(number).await?);
         reader.read_history(number, jobs).await
@@ -114,7 +115,6 @@ impl Client {
 
     /// Returns the Unix time of the latest certified header, which no single clock decides.
     pub async fn fetch_timestamp_s(&self) -> Result<u64, ClientError> {
-        let headers = self.query_page(&[], WaitCondition::None).await?.reply.finality.headers;
-        Ok(headers.last().expect("a verified proof has a header").timestamp_ms / 1000)
+        Ok(self.read_state_page(&[], WaitCondition::None, 0).await?.timestamp_ms / 1000)
     }
 }

@@ -30,6 +30,7 @@ mod payout_units;
 mod policies;
 mod proofs;
 mod random_declarations;
+mod read_cache;
 mod receipts;
 mod run_files;
 mod saved_writes;
