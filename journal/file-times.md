@@ -63,3 +63,4 @@ The runtime gets the steps from a new call of the machine, `0x4703`. They are pa
 The monotonic clocks use the same counter. Had they counted only sleeps, a model that computes and then sleeps until a deadline would have added its computing twice. Processor time stays 0.
 
 **Cost.** A model that prints its elapsed time now prints more than 0, so its result root differs from machine 4's. That holds for the log of SFINCS, whose other files are unchanged.
+Each write and each read of a clock leaves translated code once more. A million `pwrite`s of 8 bytes take 0.81 s instead of 0.57, and a million reads of the clock 0.68 instead of 0.49. [Real models](machine-5.md#real-models) show no difference.

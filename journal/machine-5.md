@@ -76,7 +76,7 @@ Reading that length from the library's registers would hold for one build of it,
 ## Real models
 
 Each has unchanged sources, and was built by the SDK of the release that ran it. SFINCS has binary output, and was linked without netCDF's C library. The inputs are synthetic.
-Both machines needed only `--output-file` and a default payout, and gave the same result root, before [the clock moved](file-times.md) by a second. Nothing was timed.
+Both machines needed only `--output-file` and a default payout, and gave the same result root, before [the clock moved](file-times.md) by a second.
 
 | Model | Steps with 0.6.0 | On machine 5 |
 |---|--:|--:|
@@ -85,6 +85,18 @@ Both machines needed only `--output-file` and a default payout, and gave the sam
 | The same, Roe solver | 3,543,192,911 | 8,614 fewer |
 | The same, diffusive solver | 2,201,402,581 | 2,904 fewer |
 | SFINCS, 14,400 cells | 15,325,079,477 | 527,697 more |
+
+**Machine 5 is as fast as machine 4.** These are CPU times of `gerdt vm run` over those of 0.6.0, for the same binary and other synthetic inputs. The three builds ran at the same time on one pinned processor of a busy host.
+
+| Program | Runs | Before [the clock counted steps](file-times.md#computing) | After |
+|---|---|--:|--:|
+| SWMM, about 19 billion steps | 7 inputs | 0.98 (0.91 to 1.06) | 1.00 (0.92 to 1.09) |
+| LISFLOOD-FP, acceleration solver, about 11 billion | 7 inputs | 0.99 (0.93 to 1.04) | 0.99 (0.95 to 1.01) |
+| SFINCS, 64 billion | 1 input, 3 times | 0.99 (0.98 to 1.00) | 0.99 (0.98 to 1.00) |
+| The 20 programs of `gerdt bench vm` | 3 seeds | 1.00 (0.99 to 1.02) | 1.00 (0.99 to 1.02) |
+
+**Wrong guess.** On its first input SWMM was 5 to 7% slower in each of three runs, which we took for a regression. Six other inputs showed as much in both directions.
+The steps are equal within 0.001%, so we suppose that the profiler's samples fall on other instructions, and select another translation.
 
 A Rust model that uses `/tmp`, listings, `canonicalize`, file times and a `BufReader` printed and paid what it does under qemu-user, and failed on a truncated file.
 
