@@ -20,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(50);
 /// Replaces it once any connection has failed, because an outage may have closed the idle ones too.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(20);
-/// Doubles with each failure, up to [`REFRESH_INTERVAL`].
+/// Doubles with each failure, up to [`get_max_retry_interval`].
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// An established connection with a request sends a ping after this time without a frame.
 const PING_INTERVAL: Duration = Duration::from_secs(2);
@@ -123,6 +123,7 @@ async fn hold_connection(shared: Weak<SharedState>, factory: Arc<ClientFactory>,
             }
             Err(error) => {
                 connections.record_failure(&rpc_url);
+                let max_retry_interval = get_max_retry_interval(&error);
                 if let ReplyError::Status { status: 403, message } = error
                     && !std::mem::replace(&mut has_logged_refusal, true)
                 {
@@ -134,9 +135,18 @@ async fn hold_connection(shared: Weak<SharedState>, factory: Arc<ClientFactory>,
                 }
                 drop(client);
                 sleep(retry_interval).await;
-                retry_interval = REFRESH_INTERVAL.min(2 * retry_interval);
+                retry_interval = max_retry_interval.min(2 * retry_interval);
             }
         }
+    }
+}
+
+/// Each attempt costs a handshake, so the workers beyond a validator's limit must not try more often
+/// than the others refresh.
+fn get_max_retry_interval(error: &ReplyError) -> Duration {
+    match error {
+        ReplyError::Status { status: 403, .. } => KEEP_ALIVE_INTERVAL,
+        _ => REFRESH_INTERVAL,
     }
 }
 

@@ -242,7 +242,10 @@ impl Connection {
         drop(state);
         let identity = self.authenticate(header).map_err(|error| error.to_string())?;
         let reason = "keys with as much funds per connection hold all established connections";
-        self.state.lock().is_established.then_some(identity).ok_or_else(|| reason.to_owned())
+        let mut state = self.state.lock();
+        // A refused connection has no further request, so it must not compete for a slot again.
+        state.identity = state.is_established.then_some(identity);
+        state.identity.ok_or_else(|| reason.to_owned())
     }
 
     /// Returns a wait for the turn of the connection's present identity.

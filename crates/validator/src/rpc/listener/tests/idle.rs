@@ -10,11 +10,11 @@ async fn skip_time(duration: Duration) {
     tokio::time::resume();
 }
 
-#[tokio::test]
-async fn a_silent_established_connection_is_checked_once_a_minute_until_its_timeout() {
-    let (store, genesis, read_count) =
+/// Returns the server's address, and the count of its checks of credentials.
+fn start_counting_server(max_connection_count: usize) -> (std::net::SocketAddr, Arc<AtomicUsize>) {
+    let (store, genesis, check_count) =
         (create_store(), create_genesis(), Arc::new(AtomicUsize::new(0)));
-    let (operator_key, counter) = (genesis.validators.0[0].operator_key, read_count.clone());
+    let (operator_key, counter) = (genesis.validators.0[0].operator_key, check_count.clone());
     let get_state = move || {
         counter.fetch_add(1, SeqCst);
         store.get_snapshot()
@@ -26,14 +26,19 @@ async fn a_silent_established_connection_is_checked_once_a_minute_until_its_time
         get_state,
         || true,
     );
-    let address =
-        start_server(ConnectionPool::new(Some(verifier), 8, NonZeroUsize::MIN), Router::new());
+    let pool = ConnectionPool::new(Some(verifier), max_connection_count, NonZeroUsize::MIN);
+    (start_server(pool, Router::new()), check_count)
+}
+
+#[tokio::test]
+async fn a_silent_established_connection_is_checked_once_a_minute_until_its_timeout() {
+    let (address, check_count) = start_counting_server(8);
     let (mut stream, credential) =
         (TcpStream::connect(address).await.unwrap(), sign_credential(WATCHER));
     assert!(is_served_with_credential(&mut stream, credential).await);
-    read_count.store(0, SeqCst);
+    check_count.store(0, SeqCst);
     skip_time(IDLE_TIMEOUT * 3 / 2).await;
-    assert!(read_count.load(SeqCst) <= 2, "{read_count:?} checks");
+    assert!(check_count.load(SeqCst) <= 2, "{check_count:?} checks");
     assert!(is_served_with_credential(&mut stream, credential).await);
     skip_time(ESTABLISHED_IDLE_TIMEOUT + Duration::from_secs(1)).await;
     assert!(!is_served_with_credential(&mut stream, credential).await);
@@ -64,4 +69,17 @@ async fn a_key_that_was_revoked_while_its_connection_was_silent_cannot_read() {
         skip_time(block_interval).await;
         assert!(!is_read_served().await);
     }
+}
+
+#[tokio::test]
+async fn a_refused_connection_competes_for_a_slot_only_once() {
+    // Three quarters of one connection leave no established slot.
+    let (address, check_count) = start_counting_server(1);
+    let client = reqwest::Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
+    let header = sign_credential(WATCHER).unwrap().format_header();
+    let request = client.get(format!("http://{address}")).header(CREDENTIAL_HEADER, header);
+    assert_eq!(request.send().await.unwrap().status(), 403);
+    check_count.store(0, SeqCst);
+    skip_time(2 * IDLE_TIMEOUT).await;
+    assert_eq!(check_count.load(SeqCst), 0);
 }
