@@ -51,8 +51,22 @@ So each run now adds a constant key to each group that it writes, and a run with
 
 Old corrections have no row, so they are found through the owner's declarations, with a bound of their own.
 
+### Why a bound remains
+
+An old key is a hash of one of infinitely many spellings. Take a history in which one distant job is a respelled copy, and one in which it has another input.
+Their indexes differ in one such hash, so a reader that has not guessed the spelling must read that job. An exact answer thus reads every old job of the group at least once.
+
+| Option | Why it was not built |
+|---|---|
+| Read them once, and index the normalized keys | Without data files, the first night's export, approval and bundle read 14.6 million jobs instead of 400,000 |
+| The same in steps of 400,000 jobs a night | 37 nights instead of ten read that much, and the bug stays until the last |
+| Refuse if old batches remain unread | That is every night of such an owner |
+| Sample the first payers' spellings, and read on only after a change | More reads every night, a full read after each lasting change of spelling, and still not exact |
+
+So the lookup guesses what spreadsheets do to numbers, also between slashes. The rest needs a one-time pass outside the nightly export, which would be a new command.
+
 ## What stays open
 
-- A copy beyond those bounds, if it differs by more than the padding of a number (`released-index-misses-distant-copies`).
+- A copy beyond those bounds, if it differs by more than the padding of its numbers (`released-index-misses-distant-copies`).
 - A correction that is never exported has no key.
 - Other notations of an id are not compared across events.

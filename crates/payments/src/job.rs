@@ -16,6 +16,8 @@ const CONTENT_KIND: u8 = 1;
 const KIND_COUNT: u8 = 64;
 /// A spreadsheet keeps 15 digits of a number.
 const MAX_PADDED_LENGTH: usize = 15;
+/// Bounds the hashes for one beneficiary that has several numbers.
+const MAX_SPELLING_COUNT: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct JobFacts {
@@ -137,19 +139,13 @@ impl JobFacts {
         [self.content_key, self.normalized_content_key].into_iter().chain(self.released_content_key)
     }
 
-    /// Returns the `content_key` of each other spelling that a spreadsheet turns into its numeric beneficiary.
+    /// Returns the `content_key` of each other spelling that a spreadsheet turns into the numbers of its beneficiary.
     pub fn list_padded_keys(&self) -> Vec<PaidKey> {
-        let digits = normalize_id(&self.beneficiary);
-        if !digits.bytes().all(|byte| byte.is_ascii_digit()) {
-            return Vec::new();
-        }
-        let padded =
-            (digits.len() + 1..=MAX_PADDED_LENGTH).map(|width| format!("{digits:0>width$}"));
-        let keys = padded.chain([format!("{digits}.0")]).map(|beneficiary| {
+        let keys = list_padded_spellings(&self.beneficiary).into_iter().map(|beneficiary| {
             let member = hash_content(&self.normalized_id, &beneficiary, self.reading);
             (self.content_key.0, std::array::from_fn(|index| member.0[index]))
         });
-        keys.collect()
+        keys.filter(|&key| self.list_lookup_keys().all(|other| other != key)).collect()
     }
 
     pub fn set_progress(&mut self, job: &Job) {
@@ -195,6 +191,35 @@ pub fn derive_policy_key(policy: &PolicyLimit) -> PaidKey {
     let (id, period) = (normalize_id(&policy.policy_id), normalize_id(&policy.period));
     let kind = hash_value("policy period", &period).0[0] % (KIND_COUNT - 2) + 2;
     create_key(kind, hash_value("policy group", &id), hash_value("policy", &(id, period)))
+}
+
+/// Combines the spellings of the numbers between the slashes of `id`, each with few zeros if there are several.
+fn list_padded_spellings(id: &str) -> Vec<String> {
+    let parts = Vec::from_iter(id.split('/').map(|part| {
+        let digits = normalize_id(part);
+        if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
+            return vec![part.to_owned()];
+        }
+        let padded =
+            (digits.len() + 1..=MAX_PADDED_LENGTH).map(|width| format!("{digits:0>width$}"));
+        let add_fraction = |fraction| format!("{digits}{fraction}");
+        let common = ["", ".0"].map(add_fraction).into_iter().chain(padded);
+        common.chain([".00", ",00"].map(add_fraction)).collect()
+    }));
+    let number_count = parts.iter().filter(|spellings| spellings.len() > 1).count() as u32;
+    if number_count == 0 {
+        return Vec::new();
+    }
+    let max_count = 1 << (MAX_SPELLING_COUNT.ilog2() / number_count);
+    let truncated =
+        parts.into_iter().map(|spellings| Vec::from_iter(spellings.into_iter().take(max_count)));
+    let join = |heads: Vec<String>, tails: Vec<String>| {
+        heads
+            .iter()
+            .flat_map(|head| tails.iter().map(move |tail| format!("{head}/{tail}")))
+            .collect()
+    };
+    truncated.reduce(join).unwrap_or_default()
 }
 
 fn hash_content(normalized_id: &str, beneficiary: &str, reading: Hash) -> Hash {

@@ -193,7 +193,11 @@ async fn is_respelled_copy_found(spellings: [&str; 2], job_count: u32) -> bool {
 async fn a_respelled_copy_of_a_run_of_release_0_6_0_stops() {
     for (spellings, job_count) in [
         (["0070", "70"], 1),
-        (["A/007", "A/7"], 399_999),
+        (["A\u{a0}7", "A 7"], 399_999),
+        (["A/007", "A/7"], 400_000),
+        (["Köln/0000017/03", "Köln/17/3"], 400_000),
+        (["17.0/3.0/09", "17/03/9"], 400_000),
+        (["70,00", "70"], 400_000),
         (["0070", "070"], 400_000),
         (["70.0", "70"], 400_000),
     ] {
@@ -204,7 +208,7 @@ async fn a_respelled_copy_of_a_run_of_release_0_6_0_stops() {
 #[tokio::test]
 #[should_panic(expected = "known issue released-index-misses-distant-copies")]
 async fn a_respelled_copy_of_a_distant_run_of_release_0_6_0_stops() {
-    let is_found = is_respelled_copy_found(["A/007", "A/7"], 400_000).await;
+    let is_found = is_respelled_copy_found(["A\u{a0}7", "A 7"], 400_000).await;
     assert!(is_found, "known issue released-index-misses-distant-copies");
 }
 
