@@ -19,6 +19,7 @@ With the rules below, it found them in the unfixed code in 51 violations on seed
 | Which payments use the limit? | `read_policy_jobs`: the index, compared with runs and jobs | Planning, approvals, statements, debts |
 | What may a run pay? | `plan_payments`, over all jobs of the policy | Export, list, statement |
 | What is the current limit? | `LimitSettings` | Exit status, statement, debts |
+| Which payers share it? | `SharingPayers`, over any batch and confirmation | Current limit, debts |
 | What was sent beyond it? | `compute_limit_excesses` | List, `recoverable`, statement, evidence |
 
 [The guide](../docs/guides/policies.md#the-current-limit) has the rules. The figures below are calculated for a year of 40,000 jobs a night, and not timed.
@@ -29,6 +30,7 @@ With the rules below, it found them in the unfixed code in 51 violations on seed
 | Only a late booking or a correction makes a payment be measured again | Measuring all against the current limit makes debts of a year's payments when a night lowers it |
 | The excess is net of each key's own debts | A repeated and then booked payment would be listed twice |
 | Limits are read from the later batches, newest first | A ledger index costs a row for each of 14.6 million jobs. A nightly export has no later batch. An old one reads about nine nights for a policy that still has jobs, and all later ones for an ended period |
+| Sharing payers are searched for in the batches, and only while one could change the answer | A key in the index would need a run, which an unexported batch and one of 0.6.0 lack. The question about a shared limit does not search: it would delay each true collision by a read of the whole history, and a needless question moves no money |
 | Only an export and a statement read them, unless there is an excess | In every history, each bundle with a cut job would hold those batches |
 | Index rows are checked only when a total cuts a job | Those jobs were read already. An approver would have to read the whole index, 290 MB, to find a run's other rows |
 | A payment that has inherited its policy is checked against every batch that a declaration has ever connected | Today's event would drop a right payment after a `payment declare`, and overpay the policy |

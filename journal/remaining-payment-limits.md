@@ -22,6 +22,8 @@ Each was judged by one question: is there a valid history with the same bytes, i
 |---|---|
 | A return releases a payment whose second debit is in a file that was never imported | There was no second debit |
 | Two debits of one day, in two files with different references | A notification and a statement of one debit. Both are ordinary |
+| One debit that two files date differently is listed as a possible second one | A bank whose references restart each day has executed the file twice. The entry changes no amount |
+| The hold of a rest above a limit also stops the repayment of its job, with status 0 | The owner has held the job because its beneficiary is in doubt. A hold that let a new file pay would break its promise. The summary counts it |
 | `--confirm-rejections` on the report of a second copy pays again | The file was sent once, as the owner has just declared |
 | Cancelling a run that has reached the bank, before any reply, pays twice | The files were deleted unsent, which is what a cancellation is for |
 | Payments without policy columns do not count towards a later limit | They were of another policy or period. The ledger has neither for them, so a question would stop every policy's first night |

@@ -453,6 +453,10 @@ class Client:
         """Release every job that is held through a hold of its id in another batch."""
         return self._decide_payments(batch_id, "inherited_holds", "release")
 
+    def release_all_shared(self, batch_id: str) -> DecisionSummary:
+        """Confirm that the payers share the limit of every job that is `ambiguous` about that."""
+        return self._decide_payments(batch_id, "shared_limits", "release")
+
     def _decide_payments(self, batch_id: str, selection: object, decision: str) -> DecisionSummary:
         reply = self._native.decide_payments(batch_id, json.dumps(selection), json.dumps(decision))
         return create_record(DecisionSummary, json.loads(reply))

@@ -1,6 +1,9 @@
 //! The current aggregate limit of a policy: the one that its owner has set last.
 
-use crate::{BatchHistory, EventBatches, EventHistory, JobFacts, keys::collect_keys};
+use crate::{
+    BatchHistory, EventBatches, EventHistory, JobFacts, SharingPayers, keys::collect_keys,
+    shared_policies::Payers,
+};
 use gerdt_types::{Amount, BatchEvent, BatchNumber, PaidKey, normalize_id};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -10,14 +13,17 @@ pub type PolicyRows = BTreeMap<BatchNumber, Vec<JobFacts>>;
 /// Those who share a policy. Another payer's row for another beneficiary may be of another policy with its id.
 #[derive(Clone, Debug, Default)]
 pub struct PolicyParties {
-    pub(crate) payers: HashSet<Option<String>>,
+    pub(crate) payers: Payers,
     /// Normalized.
     pub(crate) beneficiaries: HashSet<String>,
 }
 
-/// By policy, the limits that stand, each with the batch that has set it and the parties of its rows.
 #[derive(Default)]
-pub struct LimitSettings(HashMap<PaidKey, BTreeMap<(BatchNumber, Amount), PolicyParties>>);
+pub struct LimitSettings {
+    /// By policy, the limits that stand, each with the batch that has set it and the parties of its rows.
+    limits: HashMap<PaidKey, BTreeMap<(BatchNumber, Amount), PolicyParties>>,
+    pub sharing_payers: SharingPayers,
+}
 
 impl PolicyParties {
     pub fn add_job(&mut self, job: &JobFacts) {
@@ -26,20 +32,8 @@ impl PolicyParties {
     }
 
     pub fn add_parties(&mut self, other: &Self) {
-        self.add_payers(other);
-        self.beneficiaries.extend(other.beneficiaries.iter().cloned());
-    }
-
-    pub(crate) fn add_payers(&mut self, other: &Self) {
         self.payers.extend(other.payers.iter().cloned());
-    }
-
-    pub(crate) fn shares_payer(&self, other: &Self) -> bool {
-        !self.payers.is_disjoint(&other.payers)
-    }
-
-    fn intersects(&self, other: &Self) -> bool {
-        self.shares_payer(other) || !self.beneficiaries.is_disjoint(&other.beneficiaries)
+        self.beneficiaries.extend(other.beneficiaries.iter().cloned());
     }
 }
 
@@ -49,8 +43,9 @@ impl LimitSettings {
     pub fn add_event(&mut self, batches: &EventBatches, rows: &PolicyRows) {
         let (mut origins, mut job_policies) = (HashMap::new(), HashMap::new());
         for (&number, batch) in batches {
-            let jobs = rows.get(&number).into_iter().flatten();
-            let jobs = jobs.filter_map(|job| Some((job, job.policy?)));
+            let jobs = rows.get(&number).map_or(&[][..], Vec::as_slice);
+            self.sharing_payers.add_batch(batch, jobs);
+            let jobs = jobs.iter().filter_map(|job| Some((job, job.policy?)));
             let is_correction = matches!(batch.declaration, Some(BatchEvent::Corrects(_)));
             let is_original = batches.values().any(|other| {
                 other.declaration.as_ref().and_then(BatchEvent::get_original) == Some(number)
@@ -64,7 +59,7 @@ impl LimitSettings {
                 }
             }
             for (job, policy @ (key, limit)) in jobs.filter(|row| is_standing(row.0)) {
-                let settings = self.0.entry(key).or_default();
+                let settings = self.limits.entry(key).or_default();
                 settings.entry((origins[&policy], limit)).or_default().add_job(job);
             }
         }
@@ -76,7 +71,18 @@ impl LimitSettings {
         key: PaidKey,
         parties: &PolicyParties,
     ) -> Option<(BatchNumber, Amount)> {
-        self.0.get(&key)?.iter().rfind(|row| row.1.intersects(parties)).map(|row| *row.0)
+        let setting = self.limits.get(&key)?.iter().rfind(|(_, other)| {
+            self.sharing_payers.are_sharing(key, &parties.payers, &other.payers)
+                || !parties.beneficiaries.is_disjoint(&other.beneficiaries)
+        });
+        setting.map(|row| *row.0)
+    }
+
+    /// Returns whether further `sharing_payers` could change the limit that [`Self::find_newest`] returns.
+    pub fn has_foreign_limit(&self, key: PaidKey, parties: &PolicyParties) -> bool {
+        let own = self.find_newest(key, parties);
+        let mut settings = self.limits.get(&key).into_iter().flat_map(BTreeMap::keys);
+        settings.any(|&other| own.is_none_or(|own| other > own && other.1 != own.1))
     }
 
     pub fn list_current_limits(
@@ -104,7 +110,7 @@ impl EventHistory {
                 if let Some((id, _)) = attempt.policy.filter(|row| policy_keys.contains(&row.0)) {
                     let parties = policies.entry(id).or_default();
                     parties.add_job(attempt.job);
-                    parties.payers.extend(self.list_sharing_payers(key, attempt).cloned());
+                    parties.payers.extend(self.list_sharing_payers(attempt).cloned());
                 }
             }
         }

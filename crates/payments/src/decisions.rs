@@ -21,9 +21,19 @@ pub enum JobSelection {
     Finished,
     /// The jobs that have no hold of their own, but one in another batch.
     InheritedHolds,
+    /// The jobs that a limit cuts from which another payer has paid. Their release confirms that the payers
+    /// share it, and changes nothing else.
+    SharedLimits,
     /// The jobs with these indexes, whose outcome a second opinion disputes, even if their keys are paid.
     #[serde(skip)]
     Disputed(BTreeSet<u32>),
+}
+
+impl JobSelection {
+    /// Returns whether `decision` about these jobs is recorded with [`crate::SHARED_LIMIT_MARKER`].
+    pub fn is_confirmation(&self, decision: PaymentDecision) -> bool {
+        matches!(self, Self::SharedLimits) && decision != PaymentDecision::Hold
+    }
 }
 
 /// What a hold or release has changed.
@@ -85,6 +95,7 @@ impl EventHistory {
                 JobSelection::InheritedHolds => {
                     state == PaymentState::Held && row.paid_in_batch.is_some()
                 }
+                JobSelection::SharedLimits => row.question == Some(Question::SharedPolicy),
                 JobSelection::Disputed(indexes) => indexes.contains(&job.index),
             };
             if !is_selected {
@@ -99,16 +110,12 @@ impl EventHistory {
                 JobSelection::State(PaymentState::Ambiguous | PaymentState::Duplicate) => false,
                 _ => matches!(decision, ReleaseUnverified | ReleaseUnverifiedDuplicate),
             } || (!is_named && attempt.decision.allows_unverified);
-            // The confirmation of a shared limit keeps the answer about a changed beneficiary.
-            let keeps_answer = row.question == Some(Question::SharedPolicy)
-                && attempt.decision.allows_duplicate
-                && key.has_other_payee(attempt)
-                && !key.attempts.iter().any(|other| other.is_copy_of(attempt) && other.is_paid());
-            let allows_duplicate = keeps_answer
-                || (matches!(decision, ReleaseDuplicate | ReleaseUnverifiedDuplicate)
-                    && Self::has_duplicate_question(key, attempt, &copies));
+            let allows_duplicate =
+                matches!(decision, ReleaseDuplicate | ReleaseUnverifiedDuplicate)
+                    && Self::has_duplicate_question(key, attempt, &copies);
             let recorded = match (allows_unverified, allows_duplicate) {
                 _ if decision == Hold => Hold,
+                _ if selection.is_confirmation(decision) => Release,
                 (false, false) => Release,
                 (true, false) => ReleaseUnverified,
                 (false, true) => ReleaseDuplicate,
@@ -168,14 +175,18 @@ impl EventHistory {
     /// Applies the `decisions` that the owner has saved, by job index, since this history was read.
     pub fn apply_decisions(
         &mut self,
+        selection: &JobSelection,
         decisions: &HashMap<u32, PaymentDecision>,
     ) -> DecisionEffects {
         use PaymentDecision::*;
         for decision in
             [Hold, Release, ReleaseUnverified, ReleaseDuplicate, ReleaseUnverifiedDuplicate]
         {
-            let rows = decisions.iter().filter(|row| *row.1 == decision);
-            self.get_batch_mut().apply_decision(rows.map(|row| *row.0), decision);
+            let indexes = decisions.iter().filter(|row| *row.1 == decision).map(|row| *row.0);
+            match selection.is_confirmation(decision) {
+                true => self.get_batch_mut().apply_confirmation(indexes),
+                false => self.get_batch_mut().apply_decision(indexes, decision),
+            }
         }
         let (keys, mut effects) = (collect_keys(self), DecisionEffects::default());
         for (job, row) in self.get_batch().jobs.iter().zip(self.list_payments()) {

@@ -64,12 +64,19 @@ pub enum Question {
     )]
     RevertedCorrection,
     #[error(
+        "has no aggregate_limit in this batch, and would be cut by the one there, which it inherits only through \
+         a later declaration. Submit it again as a correction (--corrects) with that policy_id and period, and \
+         with the former limit to keep it or a high one to lift it. To leave it unpaid, run `payment hold \
+         --all-ambiguous`"
+    )]
+    InheritedLimit,
+    #[error(
         "would be cut, because another payer has paid another beneficiary there under the same policy_id and \
-         period. If the payers share one limit, confirm it: run `payment release` with the jobs' ids and the \
-         options of any earlier release. If these are two policies, submit the jobs as a correction (--corrects) \
-         with a policy_id that no other payer uses, and with what is left of their own aggregate_limit. A job \
-         that has a payment keeps its policy_id, so add the other payer's payments to its aggregate_limit. To \
-         leave them unpaid, run `payment hold --all-ambiguous`"
+         period. If the payers share one limit, confirm it: `payment release --all-shared` does for every such \
+         job, so first correct or hold any others. If these are two policies, submit the jobs as a correction \
+         (--corrects) with a policy_id that no other payer uses, and with what is left of their own \
+         aggregate_limit. A job that has a payment keeps its policy_id, so add the other payer's payments to its \
+         aggregate_limit. To leave them unpaid, run `payment hold --all-ambiguous`"
     )]
     SharedPolicy,
     // It comes last, because a declaration changes what its answer means.
@@ -89,7 +96,7 @@ pub enum PaymentError {
         match question {
             Question::UnknownVersion | Question::RevertedCorrection => "corrected",
             Question::ChangedBeneficiary | Question::ChangedReading => "a result for",
-            Question::ChangedTerms | Question::ChangedPolicy => "a row for",
+            Question::ChangedTerms | Question::ChangedPolicy | Question::InheritedLimit => "a row for",
             Question::SharedPolicy => "used the aggregate limit of",
             _ => "paid",
         },

@@ -11,11 +11,16 @@ use std::{
     ops::Range,
 };
 
+/// A release that has this range, which no job is in, only confirms that the payers of its jobs' policies share
+/// them. Release 0.6.0 must decode the log, so that answer cannot be a kind of entry.
+pub const SHARED_LIMIT_MARKER: (u32, u32) = (u32::MAX, u32::MAX);
+
 /// One batch's part of its owner's log.
 #[derive(Clone, Debug, Default)]
 pub struct BatchHistory {
     pub name: String,
     pub is_aborted: bool,
+    pub created_height: Height,
     /// A release up to 0.5.0 could have submitted it.
     pub has_old_machine: bool,
     pub declaration: Option<BatchEvent>,
@@ -39,6 +44,8 @@ pub struct BatchHistory {
     decisions: BTreeMap<u32, JobDecision>,
     /// Oldest first, each with its ascending, disjoint ranges of indexes.
     decision_log: Vec<(JobDecision, Vec<Range<u32>>)>,
+    /// The entries with [`SHARED_LIMIT_MARKER`], oldest first, each with its ascending ranges of indexes.
+    confirmations: Vec<(PaymentSequence, Height, Vec<(u32, u32)>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -120,6 +127,11 @@ impl BatchHistory {
                     history.declaration = Some(event);
                     history.distinct_batches.extend(distinct_batches);
                 }
+                PaymentEntry::Decision {
+                    decision: PaymentDecision::Release, index_ranges, ..
+                } if index_ranges.last() == Some(&SHARED_LIMIT_MARKER) => {
+                    history.confirmations.push((sequence, height, index_ranges));
+                }
                 PaymentEntry::Decision { decision, is_batch_aborted, index_ranges } => {
                     let decision = JobDecision::new(sequence, decision, is_batch_aborted);
                     let ranges =
@@ -163,6 +175,22 @@ impl BatchHistory {
         self.add_decision(decision, indexes.map(|index| index..index + 1).collect());
     }
 
+    /// Like [`Self::apply_decision`], for the confirmation that the jobs at `indexes` share their limits.
+    pub(crate) fn apply_confirmation(&mut self, indexes: impl Iterator<Item = u32>) {
+        let mut ranges = Vec::from_iter(indexes.map(|index| (index, index + 1)));
+        ranges.sort_unstable();
+        self.confirmations.push((PaymentSequence::MAX, Height::MAX, ranges));
+    }
+
+    /// Returns the latest entry in which the owner has confirmed that the payers of the policy of `job` share it.
+    pub(crate) fn find_confirmation(&self, job: &JobFacts) -> Option<(PaymentSequence, Height)> {
+        let entry = self.confirmations.iter().rfind(|(_, _, ranges)| {
+            let position = ranges.partition_point(|range| range.1 <= job.index);
+            ranges.get(position).is_some_and(|range| range.0 <= job.index)
+        });
+        entry.map(|row| (row.0, row.1))
+    }
+
     fn add_decision(&mut self, decision: JobDecision, mut ranges: Vec<Range<u32>>) {
         ranges.retain(|range| !range.is_empty());
         ranges.sort_by_key(|range| range.start);
@@ -193,6 +221,11 @@ impl BatchHistory {
             Some(job) if job.index == index => Some(index as usize),
             _ => self.jobs.binary_search_by_key(&index, |job| job.index).ok(),
         }
+    }
+
+    /// Returns whether `job` was added before the batch's first declaration, which is then not its submission's.
+    pub(crate) fn precedes_declaration(&self, job: &JobFacts) -> bool {
+        job.added_height.is_some_and(|height| height < self.first_declaration_height)
     }
 
     pub fn get_decision(&self, job: &JobFacts) -> JobDecision {

@@ -266,7 +266,7 @@ impl<'a> Key<'a> {
     }
 
     /// Returns whether, just before the entry `sequence`, a hold covered a job with the latest `decision`.
-    pub fn was_held(
+    fn was_held(
         &self,
         history: &EventHistory,
         sequence: PaymentSequence,

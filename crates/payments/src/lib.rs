@@ -41,7 +41,7 @@ pub use decisions::{DecisionEffects, DuePayment, JobSelection};
 pub use error::{PaymentError, Question};
 pub use event::{EventBatches, has_event_name, list_lineage, validate_move, validate_repeated_ids};
 pub use file::{Notice, PaymentFile, PaymentFormat};
-pub use history::{BatchHistory, EventHistory, JobDecision, RecordedRun};
+pub use history::{BatchHistory, EventHistory, JobDecision, RecordedRun, SHARED_LIMIT_MARKER};
 pub use iban::{Iban, IbanError};
 pub use job::{JobFacts, JobOutcome, derive_policy_key, get_uncapped_payout};
 pub use limit_excesses::{LimitUse, PaymentLocator, compute_limit_excesses};
@@ -56,7 +56,7 @@ pub use replies::{
 pub use review::{IndexRows, RunFindings};
 pub use run::{PaymentExport, derive_message_id, derive_payment_id};
 pub use scheme::{SchemeViolation, validate_debtor_agent, validate_party};
-pub use shared_policies::{PolicyPayer, PolicyPayment};
+pub use shared_policies::{PolicyPayer, PolicyPayment, SharingPayers};
 pub use split::{FileLimits, FileTotals, SplitError};
 pub use statement::PayerStatement;
 pub use states::{OpenReason, Overpayment, Payment, PaymentState, validate_unambiguous};

@@ -3,9 +3,10 @@
 //! or cancellation. It is then measured again, and what does not fit is recoverable.
 
 use crate::{
-    EventHistory, PolicyParties, PolicyRows,
+    EventHistory, PolicyParties, SharingPayers,
     balance::subtract_amount,
     keys::{Attempt, Instruction, Key, collect_keys, sum_amounts},
+    shared_policies::Payers,
 };
 use gerdt_types::{Amount, BatchNumber, JobId, PaidKey, PaymentSequence};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -27,7 +28,7 @@ pub struct LimitUse {
     /// The correction that has lowered the limit to that.
     lowering_batch: Option<BatchNumber>,
     parties: PolicyParties,
-    /// A release of its job may have confirmed that all payers share the policy.
+    /// The owner has confirmed for its job that the payers share the policy.
     is_confirmed: bool,
 }
 
@@ -113,7 +114,7 @@ impl EventHistory {
                         limit: correction.map_or(own_limit, |row| row.0),
                         lowering_batch: correction.filter(|row| row.0 < own_limit).map(|row| row.1),
                         parties,
-                        is_confirmed: self.has_confirmation(key, attempt, 0),
+                        is_confirmed: self.has_confirmation(attempt, 0),
                     });
                 }
             }
@@ -136,43 +137,43 @@ impl LimitUse {
         (self.payment.1, self.payment.0.batch, self.limit)
     }
 
-    /// Returns whether one policy has `uses` of different payers.
-    pub fn has_several_payers(uses: &[Self]) -> bool {
-        let mut payers = HashMap::new();
-        uses.iter().any(|row| {
-            *payers.entry(row.policy_key).or_insert(&row.parties.payers) != &row.parties.payers
+    /// Returns the payers that share a policy because one batch has `uses` of each, even of an inherited policy.
+    pub fn collect_sharing_payers(uses: &[Self]) -> SharingPayers {
+        let (mut batches, mut sharing) = (HashMap::<_, Payers>::new(), SharingPayers::default());
+        for row in uses {
+            let payers = batches.entry((row.policy_key, row.payment.0.batch)).or_default();
+            payers.extend(row.parties.payers.iter().cloned());
+        }
+        batches.into_iter().for_each(|((key, _), payers)| sharing.join_payers(key, payers));
+        sharing
+    }
+
+    /// Returns whether two `uses` of one policy id would count against each other only with further `sharing` payers.
+    pub fn has_separate_payers(uses: &[Self], sharing: &SharingPayers) -> bool {
+        // If one use differs from the first in its payer and one in its beneficiary, some two differ in both.
+        let mut policies = HashMap::new();
+        uses.iter().filter(|row| !row.is_confirmed).any(|Self { policy_key, parties, .. }| {
+            let (first, has_other_payer, has_other_payee) =
+                policies.entry(policy_key).or_insert((parties, false, false));
+            *has_other_payer |= !sharing.are_sharing(*policy_key, &first.payers, &parties.payers);
+            *has_other_payee |= first.beneficiaries != parties.beneficiaries;
+            *has_other_payer && *has_other_payee
         })
     }
 
-    /// Gives each of `uses` the payers that one batch has beside its own under its policy. `rows` has the jobs
-    /// of their batches, paid or not.
-    pub fn add_sharing_payers(uses: &mut [Self], rows: &PolicyRows) {
-        let mut batches = HashMap::<_, BTreeMap<_, PolicyParties>>::new();
-        for (&number, jobs) in rows {
-            for (job, policy) in jobs.iter().filter_map(|job| Some((job, job.policy?))) {
-                let parties = batches.entry(policy.0).or_default().entry(number).or_default();
-                parties.payers.insert(job.payer.clone());
-            }
-        }
-        for row in &*uses {
-            batches
-                .entry(row.policy_key)
-                .or_default()
-                .entry(row.payment.0.batch)
-                .or_default()
-                .add_payers(&row.parties);
-        }
-        for row in uses {
-            let own = row.parties.clone();
-            let sharing =
-                batches[&row.policy_key].values().filter(|other| other.shares_payer(&own));
-            sharing.for_each(|other| row.parties.add_payers(other));
+    /// Gives each of `uses` the payers that share its policy with its own.
+    pub fn add_sharing_payers(uses: &mut [Self], sharing: &SharingPayers) {
+        for Self { policy_key, parties, .. } in uses {
+            let sets = sharing.list_sets(*policy_key, &parties.payers);
+            parties.payers.extend(Vec::from_iter(sets.flatten().cloned()));
         }
     }
 
     /// Another payer's payment to another beneficiary may be of another policy, and then makes no debt.
     fn shares_payer(&self, other: &Self) -> bool {
-        self.is_confirmed || other.is_confirmed || self.parties.shares_payer(&other.parties)
+        self.is_confirmed
+            || other.is_confirmed
+            || !self.parties.payers.is_disjoint(&other.parties.payers)
     }
 
     /// Returns the policy and the parties whose current limit can lower the excess of this payment.

@@ -1,7 +1,11 @@
 //! Aggregate limits: no runs together pay a policy more than its limit for one period.
 
-use crate::{EventHistory, JobOutcome, keys::collect_keys};
-use gerdt_types::{Amount, PaidKey, RunPayment};
+use crate::{
+    EventHistory, JobOutcome,
+    event::find_past_event,
+    keys::{Attempt, Key, collect_keys},
+};
+use gerdt_types::{Amount, BatchEvent, BatchNumber, PaidKey, RunPayment};
 use std::{cell::LazyCell, collections::BTreeSet};
 
 impl EventHistory {
@@ -45,6 +49,37 @@ impl EventHistory {
             job.policy.or_else(|| keys[job].get_attempt(self.number, index).policy)
         };
         indexes.map(find_policy).collect()
+    }
+
+    /// Returns the batch from which `attempt` inherits the limit that cuts it, if its file may have had an empty
+    /// `aggregate_limit`. A job stores that like an absent column, so only a submission can refuse it.
+    pub(crate) fn find_unchecked_limit(&self, key: &Key, attempt: &Attempt) -> Option<BatchNumber> {
+        if attempt.job.policy.is_some()
+            || key.compute_due(attempt) == key.compute_shortfall(attempt)
+        {
+            return None;
+        }
+        // The submission of a retry accepts the file of its original unchecked.
+        let files = std::iter::successors(Some(attempt), |row| {
+            let declaration = self.batches[&row.batch].first_declaration.as_ref()?;
+            let original =
+                key.attempts.iter().find(|row| *declaration == BatchEvent::RetryOf(row.batch));
+            original.filter(|row| row.job.policy.is_none())
+        });
+        let is_checked = files.take(key.attempts.len()).all(|row| self.had_event_limit(key, row));
+        let source = key.attempts.iter().find(|row| row.job.policy == attempt.policy)?;
+        (!is_checked).then_some(source.batch)
+    }
+
+    /// Returns whether the event that the submission of `attempt` declared had a limit for its key.
+    fn had_event_limit(&self, key: &Key, attempt: &Attempt) -> bool {
+        let batch = &self.batches[&attempt.batch];
+        let Some(&(sequence, _)) = batch.declaration_log.first() else { return false };
+        let find_event = |row: &Attempt| find_past_event(&self.batches, row.batch, sequence + 1);
+        let mut sources =
+            key.attempts.iter().filter(|row| row.batch < attempt.batch && row.job.policy.is_some());
+        !batch.precedes_declaration(attempt.job)
+            && sources.any(|row| find_event(row) == find_event(attempt))
     }
 
     /// Returns the index rows of those of a new run's `payments` that have a policy, in order.

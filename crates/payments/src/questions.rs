@@ -58,8 +58,7 @@ impl Key<'_> {
     ) -> Option<BatchNumber> {
         let batch = &history.batches[&attempt.version?];
         let declared = self.attempts.iter().find(|row| Some(row.batch) == attempt.version)?;
-        let is_late =
-            declared.job.added_height.is_some_and(|height| height < batch.first_declaration_height);
+        let is_late = batch.precedes_declaration(declared.job);
         let submitted = batch.first_declaration.as_ref()?;
         let older = self
             .attempts

@@ -1,11 +1,13 @@
 //! A policy's key names no payer, so two insurers that use one policy id would share its aggregate limit.
 
 use crate::{
-    EventHistory,
+    BatchHistory, EventHistory, JobFacts,
     keys::{Attempt, Key},
 };
-use gerdt_types::{BatchNumber, JobId, PaidKey, PaymentSequence, normalize_id};
-use std::collections::BTreeSet;
+use gerdt_types::{BatchNumber, Height, JobId, PaidKey, PaymentSequence, normalize_id};
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+pub(crate) type Payers = HashSet<Option<String>>;
 
 /// An instructed payment that uses the aggregate limit of a policy.
 #[derive(Clone, Debug)]
@@ -24,6 +26,55 @@ pub struct PolicyPayer {
     batches: BTreeSet<BatchNumber>,
     /// Oldest first, with normalized beneficiaries.
     payments: Vec<PolicyPayment>,
+}
+
+/// The payers that share each policy, because one batch has them under it, or the owner has confirmed that.
+#[derive(Default)]
+pub struct SharingPayers {
+    /// Those of one policy are disjoint.
+    sets: HashMap<PaidKey, Vec<Payers>>,
+    /// By policy and payer, the heights of its first batch and of its latest confirmation.
+    heights: HashMap<PaidKey, HashMap<Option<String>, (Height, Option<Height>)>>,
+}
+
+impl SharingPayers {
+    /// Adds `jobs` of `batch`, paid or not. A confirmation joins the payers that the policy had by then.
+    pub fn add_batch(&mut self, batch: &BatchHistory, jobs: &[JobFacts]) {
+        let mut policies = HashMap::<_, Payers>::new();
+        for (job, (key, _)) in jobs.iter().filter_map(|job| Some((job, job.policy?))) {
+            policies.entry(key).or_default().insert(job.payer.clone());
+            let payer = self.heights.entry(key).or_default().entry(job.payer.clone());
+            let (first, confirmed) = payer.or_insert((batch.created_height, None));
+            *first = batch.created_height.min(*first);
+            *confirmed = batch.find_confirmation(job).map(|row| row.1).max(*confirmed);
+        }
+        for (key, payers) in policies {
+            self.join_payers(key, payers);
+            let heights = &self.heights[&key];
+            let confirmed = heights.values().filter_map(|row| row.1).max();
+            let earlier = heights.iter().filter(|(_, row)| Some(row.0) <= confirmed);
+            self.join_payers(key, earlier.map(|row| row.0.clone()).collect());
+        }
+    }
+
+    pub(crate) fn join_payers(&mut self, key: PaidKey, mut payers: Payers) {
+        if payers.len() > 1 {
+            let sets = self.sets.entry(key).or_default();
+            let joined = Vec::from_iter(sets.extract_if(.., |set| !set.is_disjoint(&payers)));
+            payers.extend(joined.into_iter().flatten());
+            sets.push(payers);
+        }
+    }
+
+    /// Returns the sets of the policy `key` that have one of `payers`.
+    pub(crate) fn list_sets(&self, key: PaidKey, payers: &Payers) -> impl Iterator<Item = &Payers> {
+        self.sets.get(&key).into_iter().flatten().filter(|set| !set.is_disjoint(payers))
+    }
+
+    /// Returns whether one of `left` is or shares the policy `key` with one of `right`.
+    pub(crate) fn are_sharing(&self, key: PaidKey, left: &Payers, right: &Payers) -> bool {
+        !left.is_disjoint(right) || self.list_sets(key, left).any(|set| !set.is_disjoint(right))
+    }
 }
 
 impl EventHistory {
@@ -66,47 +117,27 @@ impl EventHistory {
             })
         });
         let payment = payments.max_by_key(|payment| payment.run_sequence)?;
-        (!self.has_confirmation(key, attempt, payment.run_sequence)).then_some(payment.job.batch)
+        (!self.has_confirmation(attempt, payment.run_sequence)).then_some(payment.job.batch)
     }
 
-    /// Returns the payers that one batch has under the policy beside that of `attempt`, or that its release confirms.
+    /// Returns the payers that one batch has under the policy beside that of `attempt`, or that the owner has confirmed.
     pub(crate) fn list_sharing_payers(
         &self,
-        key: &Key,
         attempt: &Attempt,
     ) -> impl Iterator<Item = &Option<String>> {
         let payers = attempt.policy.and_then(|policy| self.policy_payers.get(&policy.0));
         let own_payer = payers.and_then(|payers| payers.get(&attempt.job.payer));
         let sharing = payers.into_iter().flatten().filter(move |(_, payer)| {
             let is_confirmed =
-                |row: &PolicyPayment| self.has_confirmation(key, attempt, row.run_sequence);
+                |row: &PolicyPayment| self.has_confirmation(attempt, row.run_sequence);
             own_payer.is_some_and(|own| !own.batches.is_disjoint(&payer.batches))
                 || payer.payments.first().is_some_and(is_confirmed)
         });
         sharing.map(|row| row.0)
     }
 
-    /// Returns whether `attempt` has a release after the entry `sequence` that permitted nothing else. One
-    /// that ended a hold, for example, answered another question.
-    pub(crate) fn has_confirmation(
-        &self,
-        key: &Key,
-        attempt: &Attempt,
-        sequence: PaymentSequence,
-    ) -> bool {
-        let mut decision = attempt.decision;
-        while decision.sequence > sequence {
-            let previous = self.get_batch().get_decision_before(attempt.job, decision.sequence);
-            if !decision.is_held
-                && !key.was_held(self, decision.sequence, previous)
-                && (previous.allows_unverified || !decision.allows_unverified)
-                && (previous.allows_duplicate || !decision.allows_duplicate)
-                && (previous.allows_abort || !decision.allows_abort)
-            {
-                return true;
-            }
-            decision = previous;
-        }
-        false
+    /// Returns whether the owner has confirmed after the entry `sequence` that `attempt` shares its limit.
+    pub(crate) fn has_confirmation(&self, attempt: &Attempt, sequence: PaymentSequence) -> bool {
+        self.get_batch().find_confirmation(attempt.job).is_some_and(|row| row.0 > sequence)
     }
 }

@@ -365,7 +365,11 @@ impl<'a> Judge<'a> {
             };
             let find_shared_policy =
                 || Some((Question::SharedPolicy, self.history.find_shared_policy(key, attempt)?));
-            let question = key.find_question(attempt).or(foreign_payer);
+            let find_unchecked_limit = || {
+                Some((Question::InheritedLimit, self.history.find_unchecked_limit(key, attempt)?))
+            };
+            let question =
+                key.find_question(attempt).or(foreign_payer).or_else(find_unchecked_limit);
             if let Some(question) = question.or_else(find_shared_policy) {
                 return Verdict::create_ambiguous(question);
             }

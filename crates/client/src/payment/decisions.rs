@@ -2,7 +2,7 @@
 
 use super::log::Attempts;
 use crate::{BatchError, Client, Signer};
-use gerdt_payments::{DecisionEffects, JobSelection};
+use gerdt_payments::{DecisionEffects, JobSelection, SHARED_LIMIT_MARKER};
 use gerdt_types::{
     BatchNumber, Height, LogChange, MAX_DECISION_RANGE_COUNT, PaymentDecision, PaymentEntry,
 };
@@ -52,8 +52,9 @@ impl Client {
                 let groups = indexes.chunk_by(|left, right| left + 1 == *right);
                 let ranges =
                     Vec::from_iter(groups.map(|group| (group[0], group[group.len() - 1] + 1)));
-                for chunk in ranges.chunks(MAX_DECISION_RANGE_COUNT) {
-                    let index_ranges = chunk.to_vec();
+                let marker = selection.is_confirmation(decision).then_some(SHARED_LIMIT_MARKER);
+                for chunk in ranges.chunks(MAX_DECISION_RANGE_COUNT - marker.iter().len()) {
+                    let index_ranges = chunk.iter().copied().chain(marker).collect();
                     let entry = PaymentEntry::Decision { decision, is_batch_aborted, index_ranges };
                     if !self
                         .submit_change(signer, batch, sequence, LogChange::Append(entry))
@@ -68,7 +69,8 @@ impl Client {
             }
             break history;
         };
-        let (payment_count, effects) = (decided.len(), history.apply_decisions(&decided));
+        let (payment_count, effects) =
+            (decided.len(), history.apply_decisions(selection, &decided));
         Ok(DecisionSummary { decision, payment_count, height: self.get_height(), effects })
     }
 }

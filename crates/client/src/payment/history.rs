@@ -169,6 +169,7 @@ impl<'a, S: RowSource> LogReader<'a, S> {
             batch.end_index,
             entries,
         );
+        history.created_height = batch.created_height;
         history.usual_execution_count = 1 + batch.spec.verifiers.len() as u8;
         history.has_old_machine = batch.spec.machine_version < FIRST_LOG_MACHINE_VERSION;
         history

@@ -2,7 +2,7 @@
 
 use super::{LogReader, RowSource, SavedJob, create_job_facts, policy_payments::sum_policy_jobs};
 use gerdt_payments::{
-    EventHistory, JobFacts, LimitSettings, LimitUse, PolicyParties, PolicyRows,
+    EventHistory, JobFacts, LimitSettings, LimitUse, PolicyParties, PolicyRows, SharingPayers,
     compute_limit_excesses, derive_policy_key,
 };
 use gerdt_types::{
@@ -32,20 +32,48 @@ impl<S: RowSource> LogReader<'_, S> {
         &mut self,
         policies: &[(PaidKey, &PolicyParties)],
         first_batch: BatchNumber,
-        rows: PolicyRows,
+        mut rows: PolicyRows,
     ) -> Result<LimitSettings, S::Error> {
         if policies.is_empty() {
             return Ok(LimitSettings::default());
         }
-        let names = self.source.scan_rows::<BatchNames>(&self.owner).await?.value;
-        let numbers =
-            BTreeSet::from_iter(names.into_iter().map(|row| row.1)).split_off(&first_batch);
+        let all_numbers = self.read_batch_numbers().await?;
+        let numbers = BTreeSet::from_iter(all_numbers.range(first_batch..).copied());
         let is_complete = |settings: &LimitSettings, number| {
             let mut newest = policies.iter().map(|row| settings.find_newest(row.0, row.1));
             newest.all(|setting| setting.is_some_and(|setting| setting.0 >= number))
         };
         let keys = BTreeSet::from_iter(policies.iter().map(|row| row.0));
-        self.read_limit_settings(&keys, &numbers, rows, is_complete).await
+        let mut settings =
+            self.read_limit_settings(&keys, &numbers, &mut rows, is_complete).await?;
+        // Any batch can make another payer's newer limit the current one.
+        for &number in all_numbers.iter().rev() {
+            if !policies.iter().any(|row| settings.has_foreign_limit(row.0, row.1)) {
+                break;
+            }
+            self.add_sharing_payers(&mut settings.sharing_payers, number, &keys, &mut rows).await?;
+        }
+        Ok(settings)
+    }
+
+    /// Adds the payers of `keys` in batch `number` to `sharing`.
+    async fn add_sharing_payers(
+        &mut self,
+        sharing: &mut SharingPayers,
+        number: BatchNumber,
+        keys: &BTreeSet<PaidKey>,
+        cache: &mut PolicyRows,
+    ) -> Result<(), S::Error> {
+        let jobs = self.read_policy_rows(number, keys, cache).await?;
+        if !jobs.is_empty() {
+            sharing.add_batch(&self.read_entries(number).await?, jobs);
+        }
+        Ok(())
+    }
+
+    async fn read_batch_numbers(&mut self) -> Result<BTreeSet<BatchNumber>, S::Error> {
+        let names = self.source.scan_rows::<BatchNames>(&self.owner).await?.value;
+        Ok(names.into_iter().map(|row| row.1).collect())
     }
 
     /// Returns the settings of `keys` in the batches `numbers`, down to one for which `is_complete` holds.
@@ -53,7 +81,7 @@ impl<S: RowSource> LogReader<'_, S> {
         &mut self,
         keys: &BTreeSet<PaidKey>,
         numbers: &BTreeSet<BatchNumber>,
-        mut rows: PolicyRows,
+        rows: &mut PolicyRows,
         is_complete: impl Fn(&LimitSettings, BatchNumber) -> bool,
     ) -> Result<LimitSettings, S::Error> {
         let (mut settings, mut added_numbers) = (LimitSettings::default(), BTreeSet::new());
@@ -62,20 +90,20 @@ impl<S: RowSource> LogReader<'_, S> {
                 break;
             }
             if added_numbers.contains(&number)
-                || self.read_policy_rows(number, keys, &mut rows).await?.is_empty()
+                || self.read_policy_rows(number, keys, rows).await?.is_empty()
             {
                 continue;
             }
             let mut batches = self.read_event(number).await?;
             for (&other, batch) in &mut batches {
-                let jobs = self.read_policy_rows(other, keys, &mut rows).await?;
+                let jobs = self.read_policy_rows(other, keys, rows).await?;
                 if jobs.iter().any(|job| batch.is_aborted || batch.get_decision(job).is_held) {
                     for run in &mut batch.runs {
                         self.read_payments(other, run).await?;
                     }
                 }
             }
-            settings.add_event(&batches, &rows);
+            settings.add_event(&batches, rows);
             added_numbers.extend(batches.into_keys());
         }
         Ok(settings)
@@ -130,16 +158,18 @@ impl<S: RowSource> LogReader<'_, S> {
             first_batch = payer.batches.keys().copied().fold(first_batch, BatchNumber::min);
             uses.extend(payer.list_limit_uses(&policy_keys, &policy_runs));
         }
-        // Sharing payers cannot give a single payer an excess, and take a scan of each paying batch.
-        let mut rows = PolicyRows::new();
-        if LimitUse::has_several_payers(&uses)
-            || !compute_limit_excesses(&uses, |_| None).is_empty()
-        {
-            for &number in batch_jobs.keys() {
-                self.read_policy_rows(number, &keys, &mut rows).await?;
+        let (mut sharing, mut rows) = (LimitUse::collect_sharing_payers(&uses), PolicyRows::new());
+        if LimitUse::has_separate_payers(&uses, &sharing) {
+            // Any batch can have both, and no index has the unpaid jobs. Those that have paid are the likeliest.
+            let numbers = self.read_batch_numbers().await?;
+            for &number in batch_jobs.keys().chain(numbers.iter().rev()) {
+                self.add_sharing_payers(&mut sharing, number, &keys, &mut rows).await?;
+                if !LimitUse::has_separate_payers(&uses, &sharing) {
+                    break;
+                }
             }
         }
-        LimitUse::add_sharing_payers(&mut uses, &rows);
+        LimitUse::add_sharing_payers(&mut uses, &sharing);
         // The current limits can only lower an excess, and are costly to read.
         let excesses = compute_limit_excesses(&uses, |_| None);
         let exceeding = uses.iter().filter(|row| excesses.contains_key(&row.payment));

@@ -148,7 +148,7 @@ pub async fn read_policy_statement<S: RowSource, E: From<S::Error> + From<BatchE
     }
     let keys = selection.add_policy_jobs(&mut reader).await?;
     let mut totals = reader.read_checked_totals(keys.clone()).await?;
-    let rows = selection.list_policy_rows(&keys);
+    let rows = &mut selection.list_policy_rows(&keys);
     let settings = reader.read_limit_settings(&keys, &numbers, rows, |_, _| false).await?;
     let batches = Vec::from_iter(selection.into_batches());
     let jobs = batches.iter().flat_map(|row| &row.1);

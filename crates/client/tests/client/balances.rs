@@ -820,7 +820,6 @@ async fn a_correction_that_inherits_a_lowered_limit_revives_no_debt() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue declared-correction-keeps-removed-limit")]
 async fn an_empty_cell_inherits_no_limit_through_a_later_declaration() {
     let exchange = start_night(add_policy(create_flood(&[("acme", 90)]), "2027", 60)).await;
     let text =
@@ -829,9 +828,31 @@ async fn an_empty_cell_inherits_no_limit_through_a_later_declaration() {
     request.jobs[0].policy =
         gerdt_jobs_file::read_jobs(text.as_bytes(), None).unwrap().jobs.remove(0).policy;
     exchange.settle_batch(&request).await.unwrap();
-    let is_declared = exchange.declare_event(1, create_correction("night"), &[]).await.is_ok();
-    let is_cut = is_declared && exchange.export_amounts("fix", "run").await != [90];
-    assert!(!is_cut, "known issue declared-correction-keeps-removed-limit");
+    let error = exchange.declare_event(1, create_correction("night"), &[]).await.unwrap_err();
+    assert!(error.to_string().contains(INHERITED_LIMIT_QUESTION), "{error}");
+    exchange.assert_stops("fix", INHERITED_LIMIT_QUESTION).await;
+    (request.name, request.event) = ("again".into(), create_retry("fix"));
+    exchange.settle_batch(&request).await.unwrap();
+    exchange.assert_stops("again", INHERITED_LIMIT_QUESTION).await;
+    let lifted = create_batch("lifted", &[("acme", 90)], create_correction("fix"));
+    exchange.settle_batch(&add_policy(lifted, "2027", 900)).await.unwrap();
+    assert_eq!(exchange.export_amounts("lifted", "run").await, [90]);
+    assert!(exchange.is_export_complete("fix", "run").await);
+}
+
+const INHERITED_LIMIT_QUESTION: &str = "inherits only through a later declaration";
+
+#[tokio::test]
+async fn an_inherited_limit_raises_no_question_if_it_cuts_nothing_or_the_submission_knew_the_event()
+{
+    for (event, payout, expected) in
+        [(None, 50, 50), (create_event("flood"), 90, 60), (create_correction("night"), 90, 60)]
+    {
+        let exchange = start_night(add_policy(create_flood(&[("acme", 70)]), "2027", 60)).await;
+        exchange.settle_batch(&create_batch("fix", &[("acme", payout)], event)).await.unwrap();
+        exchange.declare_event(1, create_correction("night"), &[]).await.unwrap();
+        assert_eq!(exchange.export_amounts("fix", "run").await, [expected]);
+    }
 }
 
 #[tokio::test]

@@ -85,16 +85,34 @@ async fn the_policies_of_two_payers_share_no_limit_without_a_question() {
 }
 
 #[tokio::test]
-async fn only_a_release_with_no_other_effect_confirms_a_shared_limit() {
+async fn no_repeated_release_confirms_a_shared_limit() {
     use PaymentDecision::{Hold, Release, ReleaseUnverified};
     let second = create_insured_night("second", &[("sued", "polder")]);
     let exchange = start_insurers(&[("nord", "acme")], &second).await;
-    for decision in [Hold, Release, ReleaseUnverified] {
+    for decision in [Release, Hold, Release, Release, ReleaseUnverified, ReleaseUnverified] {
         exchange.decide_payments(1, select_jobs(&[0]), decision).await.unwrap();
+        if decision != Hold {
+            exchange.assert_stops("second", SHARED_POLICY_QUESTION).await;
+        }
     }
-    exchange.assert_stops("second", SHARED_POLICY_QUESTION).await;
-    exchange.decide_payments(1, select_jobs(&[0]), Release).await.unwrap();
+    let signer = create_signer(0);
+    let summary = exchange.client.decide_payments(&signer, 1, &JobSelection::SharedLimits, Release);
+    let effects = summary.await.unwrap().effects;
+    assert_eq!((effects.ambiguous_count, effects.due_total), (0, Amount(40)));
     assert_eq!(export_total(&exchange, "second").await, "0.40");
+}
+
+#[tokio::test]
+async fn a_hold_of_a_rest_also_holds_the_repayment_of_its_job_until_a_release() {
+    let exchange = Exchange::start(create_genesis()).await;
+    exchange.settle_batch(&create_limited_night("flood", &[90], "2027", 60)).await.unwrap();
+    let ids = exchange.export_payment_ids("flood", "run").await;
+    exchange.decide_payments(0, select_jobs(&[0]), PaymentDecision::Hold).await.unwrap();
+    exchange.import_status(&ids[0], "rejected", 1).await;
+    let summary = exchange.export_run(&exchange.create_export("flood", "held")).await.unwrap();
+    assert_eq!((&*summary.total, summary.held_count), ("0.00", 1));
+    exchange.decide_payments(0, select_jobs(&[0]), PaymentDecision::Release).await.unwrap();
+    assert_eq!(exchange.export_amounts("flood", "repayment").await, [60]);
 }
 
 #[tokio::test]
@@ -387,25 +405,59 @@ async fn a_payer_that_its_batch_has_not_paid_shares_the_limit_of_a_late_booking(
     assert_eq!(exchange.fetch_payments(0).await[0].recoverable, Amount(60));
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue unpaid-shared-batch-hides-limit-debt")]
-async fn the_payers_of_a_batch_without_payments_share_the_limit_of_a_late_booking() {
+/// Settles a night of `parties` under `limit`.
+async fn settle_insured_night(
+    exchange: &Exchange,
+    name: &str,
+    parties: &[(&str, &str)],
+    limit: u64,
+) {
+    let mut request = create_insured_night(name, parties);
+    for job in &mut request.jobs {
+        job.policy.as_mut().unwrap().aggregate_limit = Amount(limit);
+    }
+    exchange.settle_batch(&request).await.unwrap();
+}
+
+/// Lets `nord` pay the limit of 60, and then `sued` share the policy in a batch that pays nothing.
+/// That batch has `shared_parties`. The owner confirms the limit if they are only `sued`.
+async fn start_unpaid_sharing(shared_parties: &[(&str, &str)]) -> Exchange {
     let exchange = Exchange::start(create_genesis()).await;
-    let pay_batch = async |name, parties: &[(&str, &str)]| {
-        let mut request = create_insured_night(name, parties);
-        for job in &mut request.jobs {
-            job.policy.as_mut().unwrap().aggregate_limit = Amount(60);
-        }
-        exchange.settle_batch(&request).await.unwrap();
-        export_total(&exchange, name).await
-    };
-    let parties = [("nord", "acme"), ("sued", "polder")];
-    assert_eq!(pay_batch("first", &parties[..1]).await, "0.60");
-    assert_eq!(pay_batch("shared", &parties).await, "0.00");
-    let id = exchange.fetch_payments(0).await.remove(0).payment_id;
-    exchange.import_status(&id, "rejected", 1).await;
-    assert_eq!(pay_batch("third", &parties[1..]).await, "0.60");
-    exchange.import_status(&id, "reinstated", 2).await;
-    let debts = exchange.list_debts(0).await;
-    assert_eq!(debts, [("acme".into(), 60)], "known issue unpaid-shared-batch-hides-limit-debt");
+    settle_insured_night(&exchange, "first", &[("nord", "acme")], 60).await;
+    assert_eq!(export_total(&exchange, "first").await, "0.60");
+    settle_insured_night(&exchange, "shared", shared_parties, 60).await;
+    exchange
+        .decide_payments(1, JobSelection::SharedLimits, PaymentDecision::Release)
+        .await
+        .unwrap();
+    assert_eq!(export_total(&exchange, "shared").await, "0.00");
+    exchange
+}
+
+#[tokio::test]
+async fn the_payers_of_a_batch_without_payments_share_the_limit_of_a_late_booking() {
+    let (nord, sued) = (("nord", "acme"), ("sued", "polder"));
+    for (shared_parties, debt_count) in [(&[nord, sued][..], 1), (&[sued], 1), (&[nord], 0)] {
+        let exchange = start_unpaid_sharing(shared_parties).await;
+        let id = exchange.fetch_payments(0).await.remove(0).payment_id;
+        exchange.import_status(&id, "rejected", 1).await;
+        settle_insured_night(&exchange, "third", &[sued], 60).await;
+        assert_eq!(export_total(&exchange, "third").await, "0.60");
+        exchange.import_status(&id, "reinstated", 2).await;
+        let expected = vec![("acme".to_owned(), 60); debt_count];
+        assert_eq!(exchange.list_debts(0).await, expected, "{shared_parties:?}");
+    }
+}
+
+#[tokio::test]
+async fn the_payers_of_a_batch_without_payments_share_a_raised_limit() {
+    let (nord, sued) = (("nord", "acme"), ("sued", "polder"));
+    for (shared_parties, expected) in [(&[nord, sued][..], 500), (&[sued], 500), (&[nord], 60)] {
+        let exchange = start_unpaid_sharing(shared_parties).await;
+        settle_insured_night(&exchange, "cut", &[nord], 60).await;
+        settle_insured_night(&exchange, "raised", &[sued], 500).await;
+        assert_eq!(exchange.is_export_complete("cut", "run").await, expected == 60);
+        let limits = exchange.fetch_statement("acme").await.limits;
+        assert_eq!(limits[0].policy.aggregate_limit, Amount(expected), "{shared_parties:?}");
+    }
 }

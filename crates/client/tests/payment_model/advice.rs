@@ -1,7 +1,6 @@
 //! An owner who knows only the text of each message, and does what it says.
 
 use crate::{
-    books::Truth,
     owner::Owner,
     properties::{Verdict, Violation},
     require,
@@ -28,11 +27,12 @@ enum Answer {
     NameOtherEvent,
     RestorePolicy,
     RaiseLimit,
-    ShareLimit,
+    StateLimit,
 }
 
-const ANSWER_PHRASES: [(&str, Answer); 13] = [
-    ("share one limit, confirm it", Answer::ShareLimit),
+const ANSWER_PHRASES: [(&str, Answer); 14] = [
+    ("the former limit to keep it", Answer::StateLimit),
+    ("share one limit, confirm it", Answer::Release(Release::AllShared)),
     ("release --all-ambiguous", Answer::Release(Release::AllAmbiguous)),
     ("--all-finished", Answer::Release(Release::AllFinished)),
     ("--all-unverified", Answer::Release(Release::AllUnverified)),
@@ -130,30 +130,12 @@ impl Owner<'_> {
                 require!(has_succeeded, Advice, "an advised release succeeds", "{question}");
                 return Ok(());
             }
-            Answer::ShareLimit => {
-                for index in self.list_jobs_in_state(batch, PaymentState::Ambiguous).await? {
-                    let attempt = &self.books.attempts[index];
-                    let is_unverified = !attempt.job.is_verified;
-                    let is_duplicate = attempt.is_released_as_duplicate == Truth::Yes;
-                    let release = Release::Id { id: attempt.job.id, is_unverified, is_duplicate };
-                    if question.contains(&format!("{:?}", attempt.job.format_id())) {
-                        let has_succeeded = self.release_jobs(batch, release).await?;
-                        require!(
-                            has_succeeded,
-                            Advice,
-                            "an advised release succeeds",
-                            "{question}"
-                        );
-                    }
-                }
-                return Ok(());
-            }
             Answer::HoldAmbiguous => {
                 let has_succeeded = self.hold_ambiguous_jobs(batch).await?;
                 require!(has_succeeded, Advice, "an advised hold succeeds", "{question}");
                 return Ok(());
             }
-            Answer::RestorePolicy | Answer::RaiseLimit => {
+            Answer::RestorePolicy | Answer::RaiseLimit | Answer::StateLimit => {
                 let jobs = self.change_policies(batch, other, answer).await?;
                 return self.submit_correction(batch, jobs, options).await;
             }
@@ -238,7 +220,7 @@ impl Owner<'_> {
                         .max()?;
                     Policy { key, limit }
                 }
-                Answer::RestorePolicy
+                Answer::RestorePolicy | Answer::StateLimit
                     if row.state == PaymentState::Ambiguous
                         && row.paid_in_batch == Some(format_batch(other)) =>
                 {

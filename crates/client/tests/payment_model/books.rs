@@ -43,7 +43,11 @@ pub struct Attempt {
     pub is_released_as_duplicate: Truth,
     /// Whether the owner has answered that its changed beneficiary is to be paid.
     pub has_beneficiary_answer: bool,
-    /// Whether it has a release that has ended no hold.
+    /// Whether its release has made it payable beside a paid beneficiary, and no command has taken that back.
+    pub is_released_beside_other: bool,
+    /// Whether its event had a limit for its id at its submission, so that an empty cell was refused.
+    pub is_limit_checked: bool,
+    /// Whether the owner has confirmed a shared limit while that may have been its question.
     pub may_confirm_limit: bool,
     pub observations: Vec<Observation>,
 }
@@ -140,6 +144,11 @@ impl Books {
         };
         self.batches.insert(batch, row);
         for &job in jobs {
+            // A retry may repeat the file of its original, whatever today's rules say about that.
+            let original = match declaration {
+                Declaration::RetryOf(label) => self.find_attempt(label, job.id),
+                _ => None,
+            };
             self.attempts.push(Attempt {
                 index: self.attempts.len(),
                 batch,
@@ -152,10 +161,33 @@ impl Books {
                 is_released_after_abort: Truth::No,
                 is_released_as_duplicate: Truth::No,
                 has_beneficiary_answer: false,
+                is_released_beside_other: false,
+                is_limit_checked: self.has_event_limit(declaration, job.id)
+                    && original.is_none_or(|row| row.job.policy.is_some() || row.is_limit_checked),
                 may_confirm_limit: false,
                 observations: Vec::new(),
             });
         }
+    }
+
+    /// Returns whether a job `id` has a limit in the event that a batch with `declaration` joins.
+    pub fn has_event_limit(&self, declaration: Declaration, id: u8) -> bool {
+        let mut named = self.batches.iter().filter(|row| row.1.declaration == declaration);
+        let member = match declaration {
+            Declaration::Event(_) => named.next().map(|row| *row.0),
+            _ => declaration.get_original(),
+        };
+        let mut rows =
+            self.attempts.iter().filter(|row| row.job.id == id && row.job.policy.is_some());
+        member.is_some_and(|member| {
+            rows.any(|row| self.get_event(row.batch) == self.get_event(member))
+        })
+    }
+
+    /// Applies a command that may take back the release of an added beneficiary with the job id `id`, or with any.
+    pub fn forget_additions(&mut self, id: Option<u8>) {
+        let rows = self.attempts.iter_mut().filter(|row| id.is_none_or(|id| row.job.id == id));
+        rows.for_each(|row| row.is_released_beside_other = false);
     }
 
     pub fn list_attempts(&self, batch: BatchLabel) -> impl Iterator<Item = &Attempt> + Clone {
@@ -214,13 +246,18 @@ impl Books {
 
     /// Applies a release that has succeeded for the job at `index`.
     pub fn record_release(&mut self, index: usize, release: Release) {
+        if release == Release::AllShared {
+            let may_confirm = self.may_share_policy(&self.attempts[index]);
+            self.attempts[index].may_confirm_limit |= may_confirm;
+            return;
+        }
         // It counts against the earlier holds of an event that the batch joins later.
         if !self.get_key(&self.attempts[index]).is_held(&self.attempts[index]) {
             self.attempts[index].release_time = Some(self.time);
-            self.attempts[index].may_confirm_limit = true;
         }
         let attempt = &mut self.attempts[index];
         let is_aborted = self.batches[&attempt.batch].abort_time.is_some();
+        attempt.is_released_beside_other = false;
         // A job's latest decision replaces the earlier one. A selection may also keep it.
         attempt.is_accepted_unverified = attempt.is_accepted_unverified.min(Truth::Maybe);
         attempt.is_released_as_duplicate = attempt.is_released_as_duplicate.min(Truth::Maybe);
@@ -243,11 +280,12 @@ impl Books {
             Release::AllDuplicates => attempt.is_released_as_duplicate = Truth::Yes,
             Release::AllAmbiguous => attempt.has_beneficiary_answer = true,
             Release::AllInherited => attempt.release_time = Some(self.time),
-            Release::AllFinished => {}
+            Release::AllFinished | Release::AllShared => {}
         }
     }
 
     pub fn record_hold(&mut self, index: usize) {
+        self.forget_additions(Some(self.attempts[index].job.id));
         let attempt = &mut self.attempts[index];
         attempt.hold_time = Some(self.time);
         attempt.is_accepted_unverified = attempt.is_accepted_unverified.min(Truth::Maybe);
@@ -257,6 +295,7 @@ impl Books {
 
     pub fn record_abort(&mut self, batch: BatchLabel) {
         self.batches.get_mut(&batch).unwrap().abort_time = Some(self.time);
+        self.forget_additions(None);
         for attempt in self.attempts.iter_mut().filter(|attempt| attempt.batch == batch) {
             if attempt.progress == Progress::Unsettled {
                 attempt.progress = Progress::Aborted;
@@ -317,6 +356,7 @@ impl Books {
 
     pub fn record_cancellation(&mut self, run: usize) {
         self.runs[run].state = RunState::Cancelled;
+        self.forget_additions(None);
         let transfers = self.transfers.iter_mut().filter(|transfer| transfer.run == run);
         transfers.for_each(|transfer| transfer.instructed = 0);
     }

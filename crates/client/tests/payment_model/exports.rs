@@ -170,6 +170,7 @@ impl Owner<'_> {
         self.books.check_limits(run, |_| true)?;
         self.record_verdict(self.books.check_raised_limits(batch, summary.raised_limit_count));
         self.record_verdict(self.books.check_shared_limits(run));
+        self.record_verdict(self.books.check_empty_limits(run));
         let is_complete = state == RunState::Written && summary.is_complete;
         self.record_verdict(self.books.check_remainder(batch, is_complete));
         match state {

@@ -2,13 +2,27 @@
 
 use crate::scenario::*;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
+
+/// The seeds from this one on have only the steps of one [`Focus`].
+pub const FIRST_FOCUSED_SEED: u64 = 1_000_000;
 
 const MAX_BATCH_COUNT: usize = 5;
 const READING_COUNT: u8 = 18;
 const LIMITS: [u64; 4] = [10_000, 50_000, 90_000, 200_000];
 
+/// Rules whose cases take more steps than a random subset of the features is likely to have.
+#[derive(Clone, Copy, PartialEq)]
+enum Focus {
+    /// Insurers with one policy id, whose payments the bank rejects and books after later nights.
+    SharedLimits,
+    /// Corrections and retries without a limit, of which some are declared after their submission.
+    InheritedLimits,
+    AddedBeneficiaries,
+}
+
 /// The probability of each irregularity, which is zero if the seed disables it.
+#[derive(Default)]
 struct Rates {
     new_beneficiary: f64,
     respelling: f64,
@@ -40,10 +54,15 @@ enum StepKind {
     Repeat,
     Reply,
     Inspect,
+    /// A rejection, a further night, and the booking of the rejected payment.
+    LateBooking,
+    /// A correction or retry that is first submitted as an event of its own.
+    LateDeclaration,
 }
 
 struct Generator {
     rng: StdRng,
+    focus: Option<Focus>,
     rates: Rates,
     id_count: u8,
     replies: Vec<Reply>,
@@ -55,6 +74,9 @@ struct Generator {
 pub fn generate_scenario(seed: u64) -> Scenario {
     use StepKind::*;
     let mut rng = StdRng::seed_from_u64(seed);
+    if seed >= FIRST_FOCUSED_SEED {
+        return generate_focused_scenario(rng);
+    }
     let mut choose_rate = |share, rate| if rng.random_bool(share) { rate } else { 0.0 };
     let rates = Rates {
         new_beneficiary: choose_rate(0.4, 0.4),
@@ -91,15 +113,49 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     weights.retain(|row| rng.random_bool(row.2));
     let (id_count, replies) =
         (*[1, 1, 2, 2, 3].choose(&mut rng).unwrap(), choose_replies(&mut rng));
-    let mut generator =
-        Generator { rng, rates, id_count, replies, batches: BTreeMap::new(), steps: Vec::new() };
-    generator.add_step(NewEvent);
-    for _ in 0..generator.rng.random_range(6..16) {
-        let kind = weights.choose_weighted(&mut generator.rng, |row| row.1).unwrap().0;
-        generator.add_step(kind);
-    }
-    generator.add_last_steps();
-    Scenario { needs_approval, steps: generator.steps }
+    let (batches, steps) = Default::default();
+    let generator = Generator { rng, focus: None, rates, id_count, replies, batches, steps };
+    let weights = Vec::from_iter(weights.into_iter().map(|row| (row.0, row.1)));
+    Scenario { needs_approval, steps: generator.generate_steps(&weights, 6..16) }
+}
+
+fn generate_focused_scenario(mut rng: StdRng) -> Scenario {
+    use {Focus::*, StepKind::*};
+    let focus = *[SharedLimits, InheritedLimits, AddedBeneficiaries].choose(&mut rng).unwrap();
+    let (rates, id_count, weights) = match focus {
+        SharedLimits => (
+            Rates { policy: 1.0, new_terms: 0.3, ..Rates::default() },
+            2,
+            [
+                (NewEvent, 8),
+                (LateBooking, 6),
+                (Correction, 1),
+                (Export, 1),
+                (Hold, 1),
+                (Release, 1),
+            ],
+        ),
+        InheritedLimits => (
+            Rates { policy: 1.0, new_terms: 0.7, settle: 0.2, ..Rates::default() },
+            rng.random_range(1..3),
+            [
+                (LateDeclaration, 4),
+                (Retry, 2),
+                (Correction, 2),
+                (Export, 2),
+                (Reply, 1),
+                (Declare, 1),
+            ],
+        ),
+        AddedBeneficiaries => (
+            Rates { new_beneficiary: 0.6, policy: 0.2, ..Rates::default() },
+            1,
+            [(Retry, 4), (Correction, 4), (Export, 2), (Release, 2), (Reply, 1), (Inspect, 2)],
+        ),
+    };
+    let (replies, batches, steps) = (choose_replies(&mut rng), BTreeMap::new(), Vec::new());
+    let generator = Generator { rng, focus: Some(focus), rates, id_count, replies, batches, steps };
+    Scenario { needs_approval: false, steps: generator.generate_steps(&weights, 3..8) }
 }
 
 fn choose_replies(rng: &mut StdRng) -> Vec<Reply> {
@@ -116,6 +172,16 @@ fn choose_replies(rng: &mut StdRng) -> Vec<Reply> {
 }
 
 impl Generator {
+    fn generate_steps(mut self, weights: &[(StepKind, i32)], counts: Range<i32>) -> Vec<Step> {
+        self.add_step(StepKind::NewEvent);
+        for _ in 0..self.rng.random_range(counts) {
+            let kind = weights.choose_weighted(&mut self.rng, |row| row.1).unwrap().0;
+            self.add_step(kind);
+        }
+        self.add_last_steps();
+        self.steps
+    }
+
     fn add_step(&mut self, kind: StepKind) {
         let newest = self.batches.len().saturating_sub(1);
         let batch =
@@ -153,6 +219,12 @@ impl Generator {
             }
             StepKind::Inspect => Step::Inspect,
             _ if self.batches.len() == MAX_BATCH_COUNT => return,
+            StepKind::LateBooking => {
+                let packaging = Packaging { grouping: Grouping::OneImport, is_reversed: false };
+                self.steps.push(Step::Reply { choice, reply: Reply::Reject, packaging });
+                self.add_batch(StepKind::NewEvent, batch);
+                Step::Reply { choice, reply: Reply::BookRejected, packaging }
+            }
             _ => return self.add_batch(kind, batch),
         };
 
@@ -208,8 +280,14 @@ impl Generator {
             (StepKind::Correction, Some((root, jobs))) => {
                 (root, Declaration::Corrects(original), self.derive_jobs(root, jobs, 0.85))
             }
+            (StepKind::LateDeclaration, Some((root, jobs))) => {
+                (root, Declaration::Event(batch), self.derive_jobs(root, jobs, 0.6))
+            }
             _ => {
-                let jobs = Vec::from_iter((0..self.id_count).map(|id| self.create_job(id)));
+                let mut jobs = Vec::from_iter((0..self.id_count).map(|id| self.create_job(id)));
+                if self.focus == Some(Focus::SharedLimits) {
+                    self.assign_insurers(&mut jobs);
+                }
                 (batch, self.choose_name(batch), jobs)
             }
         };
@@ -218,14 +296,38 @@ impl Generator {
             job.is_verified = !self.rng.random_bool(self.rates.unverified);
             job.is_late = self.rng.random_bool(self.rates.late);
         }
+        if self.focus == Some(Focus::InheritedLimits) {
+            let has_limit_column = self.rng.random();
+            jobs.iter_mut().for_each(|job| job.has_limit_column = has_limit_column);
+        }
         self.batches.insert(batch, (root, jobs.clone()));
         self.steps.push(Step::Submit { batch, declaration, jobs });
+        if matches!(kind, StepKind::LateDeclaration) {
+            let declarations = [Declaration::Corrects(original), Declaration::RetryOf(original)];
+            let declaration = declarations[usize::from(self.rng.random_bool(0.3))];
+            self.steps.push(Step::Declare { batch, declaration });
+        }
+        if self.focus == Some(Focus::AddedBeneficiaries) && self.rng.random_bool(0.5) {
+            self.steps.push(Step::Release { batch, release: Release::AllAmbiguous });
+        }
         if self.rng.random_bool(self.rates.unverified) {
             self.steps.push(Step::Release { batch, release: Release::AllAmbiguous });
         }
-        if self.rng.random_bool(0.5) {
+        if self.rng.random_bool(if self.focus == Some(Focus::SharedLimits) { 0.9 } else { 0.5 }) {
             let step = self.choose_export(batch, 1.0, 0.6);
             self.steps.push(step);
+        }
+    }
+
+    /// Gives each beneficiary a payer of its own, and most nights only one of them.
+    fn assign_insurers(&mut self, jobs: &mut Vec<Job>) {
+        let limit = if self.rng.random_bool(0.8) { LIMITS[0] } else { LIMITS[1] };
+        for job in jobs.iter_mut() {
+            job.payer = Some(job.beneficiary);
+            job.policy = Some(Policy { key: PolicyKey { id: 0, period: 2026 }, limit });
+        }
+        if self.rng.random_bool(0.7) {
+            jobs.remove(self.rng.random_range(0..jobs.len()));
         }
     }
 
@@ -242,6 +344,7 @@ impl Generator {
             reading: self.rng.random_range(0..READING_COUNT),
             payer: self.choose_payer(),
             policy: self.choose_policy(),
+            has_limit_column: false,
             has_failed: false,
             is_verified: true,
             is_late: false,
@@ -274,6 +377,7 @@ impl Generator {
             let first_job = self.batches[&root].1.iter().find(|job| job.id == id).copied();
             jobs.push(first_job.unwrap_or_else(|| self.create_job(id)));
         }
+        let limit_rate = if self.focus == Some(Focus::InheritedLimits) { 0.2 } else { 0.7 };
         for job in &mut jobs {
             self.respell_job(job);
             if self.rng.random_bool(reading_rate) {
@@ -286,7 +390,7 @@ impl Generator {
                 job.payer = self.choose_payer();
             }
             if self.rng.random_bool(self.rates.new_terms) {
-                job.policy = self.choose_policy().filter(|_| self.rng.random_bool(0.7));
+                job.policy = self.choose_policy().filter(|_| self.rng.random_bool(limit_rate));
             }
         }
         jobs

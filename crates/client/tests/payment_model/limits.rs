@@ -48,31 +48,57 @@ impl Books {
         is_changed.min(is_correction(attempt))
     }
 
-    /// Returns whether the row of `attempt` is of the policy of `holder`, and not of another payer's with its id.
-    fn is_same_policy(&self, holder: &Attempt, attempt: &Attempt) -> Truth {
-        let (job, other) = (&holder.job, &attempt.job);
-        let is_linked = |left: &Attempt, right: &Attempt| {
-            left.job.payer == right.job.payer || left.job.beneficiary == right.job.beneficiary
-        };
-        let has_both = |&batch: &BatchLabel| {
-            let rows = self.list_attempts(batch);
-            rows.clone().any(|row| row.job.payer == job.payer)
-                && rows.clone().any(|row| row.job.payer == other.payer)
-        };
-        let mut neighbours = self.list_attempts(holder.batch);
-        match () {
-            _ if is_linked(holder, attempt) => Truth::Yes,
-            _ if self.batches.keys().any(has_both) => Truth::Maybe,
-            _ if neighbours.any(|row| row.release_time.is_some() || is_linked(row, attempt)) => {
-                Truth::Maybe
-            }
-            _ => Truth::No,
+    /// Returns whether the row of `attempt` has `policy`, or else whether it may inherit that.
+    fn has_policy(&self, attempt: &Attempt, policy: PolicyKey) -> Truth {
+        match attempt.job.policy {
+            Some(row) => (row.key == policy).into(),
+            None => Truth::Maybe.min((!self.list_key_limits(attempt, policy).is_empty()).into()),
         }
+    }
+
+    /// Returns whether one batch has both `payers` under `policy`.
+    fn has_common_batch(&self, policy: PolicyKey, payers: [Option<u8>; 2]) -> Truth {
+        let truths = self.batches.keys().map(|&batch| {
+            let [first, second] = payers.map(|payer| {
+                let rows = self.list_attempts(batch).filter(|row| row.job.payer == payer);
+                rows.map(|row| self.has_policy(row, policy)).max().unwrap_or(Truth::No)
+            });
+            first.min(second)
+        });
+        truths.max().unwrap_or(Truth::No)
+    }
+
+    /// Returns whether `payers` share `policy`. The books do not have which payers a confirmation was about.
+    fn are_sharing(&self, policy: PolicyKey, payers: [Option<u8>; 2]) -> Truth {
+        let indirect = [None, Some(0), Some(1)].map(|third| {
+            let [first, second] = payers.map(|payer| self.has_common_batch(policy, [payer, third]));
+            first.min(second)
+        });
+        let mut confirmed = self.attempts.iter().filter(|row| row.may_confirm_limit);
+        let may_be_confirmed = confirmed.any(|row| self.has_policy(row, policy) != Truth::No);
+        let direct = Truth::Maybe
+            .min(may_be_confirmed.into())
+            .max(self.has_common_batch(policy, payers).max((payers[0] == payers[1]).into()));
+        indirect.into_iter().fold(direct, Truth::max)
+    }
+
+    /// Returns whether the row of `attempt` is of the `policy` of `holder`, and not of another payer's with its id.
+    fn is_same_policy(&self, policy: PolicyKey, holder: &Attempt, attempt: &Attempt) -> Truth {
+        let is_linked = |row: &Attempt| {
+            self.are_sharing(policy, [row.job.payer, attempt.job.payer])
+                .max((row.job.beneficiary == attempt.job.beneficiary).into())
+        };
+        // An export has one current limit for all jobs of a policy.
+        let mut neighbours = self
+            .list_attempts(holder.batch)
+            .filter(|row| self.has_policy(row, policy) != Truth::No);
+        let may_be_linked = neighbours.any(|row| is_linked(row) != Truth::No);
+        is_linked(holder).max(Truth::Maybe.min(may_be_linked.into()))
     }
 
     /// Returns each limit that may be the current one of `policy` for `holder`.
     pub fn list_current_limits(&self, policy: PolicyKey, holder: &Attempt) -> BTreeSet<u64> {
-        self.select_current_limits(policy, |attempt| self.is_same_policy(holder, attempt))
+        self.select_current_limits(policy, |attempt| self.is_same_policy(policy, holder, attempt))
     }
 
     /// Returns each limit that may be the current one of `policy` in the statement of `beneficiary`.
@@ -80,13 +106,7 @@ impl Books {
         self.select_current_limits(policy, |attempt| {
             let holders = self.attempts.iter().filter(|row| row.job.beneficiary == beneficiary);
             let truths = holders.map(|holder| {
-                let has_policy = match holder.job.policy {
-                    Some(row) => (row.key == policy).into(),
-                    None => {
-                        Truth::Maybe.min((!self.list_key_limits(holder, policy).is_empty()).into())
-                    }
-                };
-                has_policy.min(self.is_same_policy(holder, attempt))
+                self.has_policy(holder, policy).min(self.is_same_policy(policy, holder, attempt))
             });
             truths.max().unwrap_or(Truth::No)
         })
@@ -151,7 +171,7 @@ impl Books {
     fn sum_shared_policy(&self, policy: PolicyKey, holder: &Attempt) -> u64 {
         let foreign = self.sum_policy(policy, |row| {
             let other = &self.attempts[row.attempt];
-            !other.may_confirm_limit && self.is_same_policy(holder, other) == Truth::No
+            self.is_same_policy(policy, holder, other) == Truth::No
         });
         self.sum_possible_policy(policy) - foreign
     }
@@ -185,7 +205,18 @@ impl Books {
                 .chain(self.list_current_limits(policy.key, attempt))
                 .fold(policy.limit, u64::max);
             let transfers = self.list_transfers(attempt).filter(|row| self.is_written(row));
-            let sent: u64 = transfers.map(|row| row.instructed).sum();
+            let transfers = Vec::from_iter(transfers.filter(|row| row.instructed > 0));
+            let sent: u64 = transfers.iter().map(|row| row.instructed).sum();
+            let Some(first_run) = transfers.first().map(|row| row.run) else { continue };
+            let earlier = self.sum_policy(policy.key, |row| {
+                let other = &self.attempts[row.attempt];
+                row.run < first_run
+                    && row.rebooking_run.is_none()
+                    && self.is_plain(row)
+                    && self.are_sharing(policy.key, [attempt.job.payer, other.job.payer])
+                        == Truth::Yes
+            });
+            let limit = limit.saturating_sub(earlier);
             require!(
                 sent <= limit + sum_debts(&self.get_key(attempt)),
                 Recoverable,
@@ -198,6 +229,44 @@ impl Books {
         Ok(())
     }
 
+    /// Returns whether `transfer` is the only standing payment of a key that has no retry or correction.
+    fn is_plain(&self, transfer: &Transfer) -> bool {
+        let attempt = &self.attempts[transfer.attempt];
+        self.get_key(attempt).attempts.len() == 1
+            && self.is_written(transfer)
+            && self.sum_instructed(attempt) == transfer.instructed
+    }
+
+    /// Returns exactly what exceeds the limit of the rebooked `transfer`, if its policy has only other plain payments.
+    fn compute_plain_excess(&self, transfer: &Transfer) -> Option<u64> {
+        let holder = &self.attempts[transfer.attempt];
+        let policy = holder.job.policy.filter(|_| self.is_plain(transfer))?;
+        let (mut total, mut limit) = (0, policy.limit);
+        for row in self.transfers.iter().filter(|row| row.instructed > 0) {
+            let other = &self.attempts[row.attempt];
+            if self.list_key_limits(other, policy.key).is_empty() {
+                continue;
+            }
+            let is_shared = self.is_same_policy(policy.key, holder, other);
+            if !self.is_plain(row)
+                || (row != transfer && row.rebooking_run.is_some())
+                || is_shared == Truth::Maybe
+            {
+                return None;
+            }
+            if is_shared == Truth::Yes {
+                total += row.instructed;
+                limit = limit.max(if row.run > transfer.run { other.job.policy?.limit } else { 0 });
+            }
+        }
+        let limits = self.list_current_limits(policy.key, holder).into_iter();
+        let excesses = BTreeSet::from_iter(limits.map(|row| total.saturating_sub(limit.max(row))));
+        // A payment that no later run has followed had room.
+        let is_followed = self.sum_policy(policy.key, |row| row.run > transfer.run) > 0;
+        Some(transfer.instructed.min(*excesses.first()?))
+            .filter(|_| excesses.len() == 1 && is_followed)
+    }
+
     /// Checks that each policy with a late booking keeps to a limit once its debts are recovered.
     /// `sum_debts` returns what is listed as recoverable under a key.
     pub fn check_policy_excesses(&self, sum_debts: impl Fn(&Key) -> u64) -> Verdict {
@@ -206,10 +275,23 @@ impl Books {
                 continue;
             };
             let holder = &self.attempts[transfer.attempt];
+            let debt = sum_debts(&self.get_key(holder));
+            let excess = self.compute_plain_excess(transfer).unwrap_or(debt);
+            require!(
+                debt == excess,
+                Recoverable,
+                "a late booking gets what the other payments leave",
+                "{holder} lists {} instead of {}",
+                Amount(debt),
+                Amount(excess)
+            );
             let is_counted = |row: &Transfer| {
                 row.policy == Some(policy)
                     && self.is_written(row)
-                    && self.attempts[row.attempt].job.payer == holder.job.payer
+                    && self.are_sharing(
+                        policy,
+                        [holder, &self.attempts[row.attempt]].map(|row| row.job.payer),
+                    ) == Truth::Yes
             };
             let keys = self.list_keys().filter(|key| key.list_transfers().any(is_counted));
             let debts: u64 = keys.map(|key| sum_debts(&key)).sum();
@@ -327,19 +409,47 @@ impl Books {
             && key.list_policies(attempt).into_iter().any(has_cause)
     }
 
+    /// Returns whether a limit may cut the unpaid `attempt`, which its submission could not know that it inherits.
+    pub fn may_inherit_unchecked_limit(&self, attempt: &Attempt) -> bool {
+        let may_cut = |policy: Policy| {
+            let earlier =
+                self.list_attempts(attempt.batch).filter(|row| row.index <= attempt.index);
+            let payout: u64 = earlier.map(|row| row.job.get_payout()).sum();
+            self.sum_possible_policy(policy.key) + payout > policy.limit
+        };
+        attempt.job.policy.is_none()
+            && !attempt.is_limit_checked
+            && attempt.job.get_payout() > 0
+            && self.sum_instructed(attempt) == 0
+            && self.get_key(attempt).list_policies(attempt).into_iter().any(may_cut)
+    }
+
+    /// Checks that the new `run` has cut no job whose row has an empty `aggregate_limit`.
+    pub fn check_empty_limits(&self, run: usize) -> Verdict {
+        for attempt in self.list_attempts(self.runs[run].batch) {
+            let key = self.get_key(attempt);
+            require!(
+                !attempt.job.has_empty_limit()
+                    || !key.is_in_force(attempt)
+                    || key.compute_min_shortfall(attempt) == 0
+                    || self.list_transfers(attempt).any(|row| row.run < run && row.instructed > 0),
+                Questions,
+                "an empty limit means none",
+                "{attempt} is cut"
+            );
+        }
+        Ok(())
+    }
+
     /// Checks that the new `run` has cut no job for another payer's payments without a release.
     pub fn check_shared_limits(&self, run: usize) -> Verdict {
         for attempt in self.list_attempts(self.runs[run].batch) {
             let (key, Some(policy)) = (self.get_key(attempt), attempt.job.policy) else { continue };
-            let has_payer =
-                |batch, payer| self.list_attempts(batch).any(|row| row.job.payer == payer);
             let is_shared = self.list_foreign_transfers(attempt).any(|transfer| {
                 let other = &self.attempts[transfer.attempt].job;
-                let has_both = |&batch: &_| {
-                    has_payer(batch, other.payer) && has_payer(batch, attempt.job.payer)
-                };
                 other.policy.is_some_and(|row| row.key == policy.key)
-                    && !self.batches.keys().any(has_both)
+                    && self.has_common_batch(policy.key, [other.payer, attempt.job.payer])
+                        == Truth::No
             });
             require!(
                 !is_shared

@@ -19,16 +19,17 @@ mod scenario;
 mod search;
 mod shrinker;
 
-use generator::generate_scenario;
+use generator::{FIRST_FOCUSED_SEED, generate_scenario};
 use owner::run_scenario;
 use properties::Property::{self, *};
 use search::{map_on_ledgers, shrink_failure};
-use std::{collections::BTreeMap, env, ops::Range};
+use std::{collections::BTreeMap, env};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const SEEDS_PER_PROPERTY: u64 = 150;
+const FOCUSED_SEEDS_PER_PROPERTY: u64 = 30;
 
 /// The properties that the product violates, each with a seed that shows it.
 const KNOWN_ISSUES: &[(Property, u64)] = &[];
@@ -36,7 +37,7 @@ const KNOWN_ISSUES: &[(Property, u64)] = &[];
 /// By violated rule, its seeds.
 type Failures = BTreeMap<(Property, &'static str), Vec<u64>>;
 
-fn find_failures(seeds: Range<u64>, thread_count: usize) -> Failures {
+fn find_failures(seeds: impl Iterator<Item = u64>, thread_count: usize) -> Failures {
     let seeds = Vec::from_iter(seeds);
     let reports = map_on_ledgers(&seeds, thread_count, async |ledger, &seed| {
         run_scenario(ledger, &generate_scenario(seed)).await
@@ -69,8 +70,11 @@ fn check_property(property: Property) {
         let failures = find_failures(seed..seed + 1, 1);
         assert!(failures.keys().all(|row| row.0 != property), "known issue {property:?}");
     }
-    let first_seed = property as u64 * SEEDS_PER_PROPERTY;
-    let mut failures = find_failures(first_seed..first_seed + SEEDS_PER_PROPERTY, 1);
+    let ranges = [(0, SEEDS_PER_PROPERTY), (FIRST_FOCUSED_SEED, FOCUSED_SEEDS_PER_PROPERTY)];
+    let seeds = ranges.into_iter().flat_map(|(start, count)| {
+        start + property as u64 * count..start + (property as u64 + 1) * count
+    });
+    let mut failures = find_failures(seeds, 1);
     failures.retain(|(violated, _), _| KNOWN_ISSUES.iter().all(|row| row.0 != *violated));
     assert_no_failures(&failures, 1, 1);
 }

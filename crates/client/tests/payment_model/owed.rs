@@ -175,8 +175,33 @@ impl<'a> Key<'a> {
         truths.max().unwrap_or(Truth::No)
     }
 
-    /// Returns whether `correction` decides for `beneficiary`. That of an added beneficiary decides only for it.
+    /// Returns whether only earlier jobs of its version have been paid, and all for another beneficiary.
+    pub fn follows_paid_beneficiary(&self, attempt: &Attempt) -> bool {
+        let mut payers = self.list_peers(attempt).filter(|peer| self.has_transfer(peer));
+        self.list_peers(attempt).any(|peer| self.books.sum_instructed(peer) > 0)
+            && payers.all(|peer| {
+                peer.batch < attempt.batch && peer.job.beneficiary != attempt.job.beneficiary
+            })
+    }
+
+    /// Returns whether `beneficiary` was certainly added beside another one before the version of `correction`.
+    fn is_added_before(&self, beneficiary: u8, correction: &Attempt) -> bool {
+        self.attempts.iter().any(|row| {
+            row.job.beneficiary == beneficiary
+                && row.is_released_beside_other
+                && self.get_version(row) < self.get_version(correction)
+        })
+    }
+
+    /// Returns whether `correction` decides for `beneficiary`. That of an added beneficiary decides only for it,
+    /// and no other decides for an added one.
     fn replaces_beneficiary(&self, correction: &Attempt, beneficiary: u8) -> Truth {
+        let parties = [beneficiary, correction.job.beneficiary];
+        if parties[0] != parties[1]
+            && parties.iter().any(|&row| self.is_added_before(row, correction))
+        {
+            return Truth::No;
+        }
         let rows = self.attempts.iter().filter(|row| {
             row.job.beneficiary == correction.job.beneficiary
                 && row.job.beneficiary != beneficiary
@@ -344,7 +369,10 @@ impl<'a> Key<'a> {
             }
             amounts.push(0);
         } else if amounts.is_empty()
-            || (is_contested && own_rows.clone().all(|row| self.books.sum_instructed(row) == 0))
+            || (is_contested
+                && own_rows.clone().all(|row| {
+                    self.books.sum_instructed(row) == 0 && !row.is_released_beside_other
+                }))
         {
             amounts.push(0);
         }

@@ -13,8 +13,9 @@ use gerdt_client::{
     PaymentState, Signer, files::write_key, read_policy_statement,
 };
 use gerdt_evidence::{PaymentChecks, export_evidence, verify_evidence};
+use gerdt_jobs_file::read_jobs_with_options;
 use gerdt_payments::EventHistory;
-use gerdt_settlement::{ErrorKind, HasErrorKind};
+use gerdt_settlement::{ErrorKind, HasErrorKind, fetch_file_options};
 use gerdt_types::{
     Action, Amount, BatchNumber, JobSpec, KeyPolicy, KeyRole, PaymentDecision, PolicyLimit,
     hash_program,
@@ -110,6 +111,7 @@ fn convert_release(release: Release, job_ids: Vec<String>) -> (JobSelection, Pay
         Release::AllAmbiguous => (State(Ambiguous), Decision::ReleaseDuplicate),
         Release::AllFinished => (Finished, Decision::Release),
         Release::AllInherited => (InheritedHolds, Decision::Release),
+        Release::AllShared => (SharedLimits, Decision::Release),
     }
 }
 
@@ -267,6 +269,9 @@ impl Owner<'_> {
             policy.limit = *limits.entry(policy.key).or_insert(policy.limit);
         }
         let number = loop {
+            if self.is_empty_limit_refused(batch, declaration, &jobs).await? {
+                return Ok(());
+            }
             let request = create_request(batch, declaration, &jobs);
             let result = self.client.submit_batch(&self.signer, &request, drop).await;
             self.log_change(format_args!("batch submit {} {declaration}", request.name), &result);
@@ -294,6 +299,39 @@ impl Owner<'_> {
         self.books.add_batch(batch, declaration, &jobs);
         self.settle_jobs(batch, false).await;
         Ok(())
+    }
+
+    /// Reads the rows of `jobs` that have an empty `aggregate_limit`, as `batch submit` does.
+    async fn is_empty_limit_refused(
+        &mut self,
+        batch: BatchLabel,
+        declaration: Declaration,
+        jobs: &[Job],
+    ) -> Result<bool, Violation> {
+        let jobs = Vec::from_iter(jobs.iter().filter(|job| job.has_empty_limit()));
+        if jobs.is_empty() {
+            return Ok(false);
+        }
+        let (name, event) = (format_batch(batch), convert_declaration(declaration));
+        let options =
+            fetch_file_options(self.client, self.signer.get_account(), &name, event.as_ref()).await;
+        let rows = jobs.iter().map(|job| format!("{},payee,1.00,,,\n", job.format_id()));
+        let text = format!(
+            "job_id,beneficiary,limit,policy_id,period,aggregate_limit\n{}",
+            String::from_iter(rows)
+        );
+        let result = read_jobs_with_options(text.as_bytes(), None, &options.unwrap());
+        if let Err(error) = &result {
+            self.log_command(format_args!("batch submit {name} {declaration}"), error);
+        }
+        require!(
+            result.is_err()
+                == jobs.iter().any(|job| self.books.has_event_limit(declaration, job.id)),
+            Limits,
+            "an empty limit is refused exactly for a job that has one in its event",
+            "{name}"
+        );
+        Ok(result.is_err())
     }
 
     async fn settle_jobs(&mut self, batch: BatchLabel, includes_late: bool) {
@@ -401,7 +439,7 @@ impl Owner<'_> {
                 Release::Id { id, .. } => attempt.job.id == id,
                 Release::AllUnverified => row.state == Unverified,
                 Release::AllDuplicates => row.state == Duplicate,
-                Release::AllAmbiguous => row.state == Ambiguous,
+                Release::AllAmbiguous | Release::AllShared => row.state == Ambiguous,
                 Release::AllFinished => {
                     key.is_held_by_abort(attempt) != Truth::No && !key.is_held(attempt)
                 }
@@ -434,6 +472,7 @@ impl Owner<'_> {
             Release::AllAmbiguous => "--all-ambiguous".into(),
             Release::AllFinished => unreachable!("the batch is not aborted"),
             Release::AllInherited => "--all-inherited".into(),
+            Release::AllShared => "--all-shared".into(),
         };
         let command = format!("payment release {} {options}", format_batch(batch));
         if !self.decide_payments(command, batch, convert_release(release, job_ids)).await {
@@ -442,10 +481,19 @@ impl Owner<'_> {
             }
             return Ok(false);
         }
-        indexes.into_iter().for_each(|index| self.books.record_release(index, release));
+        indexes.iter().for_each(|&index| self.books.record_release(index, release));
+        if release == Release::AllAmbiguous {
+            for index in self.list_jobs_in_state(batch, PaymentState::Payable).await? {
+                let attempt = &self.books.attempts[index];
+                let key = self.books.get_key(attempt);
+                if indexes.contains(&index) && key.follows_paid_beneficiary(attempt) {
+                    self.books.attempts[index].is_released_beside_other = true;
+                }
+            }
+        }
         for index in optional_indexes {
             let attempt = &mut self.books.attempts[index];
-            (attempt.is_released_after_abort, attempt.may_confirm_limit) = (Truth::Maybe, true);
+            attempt.is_released_after_abort = Truth::Maybe;
             attempt.is_accepted_unverified = attempt.is_accepted_unverified.min(Truth::Maybe);
         }
         Ok(true)
@@ -473,7 +521,11 @@ impl Owner<'_> {
         match result {
             Ok(_) | Err(BatchError::DeclarationSaved(_)) => {
                 let row = self.books.batches.get_mut(&batch).unwrap();
+                let has_moved = row.declaration != declaration;
                 (row.declaration, row.distinct_batches) = (declaration, distinct_batches);
+                if has_moved {
+                    self.books.forget_additions(None);
+                }
                 Ok(())
             }
             Err(error) => Err(error.to_string()),

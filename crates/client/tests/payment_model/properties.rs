@@ -419,6 +419,7 @@ impl Books {
                 || key.may_be_ambiguous(attempt)
                 || key.is_reverting(attempt) != Truth::No
                 || self.may_share_policy(attempt)
+                || self.may_inherit_unchecked_limit(attempt)
         });
         require!(has_cause, Liveness, "an ordinary export succeeds", "{}", format_batch(batch));
         Ok(())

@@ -97,6 +97,7 @@ pub enum Release {
     AllAmbiguous,
     AllFinished,
     AllInherited,
+    AllShared,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -146,6 +147,8 @@ pub struct Job {
     pub reading: u8,
     pub payer: Option<u8>,
     pub policy: Option<Policy>,
+    /// Whether a row without a `policy` has an empty `aggregate_limit`, instead of no such column.
+    pub has_limit_column: bool,
     pub has_failed: bool,
     pub is_verified: bool,
     /// It stays unsettled until [`Step::Finish`].
@@ -183,6 +186,10 @@ impl PolicyKey {
 }
 
 impl Job {
+    pub fn has_empty_limit(&self) -> bool {
+        self.has_limit_column && self.policy.is_none()
+    }
+
     pub fn get_payout(&self) -> u64 {
         if self.has_failed { 0 } else { PAYOUTS[usize::from(self.reading) % PAYOUTS.len()] }
     }
@@ -229,8 +236,12 @@ impl fmt::Display for Job {
             let limit = gerdt_types::Amount(limit);
             write!(formatter, ", policy {} {} limit {limit}", key.format_id(), key.period)?;
         }
-        let flags =
-            [(self.has_failed, "fails"), (!self.is_verified, "unverified"), (self.is_late, "late")];
+        let flags = [
+            (self.has_empty_limit(), "empty aggregate_limit"),
+            (self.has_failed, "fails"),
+            (!self.is_verified, "unverified"),
+            (self.is_late, "late"),
+        ];
         flags.iter().filter(|flag| flag.0).try_for_each(|flag| write!(formatter, ", {}", flag.1))
     }
 }

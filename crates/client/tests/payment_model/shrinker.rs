@@ -21,7 +21,8 @@ pub fn list_simplifications(scenario: &Scenario) -> Vec<Scenario> {
         add_candidate(&|candidate| drop(candidate.steps.remove(index)));
     }
     add_candidate(&|candidate| candidate.needs_approval = false);
-    let job_changes: [fn(&mut Job); 9] = [
+    let job_changes: [fn(&mut Job); 10] = [
+        |job| job.has_limit_column = false,
         |job| job.policy = None,
         |job| job.payer = None,
         |job| job.is_late = false,

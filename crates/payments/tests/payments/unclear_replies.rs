@@ -399,6 +399,7 @@ fn a_debit_that_another_file_books_on_another_day_is_listed() {
     for (first, second, problem_count) in [
         (create_debit(1, 7), create_debit(2, 8), 1),
         (create_debit(2, 8), create_debit(1, 7), 1),
+        (create_debit(1, 7), create_debit(2, 7), 1),
         (create_debit(1, 7), table, 1),
         (create_debit(2, 7), create_debit(2, 8), 0),
         (confirmation, create_debit(2, 7), 0),

@@ -52,6 +52,9 @@ pub struct ReleaseArguments {
     /// Release every job that is held through a hold of its id in another batch of its event
     #[arg(long, group = "jobs")]
     all_inherited: bool,
+    /// Confirm that the payers share the aggregate limit of every job that is `ambiguous` for that reason
+    #[arg(long, group = "jobs", conflicts_with_all = ["unverified", "duplicate"])]
+    all_shared: bool,
 }
 
 impl HoldArguments {
@@ -82,6 +85,8 @@ impl ReleaseArguments {
             (JobSelection::Finished, decision)
         } else if self.all_inherited {
             (JobSelection::InheritedHolds, decision)
+        } else if self.all_shared {
+            (JobSelection::SharedLimits, Release)
         } else {
             (JobSelection::Ids(self.job_ids), decision)
         };
