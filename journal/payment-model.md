@@ -5,7 +5,7 @@ and panicked on any question. `crates/client/tests/payment_model` generates an o
 exporter, approver and ledger, and judges each answer from books of its own. Its author wrote none of the fixes.
 
 ```sh
-.ci/test --test payment_model    # 14 properties, 150 seeds each
+.ci/test --test payment_model    # 14 properties, each with 150 seeds and 30 focused ones
 GERDT_SEEDS=5000..9000 GERDT_EXAMPLES=3 cargo test -p gerdt-client --test payment_model -- --ignored
 ```
 
@@ -77,6 +77,31 @@ A model that wrote none of the oracle compared its excuses with the guides.
 - The excuse for the question about a shared limit counted every payout of the batch, and held or paid jobs. Nothing required that question. Both are now as the guide says.
 - A payment could be drawn from another row's payer, and a retry could change the payer of a job without a result. The guides allow neither.
 - An omitted payer is the owner's account, so it rightly counts as another payer.
+
+## Limits and added beneficiaries
+
+Testers found the last bugs of limits, because the oracle answered `Maybe` wherever two payers met, and random subsets of the features rarely gave the five steps of a late booking.
+The seeds from 1,000,000 on have one focus each: insurers with one policy id, limits that are inherited through late declarations, or added beneficiaries. The lower seeds keep their scenarios.
+
+| Before | Now, from the guides |
+|---|---|
+| Two payers of one batch may share a policy | They do if both rows have it, and do not if either cannot inherit it |
+| Any release may confirm a shared limit | Only `--all-shared` does |
+| A late booking's debt has a lower bound, over its own payer | It counts all sharing payers. It is exact if no payment of the policy has a retry or correction |
+| A lowered limit bounds only its own job's payments | The earlier payments come first |
+| No row has an empty `aggregate_limit` | The real reader of jobs files must refuse exactly those with a limit in their event, and no run cuts the others |
+| An added beneficiary may be replaced, or may replace the first | From its release on, neither happens, unless a hold, abort, cancellation, declaration or further release follows |
+
+On the code of 470154bc, with all but the second row, seeds 1,000,000 to 1,000,419 gave 19 violations:
+
+| Bug | Violations | First seed |
+|---|--:|--:|
+| declared-correction-keeps-removed-limit | 9 | 1000040 |
+| unpaid-shared-batch-hides-limit-debt | 6 | 1000004 |
+| The same cause hid a sharing payer's newer limit, which no tester had reported | 4 | 1000061 |
+
+The first seed of each rule was shrunk and read. The rules about added beneficiaries found nothing.
+Their author had read the code, and also wrote the fixes. Still `Maybe` are the payers that a confirmation joins, and the limit of a held or aborted row whose batch has a run.
 
 ## What it found in drafts of the fixes
 

@@ -81,8 +81,9 @@ impl LimitSettings {
     /// Returns whether further `sharing_payers` could change the limit that [`Self::find_newest`] returns.
     pub fn has_foreign_limit(&self, key: PaidKey, parties: &PolicyParties) -> bool {
         let own = self.find_newest(key, parties);
-        let mut settings = self.limits.get(&key).into_iter().flat_map(BTreeMap::keys);
-        settings.any(|&other| own.is_none_or(|own| other > own && other.1 != own.1))
+        let settings = self.limits.get(&key).into_iter().flat_map(BTreeMap::keys).rev();
+        let mut newer = settings.take_while(|&&other| Some(other) > own);
+        newer.any(|other| own.is_none_or(|own| other.1 != own.1))
     }
 
     pub fn list_current_limits(

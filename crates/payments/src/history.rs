@@ -44,8 +44,17 @@ pub struct BatchHistory {
     decisions: BTreeMap<u32, JobDecision>,
     /// Oldest first, each with its ascending, disjoint ranges of indexes.
     decision_log: Vec<(JobDecision, Vec<Range<u32>>)>,
-    /// The entries with [`SHARED_LIMIT_MARKER`], oldest first, each with its ascending ranges of indexes.
-    confirmations: Vec<(PaymentSequence, Height, Vec<(u32, u32)>)>,
+    /// Oldest first.
+    confirmations: Vec<Confirmation>,
+}
+
+/// An entry with [`SHARED_LIMIT_MARKER`].
+#[derive(Clone, Debug)]
+pub(crate) struct Confirmation {
+    pub sequence: PaymentSequence,
+    pub height: Height,
+    /// Ascending, each a start and an exclusive end.
+    index_ranges: Vec<(u32, u32)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -130,7 +139,7 @@ impl BatchHistory {
                 PaymentEntry::Decision {
                     decision: PaymentDecision::Release, index_ranges, ..
                 } if index_ranges.last() == Some(&SHARED_LIMIT_MARKER) => {
-                    history.confirmations.push((sequence, height, index_ranges));
+                    history.confirmations.push(Confirmation { sequence, height, index_ranges });
                 }
                 PaymentEntry::Decision { decision, is_batch_aborted, index_ranges } => {
                     let decision = JobDecision::new(sequence, decision, is_batch_aborted);
@@ -177,18 +186,18 @@ impl BatchHistory {
 
     /// Like [`Self::apply_decision`], for the confirmation that the jobs at `indexes` share their limits.
     pub(crate) fn apply_confirmation(&mut self, indexes: impl Iterator<Item = u32>) {
-        let mut ranges = Vec::from_iter(indexes.map(|index| (index, index + 1)));
-        ranges.sort_unstable();
-        self.confirmations.push((PaymentSequence::MAX, Height::MAX, ranges));
+        let mut index_ranges = Vec::from_iter(indexes.map(|index| (index, index + 1)));
+        index_ranges.sort_unstable();
+        let (sequence, height) = (PaymentSequence::MAX, Height::MAX);
+        self.confirmations.push(Confirmation { sequence, height, index_ranges });
     }
 
     /// Returns the latest entry in which the owner has confirmed that the payers of the policy of `job` share it.
-    pub(crate) fn find_confirmation(&self, job: &JobFacts) -> Option<(PaymentSequence, Height)> {
-        let entry = self.confirmations.iter().rfind(|(_, _, ranges)| {
+    pub(crate) fn find_confirmation(&self, job: &JobFacts) -> Option<&Confirmation> {
+        self.confirmations.iter().rfind(|Confirmation { index_ranges: ranges, .. }| {
             let position = ranges.partition_point(|range| range.1 <= job.index);
             ranges.get(position).is_some_and(|range| range.0 <= job.index)
-        });
-        entry.map(|row| (row.0, row.1))
+        })
     }
 
     fn add_decision(&mut self, decision: JobDecision, mut ranges: Vec<Range<u32>>) {

@@ -8,6 +8,8 @@ use gerdt_types::{BatchNumber, Height, JobId, PaidKey, PaymentSequence, normaliz
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 pub(crate) type Payers = HashSet<Option<String>>;
+/// By payer of one policy, the heights of its first batch and of its latest confirmation.
+type PayerHeights = HashMap<Option<String>, (Height, Option<Height>)>;
 
 /// An instructed payment that uses the aggregate limit of a policy.
 #[derive(Clone, Debug)]
@@ -33,8 +35,7 @@ pub struct PolicyPayer {
 pub struct SharingPayers {
     /// Those of one policy are disjoint.
     sets: HashMap<PaidKey, Vec<Payers>>,
-    /// By policy and payer, the heights of its first batch and of its latest confirmation.
-    heights: HashMap<PaidKey, HashMap<Option<String>, (Height, Option<Height>)>>,
+    heights: HashMap<PaidKey, PayerHeights>,
 }
 
 impl SharingPayers {
@@ -46,7 +47,7 @@ impl SharingPayers {
             let payer = self.heights.entry(key).or_default().entry(job.payer.clone());
             let (first, confirmed) = payer.or_insert((batch.created_height, None));
             *first = batch.created_height.min(*first);
-            *confirmed = batch.find_confirmation(job).map(|row| row.1).max(*confirmed);
+            *confirmed = batch.find_confirmation(job).map(|row| row.height).max(*confirmed);
         }
         for (key, payers) in policies {
             self.join_payers(key, payers);
@@ -138,6 +139,6 @@ impl EventHistory {
 
     /// Returns whether the owner has confirmed after the entry `sequence` that `attempt` shares its limit.
     pub(crate) fn has_confirmation(&self, attempt: &Attempt, sequence: PaymentSequence) -> bool {
-        self.get_batch().find_confirmation(attempt.job).is_some_and(|row| row.0 > sequence)
+        self.get_batch().find_confirmation(attempt.job).is_some_and(|row| row.sequence > sequence)
     }
 }

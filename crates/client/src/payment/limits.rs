@@ -47,8 +47,10 @@ impl<S: RowSource> LogReader<'_, S> {
         let mut settings =
             self.read_limit_settings(&keys, &numbers, &mut rows, is_complete).await?;
         // Any batch can make another payer's newer limit the current one.
+        let mut open_policies = policies.to_vec();
         for &number in all_numbers.iter().rev() {
-            if !policies.iter().any(|row| settings.has_foreign_limit(row.0, row.1)) {
+            open_policies.retain(|row| settings.has_foreign_limit(row.0, row.1));
+            if open_policies.is_empty() {
                 break;
             }
             self.add_sharing_payers(&mut settings.sharing_payers, number, &keys, &mut rows).await?;

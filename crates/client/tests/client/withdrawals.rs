@@ -6,7 +6,7 @@ use crate::{
     funds::create_empty_batch,
     mock::*,
 };
-use gerdt_client::{BatchError, BatchRequest, Client};
+use gerdt_client::{BatchError, BatchRequest, BatchState, Client};
 use gerdt_types::tables::{Batches, Jobs, Table};
 use gerdt_types::*;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -47,8 +47,8 @@ async fn a_cancelled_batch_cannot_be_submitted_again() {
     }
 }
 
-#[tokio::test]
-async fn a_job_that_a_void_challenge_has_aborted_stops_neither_a_submission_nor_a_night() {
+/// Settles a night whose first job the ledger has aborted during its submission.
+async fn start_voided_night() -> (Exchange, BatchRequest) {
     let exchange = Exchange::start(create_genesis()).await;
     let night = crate::exchange::create_night("night", 1, &[10, 20], None);
     create_partial_batch(&exchange.client, &night, &[0]).await;
@@ -65,6 +65,21 @@ async fn a_job_that_a_void_challenge_has_aborted_stops_neither_a_submission_nor_
     exchange.client.submit_barrier(&create_signer(0)).await.unwrap();
     exchange.submit_batch(&night).await.unwrap();
     exchange.settle_jobs(0, [1], true);
+    (exchange, night)
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue batch-list-hides-ledger-aborts")]
+async fn a_batch_with_a_job_that_the_ledger_has_aborted_is_not_listed_as_settled() {
+    let (Exchange { client, .. }, _) = &start_voided_night().await;
+    client.submit_barrier(&create_signer(0)).await.unwrap();
+    let rows = client.list_batches(create_signer(0).get_account()).await.unwrap().value;
+    assert_eq!(rows[0].state, BatchState::Aborted, "known issue batch-list-hides-ledger-aborts");
+}
+
+#[tokio::test]
+async fn a_job_that_a_void_challenge_has_aborted_stops_neither_a_submission_nor_a_night() {
+    let (exchange, night) = start_voided_night().await;
     let request = crate::settle::create_settle_request(&exchange, "night", None);
     let request = gerdt_settlement::SettleRequest { evidence_path: None, ..request };
     let export = crate::settle::settle_night(&exchange, &night, &request).await.unwrap().export;
