@@ -2,6 +2,7 @@
 
 mod cache;
 mod hold;
+mod pacing;
 
 use std::sync::{Arc, OnceLock};
 

@@ -136,7 +136,7 @@ async fn assert_fee_survives_refused_uploads(mut network: TestNetwork) {
 }
 
 #[tokio::test]
-async fn a_result_of_an_unsettled_batch_is_uploaded_after_the_hold_period() {
+async fn the_results_of_an_unsettled_batch_are_uploaded() {
     const HOLD_BLOCKS: u64 = 40;
     // Without its watcher, the batch stays unsettled.
     let mut network = TestNetwork::start(create_options()).await;
@@ -146,16 +146,14 @@ async fn a_result_of_an_unsettled_batch_is_uploaded_after_the_hold_period() {
     result_sizes[..HELD_COUNT].fill(1000);
     network.submit_results(&result_sizes).await;
     let client = network.devnet.create_client().unwrap();
-    let heights = wait_for_dispersal(&client, HELD_COUNT).await;
-    let batch = client.fetch_batch(0).await.unwrap();
-    assert_eq!(batch.settled_count, 0);
-    let end_height = batch.created_height + HOLD_BLOCKS;
-    assert!(heights.iter().all(|&height| height > end_height), "{heights:?} <= {end_height}");
+    wait_for_dispersal(&client, HELD_COUNT).await;
+    assert_eq!(client.fetch_batch(0).await.unwrap().settled_count, 0);
 }
 
 #[tokio::test]
 async fn the_first_result_that_exceeds_the_hold_releases_its_batch() {
-    // The second batch stays incomplete, and its hold period outlasts the test's timeouts.
+    // The second batch stays incomplete. Its hold period outlasts the test's timeouts, and its first
+    // turn comes after at least 160 s.
     let parameters = Parameters { base_lease_blocks: 1000, ..Parameters::for_devnet() };
     let mut network = TestNetwork::start(DevnetOptions { parameters, ..create_options() }).await;
     network.devnet.kill_nodes(|node| node.name == "watcher-0").unwrap();
@@ -165,7 +163,7 @@ async fn the_first_result_that_exceeds_the_hold_releases_its_batch() {
     wait_for_dispersal(&client, 1).await;
     let job = client.fetch_jobs(0).await.unwrap().value.remove(0).0;
     let spec = client.fetch_batch(0).await.unwrap().spec;
-    let spec = BatchSpec { name: "partial".into(), job_count: 320_000, ..spec };
+    let spec = BatchSpec { name: "partial".into(), job_count: 1_000_000, ..spec };
     client.submit_action(&signer, Action::CreateBatch(spec)).await.unwrap();
     let add_jobs = async |indices: Range<usize>| {
         let first_index = indices.start as u32;

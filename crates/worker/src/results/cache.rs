@@ -1,6 +1,6 @@
 //! The bytes of results that await their upload: some in memory, the others in one temporary file.
 //!
-//! Uploads wait for payouts (R10), so a backlog is normal. It must cost the worker neither
+//! Uploads wait for idle cores or for payouts (R10), so a backlog is normal. It must cost the worker neither
 //! memory nor a second execution. A thread of its own does every file operation, so a stalled `TMPDIR`
 //! delays no claim or move.
 

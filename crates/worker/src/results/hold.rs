@@ -1,17 +1,20 @@
-//! Holds the results of a large batch until its payouts are final (R10).
+//! Holds the results of a large batch while their transfer would delay its payouts (R10).
 //!
-//! Their transfer would take CPU time from this worker's jobs and slow the blocks that windows
-//! count (journal/result-transfer.md).
+//! It takes CPU time from the jobs on this machine, and the transfers of all workers at once slow
+//! the blocks that windows count (journal/result-transfer.md).
 
-use std::{num::NonZeroUsize, sync::Arc, time::Duration};
+use std::{num::NonZeroUsize, pin::pin, sync::Arc, time::Duration};
 
+use futures::future::{Either, select};
 use gerdt_client::{Client, ClientError};
 use gerdt_types::{Batch, BatchNumber, Height, Parameters};
 use lru::LruCache;
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::{Notify, OnceCell, Semaphore};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
+
+use super::pacing::{compute_turn_period, read_idle_time, wait_for_turn};
 
 /// The size of the results that are held at a time. A batch with more is released, because this
 /// worker then uploads most of its results anyway.
@@ -39,6 +42,8 @@ struct BatchRelease {
     poll: OnceCell<()>,
     /// Cancelled once one of the batch's results has exceeded the capacity.
     overflow: CancellationToken,
+    /// Releases the results that are held at that time, which then share their requests.
+    turn: Notify,
 }
 
 impl Default for ResultHold {
@@ -64,21 +69,45 @@ impl ResultHold {
             release.overflow.cancel();
             return Ok(());
         };
-        let poll = release.poll.get_or_try_init(|| poll_batch(client, number));
-        release.overflow.run_until_cancelled(poll).await.transpose().map(drop)
+        let turn = release.turn.notified();
+        let read_ledger = || poll_batch(client, number, result_bytes, &release.turn);
+        let poll = release.overflow.run_until_cancelled(release.poll.get_or_try_init(read_ledger));
+        match select(pin!(turn), pin!(poll)).await {
+            Either::Left(_) => Ok(()),
+            Either::Right((outcome, _)) => outcome.transpose().map(drop),
+        }
     }
 }
 
-async fn poll_batch(client: &Client, number: BatchNumber) -> Result<(), ClientError> {
+/// Returns once the ledger releases batch `number`, and notifies `turn` at each turn until then.
+async fn poll_batch(
+    client: &Client,
+    number: BatchNumber,
+    result_bytes: usize,
+    turn: &Notify,
+) -> Result<(), ClientError> {
     let parameters = &client.get_genesis().parameters;
     let sleep_blocks = |count| sleep(Duration::from_millis(count * parameters.block_interval_ms));
-    loop {
-        let batch = client.fetch_batch(number).await?;
-        let Some(block_count) = compute_poll_blocks(parameters, &batch, client.get_height()) else {
-            sleep_blocks((batch.settled_count / EXPORTED_JOBS_PER_BLOCK).into()).await;
-            return Ok(());
-        };
-        sleep_blocks(block_count).await;
+    let mut batch = client.fetch_batch(number).await?;
+    let holder_count = client.get_validators().0.len() as u16;
+    let period = compute_turn_period(batch.spec.job_count, result_bytes, holder_count);
+    let wait_for_settlement = async {
+        while let Some(block_count) = compute_poll_blocks(parameters, &batch, client.get_height()) {
+            sleep_blocks(block_count).await;
+            batch = client.fetch_batch(number).await?;
+        }
+        sleep_blocks((batch.settled_count / EXPORTED_JOBS_PER_BLOCK).into()).await;
+        Ok(())
+    };
+    let notify_turns = async {
+        loop {
+            wait_for_turn(period, rand::random(), read_idle_time).await;
+            turn.notify_waiters();
+        }
+    };
+    tokio::select! {
+        outcome = wait_for_settlement => outcome,
+        outcome = notify_turns => outcome,
     }
 }
 
