@@ -3,23 +3,29 @@
 //! A check is a repair: it downloads f+1 shards, decodes them, encodes the result again and compares
 //! both roots. It has a rate limit of its own, so neither backlog delays the other.
 
-use super::{HolderPosition, Service, rebuild::rebuild_shards};
+use super::{HolderPosition, Holders, Service, rebuild::rebuild_shards};
 use crate::Node;
 use futures::TryStreamExt;
 use gerdt_client::DownloadError;
 use gerdt_store::Snapshot;
-use gerdt_types::storage::{EncodingNumber, ShardCommitment, get_group_bit, list_group_members};
+use gerdt_types::storage::{
+    EncodingNumber, GROUP_SIZE, ResultEncoding, ShardCommitment, get_group_bit, list_group_members,
+};
 use gerdt_types::tables::{EncodingChecks, Encodings};
-use gerdt_types::{Action, StorageError, TableRead, data::FIRST_DATA_NUMBER};
+use gerdt_types::{Action, Height, StorageError, TableRead, data::FIRST_DATA_NUMBER};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc};
 use tokio::time::sleep;
 
 /// The blocks after which a further f+1 validators join a check, in case some are faulty.
 const TIER_DELAY_BLOCKS: u64 = 32;
+/// The same for packs and indexes, from the start of the latest check of any. A submission waits for
+/// its last pack and then for its index, and a first tier needs about 8 blocks.
+const LAST_DATA_TIER_DELAY_BLOCKS: u64 = 12;
+const FIRST_DATA_GROUP_INDEX: u64 = FIRST_DATA_NUMBER / GROUP_SIZE;
 /// The blocks after which a failed download is repeated.
 const RETRY_BLOCKS: u64 = 32;
-/// The checks of results in one pass, and likewise of data. The next pass sends their verdicts.
+/// The checks of results in one pass, and likewise of data.
 const MAX_PASS_COUNT: usize = 256;
 /// The seconds that those checks may take at `repair_mib_per_s`. An upload waits for a few passes.
 const MAX_PASS_S: u64 = 4;
@@ -44,7 +50,21 @@ fn compute_tier(position: HolderPosition, group_index: u64) -> u64 {
     (position.index as u64 + group_index * tier_size) % position.holder_count as u64 / tier_size
 }
 
-/// Returns, in ascending order, the first results and the first data of `due_numbers` that fit one pass.
+/// Returns the height from which `tier` checks a group. `last_data_height` is the latest `opened_height` of data.
+fn compute_due_height(
+    group_index: u64,
+    opened_height: Height,
+    tier: u64,
+    last_data_height: Height,
+) -> Height {
+    let due_height = opened_height + tier * TIER_DELAY_BLOCKS;
+    match group_index >= FIRST_DATA_GROUP_INDEX {
+        true => due_height.min(last_data_height + tier * LAST_DATA_TIER_DELAY_BLOCKS),
+        false => due_height,
+    }
+}
+
+/// Returns the first data and then the first results of `due_numbers` that fit one pass.
 /// Data have their own share, because they follow every result and a submission waits for them.
 fn select_checks(
     due_numbers: impl Iterator<Item = EncodingNumber> + Clone,
@@ -52,7 +72,7 @@ fn select_checks(
     get_size: impl Fn(EncodingNumber) -> Result<u64, StorageError>,
 ) -> Result<Vec<EncodingNumber>, StorageError> {
     let mut numbers = Vec::new();
-    for is_data in [false, true] {
+    for is_data in [true, false] {
         let share = due_numbers.clone().filter(|&number| (number >= FIRST_DATA_NUMBER) == is_data);
         let mut size_bytes = 0;
         for number in share.take(MAX_PASS_COUNT) {
@@ -63,13 +83,12 @@ fn select_checks(
             }
         }
     }
-    numbers.sort_unstable();
     Ok(numbers)
 }
 
 impl CheckPlanner {
     /// Has `node` send the verdicts that `state` lacks, and returns the encodings to check next,
-    /// ascending. Blocking.
+    /// the most urgent first. Blocking.
     pub fn plan_pass(
         &mut self,
         node: &Node,
@@ -77,28 +96,24 @@ impl CheckPlanner {
         state: &Snapshot,
     ) -> Result<Vec<EncodingNumber>, StorageError> {
         let (old_attempts, mut due_checks) = (std::mem::take(&mut self.attempts), Vec::new());
-        for (group_index, group) in state.scan_rows::<EncodingChecks>(&(), usize::MAX)? {
+        let groups = state.scan_rows::<EncodingChecks>(&(), usize::MAX)?;
+        let data_groups = groups.iter().filter(|row| row.0 >= FIRST_DATA_GROUP_INDEX);
+        let last_data_height = data_groups.map(|row| row.1.opened_height).max().unwrap_or(0);
+        for (group_index, group) in groups {
             let tier = compute_tier(position, group_index);
-            let is_due = state.get_height() >= group.opened_height + tier * TIER_DELAY_BLOCKS;
-            let (mut valid_bits, mut invalid_bits) = (0, 0);
+            let is_due = state.get_height()
+                >= compute_due_height(group_index, group.opened_height, tier, last_data_height);
             for number in list_group_members(group_index, group.get_awaited_bits(position.index)) {
                 let attempt = old_attempts.get(&number).copied();
                 self.attempts.extend(attempt.map(|attempt| (number, attempt)));
                 match attempt {
-                    Some(Attempt::Verdict { is_valid: true }) => {
-                        valid_bits |= get_group_bit(number)
-                    }
-                    Some(Attempt::Verdict { .. }) => invalid_bits |= get_group_bit(number),
+                    Some(Attempt::Verdict { .. }) => {}
                     Some(Attempt::Failure { retry_height })
                         if state.get_height() < retry_height => {}
                     _ => due_checks.extend(is_due.then_some((attempt.is_some(), tier, number))),
                 }
             }
-            if valid_bits | invalid_bits != 0 {
-                let action = Action::AttestEncodings { group_index, valid_bits, invalid_bits };
-                let admission = node.submit_action(action);
-                tracing::trace!(?admission, group_index, "attested encodings");
-            }
+            self.attest_group(node, group_index);
         }
         // In a backlog every tier is due. Each validator's own share comes first, and failures last.
         due_checks.sort_unstable();
@@ -109,6 +124,23 @@ impl CheckPlanner {
         let failure = Attempt::Failure { retry_height: state.get_height() + RETRY_BLOCKS };
         self.attempts.extend(numbers.iter().map(|&number| (number, failure)));
         Ok(numbers)
+    }
+
+    /// Has `node` send the recorded verdicts on the group at `group_index`. Blocking.
+    fn attest_group(&self, node: &Node, group_index: u64) {
+        let (first_number, mut valid_bits, mut invalid_bits) = (group_index * GROUP_SIZE, 0, 0);
+        for (&number, attempt) in self.attempts.range(first_number..first_number + GROUP_SIZE) {
+            match attempt {
+                Attempt::Verdict { is_valid: true } => valid_bits |= get_group_bit(number),
+                Attempt::Verdict { is_valid: false } => invalid_bits |= get_group_bit(number),
+                Attempt::Failure { .. } => {}
+            }
+        }
+        if valid_bits | invalid_bits != 0 {
+            let action = Action::AttestEncodings { group_index, valid_bits, invalid_bits };
+            let admission = node.submit_action(action);
+            tracing::trace!(?admission, group_index, "attested encodings");
+        }
     }
 
     /// A planned check without this call counts as failed.
@@ -132,14 +164,7 @@ pub(super) async fn run_checks(service: &Arc<Service>) -> anyhow::Result<Infalli
             };
             let numbers = service.run_blocking(plan_pass).await?;
             is_idle = numbers.is_empty();
-            let mut batches = pin!(rebuild_shards(service, &holders, numbers));
-            while let Some(outcomes) = batches.try_next().await? {
-                for (number, outcome) in outcomes {
-                    if !matches!(outcome, Err(DownloadError::TooFewShards { .. })) {
-                        planner.lock().record_verdict(number, outcome.is_ok());
-                    }
-                }
-            }
+            run_pass(service, &holders, &planner, numbers).await?;
         } else {
             drop(state);
         }
@@ -147,6 +172,39 @@ pub(super) async fn run_checks(service: &Arc<Service>) -> anyhow::Result<Infalli
             sleep(service.get_block_interval()).await;
         }
     }
+}
+
+/// Checks those of `numbers` that are still undecided at their turn, and attests each group after its
+/// last. The next pass attests a group of which this one skips any.
+async fn run_pass(
+    service: &Arc<Service>,
+    holders: &Holders,
+    planner: &Arc<Mutex<CheckPlanner>>,
+    mut numbers: Vec<EncodingNumber>,
+) -> anyhow::Result<()> {
+    let mut remaining_counts = BTreeMap::<u64, usize>::new();
+    numbers
+        .iter()
+        .for_each(|number| *remaining_counts.entry(number / GROUP_SIZE).or_default() += 1);
+    numbers.reverse();
+    let mut batches = pin!(rebuild_shards(service, holders, numbers, ResultEncoding::is_unchecked));
+    while let Some(outcomes) = batches.try_next().await? {
+        for (number, outcome) in outcomes {
+            if !matches!(outcome, Err(DownloadError::TooFewShards { .. })) {
+                planner.lock().record_verdict(number, outcome.is_ok());
+            }
+            remaining_counts.entry(number / GROUP_SIZE).and_modify(|count| *count -= 1);
+        }
+        let complete_groups =
+            Vec::from_iter(remaining_counts.extract_if(.., |_, count| *count == 0));
+        for (group_index, _) in complete_groups {
+            let planner = planner.clone();
+            let attest_group =
+                move |service: &Service| planner.lock().attest_group(&service.node, group_index);
+            service.run_blocking(attest_group).await;
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -158,7 +216,23 @@ mod tests {
         for (size_bytes, expected_count) in [(1, 256), (100, 10), (5000, 1)] {
             let due_numbers = (0..10_000).chain([FIRST_DATA_NUMBER]);
             let actual = select_checks(due_numbers, 1000, |_| Ok(size_bytes)).unwrap();
-            assert_eq!(actual, Vec::from_iter((0..expected_count).chain([FIRST_DATA_NUMBER])));
+            assert_eq!(
+                actual,
+                Vec::from_iter([FIRST_DATA_NUMBER].into_iter().chain(0..expected_count))
+            );
+        }
+    }
+
+    #[test]
+    fn further_tiers_join_early_only_at_the_end_of_a_data_upload() {
+        for (group_index, tier, last_data_height, expected) in [
+            (FIRST_DATA_GROUP_INDEX, 0, 130, 100),
+            (FIRST_DATA_GROUP_INDEX, 1, 130, 132),
+            (FIRST_DATA_GROUP_INDEX, 1, 100, 112),
+            (FIRST_DATA_GROUP_INDEX, 2, 110, 134),
+            (0, 1, 100, 132),
+        ] {
+            assert_eq!(compute_due_height(group_index, 100, tier, last_data_height), expected);
         }
     }
 

@@ -9,7 +9,7 @@ use gerdt_types::storage::{
     EncodingNumber, EncodingSubject, MAX_DOWNLOAD_BYTES, MAX_DOWNLOAD_COUNT, ResultEncoding,
 };
 use gerdt_types::tables::{Encodings, JobEncodings};
-use gerdt_types::{StorageError, TableRead, TableRow};
+use gerdt_types::{StateRead, StorageError, TableRead, TableRow};
 use std::sync::Arc;
 use tokio::time::{Instant, sleep_until};
 
@@ -21,12 +21,13 @@ const MAX_BATCH_COUNT: usize = 8;
 type Outcome = (EncodingNumber, Result<(), DownloadError>);
 type BatchOutcomes = Vec<Outcome>;
 
-/// Tries each of the ascending `numbers` once, and yields outcomes once their shards are durable.
-/// It skips deleted encodings, and ends early if the disk is full.
+/// Tries each of `numbers` once, the last first, and yields outcomes once their shards are durable.
+/// It skips the encodings that are deleted or fail `is_needed` by their turn, and ends early if the disk is full.
 pub(super) fn rebuild_shards<'a>(
     service: &'a Arc<Service>,
     holders: &'a Holders,
     numbers: Vec<EncodingNumber>,
+    is_needed: fn(&ResultEncoding) -> bool,
 ) -> impl Stream<Item = anyhow::Result<BatchOutcomes>> + Send + 'a {
     let initial = (numbers, FuturesUnordered::new(), Instant::now());
     stream::try_unfold(initial, move |(mut numbers, mut batches, mut start_time)| async move {
@@ -40,7 +41,10 @@ pub(super) fn rebuild_shards<'a>(
             };
             tokio::select! {
                 () = turn, if can_start => {
-                    let batch = take_batch(service, &mut numbers)?;
+                    let batch = take_batch(&service.node.get_executed_state(), &mut numbers, is_needed)?;
+                    if batch.is_empty() {
+                        continue;
+                    }
                     let size_bytes = batch.iter().map(|row| row.1.result_bytes + RESULT_OVERHEAD_BYTES).sum();
                     start_time = Instant::now().max(start_time + service.compute_repair_time(size_bytes));
                     batches.push(rebuild_batch(service, holders, batch));
@@ -54,16 +58,17 @@ pub(super) fn rebuild_shards<'a>(
     })
 }
 
-/// Removes one download's worth from `numbers`, newest first: those are retained longest.
+/// Removes one download's worth from the end of `numbers`.
 fn take_batch(
-    service: &Service,
+    state: &impl StateRead,
     numbers: &mut Vec<EncodingNumber>,
+    is_needed: fn(&ResultEncoding) -> bool,
 ) -> Result<Vec<TableRow<Encodings>>, StorageError> {
-    let (state, mut batch, mut size_bytes) = (service.node.get_executed_state(), Vec::new(), 0);
+    let (mut batch, mut size_bytes) = (Vec::new(), 0);
     while batch.len() < MAX_DOWNLOAD_COUNT
         && let Some(&number) = numbers.last()
     {
-        if let Some(encoding) = state.get_row::<Encodings>(&number)? {
+        if let Some(encoding) = state.get_row::<Encodings>(&number)?.filter(is_needed) {
             size_bytes += encoding.result_bytes;
             if size_bytes > MAX_DOWNLOAD_BYTES && !batch.is_empty() {
                 break;
@@ -152,4 +157,33 @@ async fn rebuild_batch(
         outcome.is_err() || shards.has_own_shards(position, (*number, &row.1))
     };
     Ok(outcomes.into_iter().zip(&batch).filter(is_settled).map(|pair| pair.0).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gerdt_store::{MemoryDisk, Store, StoreConfig};
+    use gerdt_types::{Changes, Hash, PublicKey, data::DataEncoding, encode};
+    use gerdt_types::{storage::ShardCommitment, tables::Table};
+
+    #[test]
+    fn a_batch_of_checks_has_no_encoding_that_was_decided_after_its_pass_was_planned() {
+        let store = Store::open_on_disk(MemoryDisk::default(), StoreConfig::default()).unwrap();
+        let pack = DataEncoding {
+            indexed_name: None,
+            content_root: Hash([1; 32]),
+            size_bytes: MAX_DOWNLOAD_BYTES / 2,
+            shards: ShardCommitment { shard_count: 4, root: Hash([2; 32]) },
+        };
+        let create_row = |number: EncodingNumber| {
+            let mut row = pack.create_row(PublicKey([0; 32]), 0);
+            (row.dispersed_height, row.validated_height) = (Some(0), (number > 2).then_some(0));
+            (Encodings::encode_key(&number), Some(encode(&row)))
+        };
+        store.commit(0, &Changes::from_iter((0..6).map(create_row)), &Changes::new()).unwrap();
+        let mut numbers = Vec::from_iter(0..7);
+        let batch = take_batch(&store.get_snapshot(), &mut numbers, ResultEncoding::is_unchecked);
+        assert_eq!(Vec::from_iter(batch.unwrap().iter().map(|row| row.0)), [2, 1]);
+        assert_eq!(numbers, [0]);
+    }
 }

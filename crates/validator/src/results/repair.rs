@@ -104,7 +104,8 @@ impl<'a> Repair<'a> {
         }
         self.deferred_pass_count = 0;
         let (service, holders) = (self.service, self.holders.clone());
-        let mut batches = pin!(rebuild_shards(service, &holders, due_numbers));
+        // The newest come first, because they are retained longest.
+        let mut batches = pin!(rebuild_shards(service, &holders, due_numbers, |_| true));
         let mut is_successful = true;
         while let Some(outcomes) = batches.try_next().await? {
             for (number, outcome) in outcomes {
