@@ -80,11 +80,13 @@ pub fn scan_directory(path: &Path) -> Result<Directory> {
 
 /// Returns a function that shows an upload's progress on stderr: first its transfer, then its checks.
 pub fn create_upload_printer() -> impl FnMut(UploadProgress) + Send {
-    let mut current = None::<(&str, Progress)>;
+    let (mut current, mut is_sent) = (None::<(&str, Progress)>, false);
     move |UploadProgress { total_bytes, dispersed_bytes, stored_bytes, .. }| {
-        let (label, done_bytes) = match stored_bytes {
-            0 => ("MiB of data sent", dispersed_bytes),
-            _ => ("MiB of data checked by validators", stored_bytes),
+        // The index adds to `total_bytes` after that.
+        is_sent |= total_bytes > 0 && dispersed_bytes == total_bytes;
+        let (label, done_bytes) = match is_sent {
+            false => ("MiB of data sent", dispersed_bytes),
+            true => ("MiB of data checked by validators", stored_bytes),
         };
         current.take_if(|current| current.0 != label);
         let (_, progress) = current.get_or_insert_with(|| (label, Progress::new(label, 0)));

@@ -8,9 +8,10 @@ use gerdt_devnet::{DevnetOptions, Signal};
 use gerdt_types::data::{DataEncoding, DataName, MAX_REGISTERED_COUNT};
 use gerdt_types::storage::{DATA_CHUNK_BYTES, ShardCommitment};
 use gerdt_types::tables::{DataEncodings, DataIndexes, Encodings};
-use gerdt_types::{Action, hash_value};
+use gerdt_types::{Action, Parameters, hash_value};
 use gerdt_vm::dataset::{Chunk, ChunkTree, Dataset};
 use gerdt_vm::{SharedData, compute_result_root};
+use serde_json::json;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -142,6 +143,45 @@ async fn an_upload_resumes_and_sends_only_what_the_network_lacks() {
         }
     };
     tokio::task::spawn_blocking(compare_chunks).await.unwrap();
+}
+
+/// Validators that discard shards resemble those that lose unsynced ones in a power loss.
+#[tokio::test]
+async fn an_upload_continues_before_its_dispersal_and_soon_repeats_confirmed_shards_that_are_lost()
+{
+    const PACK_COUNT: usize = 6 * MAX_REGISTERED_COUNT;
+    const LEASE_BLOCKS: u64 = 2000;
+    let parameters = Parameters { base_lease_blocks: LEASE_BLOCKS, ..Parameters::for_devnet() };
+    let options =
+        DevnetOptions { executor_count: 0, watcher_count: 0, parameters, ..Default::default() };
+    let (mut network, names) = (TestNetwork::create(options).await, ["validator-0", "validator-1"]);
+    for name in names {
+        network.devnet.set_behavior(name, &json!({ "discards_uploads": true })).unwrap();
+    }
+    let client = network.devnet.start_network().await.unwrap();
+    let signer = network.devnet.load_submitter().unwrap();
+    let starts_pack =
+        |text: &String| Chunk::new(text.clone().into()).unwrap().get_root().0[0].is_multiple_of(64);
+    let contents = (0..).map(|index: u32| index.to_string()).filter(starts_pack).take(PACK_COUNT);
+    let dataset = Dataset::from_files(contents.map(|text| (text.clone(), text.into_bytes())));
+    let plan = client.plan_dataset_upload(signer.get_account(), &dataset.unwrap().into()).await;
+    let plan = plan.unwrap().unwrap();
+
+    let restart_validators = async {
+        wait_until("every pack is registered", async || {
+            client.scan_rows::<Encodings>(&()).await.is_ok_and(|rows| rows.value.len() > PACK_COUNT)
+        })
+        .await;
+        for name in names {
+            network.devnet.set_behavior(name, &json!({})).unwrap();
+            network.devnet.kill_nodes(|node| node.name == name).unwrap();
+            network.devnet.start_nodes(|node| node.name == name).unwrap();
+        }
+    };
+    let (outcome, ()) =
+        tokio::join!(client.upload_planned_data(&signer, &plan, drop), restart_validators);
+    outcome.unwrap();
+    assert!(client.fetch_height().await.unwrap() < LEASE_BLOCKS);
 }
 
 /// Forwards the connections of `listener` to `address`. It limits what each sends to

@@ -1,11 +1,13 @@
 //! Registers and disperses the packs of an [`UploadPlan`], and then its index.
 //!
+//! Registration, transfer, acknowledgement and check each take seconds, so all four overlap.
 //! It keeps no record: the ledger says what is registered and dispersed, so a repetition resumes.
 
 use super::data_plan::{UploadPlan, read_pack, run_blocking};
+use super::upload::{MIN_RETRY_BLOCKS, QueueOptions};
 use super::{ResultLoader, ResultSender, TransferError, compute_shard_commitment};
 use crate::{Client, Signer};
-use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use gerdt_dataset::{PackEntry, encode_index};
 use gerdt_types::data::{DataEncoding, MAX_REGISTERED_COUNT};
 use gerdt_types::storage::{EncodingNumber, ResultEncoding};
@@ -14,10 +16,16 @@ use gerdt_types::{Action, Refusal};
 use gerdt_vm::{SharedData, compute_result_root};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio::time::{Instant, sleep};
 
-/// A sender has one request in flight per holder, which would leave a distant one's link idle.
-const SENDER_COUNT: usize = 4;
+/// The blobs that are registered before 2f+1 holders have them. They keep 1 Gbit/s busy during the
+/// next registration. More would expire on a slow link.
+const MAX_UNSENT_COUNT: usize = 4 * MAX_REGISTERED_COUNT;
+/// The registrations whose dispersal is polled at a time.
+const MAX_PENDING_GROUP_COUNT: usize = 8;
+/// The first delay after an upload that 2f+1 holders accepted. A power loss may void their receipts.
+const MIN_ACCEPTED_RETRY_BLOCKS: u64 = 24;
 /// An upload fails after this many `base_lease_blocks` without progress.
 const STALL_LEASE_COUNT: u32 = 4;
 /// It waits this long in any case. At 300 kbit/s the first shard can take over 90 s, whatever the chain's rules are.
@@ -49,6 +57,8 @@ struct Blob {
 struct Upload<'a, F> {
     client: &'a Client,
     signer: &'a Signer,
+    sender: ResultSender,
+    unsent_permits: Semaphore,
     /// With the time of its latest change.
     progress: Mutex<(UploadProgress, Instant, F)>,
     /// A failure to read the source, which ends the upload.
@@ -81,6 +91,8 @@ impl Client {
         let upload = Upload {
             client: self,
             signer,
+            sender: ResultSender::start_with_options(self, QueueOptions::DATA),
+            unsent_permits: Semaphore::new(MAX_UNSENT_COUNT),
             progress: Mutex::new((progress, Instant::now(), on_progress)),
             read_error: Arc::default(),
             last_refusal: Mutex::default(),
@@ -94,24 +106,16 @@ impl Client {
             };
             Blob { encoding: pack.encoding, load_bytes: Arc::new(load_bytes), number: 0 }
         }));
-        upload.store_blobs(&mut blobs).await?;
-
-        let new_packs = blobs.iter().zip(&plan.new_packs).map(|(blob, pack)| PackEntry {
-            number: blob.number,
-            shards: blob.encoding.shards,
-            chunks: pack.chunks.clone(),
-        });
-        let packs = Vec::from_iter(plan.stored_packs.iter().cloned().chain(new_packs));
-        let index = encode_index(plan.dataset.get_tree(), &packs);
-        let encoding = DataEncoding {
-            indexed_name: Some(plan.name),
-            content_root: compute_result_root(&index),
-            size_bytes: index.len() as u64,
-            shards: compute_shard_commitment(&index, self.fetch_holder_count().await?),
+        // Validators reject an index until its packs are stored, so only its registration overlaps.
+        let (dispersed, unchecked) = mpsc::unbounded_channel();
+        let register_index = async {
+            upload.disperse_groups(&mut blobs, dispersed).await?;
+            upload.register_index(plan, &blobs).await
         };
-        upload.update_progress(|progress| progress.total_bytes += encoding.size_bytes);
-        let load_bytes = Arc::new(move || Some(index.clone()));
-        upload.store_blobs(&mut [Blob { encoding, load_bytes, number: 0 }]).await?;
+        let (index, ()) = tokio::try_join!(register_index, upload.wait_for_checks(unchecked))?;
+        let (mut blobs, (dispersed, unchecked)) = ([index], mpsc::unbounded_channel());
+        upload.disperse_groups(&mut blobs, dispersed).await?;
+        upload.wait_for_checks(unchecked).await?;
         Ok(upload.progress.into_inner().0)
     }
 
@@ -128,32 +132,80 @@ impl<F: FnMut(UploadProgress)> Upload<'_, F> {
         on_progress(*progress);
     }
 
-    async fn store_blobs(&self, blobs: &mut [Blob]) -> Result<(), TransferError> {
-        let groups = Mutex::new(blobs.chunks_mut(MAX_REGISTERED_COUNT));
-        let run_sender = async |sender: ResultSender| {
-            while let Some(group) = { groups.lock().next() } {
-                self.register_blobs(group).await?;
-                self.disperse_blobs(&sender, group).await?;
-            }
-            Ok::<_, TransferError>(())
-        };
-        try_join_all((0..SENDER_COUNT).map(|_| run_sender(ResultSender::start(self.client))))
-            .await?;
-        for group in blobs.chunks(POLLED_CHECK_COUNT) {
+    /// Registers and disperses `blobs`, and then passes each to `dispersed`.
+    async fn disperse_groups(
+        &self,
+        blobs: &mut [Blob],
+        dispersed: mpsc::UnboundedSender<Blob>,
+    ) -> Result<(), TransferError> {
+        let groups = blobs.chunks_mut(MAX_REGISTERED_COUNT);
+        let tasks = Vec::from_iter(groups.map(|group| self.disperse_group(group, &dispersed)));
+        stream::iter(tasks).buffer_unordered(MAX_PENDING_GROUP_COUNT).try_collect().await
+    }
+
+    async fn disperse_group(
+        &self,
+        group: &mut [Blob],
+        dispersed: &mpsc::UnboundedSender<Blob>,
+    ) -> Result<(), TransferError> {
+        let permit = self.unsent_permits.acquire_many(group.len() as u32).await;
+        self.register_blobs(group).await?;
+        self.disperse_blobs(group, permit.expect("the semaphore stays open")).await?;
+        group.iter().for_each(|blob| _ = dispersed.send(blob.clone()));
+        Ok(())
+    }
+
+    /// Returns once `unchecked` is closed, and all its blobs are stored.
+    async fn wait_for_checks(
+        &self,
+        mut unchecked: mpsc::UnboundedReceiver<Blob>,
+    ) -> Result<(), TransferError> {
+        let mut blobs = Vec::new();
+        while unchecked.recv_many(&mut blobs, POLLED_CHECK_COUNT).await > 0 {
             let count_bytes = |progress: &mut UploadProgress, size| progress.stored_bytes += size;
-            self.wait_for_blobs(group.iter().collect(), ResultEncoding::is_stored, count_bytes)
+            self.wait_for_blobs(blobs.iter().collect(), ResultEncoding::is_stored, count_bytes)
                 .await?;
+            blobs.clear();
         }
         Ok(())
+    }
+
+    /// `blobs` are the registered new packs of `plan`.
+    async fn register_index(
+        &self,
+        plan: &UploadPlan,
+        blobs: &[Blob],
+    ) -> Result<Blob, TransferError> {
+        let new_packs = blobs.iter().zip(&plan.new_packs).map(|(blob, pack)| PackEntry {
+            number: blob.number,
+            shards: blob.encoding.shards,
+            chunks: pack.chunks.clone(),
+        });
+        let packs = Vec::from_iter(plan.stored_packs.iter().cloned().chain(new_packs));
+        let index = encode_index(plan.dataset.get_tree(), &packs);
+        let shard_count = self.client.fetch_holder_count().await?;
+        let encoding = DataEncoding {
+            indexed_name: Some(plan.name),
+            content_root: compute_result_root(&index),
+            size_bytes: index.len() as u64,
+            shards: compute_shard_commitment(&index, shard_count),
+        };
+        self.update_progress(|progress| progress.total_bytes += encoding.size_bytes);
+        let load_bytes = Arc::new(move || Some(index.clone()));
+        let mut blob = Blob { encoding, load_bytes, number: 0 };
+        self.register_blobs(std::slice::from_mut(&mut blob)).await?;
+        Ok(blob)
     }
 
     /// Registers those of `blobs` that are new, and finds the number of each.
     async fn register_blobs(&self, blobs: &mut [Blob]) -> Result<(), TransferError> {
         loop {
             let ids = Vec::from_iter(blobs.iter().map(|blob| blob.encoding.compute_id()));
-            let numbers = self.client.get_rows::<DataEncodings>(&ids).await?.value;
-            let (shard_count, mut encodings) =
-                (self.client.fetch_holder_count().await?, Vec::new());
+            let (numbers, shard_count) = tokio::join!(
+                self.client.get_rows::<DataEncodings>(&ids),
+                self.client.fetch_holder_count()
+            );
+            let (numbers, shard_count, mut encodings) = (numbers?.value, shard_count?, Vec::new());
             for (Blob { encoding, load_bytes, number }, found) in blobs.iter_mut().zip(numbers) {
                 if let Some(found) = found {
                     *number = found;
@@ -181,19 +233,20 @@ impl<F: FnMut(UploadProgress)> Upload<'_, F> {
         }
     }
 
-    /// Sends each of `blobs` until the ledger says that it is dispersed.
+    /// Sends each of `blobs` until the ledger says that it is dispersed. Each releases its share of
+    /// `permit` once 2f+1 holders have accepted it.
     async fn disperse_blobs(
         &self,
-        sender: &ResultSender,
         blobs: &[Blob],
+        mut permit: SemaphorePermit<'_>,
     ) -> Result<(), TransferError> {
         let is_dispersed = |row: &ResultEncoding| row.dispersed_height.is_some();
         let count_bytes = |progress: &mut UploadProgress, size| progress.dispersed_bytes += size;
         let pending = self.poll_blobs(blobs.iter().collect(), is_dispersed, count_bytes).await?;
         let size_bytes: u64 = pending.iter().map(|blob| blob.encoding.size_bytes).sum();
         self.update_progress(|progress| progress.sent_bytes += size_bytes);
-        let send_blob = async |blob: &Blob| {
-            let mut max_receipt_count = 0;
+        let send_blob = async |blob: &Blob, mut permit: Option<SemaphorePermit>| {
+            let (sender, mut max_receipt_count) = (&self.sender, 0);
             for attempt_index in 0.. {
                 // On a slow link, the first quorum of many validators can take longer than the stall time.
                 let record_receipt = |count| {
@@ -209,10 +262,12 @@ impl<F: FnMut(UploadProgress)> Upload<'_, F> {
                 if let Err(Some(error)) = &outcome {
                     *self.last_refusal.lock() = Some(error.to_string());
                 }
-                sender.wait_for_next_attempt(outcome.is_ok(), attempt_index).await;
+                permit.take_if(|_| outcome.is_ok());
+                let min_blocks = outcome.map_or(MIN_RETRY_BLOCKS, |()| MIN_ACCEPTED_RETRY_BLOCKS);
+                sender.wait_for_next_attempt(min_blocks, attempt_index).await;
             }
         };
-        let attempts = Vec::from_iter(pending.iter().map(|blob| send_blob(blob)));
+        let attempts = Vec::from_iter(pending.iter().map(|blob| send_blob(blob, permit.split(1))));
         tokio::select! {
             outcome = self.wait_for_blobs(pending.clone(), is_dispersed, count_bytes) => outcome,
             _ = join_all(attempts) => Ok(()),

@@ -20,6 +20,8 @@ pub(crate) use data_upload::MIN_STALL_TIME;
 pub use data_upload::UploadProgress;
 pub use result_state::{ResultCounts, ResultState};
 pub use transfer::{DownloadError, StorageClient};
+#[cfg(test)]
+pub(crate) use upload::QueueOptions;
 pub use upload::{Receipts, ResultLoader, ResultSender, ShardSender};
 
 use crate::{ClientError, WriteError};

@@ -8,7 +8,7 @@ use crate::ReplyError;
 use bytes::Bytes;
 use gerdt_types::storage::{
     EncodingNumber, MAX_OFFERED_COUNT, SHARD_BATCH_BYTES, SHARD_OFFER_PATH, SHARD_UPLOAD_PATH,
-    Shard, ShardOffer, ShardUpload,
+    Shard, ShardOffer,
 };
 use gerdt_types::{Height, api::MAX_BODY_BYTES, decode, encode};
 use std::time::Duration;
@@ -21,9 +21,6 @@ use tokio::time::{Instant, sleep, timeout_at};
 const BATCH_BYTES: usize = SHARD_BATCH_BYTES / 5;
 /// How long a shard that does not fill a batch waits for others.
 const BATCH_DELAY: Duration = Duration::from_millis(200);
-/// A sender starts one such batch in this time, over all holders. With 100 of them it would otherwise
-/// make 1,000 requests a second, of a few shards each (journal/result-transfer.md).
-const PARTIAL_BATCH_INTERVAL: Duration = Duration::from_millis(20);
 /// A fifth of the request timeout.
 const TARGET_UPLOAD_TIME: Duration = Duration::from_secs(3);
 /// An older shard is dropped, which bounds the delay that a slow holder causes. It repairs later.
@@ -64,13 +61,14 @@ struct HolderLink {
     reply_time: Option<Instant>,
 }
 
+/// A partial batch starts at least `batch_interval` after the previous batch.
 pub(super) async fn run_shard_queue(
     holders: StorageClient,
     index: usize,
+    batch_interval: Duration,
     mut queue: mpsc::UnboundedReceiver<QueuedShard>,
 ) {
     let client = holders.client.clone();
-    let batch_interval = PARTIAL_BATCH_INTERVAL * holders.urls.len() as u32;
     let mut next_batch_time = Instant::now();
     let mut link = HolderLink {
         holders,
@@ -146,11 +144,12 @@ impl HolderLink {
         let numbers = batch.iter().map(|queued| queued.number).collect();
         let numbers = self.offer_shards(ShardOffer { min_height, numbers }).await?;
         let missing = batch.iter().filter(|queued| numbers.contains(&queued.number));
-        let shards = Vec::from_iter(missing.map(|queued| (queued.number, queued.shard.clone())));
+        let shards = Vec::from_iter(missing.map(|queued| (queued.number, &queued.shard)));
         if shards.is_empty() {
             return Ok(());
         }
-        let body = Bytes::from(encode(&ShardUpload { min_height, shards }));
+        // The fields of a `ShardUpload`, which would own a copy of each shard.
+        let body = Bytes::from(encode(&(min_height, shards)));
         self.upload_shards(body, batch).await
     }
 

@@ -10,17 +10,46 @@ use gerdt_types::storage::{
 };
 use gerdt_types::tables::{Encodings, ShardHolders};
 use gerdt_types::{Height, encode, get_encoded_length};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
-/// The shards in all queues together. Holders that lag slow the sender down once they fill it.
-/// Otherwise the fastest 2f+1 would set the pace, and the others would repair at f+1 times the cost.
-const QUEUE_BYTES: usize = 64 << 20;
 /// The whole results that are sent to dispersers at a time.
 const MAX_DISPERSAL_COUNT: usize = 4;
 /// The first delay after an upload that fewer than 2f+1 holders accepted.
-const MIN_RETRY_BLOCKS: u64 = 8;
+pub(super) const MIN_RETRY_BLOCKS: u64 = 8;
+/// How a [`ShardSender`] trades memory and requests for speed.
+#[derive(Clone, Copy)]
+pub(crate) struct QueueOptions {
+    /// The shards in all queues together. Holders that lag slow the sender down once they fill it.
+    /// Otherwise the fastest 2f+1 would set the pace, and the others would repair at f+1 times the cost.
+    capacity_bytes: usize,
+    /// Each holder gets equally many queues, of which each has one request in flight.
+    min_queue_count: usize,
+    /// Likewise, for one holder.
+    min_holder_queue_count: usize,
+    /// A sender starts one partial batch in this time, over all holders.
+    partial_batch_interval: Duration,
+}
+
+impl QueueOptions {
+    /// Without the interval, a worker with small results would make 1,000 requests a second to 100
+    /// holders, of a few shards each (journal/result-transfer.md).
+    const RESULTS: Self = Self {
+        capacity_bytes: 64 << 20,
+        min_queue_count: 1,
+        min_holder_queue_count: 1,
+        partial_batch_interval: Duration::from_millis(20),
+    };
+    /// One sender fills 1 Gbit/s at a round trip of 100 ms. Packs fill every batch but the last, for
+    /// which a submission waits.
+    pub(crate) const DATA: Self = Self {
+        capacity_bytes: 256 << 20,
+        min_queue_count: 96,
+        min_holder_queue_count: 4,
+        partial_batch_interval: Duration::ZERO,
+    };
+}
 
 /// Returns the bytes of a result, unless they are lost. It may block.
 pub type ResultLoader = Arc<dyn Fn() -> Option<Vec<u8>> + Send + Sync>;
@@ -56,30 +85,41 @@ impl Receipts {
     }
 }
 
-/// A queue of shards to each holder (R6). Its shards are still sent after it is dropped.
+/// The queues of shards to each holder (R6). Its shards are still sent after it is dropped.
 pub struct ShardSender {
     urls: Arc<[String]>,
-    queues: Vec<mpsc::UnboundedSender<QueuedShard>>,
+    /// Each list has a queue for each holder, and takes the encodings in turn.
+    queue_lists: Vec<Vec<mpsc::UnboundedSender<QueuedShard>>>,
     capacity: Arc<Semaphore>,
+    capacity_bytes: usize,
 }
 
 impl ShardSender {
     /// `holders` are in the order of their indexes.
     pub fn start(holders: &StorageClient) -> Self {
+        Self::start_with_options(holders, QueueOptions::RESULTS)
+    }
+
+    pub(crate) fn start_with_options(holders: &StorageClient, options: QueueOptions) -> Self {
+        let (urls, capacity_bytes) = (holders.urls.clone(), options.capacity_bytes);
+        let batch_interval = options.partial_batch_interval * urls.len() as u32;
         let start_queue = |index| {
             let (sender, receiver) = mpsc::unbounded_channel();
-            tokio::spawn(run_shard_queue(holders.clone(), index, receiver));
+            tokio::spawn(run_shard_queue(holders.clone(), index, batch_interval, receiver));
             sender
         };
-        let queues = (0..holders.urls.len()).map(start_queue).collect();
-        Self { urls: holders.urls.clone(), queues, capacity: Semaphore::new(QUEUE_BYTES).into() }
+        let list_count = options.min_queue_count.div_ceil(urls.len());
+        let queue_lists = (0..list_count.max(options.min_holder_queue_count))
+            .map(|_| (0..urls.len()).map(start_queue).collect())
+            .collect();
+        Self { urls, queue_lists, capacity: Semaphore::new(capacity_bytes).into(), capacity_bytes }
     }
 
     /// Waits, in order of arrival, for the capacity to queue the shards of `encoding`. A large result
     /// counts as half of it, so that one holder's backlog does not exclude the next.
     pub async fn acquire_capacity(&self, encoding: &ResultEncoding) -> OwnedSemaphorePermit {
         let size_bytes =
-            compute_max_encoded_bytes(encoding.result_bytes as usize).min(QUEUE_BYTES / 2);
+            compute_max_encoded_bytes(encoding.result_bytes as usize).min(self.capacity_bytes / 2);
         let permit = self.capacity.clone().acquire_many_owned(size_bytes as u32);
         permit.await.expect("the semaphore stays open")
     }
@@ -92,7 +132,8 @@ impl ShardSender {
         mut permit: OwnedSemaphorePermit,
     ) -> Receipts {
         let (receipts, receiver) = mpsc::unbounded_channel();
-        let (queue_time, count) = (Instant::now(), shards.len().max(self.queues.len()));
+        let queues = &self.queue_lists[(number % self.queue_lists.len() as u64) as usize];
+        let (queue_time, count) = (Instant::now(), shards.len().max(queues.len()));
         let share_bytes = permit.num_permits() / count;
         for index in (0..count).rev() {
             // A shard is copied only if the set has grown and several holders share it.
@@ -101,7 +142,7 @@ impl ShardSender {
             } else {
                 shards[index % shards.len()].clone()
             };
-            let _ = self.queues[index % self.queues.len()].send(QueuedShard {
+            let _ = queues[index % queues.len()].send(QueuedShard {
                 number,
                 created_height,
                 size_bytes: get_encoded_length(&shard),
@@ -124,8 +165,12 @@ pub struct ResultSender {
 
 impl ResultSender {
     pub fn start(client: &Client) -> Self {
+        Self::start_with_options(client, QueueOptions::RESULTS)
+    }
+
+    pub(super) fn start_with_options(client: &Client, options: QueueOptions) -> Self {
         let (submissions, receiver) = mpsc::unbounded_channel();
-        tokio::spawn(run_encoder(client.clone(), receiver));
+        tokio::spawn(run_encoder(client.clone(), options, receiver));
         Self {
             client: client.clone(),
             submissions,
@@ -143,7 +188,9 @@ impl ResultSender {
         attempt_index: u32,
     ) {
         let outcome = self.send_shards(number, load_result, attempt_index, |_| {}).await;
-        self.wait_for_next_attempt(outcome.is_ok(), attempt_index).await;
+        let lease_blocks = self.client.get_genesis().parameters.base_lease_blocks;
+        let min_blocks = outcome.map_or(MIN_RETRY_BLOCKS, |()| lease_blocks);
+        self.wait_for_next_attempt(min_blocks, attempt_index).await;
     }
 
     /// Succeeds if 2f+1 holders say that they have their shards. An error has a disperser's reply, if any.
@@ -173,10 +220,10 @@ impl ResultSender {
         outcome.ok_or(None)?.map_err(Some)
     }
 
-    pub(super) async fn wait_for_next_attempt(&self, is_accepted: bool, attempt_index: u32) {
+    /// The delay doubles from `min_blocks` with each attempt, up to `base_lease_blocks`.
+    pub(super) async fn wait_for_next_attempt(&self, min_blocks: u64, attempt_index: u32) {
         let max_blocks = self.client.get_genesis().parameters.base_lease_blocks;
-        let backoff_blocks = max_blocks.min(MIN_RETRY_BLOCKS << attempt_index.min(16));
-        let block_count = if is_accepted { max_blocks } else { backoff_blocks };
+        let block_count = max_blocks.min(min_blocks.saturating_mul(1 << attempt_index.min(16)));
         sleep(self.client.get_block_interval().mul_f64(block_count as f64)).await;
     }
 
@@ -203,7 +250,11 @@ impl ResultSender {
 }
 
 /// Encodes the submitted results, oldest first, as fast as the holders take their shards.
-async fn run_encoder(client: Client, mut receiver: mpsc::UnboundedReceiver<Submission>) {
+async fn run_encoder(
+    client: Client,
+    options: QueueOptions,
+    mut receiver: mpsc::UnboundedReceiver<Submission>,
+) {
     let (mut submissions, mut current) = (Vec::new(), None::<ShardSender>);
     while receiver.recv_many(&mut submissions, MAX_OFFERED_COUNT).await > 0 {
         let mut submissions = std::mem::take(&mut submissions);
@@ -220,8 +271,10 @@ async fn run_encoder(client: Client, mut receiver: mpsc::UnboundedReceiver<Submi
         };
         let urls = Vec::from_iter(holders.into_iter().map(|holder| holder.rpc_url));
         current.take_if(|sender| *sender.urls != *urls);
-        let sender = current
-            .get_or_insert_with(|| ShardSender::start(&StorageClient::new(client.clone(), urls)));
+        let sender = current.get_or_insert_with(|| {
+            let holders = StorageClient::new(client.clone(), urls);
+            ShardSender::start_with_options(&holders, options)
+        });
         for (Submission { number, load_result, receipts }, encoding) in
             submissions.into_iter().zip(encodings.value)
         {

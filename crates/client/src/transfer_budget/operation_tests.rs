@@ -1,7 +1,7 @@
 //! Each bulk operation at its largest size, on the slowest documented link and on one that falls to it.
 
 use crate::simulation::{DOCUMENTED_BYTES_PER_S, Link, SimulatedNetwork};
-use crate::storage::MIN_STALL_TIME;
+use crate::storage::{MIN_STALL_TIME, QueueOptions};
 use crate::{Client, ShardSender, compute_shard_commitment, encode_result};
 use futures::future::join_all;
 use gerdt_types::archive::{MAX_DOWNLOAD_PAGE_BYTES, PAGE_DOWNLOAD_PATH, PageReference, hash_page};
@@ -118,10 +118,12 @@ impl Fixture {
                 pages.is_ok_and(|pages| pages == vec![bytes.clone(); count])
             }
             Operation::DatasetUpload | Operation::ResultUpload => {
-                let senders = [(); 4].map(|()| ShardSender::start(&storage));
-                let uploads = (0..count).map(|index| {
-                    self.upload_item(&senders[index % senders.len()], first_number + index as u64)
-                });
+                let sender = match self.operation {
+                    Operation::ResultUpload => ShardSender::start(&storage),
+                    _ => ShardSender::start_with_options(&storage, QueueOptions::DATA),
+                };
+                let numbers = first_number..first_number + count as u64;
+                let uploads = numbers.map(|number| self.upload_item(&sender, number));
                 let mut times = vec![Instant::now()];
                 times.extend(join_all(uploads).await.concat());
                 times.sort();
@@ -203,6 +205,22 @@ async fn a_dataset_upload_ends_on_the_documented_link() {
 #[tokio::test(start_paused = true)]
 async fn a_result_upload_ends_on_the_documented_link() {
     assert_operation_ends_on_the_documented_link(Operation::ResultUpload).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dataset_upload_fills_a_fast_link_with_any_number_of_validators() {
+    for validator_count in [4, 10, 31, 100] {
+        let item = Arc::new(Item::new(DATA_CHUNK_BYTES, validator_count));
+        let fixture = Fixture::start(Operation::DatasetUpload, &item);
+        let (storage, start) = (fixture.client.create_storage_client(), Instant::now());
+        let sender = ShardSender::start_with_options(&storage, QueueOptions::DATA);
+        join_all((0..256).map(|number| fixture.upload_item(&sender, number))).await;
+        let link = fixture.get_link().lock();
+        let utilization =
+            link.total_bytes as f64 / link.bytes_per_s as f64 / start.elapsed().as_secs_f64();
+        // Equal shares keep the simulated requests in phase, so all wait for their offers together.
+        assert!(utilization > 0.7, "{validator_count} validators use {utilization:.2}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
