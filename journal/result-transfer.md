@@ -49,6 +49,34 @@ transfers. But those were its first and longest jobs, about 100 s of all eight c
 lease, about a tenth of their work. Now a result also counts by its job's steps, and the first that does not fit releases its whole batch. A kill then loses at most 2^35 steps of held results
 per process, which is 17 core-seconds of those jobs. The 20 jobs of the first case have 1.9 x 10^10 on average, so most of those workers still hold all. Neither night has been timed with this change.
 
+## Turns on idle cores
+
+The hold wasted the end of a night. In the brief's night on 100 validators (commit 470154bc), the workers' cores were 90% busy until 140 s, and 85% idle from then to the last payout at 208 s,
+while disputed jobs waited for their second windows. The uploads then competed with the export, and the last result was stored at 304 s, 86 s after the payment file.
+
+| What that run's uploads cost | Measurement |
+|---|---|
+| The workers' cores | About 12 s of all 192, half of it in the cluster's tunnel. Coding is 3% of the busy time, and copies are 6% |
+| A typical validator | 35 s at 70 MB/s, with two cores 92% busy. Blocks were 4% late |
+| The tail | One honest validator took 80 s, with its cores 98% busy or stolen. Beside 33 censors every honest one is needed |
+
+So the hold has two benefits, and each has its own condition: a worker's cores must be idle, and the validators' rate must be bounded.
+
+| Rule | Verdict |
+|---|---|
+| No hold, or a fixed low rate from the first claim | The 12 s come out of executions and checks, which precede the last dispute and so the payment file |
+| Release each result when its job is final | Three quarters become final within 30 s, while the checks still use every core |
+| Release when the worker has no lease | Executors end a minute before the watchers on the same cores |
+| A low priority for the uploads' threads | Most of their time is the kernel's and the tunnel's. A starved sender also wastes its reservations |
+| Release when the machine is idle | All machines become idle together, and the validators are saturated during the last windows |
+| A turn for each result, by its job's index | An even rate without randomness, but one shard per request: four times the requests |
+| A turn for each worker at a random phase, skipped on a busy machine | Chosen. It needs no coordination, and where no core is ever idle it is the former hold |
+
+The rate of 50 MB/s takes 47 s for that night, which fits the window of 60 s. A night whose last window runs beside its checks has no idle time, and its results still follow the payment file.
+
+**Coding three times** stays. The verifier's commitment saves f+1 validators a download each (R12). Keeping the executor's shards would triple its cache, to save under 3% of an upload's CPU time.
+Both commitments together are 1.6% of that night's compute, by calculation. A request's body is now written from the queued shards, which saves one of four copies in the process.
+
 ## Direct uploads
 
 We had rejected them for their 200,000 connections and 4 million requests. That was wrong twice. Held results share requests, and the
