@@ -45,7 +45,7 @@ impl QueueOptions {
     /// which a submission waits.
     pub(crate) const DATA: Self = Self {
         capacity_bytes: 256 << 20,
-        min_queue_count: 96,
+        min_queue_count: 192,
         min_holder_queue_count: 4,
         partial_batch_interval: Duration::ZERO,
     };
