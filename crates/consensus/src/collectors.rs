@@ -7,7 +7,7 @@
 //! engine sees nothing that a slower network could not cause.
 
 use crate::committee::{Certificate, Committee, PeerKey, Vote};
-use crate::{broadcast_sender::BroadcastSender, handle::SharedState};
+use crate::{broadcast_sender::BroadcastSender, handle::SharedState, network::ConnectionCheck};
 use bytes::Bytes;
 use commonware_consensus::Viewable;
 use commonware_p2p::Recipients;
@@ -31,6 +31,7 @@ struct OutboxState {
     shared: Arc<SharedState>,
     epoch: u64,
     committee: Arc<Committee>,
+    is_connected: ConnectionCheck,
     send_vote: Box<SendVote>,
     broadcast_certificate: Box<dyn FnMut(Bytes) + Send>,
     tick: u64,
@@ -48,6 +49,7 @@ impl CollectorOutbox {
         shared: Arc<SharedState>,
         epoch: u64,
         committee: Arc<Committee>,
+        is_connected: ConnectionCheck,
         send_vote: impl FnMut(Recipients<PeerKey>, &Vote) + Send + 'static,
         broadcast_certificate: impl FnMut(Bytes) + Send + 'static,
     ) -> Self {
@@ -55,6 +57,7 @@ impl CollectorOutbox {
             shared,
             epoch,
             committee,
+            is_connected,
             send_vote: Box::new(send_vote),
             broadcast_certificate: Box::new(broadcast_certificate),
             tick: 0,
@@ -105,10 +108,14 @@ impl OutboxState {
         // The leader's notarize vote is its proposal, and a nullify vote ends a wait.
         let is_proposal =
             collectors.remove(0) == self.shared.local_key && matches!(vote, Vote::Notarize(_));
-        if is_proposal || matches!(vote, Vote::Nullify(_)) || self.has_only_collectors() {
+        collectors.retain(|peer| *peer != self.shared.local_key);
+        if is_proposal
+            || matches!(vote, Vote::Nullify(_))
+            || self.has_only_collectors()
+            || !collectors.iter().any(&*self.is_connected)
+        {
             return (self.send_vote)(Recipients::All, &vote);
         }
-        collectors.retain(|peer| *peer != self.shared.local_key);
         (self.send_vote)(Recipients::Some(collectors), &vote);
         self.deferred_votes.push((self.tick + MAX_DEFERRAL_TICKS, vote));
         self.remove_redundant_votes();

@@ -89,6 +89,7 @@ impl<A: Application> EngineFactory<A> {
             self.shared.clone(),
             epoch,
             committee.clone(),
+            self.is_connected.clone(),
             move |peers, vote| broadcast_vote(&mut vote_sender, &signer, &*hooks, peers, vote),
             move |encoding| drop(certificate_sender.send(Recipients::All, encoding, true)),
         );

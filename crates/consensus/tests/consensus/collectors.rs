@@ -1,7 +1,7 @@
 //! Validator sets that are large enough to send their votes to collectors.
 
 use crate::cluster::{BLOCK_INTERVAL_MS, Cluster, create_genesis, run_cluster};
-use gerdt_consensus::simulation::VoteRecorder;
+use gerdt_consensus::simulation::{Host, VoteRecorder};
 use std::sync::Arc;
 
 /// Returns the indexes of the leaders of `view_count` views, from the current one on.
@@ -22,24 +22,35 @@ fn a_block_costs_one_write_to_each_peer_and_three_to_each_collector() {
         let duration_ms = cluster.measure_blocks_ms(BLOCK_COUNT).await as u64;
         let write_count =
             (count_writes().sum::<u64>() - start_count) / BLOCK_COUNT / VALIDATOR_COUNT;
-        // The rest are the proposal and pings. Four broadcasts and the clocks would take 132.
+        // The rest are the proposal and pings. Four broadcasts and the clocks take 123.
         assert!(write_count <= VALIDATOR_COUNT + 3 * 8 + 6, "{write_count} writes");
         assert!(duration_ms <= BLOCK_COUNT * BLOCK_INTERVAL_MS * 105 / 100, "{duration_ms} ms");
     });
 }
 
-#[test]
-fn a_view_whose_collectors_are_all_frozen_is_finalized_by_its_own_votes() {
+/// Stops all collectors of the next view. Returns the time from its block's timestamp to its finality.
+fn measure_finality_without_collectors_ms(stop_host: fn(&mut Host)) -> u64 {
     run_cluster(2, create_genesis(25, 1000), async |cluster| {
         cluster.wait_for_blocks(3).await;
-        let (view, leaders) =
-            (cluster.nodes[0].get_handle().get_status().view, list_leaders(cluster, 10));
-        leaders[2..].iter().for_each(|&index| cluster.nodes[index].host.freeze_process());
-        // The next eight views have no leader, so only its own finalization can make that block final.
-        let is_final = || cluster.get_chain().iter().any(|header| header.view == view + 1);
-        cluster.wait_until(is_final).await;
-        assert_eq!(cluster.get_chain().last().unwrap().view, view + 1);
-    });
+        let view = cluster.nodes[0].get_handle().get_status().view + 1;
+        for index in &list_leaders(cluster, 10)[2..] {
+            stop_host(&mut cluster.nodes[*index].host);
+        }
+        cluster.wait_until(|| cluster.get_chain().iter().any(|header| header.view >= view)).await;
+        // The next eight views have no leader, so only its own votes can have made that block final.
+        let header = cluster.get_chain().pop().unwrap();
+        assert_eq!(header.view, view);
+        cluster.simulation.get_unix_time_ms() - header.timestamp_ms
+    })
+}
+
+#[test]
+fn killed_collectors_cost_no_deferral_and_frozen_ones_cost_two() {
+    let killed_ms = measure_finality_without_collectors_ms(Host::kill_process);
+    let frozen_ms = measure_finality_without_collectors_ms(|host| host.freeze_process());
+    // Each of the two votes would be deferred by 1 to 1.5 intervals.
+    assert!(killed_ms < 2 * BLOCK_INTERVAL_MS, "{killed_ms} ms");
+    assert!(frozen_ms < killed_ms + 3 * BLOCK_INTERVAL_MS, "{frozen_ms} ms");
 }
 
 #[test]
