@@ -43,7 +43,7 @@ The others were not built. Their figures are calculated.
 
 ## Costs
 
-- Every worker holds a connection to every validator, and sends each a request every 20 s. Before, an idle worker held one.
+- Every worker holds a connection to every validator, and sent each a request every 20 s, [now every 50](idle-cost.md). Before, an idle worker held one.
 - An account with 1,000 machines has the share of one with a single machine, once a queue is contended.
 - At first only the count of requests bounded bodies of up to 40 KiB, at 480 MiB. In a test, 8,001 were held at once. Now 2,560 may exceed 2 KiB, which is 119 MiB in all;
   the old design had 122. Beyond that the newest is refused, because evicting the oldest [collapsed throughput](bugs/buffer-eviction-collapses-throughput.md).
