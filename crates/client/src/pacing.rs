@@ -1,15 +1,16 @@
-//! Paces bulk transactions, so that a lone sender does not raise the fee of the `general` lane (B3).
+//! Paces bulk transactions, so that they do not raise the fee of the `general` lane (B3).
 //!
-//! The fee rises with each block that leaves transactions of the lane waiting. See `journal/fee-pacing.md`.
+//! The fee rises with each block that leaves transactions of the lane waiting. From protocol version 7
+//! on that takes a second bulk sender. See `journal/fee-pacing.md`.
 
 use crate::{Client, ClientError, decode_rows, poller::BlockPoller};
 use gerdt_types::limits::{LANE_RESERVED_BYTES, MAX_BLOCK_BYTES, MAX_TRANSACTION_BYTES};
-use gerdt_types::tables::{ChainStates, Table};
-use gerdt_types::{Height, Lane};
+use gerdt_types::tables::{ActiveProtocolVersion, ChainStates, Table};
+use gerdt_types::{Height, Lane, exempts_largest_sender};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Duration, Instant, sleep_until};
 
-/// The bytes for each block. The rest of it absorbs jitter and the other lanes.
+/// The bytes for each block if a lone sender can raise the fee. The rest absorbs jitter and the other lanes.
 const MAX_RATE_BYTES: usize = MAX_BLOCK_BYTES / 4 * 3;
 /// A block with no more than this never raises the fee.
 const MIN_RATE_BYTES: usize = LANE_RESERVED_BYTES - MAX_TRANSACTION_BYTES;
@@ -37,6 +38,7 @@ enum Mode {
 struct PacerState {
     mode: Mode,
     rate_bytes: usize,
+    max_rate_bytes: usize,
     /// A send needs a positive credit, and may exceed it.
     credit_bytes: isize,
     pending_count: usize,
@@ -45,8 +47,21 @@ struct PacerState {
 
 impl PacerState {
     fn new() -> Self {
-        let (rate_bytes, credit_bytes) = (MAX_RATE_BYTES, MAX_RATE_BYTES as isize);
-        Self { mode: Mode::Sending, rate_bytes, credit_bytes, pending_count: 0, height: None }
+        Self {
+            mode: Mode::Sending,
+            rate_bytes: MAX_RATE_BYTES,
+            max_rate_bytes: MAX_RATE_BYTES,
+            credit_bytes: MAX_RATE_BYTES as isize,
+            pending_count: 0,
+            height: None,
+        }
+    }
+
+    fn record_version(&mut self, protocol_version: u32) {
+        if exempts_largest_sender(protocol_version) {
+            self.rate_bytes += MAX_BLOCK_BYTES - self.max_rate_bytes;
+            self.max_rate_bytes = MAX_BLOCK_BYTES;
+        }
     }
 
     fn allows_send(&self) -> bool {
@@ -76,11 +91,11 @@ impl PacerState {
         };
         (self.mode, self.rate_bytes) = match self.mode {
             _ if is_contended => {
-                (Mode::Contended { end_height: height + FEE_DECAY_BLOCKS }, MAX_RATE_BYTES)
+                (Mode::Contended { end_height: height + FEE_DECAY_BLOCKS }, self.max_rate_bytes)
             }
             Mode::Contended { end_height } if height < end_height => (self.mode, self.rate_bytes),
             _ if surcharge == 0 => {
-                (Mode::Sending, MAX_RATE_BYTES.min(self.rate_bytes + RATE_STEP_BYTES))
+                (Mode::Sending, self.max_rate_bytes.min(self.rate_bytes + RATE_STEP_BYTES))
             }
             // A surcharge at the first poll precedes the sender's transactions.
             Mode::Sending if previous_height.is_some() => {
@@ -134,19 +149,25 @@ impl<'a> Pacer<'a> {
         if total_bytes < MAX_RATE_BYTES {
             return std::future::pending().await;
         }
-        let (mut poller, ranges) =
-            (BlockPoller::new(self.client), [ChainStates::get_prefix_range(&())]);
+        let mut poller = BlockPoller::new(self.client);
+        let ranges =
+            [ChainStates::get_prefix_range(&()), ActiveProtocolVersion::get_prefix_range(&())];
         loop {
             drop(self.state.subscribe().wait_for(PacerState::needs_poll).await);
             let reply = poller.read_next_block(&ranges).await.and_then(|reply| {
-                Ok((reply.height, decode_rows::<ChainStates>(&reply.value[0])?.pop()))
+                let version = decode_rows::<ActiveProtocolVersion>(&reply.value[1])?.pop();
+                Ok((reply.height, decode_rows::<ChainStates>(&reply.value[0])?.pop(), version))
             });
-            let (height, row) = match reply {
+            let (height, row, version) = match reply {
                 Ok(reply) => reply,
                 Err(error) => return error,
             };
             let surcharge = row.map_or(0, |row| row.1.fee_surcharges[Lane::General as usize].0);
-            self.state.send_modify(|state| state.record_block(height, surcharge));
+            let version = version.map_or(self.client.get_genesis().protocol_version, |row| row.1);
+            self.state.send_modify(|state| {
+                state.record_version(version);
+                state.record_block(height, surcharge);
+            });
         }
     }
 }
@@ -165,6 +186,7 @@ mod tests {
     /// Sends [`CHUNK_COUNT`] chunks to a lane that takes `capacity` of them a block, and whose state is
     /// seen `lag_blocks` later. Returns the mean multiple of `min_fee` that they pay, and the blocks.
     fn simulate_lane(
+        protocol_version: u32,
         min_fee: u64,
         capacity: usize,
         lag_blocks: usize,
@@ -187,7 +209,9 @@ mod tests {
             waiting_count -= applied_count;
             total_fee += (min_fee + surcharge) * applied_count as u64;
             let change = (min_fee + surcharge).div_ceil(8);
-            surcharge = match waiting_count > 0 || has_rival(height) {
+            surcharge = match (waiting_count > 0 && !exempts_largest_sender(protocol_version))
+                || has_rival(height)
+            {
                 true => (surcharge + change).min(min_fee * (MAX_FEE_MULTIPLIER - 1)),
                 false => surcharge.saturating_sub(change),
             };
@@ -201,6 +225,7 @@ mod tests {
                     };
                 }
                 state.pending_count -= applied_count;
+                state.record_version(protocol_version);
                 state.record_block(seen_height, surcharge);
             }
             if (sent_count, waiting_count) == (CHUNK_COUNT, 0) {
@@ -217,7 +242,7 @@ mod tests {
                 (6..=15).flat_map(|count| [2, 4, 8].map(|lag| (count, lag)))
             {
                 let (multiple, block_count) =
-                    simulate_lane(min_fee, capacity, lag_blocks, |_| false);
+                    simulate_lane(6, min_fee, capacity, lag_blocks, |_| false);
                 let case =
                     format!("min_fee {min_fee}, capacity {capacity}, lag_blocks {lag_blocks}");
                 assert!(multiple <= if capacity < 12 { 2.0 } else { 1.0 }, "{case}: {multiple}");
@@ -227,16 +252,25 @@ mod tests {
     }
 
     #[test]
+    fn a_lone_sender_uses_all_capacity_under_protocol_version_7() {
+        for (capacity, lag_blocks) in (4..=15).flat_map(|count| [2, 4].map(|lag| (count, lag))) {
+            let (_, block_count) = simulate_lane(7, 1, capacity, lag_blocks, |_| false);
+            let min_count = CHUNK_COUNT.div_ceil(capacity as u64);
+            assert!(block_count <= min_count + 8, "{capacity}, {lag_blocks}: {block_count}");
+        }
+    }
+
+    #[test]
     fn a_rival_that_fills_some_or_all_blocks_cannot_stop_the_sender() {
-        let lone_count = simulate_lane(1, 15, 4, |_| false).1;
-        for min_fee in [1, 1000] {
+        let lone_count = simulate_lane(6, 1, 15, 4, |_| false).1;
+        for (version, min_fee) in [(6, 1), (6, 1000), (7, 1), (7, 1000)] {
             for period in 1..40 {
                 for full_count in 1..=period {
                     let has_rival = |height| height % period < full_count;
-                    let (_, block_count) = simulate_lane(min_fee, 15, 4, has_rival);
+                    let (_, block_count) = simulate_lane(version, min_fee, 15, 4, has_rival);
                     assert!(
                         block_count <= lone_count * (MAX_RATE_BYTES / MIN_RATE_BYTES) as u64,
-                        "min_fee {min_fee}, {full_count} of {period} blocks: {block_count}"
+                        "version {version}, min_fee {min_fee}, {full_count} of {period} blocks: {block_count}"
                     );
                 }
             }

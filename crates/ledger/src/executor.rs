@@ -2,6 +2,7 @@
 
 use crate::claim_groups::MemberKey;
 use crate::claims::{ClaimRequest, compute_claim_slot};
+use crate::lanes::AppliedBytes;
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
 use crate::scheduler::actions::LeaseUpdate;
 use gerdt_types::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_LIFETIME_BLOCKS};
@@ -47,7 +48,7 @@ pub fn apply_block(genesis: &Genesis, state: &dyn StateRead, block: &Block) -> R
 /// Judges and applies the transactions of one block, one at a time.
 pub struct BlockExecutor<'a> {
     pub(crate) ledger: Ledger<'a>,
-    applied_bytes: [usize; Lane::ALL.len()],
+    applied_bytes: AppliedBytes,
 }
 
 /// A valid action in a valid envelope.
@@ -63,7 +64,7 @@ struct PlannedTransaction<'t> {
 impl<'a> BlockExecutor<'a> {
     /// Starts the block at `height` on `state`, which is the state after its ancestors.
     pub fn new(genesis: &'a Genesis, state: &'a dyn StateRead, height: Height) -> Result<Self> {
-        Ok(Self { ledger: Ledger::new(genesis, state, height)?, applied_bytes: [0; _] })
+        Ok(Self { ledger: Ledger::new(genesis, state, height)?, applied_bytes: Default::default() })
     }
 
     /// Judges `transaction`, whose identifier is `id`, without applying it.
@@ -108,7 +109,11 @@ impl<'a> BlockExecutor<'a> {
         ledger.write_receipt(&transaction.body, id, None);
         (planned.plan.effect)(ledger)?;
 
-        self.applied_bytes[planned.plan.lane as usize] += planned.byte_count;
+        self.applied_bytes.add_transaction(
+            planned.plan.lane,
+            transaction.body.signer,
+            planned.byte_count,
+        );
         Ok(Ok(planned.classification))
     }
 
@@ -125,7 +130,11 @@ impl<'a> BlockExecutor<'a> {
         };
         let account = transaction.body.get_account();
         let balance = self.ledger.get_row::<Accounts>(&account)?.unwrap_or_default().balance;
-        self.applied_bytes[planned.plan.lane as usize] += planned.byte_count;
+        self.applied_bytes.add_transaction(
+            planned.plan.lane,
+            transaction.body.signer,
+            planned.byte_count,
+        );
         if planned.key_fees.is_some() {
             self.ledger.record_key_fees(&transaction.body, planned.fee.min(balance))?;
         }

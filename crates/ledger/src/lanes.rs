@@ -7,9 +7,27 @@ use gerdt_types::{
     Action, Amount, Header, InclusionHeights, Lane, PublicKey, Refusal, ValidatorSet, Watermark,
     compute_inclusion_heights, hash_value, validate_range,
 };
+use std::collections::BTreeMap;
 
 /// A fee moves by this fraction of itself per block.
 const FEE_CHANGE_DIVISOR: u64 = 8;
+
+/// The bytes of the transactions that a block has charged. No others count towards a fee, so a
+/// proposer cannot raise one without paying it.
+#[derive(Default)]
+pub struct AppliedBytes {
+    by_lane: [usize; Lane::ALL.len()],
+    general_by_signer: BTreeMap<PublicKey, usize>,
+}
+
+impl AppliedBytes {
+    pub fn add_transaction(&mut self, lane: Lane, signer: PublicKey, byte_count: usize) {
+        self.by_lane[lane as usize] += byte_count;
+        if lane == Lane::General {
+            *self.general_by_signer.entry(signer).or_default() += byte_count;
+        }
+    }
+}
 
 impl Ledger<'_> {
     /// Moves and validators' statements are free, because each turn admits only one (B3).
@@ -22,9 +40,14 @@ impl Ledger<'_> {
         Amount((fee_per_kib.0 * byte_count as u64).div_ceil(1024))
     }
 
-    /// Raises the fee of each full lane and lowers the others. Only applied bytes count, so a
-    /// proposer cannot raise a fee without paying it.
-    pub fn adjust_fees(&mut self, header: &Header, applied_bytes: [usize; Lane::ALL.len()]) {
+    /// Raises the fee of each full lane and lowers the others.
+    pub fn adjust_fees(&mut self, header: &Header, bytes: AppliedBytes) {
+        let mut applied_bytes = bytes.by_lane;
+        // One key has one share of that lane (T2), so its backlog delays only itself.
+        if self.version.exempts_largest_sender() {
+            applied_bytes[Lane::General as usize] -=
+                bytes.general_by_signer.into_values().max().unwrap_or(0);
+        }
         let min_fee = self.rules.min_fee_per_kib.0;
         for (lane_index, Amount(surcharge)) in self.chain.fee_surcharges.iter_mut().enumerate() {
             let is_full = !header.drained[lane_index]

@@ -85,6 +85,11 @@ impl ProtocolVersion {
         self.0 >= 7
     }
 
+    /// B3: the bytes of the key with the most do not make the `general` lane full.
+    pub fn exempts_largest_sender(self) -> bool {
+        gerdt_types::exempts_largest_sender(self.0)
+    }
+
     /// U6: the grace period after an upgrade also delays the windows of jobs that are admitted in it.
     pub fn records_grace_period(self) -> bool {
         self.0 >= 7

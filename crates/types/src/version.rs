@@ -19,6 +19,11 @@ pub fn get_max_machine_version(protocol_version: u32) -> MachineVersion {
     if protocol_version >= 7 { MachineVersion::V5 } else { MachineVersion::V4 }
 }
 
+/// Returns whether the bytes of the key with the most do not make the `general` lane full (B3).
+pub fn exempts_largest_sender(protocol_version: u32) -> bool {
+    protocol_version >= 7
+}
+
 /// A genesis, block or state has a protocol version that this binary does not implement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(

@@ -160,18 +160,18 @@ fn fee_rises_to_its_cap_while_the_lane_is_full_and_then_falls() {
         let transaction = chain.create_transaction(SUBMITTER, SUBMITTER, chunk.clone());
         chain.check_transaction(&transaction).unwrap().reserved_funds - work_fee
     };
-    let fill_block = |chain: &mut TestChain, sender, drained| {
-        let transactions =
-            [(); 2].map(|()| chain.create_transaction(sender, sender, chunk.clone()));
+    let fill_block = |chain: &mut TestChain, [first, second]: [AccountId; 2], drained| {
+        let transactions = [first, first, second, second]
+            .map(|sender| chain.create_transaction(sender, sender, chunk.clone()));
         chain.end_block(0, drained, transactions.into());
     };
     assert_eq!(get_fee(&mut chain), Amount(98));
     // Neither refused bytes nor a drained lane count.
-    fill_block(&mut chain, get_worker(0), [false; 4]);
-    fill_block(&mut chain, SUBMITTER, ALL_DRAINED);
+    fill_block(&mut chain, [get_worker(0), get_worker(1)], [false; 4]);
+    fill_block(&mut chain, [SUBMITTER, WATCHER], ALL_DRAINED);
     assert_eq!(get_fee(&mut chain), Amount(98));
 
-    (0..60).for_each(|_| fill_block(&mut chain, SUBMITTER, [false; 4]));
+    (0..60).for_each(|_| fill_block(&mut chain, [SUBMITTER, WATCHER], [false; 4]));
     assert_eq!(get_fee(&mut chain), Amount(100_155));
     let claim = chain.apply_action(EXECUTOR, create_claim(JOB, &chain.create_trace(&truth)));
     assert_eq!(claim.reserved_funds, Amount::ZERO);
@@ -182,6 +182,29 @@ fn fee_rises_to_its_cap_while_the_lane_is_full_and_then_falls() {
     assert_eq!(claim.reserved_funds, chain.get_terms().bond + FEE);
     chain.advance_blocks(60);
     assert_eq!(get_fee(&mut chain), Amount(98));
+}
+
+#[test]
+fn a_backlog_raises_the_fee_only_by_the_bytes_beside_its_largest_sender() {
+    let (lone, rival, third) = (SUBMITTER, WATCHER, EXECUTOR);
+    for (protocol_version, senders, is_raised) in [
+        (6, &[lone; 2][..], true),
+        (7, &[lone; 10], false),
+        (7, &[lone, lone, lone, rival], false),
+        (7, &[lone, lone, lone, rival, rival], true),
+        (7, &[lone, lone, lone, rival, third], true),
+        (7, &[lone, rival, third], true),
+    ] {
+        let mut chain = TestChain::new(Genesis { protocol_version, ..create_genesis(0) });
+        let transactions = Vec::from_iter(senders.iter().map(|&sender| {
+            let (program, bytes) = (Hash([1; 32]), vec![0; 100_000]);
+            let chunk = Action::UploadProgram { program, chunk_index: 1, chunk_count: 2, bytes };
+            chain.create_transaction(sender, sender, chunk)
+        }));
+        chain.end_block(0, [false; 4], transactions);
+        let surcharge = chain.get_row::<ChainStates>(&()).fee_surcharges[Lane::General as usize];
+        assert_eq!(surcharge > Amount::ZERO, is_raised, "{protocol_version}: {senders:?}");
+    }
 }
 
 #[test]
