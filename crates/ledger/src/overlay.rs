@@ -5,9 +5,10 @@
 //! observed. Only a scan orders the keys of its tables.
 
 use gerdt_types::{Change, Changes, KeyRange, Row, StateRead, StorageError};
-use hashbrown::{DefaultHashBuilder, HashTable, hash_table::Entry};
-use std::cell::RefCell;
-use std::{borrow::Cow, collections::BTreeMap, hash::BuildHasher, ops::Range};
+use hashbrown::{DefaultHashBuilder, HashTable};
+use std::cell::{Cell, RefCell};
+use std::hash::{BuildHasher, Hasher};
+use std::{borrow::Cow, collections::BTreeMap, ops::Range};
 
 /// A range of [`TableWrites::buffer`].
 #[derive(Clone, Copy, Default)]
@@ -32,8 +33,12 @@ struct TableWrites {
     writes: Vec<Write>,
     /// The hash of each key and its index in `writes`.
     indexes: HashTable<(u32, u32)>,
-    /// The indexes of the leading `writes`, which a scan has ordered.
-    ordered_indexes: RefCell<BTreeMap<Vec<u8>, usize>>,
+    /// The index of the latest write that was used. Most accesses repeat its key, and need no hash.
+    recent_index: Cell<u32>,
+    /// The indexes of the `writes` that a scan has ordered.
+    ordered_indexes: RefCell<BTreeMap<Vec<u8>, u32>>,
+    /// The writes that have stopped being reverted since the last scan.
+    unordered_indexes: RefCell<Vec<u32>>,
 }
 
 fn get_table_index(key: &[u8]) -> usize {
@@ -43,6 +48,20 @@ fn get_table_index(key: &[u8]) -> usize {
 /// The hash table takes a slot from the low bits and a tag from the high ones.
 fn widen_hash(hash: u32) -> u64 {
     u64::from(hash) << 32 | u64::from(hash)
+}
+
+/// Like `first == second`, without the call to `memcmp`, which costs more than a short key.
+#[inline]
+fn are_keys_equal(first: &[u8], second: &[u8]) -> bool {
+    const WORD_BYTES: usize = size_of::<u64>();
+    match (first.last_chunk::<WORD_BYTES>(), second.last_chunk()) {
+        _ if first.len() != second.len() => false,
+        (Some(first_end), Some(second_end)) => {
+            let words = first.as_chunks::<WORD_BYTES>().0.iter().zip(second.as_chunks().0);
+            first_end == second_end && words.into_iter().all(|(left, right)| left == right)
+        }
+        _ => first.iter().zip(second).all(|(left, right)| left == right),
+    }
 }
 
 impl Span {
@@ -62,30 +81,50 @@ impl TableWrites {
         (get_bytes(write.key), write.value.map(get_bytes))
     }
 
-    fn find_write(&self, key: &[u8], hash: u32) -> Option<&Write> {
-        let get_write = |&(_, index): &(u32, u32)| &self.writes[index as usize];
-        let has_key =
-            |entry: &(u32, u32)| entry.0 == hash && self.get_change(get_write(entry)).0 == key;
-        self.indexes.find(widen_hash(hash), has_key).map(get_write)
+    #[inline]
+    fn has_key(&self, index: u32, key: &[u8]) -> bool {
+        let write = self.writes.get(index as usize);
+        write.is_some_and(|write| are_keys_equal(&self.buffer[write.key.to_range()], key))
+    }
+
+    /// Returns the index of the write of `key`, or else the hash of `key`.
+    #[inline]
+    fn find_index(&self, key: &[u8], hasher: &DefaultHashBuilder) -> Result<u32, u32> {
+        if !self.has_key(self.recent_index.get(), key) {
+            let mut state = hasher.build_hasher();
+            state.write(key);
+            let hash = state.finish() as u32;
+            let has_key = |entry: &(u32, u32)| entry.0 == hash && self.has_key(entry.1, key);
+            self.recent_index.set(self.indexes.find(widen_hash(hash), has_key).ok_or(hash)?.1);
+        }
+        Ok(self.recent_index.get())
+    }
+
+    fn find_write(&self, key: &[u8], hasher: &DefaultHashBuilder) -> Option<&Write> {
+        Some(&self.writes[self.find_index(key, hasher).ok()? as usize])
     }
 
     /// Returns the write of `key` and the buffer. A new write is reverted.
-    fn find_or_add_write(&mut self, key: &[u8], hash: u32) -> (&mut Write, &mut Vec<u8>) {
-        let Self { buffer, writes, indexes, .. } = self;
-        let has_key = |entry: &(u32, u32)| {
-            entry.0 == hash && buffer[writes[entry.1 as usize].key.to_range()] == *key
-        };
-        let index = match indexes.entry(widen_hash(hash), has_key, |entry| widen_hash(entry.0)) {
-            Entry::Occupied(entry) => entry.get().1 as usize,
-            Entry::Vacant(entry) => {
-                entry.insert((hash, writes.len() as u32));
-                let span = Span::new(buffer.len()..buffer.len() + key.len());
-                writes.push(Write { key: span, value: None, is_reverted: true });
-                buffer.extend_from_slice(key);
-                writes.len() - 1
-            }
-        };
-        (&mut writes[index], buffer)
+    fn find_or_add_write(
+        &mut self,
+        key: &[u8],
+        hasher: &DefaultHashBuilder,
+    ) -> (&mut Write, &mut Vec<u8>) {
+        let index = self.find_index(key, hasher).unwrap_or_else(|hash| {
+            let (index, start) = (self.writes.len() as u32, self.buffer.len());
+            self.indexes
+                .insert_unique(widen_hash(hash), (hash, index), |entry| widen_hash(entry.0));
+            let span = Span::new(start..start + key.len());
+            self.writes.push(Write { key: span, value: None, is_reverted: true });
+            self.buffer.extend_from_slice(key);
+            self.recent_index.set(index);
+            index
+        });
+        let write = &mut self.writes[index as usize];
+        if write.is_reverted {
+            self.unordered_indexes.get_mut().push(index);
+        }
+        (write, &mut self.buffer)
     }
 
     /// Returns the changes in key order. The leading bytes of most keys decide it, as one integer.
@@ -154,19 +193,19 @@ impl<'a> Overlay<'a> {
         if table_index >= self.tables.len() {
             self.tables.resize_with(table_index + 1, TableWrites::default);
         }
-        self.tables[table_index].find_or_add_write(key, self.hasher.hash_one(key) as u32)
+        self.tables[table_index].find_or_add_write(key, &self.hasher)
     }
 
     /// Returns the latest write to `key` in this block.
     fn find_change(&self, key: &[u8]) -> Option<Change<'_>> {
         let table =
             self.tables.get(get_table_index(key)).filter(|table| !table.writes.is_empty())?;
-        Some(table.get_change(table.find_write(key, self.hasher.hash_one(key) as u32)?))
+        Some(table.get_change(table.find_write(key, &self.hasher)?))
     }
 
     pub fn find_written_value(&mut self, key: &[u8]) -> Option<&mut [u8]> {
         let table = self.tables.get_mut(get_table_index(key))?;
-        let span = table.find_write(key, self.hasher.hash_one(key) as u32)?.value?;
+        let span = table.find_write(key, &self.hasher)?.value?;
         Some(&mut table.buffer[span.to_range()])
     }
 
@@ -195,9 +234,12 @@ impl<'a> Overlay<'a> {
 
     pub fn into_changes(self) -> Changes {
         let write_count = self.tables.iter().map(|table| table.writes.len()).sum();
-        let mut changes = Vec::with_capacity(write_count);
-        self.tables.iter().for_each(|table| changes.extend(table.list_changes()));
-        Changes::from_sorted(&changes)
+        let byte_count = self.tables.iter().map(|table| table.buffer.len()).sum();
+        let mut changes = Changes::with_capacity(write_count, byte_count);
+        for table in self.tables {
+            table.list_changes().for_each(|change| changes.push(change));
+        }
+        changes
     }
 
     /// Appends the rows of `range` to `rows` until it has `max_rows`. `page` is all that the base
@@ -210,11 +252,15 @@ impl<'a> Overlay<'a> {
         let mut page = page.into_iter().peekable();
         for table in self.tables.iter().take(table_count).skip(get_table_index(&range.start)) {
             let mut indexes = table.ordered_indexes.borrow_mut();
-            for (index, write) in table.writes.iter().enumerate().skip(indexes.len()) {
-                indexes.insert(table.get_change(write).0.to_vec(), index);
+            // A worker passes through a rank for each lease that ends, and `page` has those rows right.
+            for index in table.unordered_indexes.borrow_mut().drain(..) {
+                let write = &table.writes[index as usize];
+                if !write.is_reverted {
+                    indexes.insert(table.get_change(write).0.to_vec(), index);
+                }
             }
             for (_, &index) in indexes.range::<Vec<u8>, _>(&range.start..) {
-                let (key, value) = table.get_change(&table.writes[index]);
+                let (key, value) = table.get_change(&table.writes[index as usize]);
                 if rows.len() >= max_rows || !range.contains(key) {
                     break;
                 }

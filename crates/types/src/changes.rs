@@ -32,19 +32,27 @@ impl Changes {
         Self::default()
     }
 
+    /// Reserves space for `change_count` changes whose keys and values have `byte_count` bytes.
+    pub fn with_capacity(change_count: usize, byte_count: usize) -> Self {
+        let bytes = Vec::with_capacity(byte_count + change_count * (2 * LENGTH_BYTES + 1));
+        Self { bytes, offsets: Vec::with_capacity(change_count) }
+    }
+
     /// Copies `changes`. Panics unless their keys are strictly ascending.
     pub fn from_sorted(changes: &[Change]) -> Self {
-        assert!(changes.is_sorted_by(|left, right| left.0 < right.0), "keys must ascend strictly");
-        let get_length = |(key, value): &Change| {
-            LENGTH_BYTES + key.len() + 1 + value.map_or(0, |value| LENGTH_BYTES + value.len())
-        };
-        let mut bytes = Vec::with_capacity(changes.iter().map(get_length).sum());
-        let offsets = Vec::from_iter(changes.iter().map(|change| {
-            let offset = bytes.len();
-            change.serialize(&mut bytes).expect("writing to a Vec cannot fail");
-            offset
-        }));
-        Self { bytes, offsets }
+        let get_length = |(key, value): &Change| key.len() + value.map_or(0, <[u8]>::len);
+        let mut output = Self::with_capacity(changes.len(), changes.iter().map(get_length).sum());
+        changes.iter().for_each(|&change| output.push(change));
+        output
+    }
+
+    /// Copies `change`. Panics unless its key follows all others.
+    #[inline]
+    pub fn push(&mut self, change: Change) {
+        let last_key = self.offsets.last().map(|&offset| split_field(&self.bytes[offset..]).0);
+        assert!(last_key < Some(change.0), "keys must ascend strictly");
+        self.offsets.push(self.bytes.len());
+        change.serialize(&mut self.bytes).expect("writing to a Vec cannot fail");
     }
 
     pub fn len(&self) -> usize {
@@ -55,6 +63,7 @@ impl Changes {
         self.offsets.is_empty()
     }
 
+    #[inline]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Change<'_>> {
         self.offsets.iter().map(|&offset| self.read_change(offset))
     }
