@@ -21,6 +21,10 @@ const VERSION_BYTES: usize = size_of::<u32>();
 /// A record's header: payload length, payload checksum and header checksum, as little-endian `u32`.
 const HEADER_BYTES: usize = 12;
 
+/// Only a recovery reads the log. Without its cache, the next append reuses the same memory, which takes
+/// a third of the time of touching other memory on a virtual machine. That append reads one page.
+const MIN_EVICTED_BYTES: usize = 256 << 10;
+
 pub struct Log {
     file: Arc<dyn DiskFile>,
     pub length_bytes: u64,
@@ -80,7 +84,11 @@ impl Log {
         )?;
         self.file.append(&bytes)?;
         self.length_bytes += bytes.len() as u64;
-        Ok(self.file.sync()?)
+        self.file.sync()?;
+        if bytes.len() >= MIN_EVICTED_BYTES {
+            self.file.evict_cache()?;
+        }
+        Ok(())
     }
 }
 
