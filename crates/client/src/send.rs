@@ -16,6 +16,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 /// Each attempt reaches this many times as many validators as the one before.
 const FAN_OUT_FACTOR: usize = 10;
+/// The same for bulk data, which is mostly late because it queues for block space. Each validator that
+/// gets a copy checks it, and offers it to every leader.
+const BULK_FAN_OUT_FACTOR: usize = 3;
 /// The validators that receive the first copy of a claim or move. With a third of the validators
 /// censoring, about one client in 30 starts without an honest one among them.
 const JOB_TARGET_COUNT: usize = 3;
@@ -69,7 +72,7 @@ impl Client {
     ///
     /// `attempt` counts the earlier sends of these transactions. Attempt 0 goes to the primary
     /// validator, or for claims and moves to three fixed validators. Attempt k goes to 10^k
-    /// validators, so repeated calls reach all of them (T3). If none of those replies within a
+    /// validators, or 3^k for bulk data, so repeated calls reach all of them (T3). If none of those replies within a
     /// second, the fan-out widens within this call. On a slow uplink, attempt k of bulk data may
     /// reach only k + 1 validators.
     pub async fn send_transactions(
@@ -96,6 +99,9 @@ impl Client {
             false => None,
         };
         let (targets, mut target_count) = self.choose_targets(transactions, attempt);
+        if is_windowed {
+            target_count = BULK_FAN_OUT_FACTOR.saturating_pow(attempt);
+        }
         if is_redundant {
             target_count = target_count.max(JOB_TARGET_COUNT);
         }
