@@ -3,9 +3,9 @@
 use gerdt_store::{Snapshot, SnapshotReader};
 use gerdt_types::tables::{Accounts, Table};
 use gerdt_types::{Changes, KeyRange, Row, StateRead, StorageError};
+use hashbrown::{DefaultHashBuilder, HashSet};
 use std::cell::{Cell, RefCell};
-use std::collections::HashSet;
-use std::hash::{DefaultHasher, Hasher};
+use std::{hash::BuildHasher, sync::LazyLock};
 
 /// A check decodes or hashes about this many bytes in the time of one read.
 const BYTES_PER_US: usize = 128;
@@ -26,9 +26,8 @@ pub struct WriteSet<'a> {
 
 /// A collision costs only an unnecessary check.
 fn hash_key(key: &[u8]) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    hasher.write(key);
-    hasher.finish()
+    static HASHER: LazyLock<DefaultHashBuilder> = LazyLock::new(Default::default);
+    HASHER.hash_one(key)
 }
 
 impl<'a> WriteSet<'a> {
