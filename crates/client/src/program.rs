@@ -20,7 +20,7 @@ pub(crate) const ENVELOPE_BYTES: usize = 160;
 pub(crate) const MAX_PENDING_CHUNK_COUNT: usize = 128;
 pub(crate) const MIN_PENDING_CHUNK_COUNT: usize = 24;
 /// Fewer chunks are pending while receipts take longer. A chunk that waits for 12 blocks is sent
-/// to ten validators, and later to all, each of which then checks it.
+/// to more and more validators, each of which then checks it.
 pub(crate) const TARGET_RECEIPT_BLOCKS: u32 = 9;
 /// Jobs are sent at about the rate at which leaders take them. A backlog would be forwarded to
 /// each new leader, raise the lane's fee (B3), and lose the order of concurrent requests.

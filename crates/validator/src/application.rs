@@ -47,16 +47,14 @@ impl<E: Runtime> Application for LedgerApplication<E> {
 
     async fn propose(&self, ancestors: Vec<Arc<Block>>) -> Option<Payload> {
         let parent = ancestors.last()?.header.clone();
-        let applied_state = self.wait_for_recent_state(parent.height, &ancestors).await;
+        let state = self.wait_for_recent_state(parent.height, &ancestors).await;
+        // A quorum has computed the parent's commitment. So a slow leader sheds no load for its own
+        // sake, which would cost the whole chain a block.
+        let state = if state.height > parent.state.height { state } else { parent.state };
         let Selection { transactions, drained } =
-            (self.select_transactions(ancestors, applied_state.map(|state| state.height)).await)
+            (self.select_transactions(ancestors, state.height).await)
                 .map_err(|error| self.node.report_fault(error))
                 .ok()?;
-        let state = applied_state.unwrap_or_else(|| {
-            let executed = self.node.get_executed_state();
-            StateCommitment { height: executed.get_height(), root: executed.get_root() }
-        });
-        let state = if state.height > parent.state.height { state } else { parent.state };
         if self.get_executed_height() > parent.height {
             // Another child of the parent is already final.
             return None;
@@ -119,20 +117,25 @@ impl<E: Runtime> LedgerApplication<E> {
         }
     }
 
-    /// Returns the state at `parent_height` or the one before it, if either is known in time.
+    /// Returns the state at `parent_height` or the one before it, if either is known in time, and
+    /// otherwise the latest one that is known.
     async fn wait_for_recent_state(
         &self,
         parent_height: Height,
         ancestors: &[Arc<Block>],
-    ) -> Option<StateCommitment> {
+    ) -> StateCommitment {
         for (height, timeout) in (0..=parent_height).rev().zip(STATE_TIMEOUTS) {
             tokio::select! {
                 biased;
-                state = self.compute_commitment(height, ancestors.to_vec()) => return Some(state),
+                state = self.compute_commitment(height, ancestors.to_vec()) => return state,
                 () = self.context.sleep(timeout) => {}
             }
         }
-        None
+        let (applier, executed) = (&self.node.get_writer().applier, self.node.get_executed_state());
+        let applied = ancestors.iter().rev().find_map(|block| applier.find_commitment(block));
+        let applied = applied.filter(|state| state.height > executed.get_height());
+        applied
+            .unwrap_or(StateCommitment { height: executed.get_height(), root: executed.get_root() })
     }
 
     /// Applies `blocks` in the background, so that execution overlaps the two rounds of votes.
@@ -175,11 +178,11 @@ impl<E: Runtime> LedgerApplication<E> {
         }
     }
 
-    /// `applied_height` is that of the latest of `ancestors` whose state is known.
+    /// `applied_height` is that of the latest state that this node or a quorum has computed.
     async fn select_transactions(
         &self,
         mut ancestors: Vec<Arc<Block>>,
-        applied_height: Option<Height>,
+        applied_height: Height,
     ) -> Result<Selection, StorageError> {
         let activation = self.activation.create_due_activation(&self.node, &ancestors)?;
         if activation.is_some() || !self.node.is_live() {
@@ -188,7 +191,7 @@ impl<E: Runtime> LedgerApplication<E> {
         let node = self.node.clone();
         run_blocking(&self.context, move || {
             let (mempool, state) = (node.get_mempool(), remove_executed(&node, &mut ancestors));
-            let is_applied = |block: &Arc<Block>| Some(block.header.height) <= applied_height;
+            let is_applied = |block: &Arc<Block>| block.header.height <= applied_height;
             match ancestors.partition_point(is_applied) {
                 count if count == ancestors.len() => {
                     let state = node.get_writer().applier.compute_state(&state, &ancestors)?;

@@ -2,7 +2,7 @@
 
 use gerdt_migration::apply_block;
 use gerdt_store::{PreparedCommit, Snapshot, SnapshotReader};
-use gerdt_types::{Block, Genesis, Hash, Height, StorageError};
+use gerdt_types::{Block, Genesis, Hash, Height, StateCommitment, StorageError};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ pub(crate) struct AppliedBlock {
 /// A second caller waits here while the first applies the block.
 type ResultCell = Arc<Mutex<Option<AppliedBlock>>>;
 
-/// The results of blocks that are not committed yet. All methods block.
+/// The results of blocks that are not committed yet. Its methods may block.
 pub(crate) struct BlockApplier {
     genesis: Arc<Genesis>,
     results: Mutex<BTreeMap<(Height, Hash), ResultCell>>,
@@ -30,14 +30,19 @@ impl BlockApplier {
         Self { genesis, results: Mutex::default() }
     }
 
+    /// Returns the cell of `block`'s result.
+    pub fn get_cell(&self, block: &Block) -> ResultCell {
+        let key = (block.header.height, block.header.compute_hash());
+        self.results.lock().entry(key).or_default().clone()
+    }
+
     /// Returns the result of `block`. Its hash determines the rows of `parent_state`.
     pub fn apply_block(
         &self,
         parent_state: &Snapshot,
         block: &Block,
     ) -> Result<AppliedBlock, StorageError> {
-        let key = (block.header.height, block.header.compute_hash());
-        let cell = self.results.lock().entry(key).or_default().clone();
+        let cell = self.get_cell(block);
         let (mut result, start) = (cell.lock(), Instant::now());
         let (changes, execution_time) = match &*result {
             Some(applied) if applied.commit.is_based_on(parent_state) => return Ok(applied.clone()),
@@ -52,6 +57,12 @@ impl BlockApplier {
         let commit = parent_state.prepare_commit(block.header.height, changes)?;
         let applied = AppliedBlock { commit, execution_time, tree_time: tree_start.elapsed() };
         Ok(result.insert(applied).clone())
+    }
+
+    /// Returns the commitment to the state after `block`, if that is ready. It does not block.
+    pub fn find_commitment(&self, block: &Block) -> Option<StateCommitment> {
+        let root = self.get_cell(block).try_lock()?.as_ref()?.commit.get_state().get_root();
+        Some(StateCommitment { height: block.header.height, root })
     }
 
     /// Returns the state after `blocks`, the consecutive blocks that follow `state`.

@@ -1,5 +1,5 @@
 use super::*;
-use crate::{NodeConfig, fixture::*};
+use crate::{NodeConfig, fixture::*, mempool::Origin, speculation::BlockApplier};
 use gerdt_consensus::runtime::run_on_tokio;
 use gerdt_consensus::{Consensus, ConsensusConfig, DEFAULT_RETAINED_BLOCK_COUNT};
 use gerdt_legacy::types as old;
@@ -81,6 +81,42 @@ fn a_child_is_judged_on_the_state_of_a_parent_that_is_not_final() {
         tokio::time::timeout(Duration::from_secs(120), scenario).await.unwrap();
     })
     .unwrap();
+}
+
+/// The leader is still applying the block at `blocked_height`, and has executed none.
+#[test]
+#[expect(clippy::await_holding_lock)]
+fn a_leader_sheds_load_only_if_neither_it_nor_a_quorum_has_a_recent_state() {
+    for (blocked_height, committed_height, expected_height, is_served) in
+        [(3, 0, 2, true), (2, 0, 1, false), (1, 2, 2, true), (1, 1, 1, false)]
+    {
+        let directory = tempfile::tempdir().unwrap();
+        run_on_tokio(directory.path(), async |context| {
+            let application = create_application(&context);
+            let (node, applier) = (&application.node, &application.node.get_writer().applier);
+            let mut blocks = vec![Arc::new(Block::create_genesis(node.get_chain_id()))];
+            let mut state = node.get_executed_state();
+            let other = BlockApplier::new(node.get_genesis().clone());
+            let mut commitments = vec![blocks[0].header.state];
+            for height in 1..=4 {
+                let commitment = commitments[if height == 4 { committed_height } else { 0 }];
+                let block = create_child(&blocks[height - 1], commitment, Vec::new());
+                let owner = if height < blocked_height { applier } else { &other };
+                state = owner.apply_block(&state, &block).unwrap().commit.get_state().clone();
+                commitments.push(StateCommitment { height: height as u64, root: state.get_root() });
+                blocks.push(block);
+            }
+            let transfer = sign_transfer(node.get_genesis(), 0, 0, Amount(1));
+            node.get_mempool().admit_transactions(vec![transfer.clone()], Origin::Peer).unwrap();
+
+            let cell = applier.get_cell(&blocks[blocked_height]);
+            let _guard = cell.lock();
+            let payload = application.propose(blocks[1..].to_vec()).await.unwrap();
+            assert_eq!(payload.state, commitments[expected_height]);
+            assert_eq!(payload.transactions.contains(&transfer), is_served);
+        })
+        .unwrap();
+    }
 }
 
 #[test]

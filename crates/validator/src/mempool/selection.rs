@@ -54,7 +54,7 @@ impl Mempool {
         self.fill_block(ancestors, Some(&checker), 0)
     }
 
-    /// Like [`Self::select_transactions`], for a leader that has applied only the first
+    /// Like [`Self::select_transactions`], if this leader or a quorum has applied only the first
     /// `applied_count` of `ancestors`.
     pub fn select_unchecked_transactions(
         &self,
