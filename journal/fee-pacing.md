@@ -39,3 +39,26 @@ held the sender near it for good. A step of 8 KiB a block also paid more than on
 
 **A race in its test.** `a_lone_submitter_sends_no_more_than_a_block_takes` produced blocks until the first jobs arrived, and failed once on a busy machine.
 A block in that gap rightly admits more, so the test itself had made the backlog. It now produces none after the batch's creation, and also requires that over half a block is sent.
+
+## Protocol 7: the largest sender does not count
+
+**Problem.** 400,000 jobs without compute were final after 103 s with 100 validators, and their submission took just as long. No job ever queued, and most validators were
+a third idle. The claims of earlier jobs take two thirds of a block, so the sender's 768 KiB left a backlog and raised the fee. It then paused and halved its rate.
+The log has gaps of 1 to 3 s in which the `general` lane was empty.
+
+| Option | Verdict |
+|---|---|
+| Halve less, or recover faster | It pays more, as the table above shows, and still pauses |
+| Send what the other lanes left of the last blocks | The client sees no blocks, and its view is 4 to 8 blocks old |
+| No surcharge while a lane has one sender | One transfer of anybody would end the exemption |
+| Leave out the largest account | An account's keys each have a share of the lane, so it could delay others at the minimum fee |
+| **Leave out the largest key (chosen)** | One key has one share. The other keys get theirs first, so its backlog delays only itself |
+
+The lane is now full only if the other keys have over 128 KiB in the block. A flood that delays others needs many keys, and pays as before. One key can fill the
+spare space of every block at the minimum fee. It could already take nearly all of it, by leaving nothing waiting.
+
+The pacer stays for protocol 6 and for two bulk senders at once. Under protocol 7 it allows 1 MiB a block. In its simulation a lone sender needed 1.4 to 1.5 times the blocks
+that the lane's capacity allows, unless that was 12 chunks or more. It now needs 1.0 to 1.2 times as many.
+
+A backlog is now normal, and a chunk can wait over 12 blocks without any censor. Such resends went to 10 and then 100 validators, at up to 25 MB/s, and one of those
+validators had no idle time for 7 s. They now go to 3, 9 and so on.

@@ -256,7 +256,7 @@ mod tests {
         for (capacity, lag_blocks) in (4..=15).flat_map(|count| [2, 4].map(|lag| (count, lag))) {
             let (_, block_count) = simulate_lane(7, 1, capacity, lag_blocks, |_| false);
             let min_count = CHUNK_COUNT.div_ceil(capacity as u64);
-            assert!(block_count <= min_count + 8, "{capacity}, {lag_blocks}: {block_count}");
+            assert!(block_count <= min_count * 5 / 4, "{capacity}, {lag_blocks}: {block_count}");
         }
     }
 
