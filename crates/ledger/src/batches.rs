@@ -184,6 +184,7 @@ impl Ledger<'_> {
     pub fn record_ended_job(&mut self, number: BatchNumber, batch: &mut Batch) -> Result<()> {
         batch.settled_count += 1;
         self.put_row::<Batches>(&number, batch);
+        self.record_batch_end(number, batch);
         Ok(())
     }
 

@@ -6,6 +6,7 @@
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, is_planted, require_condition};
 use crate::schema::{FallenTraces, RivalExecutions};
+use crate::stage::StageEvent;
 use crate::traces::{TraceHashes, validate_trace};
 use gerdt_types::limits::UNINDEXED_CLAIM_COUNT;
 use gerdt_types::storage::{ShardCommitment, Uploader};
@@ -88,7 +89,9 @@ impl Ledger<'_> {
         let trace_digest = self.validate_claimed_trace(&job, request.trace)?;
 
         // Another claim has ended the executor's lease, so it would pay for a claim that earns nothing.
-        let is_copy = job.state.get_leading_digest() == Some(trace_digest);
+        // Beside a rival it may be the only honest claim, for which the window will not open again (C6).
+        let is_copy = job.state.get_leading_digest() == Some(trace_digest)
+            && (job.state.rival_count == 0 || !self.version.opens_windows_for_rivals());
         require_condition(
             !(is_copy && !job.state.is_verifier(account) && self.is_executor(worker)?),
             Refusal::Duplicate,
@@ -197,6 +200,12 @@ impl Ledger<'_> {
                 job.record.first_challenge_height.get_or_insert(self.height);
                 self.start_game(&mut job, index, &mut claim, &trace, leading_digest)?;
                 self.start_challenge(&job, index)?;
+                if self.opens_own_window(&job, claim.account)
+                    && self.count_standing_claims(&job, digest)? == 0
+                    && !is_planted!(RivalHasNoWindow)
+                {
+                    self.open_window(&mut job, StageEvent::VerifierChallenged);
+                }
             }
         }
         self.add_standing_claim(&mut job, digest, index)?;

@@ -32,6 +32,7 @@ impl Ledger<'_> {
         })?;
         if job.state.executor_claim == Some(index) {
             self.exclude_executor(claim.worker)?;
+            self.record_conviction(claim.account);
         }
         if job.state.is_verifier(claim.account) {
             self.bar_key(job, &claim)?;

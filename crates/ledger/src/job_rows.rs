@@ -2,24 +2,31 @@
 
 use crate::job::JobState;
 use crate::ledger::{Ledger, Result};
-use crate::scheduler::queues::QueueId;
+use crate::scheduler::check_order::CheckOrder;
+use crate::scheduler::queues::{QueueClass, QueueId};
 use crate::scheduler::{EXECUTOR_RUN, LeaseStage};
-use crate::schema::JobQueues;
+use crate::schema::{JobQueues, UncheckedClaims};
 use crate::stage::Stage;
 use crate::timers::{Timer, TimerEvent, TimerQueue};
 use crate::window::list_window_timers;
 
 use gerdt_types::tables::{ResultRuns, Tasks};
-use gerdt_types::{Height, Job, JobId, Task, TaskKey, WorkerId};
+use gerdt_types::{AccountId, Height, Job, JobId, Task, TaskKey, WorkerId};
 
 /// A row, or a bit of a row, that one job implies.
 #[derive(Clone, PartialEq)]
 pub enum DerivedRow {
     Queued(QueueId),
-
+    UncheckedClaim(AccountId),
     Task(WorkerId, Task),
     ResultRun,
     Timer(TimerQueue, Height, TimerEvent),
+}
+
+impl DerivedRow {
+    fn is_ordinary_queue(&self) -> bool {
+        matches!(*self, Self::Queued((_, (rank, ..))) if QueueClass::Ordinary.has_rank(rank))
+    }
 }
 
 impl Ledger<'_> {
@@ -60,6 +67,9 @@ impl Ledger<'_> {
                 }
                 self.set_membership::<JobQueues, _>(queue, id.index, exists)?
             }
+            DerivedRow::UncheckedClaim(account) => {
+                self.set_membership::<UncheckedClaims, _>((account, id.batch), id.index, exists)?
+            }
             DerivedRow::Task(worker, ref task) => {
                 self.set_row::<Tasks>(&(worker, id, TaskKey::Execute), exists.then_some(task))
             }
@@ -77,6 +87,11 @@ impl Ledger<'_> {
         let queues = (0..schedule.runs.len()).filter_map(|index| self.find_queue(job, index));
         let mut rows = Vec::with_capacity(2 * schedule.runs.len());
         rows.extend(queues.map(DerivedRow::Queued));
+        if schedule.check_order == CheckOrder::Untrusted
+            && rows.iter().any(DerivedRow::is_ordinary_queue)
+        {
+            rows.extend(record.lease.map(|lease| DerivedRow::UncheckedClaim(lease.account)));
+        }
         for (run_index, held) in schedule.list_leases() {
             let task = Task::Execute {
                 assigned_height: held.lease.start_height,

@@ -38,6 +38,7 @@ mod job;
 mod job_rows;
 mod job_sets;
 mod lanes;
+mod last_games;
 mod late_close;
 mod ledger;
 mod overlay;

@@ -112,7 +112,7 @@ impl Ledger<'_> {
     }
 
     pub fn start_challenge(&mut self, job: &JobEntry, index: ClaimIndex) -> Result<()> {
-        let timer_height = Some(self.height + job.state.terms.game_blocks);
+        let timer_height = Some(self.height + self.compute_game_blocks(job)?);
         let challenge = Challenge { escalation_height: None, segment: None, timer_height };
         self.save_challenge(job.id, index, None, Some(challenge))
     }
@@ -138,11 +138,19 @@ impl Ledger<'_> {
         let Some(old) = self.get_row::<Challenges>(&(job.id, index))? else { return Ok(()) };
         let is_leading = job.state.get_leading_digest() == Some(claim.trace_digest);
         // A standing claim is out of its game only if its defender was eliminated.
-        if claim.game.is_some() && self.height < claim.height + job.state.terms.game_blocks {
+        let is_early = self.version.escalates_last_games()
+            && (old.escalation_height.is_some() || old.timer_height <= Some(self.height));
+        let game_end_height = claim.height + job.state.terms.game_blocks;
+        if claim.game.is_some() && self.height < game_end_height && !is_early {
             return Ok(());
         }
         #[cfg(test)]
-        if !is_leading && crate::tests::Fault::TimeoutEliminates.is_planted() {
+        if !is_leading
+            && (crate::tests::Fault::TimeoutEliminates.is_planted()
+                || (claim.game.is_some()
+                    && self.height < game_end_height
+                    && crate::tests::Fault::EarlyTimeoutEliminates.is_planted()))
+        {
             return self.eliminate_claim(job, index, Evidence::JobReplay);
         }
         let mut challenge = Challenge { segment: None, timer_height: None, ..old };

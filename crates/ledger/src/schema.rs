@@ -79,6 +79,12 @@ define_tables! {
     ReleasedBonds = 107: VerifierKey => Amount;
     /// The latest height at which each account has registered a watcher with slots (C12).
     WatcherHeights = 108: AccountId => Height;
+    /// The batches that have just reached their last jobs, whose games are not shortened yet (D8).
+    EndingBatches = 115: BatchNumber => ();
+    /// By untrusted account, the jobs that it has executed and that wait for a verifier's lease (S8).
+    UncheckedClaims = 116: ((AccountId, BatchNumber), PageIndex) => JobBitmap;
+    /// The convicted accounts whose rows of that table are not all moved yet (S8).
+    ConvictedAccounts = 118: AccountId => ();
     /// The excluded executors that are not suspended or draining (L5).
     ExcludedWorkers = 99: (WorkerGroup, WorkerId) => ();
 }

@@ -28,6 +28,8 @@ pub enum Stage {
 pub enum StageEvent {
     /// Another trace leads, or the first one.
     LeaderChanged,
+    /// A verifier has introduced a rival trace.
+    VerifierChallenged,
     /// The last standing claim was eliminated or removed.
     LeaderLost,
     WindowExpired,
@@ -56,13 +58,15 @@ impl Stage {
             (Unclaimed | Open | Verifying | Overdue | Closed, LeaderChanged) => Open,
             (Open | Verifying | Overdue | Closed, LeaderLost) => Unclaimed,
             (Open, WindowExpired) => Verifying,
-            (Open | Verifying | Overdue, WindowExtended) => Open,
+            (Open | Verifying | Overdue, WindowExtended | VerifierChallenged) => Open,
             (Open | Verifying | Overdue, ExtensionsExhausted) => Replaying,
             (Verifying | Overdue, VerificationEnded) => Closed,
             (Verifying | Overdue, VerificationPostponed) => Overdue,
             (Closed, VerifierLost) => Verifying,
             (Open | Verifying | Overdue, VerifierLost) => self,
-            (Replaying, LeaderChanged | LeaderLost | VerifierLost) => Replaying,
+            (Replaying, LeaderChanged | VerifierChallenged | LeaderLost | VerifierLost) => {
+                Replaying
+            }
             (Closed, Undisputed) => Settled,
             (Unclaimed | Open | Verifying | Overdue | Closed | Replaying, Replayed) => Settled,
             (Unclaimed, AbortedByOwner) | (Verifying | Overdue, ReplayUnfunded) => Aborted,

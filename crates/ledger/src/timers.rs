@@ -126,6 +126,7 @@ pub fn has_deadline_between(
 
 impl Ledger<'_> {
     pub fn fire_timers(&mut self, inclusion_heights: [Height; Lane::ALL.len()]) -> Result<()> {
+        self.shorten_last_games()?;
         for queue in TimerQueue::ALL {
             let mut end_height =
                 queue.find_end_height(&inclusion_heights).unwrap_or(self.height + 1);

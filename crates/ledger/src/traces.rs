@@ -3,7 +3,7 @@
 use crate::job::{JobEntry, JobState};
 use crate::ledger::{Ledger, Result, is_planted};
 use crate::schema::{RivalOrder, RivalTraces, TraceClaims};
-use crate::stage::{Stage, StageEvent};
+use crate::stage::StageEvent;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::UNINDEXED_CLAIM_COUNT;
 use gerdt_types::tables::{Claims, JobSpecs, Traces};
@@ -126,7 +126,8 @@ impl Ledger<'_> {
         match &mut job.state.leader {
             None => {
                 job.record.defender = Some(index);
-                self.set_leader(job, Some(LeadingTrace { digest, standing_claim_count: 1 }));
+                job.state.leader = Some(LeadingTrace { digest, standing_claim_count: 1 });
+                self.open_window(job, StageEvent::LeaderChanged);
             }
             Some(leader) if leader.digest == digest => leader.standing_claim_count += 1,
             Some(_) => {
@@ -175,14 +176,18 @@ impl Ledger<'_> {
     }
 
     fn promote_oldest_rival(&mut self, job: &mut JobEntry) -> Result<()> {
-        let mut leader = None;
-        if let Some((_, digest)) = self.get_first_row::<RivalOrder>(&job.id)? {
-            let rival = self.get_existing_row::<RivalTraces>(&(job.id, digest))?;
-            self.remove_rival(job, digest, &rival);
-            leader =
-                Some(LeadingTrace { digest, standing_claim_count: rival.standing_claim_count });
+        let Some((_, digest)) = self.get_first_row::<RivalOrder>(&job.id)? else {
+            job.state.leader = None;
+            job.state.apply_event(StageEvent::LeaderLost);
+            return Ok(());
+        };
+        let rival = self.get_existing_row::<RivalTraces>(&(job.id, digest))?;
+        self.remove_rival(job, digest, &rival);
+        let RivalTrace { first_claim, standing_claim_count } = rival;
+        job.state.leader = Some(LeadingTrace { digest, standing_claim_count });
+        if !self.has_own_window(job, first_claim)? && !is_planted!(WindowNeverReopens) {
+            self.open_window(job, StageEvent::LeaderChanged);
         }
-        self.set_leader(job, leader);
         Ok(())
     }
 
@@ -190,16 +195,5 @@ impl Ledger<'_> {
         job.state.rival_count -= 1;
         self.delete_row::<RivalTraces>(&(job.id, digest));
         self.delete_row::<RivalOrder>(&(job.id, rival.first_claim));
-    }
-
-    /// The window opens again whenever the leading trace changes (C6).
-    fn set_leader(&self, job: &mut JobEntry, leader: Option<LeadingTrace>) {
-        job.state.leader = leader;
-        if leader.is_none() {
-            job.state.apply_event(StageEvent::LeaderLost);
-        } else if job.state.stage == Stage::Unclaimed || !is_planted!(WindowNeverReopens) {
-            job.state.apply_event(StageEvent::LeaderChanged);
-            job.extend_window(self.height + job.state.admission.base_window_blocks);
-        }
     }
 }

@@ -90,6 +90,21 @@ impl ProtocolVersion {
         gerdt_types::exempts_largest_sender(self.0)
     }
 
+    /// C6: a verifier's challenge opens the window, which need not start again when its trace leads.
+    pub fn opens_windows_for_rivals(self) -> bool {
+        self.0 >= 7
+    }
+
+    /// D8: the games of a batch's last jobs are escalated after a part of G.
+    pub fn escalates_last_games(self) -> bool {
+        self.0 >= 7
+    }
+
+    /// S8: a conviction moves the account's other claims to the front of the verifiers' queues.
+    pub fn checks_convicted_accounts_first(self) -> bool {
+        self.0 >= 7
+    }
+
     /// U6: the grace period after an upgrade also delays the windows of jobs that are admitted in it.
     pub fn records_grace_period(self) -> bool {
         self.0 >= 7

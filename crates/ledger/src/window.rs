@@ -1,9 +1,10 @@
 //! The deadlines that close a job's window (C6), and the one that bounds its dispute (D6).
 
 use crate::job::{JobEntry, JobState};
+use crate::ledger::{Ledger, Result, is_planted};
 use crate::stage::{Stage, StageEvent};
 use crate::timers::{TimerEvent, TimerQueue};
-use gerdt_types::{Height, Job};
+use gerdt_types::{AccountId, ClaimIndex, Height, Job};
 
 impl JobEntry {
     /// Keeps the window open until at least `height`.
@@ -18,6 +19,31 @@ impl JobEntry {
         {
             self.state.apply_event(StageEvent::VerificationEnded);
         }
+    }
+}
+
+impl Ledger<'_> {
+    /// Opens the window for `base_window_blocks` from this block, so that a watcher can answer `cause`.
+    pub fn open_window(&self, job: &mut JobEntry, cause: StageEvent) {
+        job.state.apply_event(cause);
+        job.extend_window(self.height + job.state.admission.base_window_blocks);
+    }
+
+    /// Returns whether the rival that a claim of `account` introduces gets its window at once. Accounts
+    /// other than verifiers are unlimited, so their challenges could keep a window open for ever.
+    pub fn opens_own_window(&self, job: &JobEntry, account: AccountId) -> bool {
+        self.version.opens_windows_for_rivals() && job.state.is_verifier(account)
+    }
+
+    /// Returns whether the rival that `first_claim` has introduced may lead without a new window.
+    pub fn has_own_window(&self, job: &JobEntry, first_claim: ClaimIndex) -> Result<bool> {
+        let claim = self.get_claim(job.id, first_claim)?;
+        let end_height = claim.height + job.state.admission.base_window_blocks;
+        // Only the verification deadline of an open window compares void claims with the leading trace (W5).
+        Ok(self.opens_own_window(job, claim.account)
+            && (job.record.window_deadline_height >= Some(end_height)
+                || is_planted!(RivalHasNoWindow))
+            && (job.record.void_claim_count == 0 || is_planted!(RivalSkipsVoidChallenges)))
     }
 }
 

@@ -125,7 +125,7 @@ impl Ledger<'_> {
             self.delete_row::<ExclusionTimers>(&key);
             remaining_count = remaining_count.saturating_sub(1);
         }
-        Ok(())
+        self.advance_convicted_claims()
     }
 
     /// Returns the leases of `worker` from `first_job` on, as in L2. Each of its tasks uses one of

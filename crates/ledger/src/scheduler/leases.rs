@@ -156,8 +156,7 @@ impl Ledger<'_> {
             self.record_finished_lease(schedule.owner, held)?;
             if run_index == EXECUTOR_RUN {
                 job.record.lease = Some(held.lease);
-                let reputation = self.get_reputation((schedule.owner, account))?;
-                schedule.has_untrusted_claim = !reputation.is_trusted(height);
+                schedule.check_order = self.compute_check_order((schedule.owner, account))?;
                 // Also if it is late: no other worker was faster, so the declared time may be false.
                 self.double_allowance((schedule.owner, account))?;
             }

@@ -5,6 +5,7 @@
 //! [`leases`] follows a lease from its start to its end, and [`matching`] grants new ones.
 
 pub mod actions;
+pub mod check_order;
 pub mod exclusions;
 mod leases;
 pub mod loans;
@@ -16,6 +17,7 @@ mod search;
 pub mod unserved;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use check_order::CheckOrder;
 use gerdt_types::tables::KeyPart;
 use gerdt_types::{AccountId, Height, Lease, WorkerId};
 
@@ -47,8 +49,8 @@ pub struct Schedule {
     pub is_unserved: bool,
     /// Whether a watcher has executed the job before its lease was late.
     is_time_confirmed: bool,
-    /// Whether its latest claim under an executor's lease is of an account that was not trusted.
-    has_untrusted_claim: bool,
+    /// That of its latest claim under an executor's lease.
+    pub check_order: CheckOrder,
 }
 
 /// One pool's execution of one job.
@@ -136,7 +138,7 @@ impl Schedule {
             was_leased: false,
             is_unserved: false,
             is_time_confirmed: false,
-            has_untrusted_claim: false,
+            check_order: CheckOrder::Trusted,
         }
     }
 

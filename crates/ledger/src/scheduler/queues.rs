@@ -130,9 +130,8 @@ impl Ledger<'_> {
             // so the jobs of one block share pages of the state tree (journal/linear-cost.md).
             _ => !run_blocks.try_into().unwrap_or(u32::MAX),
         };
-        // A lie that is found last adds its game and its replay to the batch's time.
-        let is_checked_first = class == QueueClass::Ordinary && schedule.has_untrusted_claim;
-        let order = if is_checked_first { order & (u32::MAX >> 1) } else { order };
+        let is_ordinary = class == QueueClass::Ordinary;
+        let order = if is_ordinary { order & schedule.check_order.get_mask() } else { order };
         let rank = if *stage == Stage::Overdue { 0 } else { class.get_rank(schedule.priority) };
         Some(((run.pool, schedule.owner), (rank, id.batch, order)))
     }

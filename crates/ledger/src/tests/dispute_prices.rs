@@ -69,16 +69,17 @@ fn two_silent_bonds_delay_a_long_job_by_minutes_and_reward_its_verifier() {
     let (claim_height, rules) = (chain.height, chain.genesis.parameters);
     chain.apply_action(EXECUTOR, create_claim(JOB, &lie));
     chain.apply_action(WATCHER, create_claim(JOB, &truth));
-    serve_segment_replay(&mut chain, &truth);
+    // The window runs beside the first game, so this is the last block for a second one.
     chain.advance_to_height(chain.get_job().window_deadline_height.unwrap());
     chain.apply_action(get_sybil(0), create_claim(JOB, &late_lie));
+    serve_segment_replay(&mut chain, &truth);
     serve_segment_replay(&mut chain, &truth);
 
     let settlement = chain.wait_for_settlement();
     assert_eq!(settlement.trace_digest, truth.compute_digest());
     let delay_s = (settlement.height - claim_height) * rules.block_interval_ms / 1000;
     println!("final {delay_s} s after the first claim");
-    assert!(delay_s < 6 * 60, "the payout is {delay_s} s late");
+    assert!(delay_s < 3 * 60, "the payout is {delay_s} s late");
     assert!(chain.get_account(WATCHER).earnings >= rules.min_bond);
     chain.assert_invariants();
 }

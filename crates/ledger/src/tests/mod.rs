@@ -30,6 +30,7 @@ mod lease_runs;
 mod machines;
 mod model;
 mod night;
+mod night_tail;
 mod overlay;
 mod payments;
 mod priorities;
@@ -85,6 +86,12 @@ pub enum Fault {
     TimeoutEliminates,
     /// C6 does not open the window again when the leading trace changes.
     WindowNeverReopens,
+    /// C6 opens it for a verifier's rival neither at its challenge nor when it leads.
+    RivalHasNoWindow,
+    /// C6 does not open it when that rival leads, although the job has a void claim.
+    RivalSkipsVoidChallenges,
+    /// D8 eliminates the challenge that it should escalate.
+    EarlyTimeoutEliminates,
     /// D3 eliminates every claim on the refuted claim's trace.
     StepEliminatesTrace,
     /// C6 ignores the work that is ahead of a job.

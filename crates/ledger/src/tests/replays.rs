@@ -34,12 +34,12 @@ fn certificate_needs_f_plus_one_equal_statements_of_distinct_validators() {
     assert_eq!(chain.list_eliminations(), [None, None]);
 
     chain.apply_action(get_validator(2), right.clone());
+    chain.assert_refused(get_validator(3), right, Refusal::UnknownReplay);
     chain.advance_blocks(1);
     assert_eq!(
         chain.list_eliminations(),
         [Some(Evidence::SegmentReplay { segment_index: 1 }), None]
     );
-    chain.assert_refused(get_validator(3), right, Refusal::UnknownReplay);
     chain.assert_settles_to(&truth);
     let earnings = [0, 1, 2, 3].map(|index| chain.get_account(get_validator(index)).earnings.0);
     assert_eq!(earnings, [0, 150, 150, 0]);

@@ -400,8 +400,10 @@ fn hostile_owner_and_executors_find_each_planted_fault() {
         (Fault::DeadlineVerifies, "P9"),
     ] {
         PLANTED_FAULT.set(Some(fault));
+        let has_liar =
+            matches!(fault, Fault::ExclusionNeverGrows | Fault::RegistrationEndsExclusion);
         let find_violation = |seed| {
-            let mut simulation = Simulation::new(seed, fault == Fault::ExclusionNeverGrows);
+            let mut simulation = Simulation::new(seed, has_liar);
             simulation.chain.is_audited = false;
             simulation.find_violation()
         };

@@ -35,6 +35,8 @@ enum HonestRole {
     VerifierWithOnlyFaultyKey,
     /// A verifier whose enrolment key the adversary has stolen.
     VerifierWithEnrolledKey,
+    /// Like [`Self::Watcher`], but the adversary's second account is the job's verifier.
+    WatcherBesideHostileVerifier,
 }
 
 const ENROLLED_KEY: WorkerId = get_worker(3);
@@ -53,6 +55,8 @@ struct LedgerModel {
     /// The true history, then the lies.
     histories: Vec<History>,
     true_digest: Hash,
+    /// Whether the job may become one of the last of a large batch at any time (D8).
+    has_batch_end: bool,
 }
 
 impl LedgerModel {
@@ -82,6 +86,8 @@ impl LedgerModel {
         let has_enrolled_key = role == HonestRole::VerifierWithEnrolledKey;
         let verifiers = if role == HonestRole::Verifier || has_faulty_key || has_enrolled_key {
             &[WATCHER][..]
+        } else if role == HonestRole::WatcherBesideHostileVerifier {
+            &[get_sybil(1)][..]
         } else {
             &[]
         };
@@ -134,6 +140,7 @@ impl LedgerModel {
             sybils,
             histories,
             true_digest,
+            has_batch_end: false,
         }
     }
 
@@ -315,6 +322,13 @@ pub fn assert_model_holds(model: impl SearchModel) {
 fn assert_fault_violates(fault: Fault, property: &'static str) {
     let model = match fault {
         Fault::LastExtensionCloses => LedgerModel::new(HonestRole::SlowWatcher, Some(fault), 1, 1),
+        Fault::RivalHasNoWindow => {
+            LedgerModel::new(HonestRole::WatcherBesideHostileVerifier, Some(fault), 2, 1)
+        }
+        Fault::EarlyTimeoutEliminates => LedgerModel {
+            has_batch_end: true,
+            ..LedgerModel::new(HonestRole::Watcher, Some(fault), 1, 1)
+        },
         Fault::EnrolledKeyVerifies => {
             LedgerModel::new(HonestRole::VerifierWithEnrolledKey, Some(fault), 1, 1)
         }
@@ -373,6 +387,31 @@ fn timeout_that_eliminates_violates_p1() {
 #[test]
 fn window_that_never_reopens_violates_p5() {
     assert_fault_violates(Fault::WindowNeverReopens, "P5");
+}
+
+#[test]
+fn properties_hold_for_a_watcher_beside_a_hostile_verifier() {
+    assert_model_holds(LedgerModel::new(HonestRole::WatcherBesideHostileVerifier, None, 2, 1));
+}
+
+#[test]
+fn verifiers_rival_without_a_window_violates_p5() {
+    assert_fault_violates(Fault::RivalHasNoWindow, "P5");
+}
+
+#[test]
+fn properties_hold_whenever_the_batch_reaches_its_last_jobs() {
+    for role in [HonestRole::Verifier, HonestRole::Watcher] {
+        assert_model_holds(LedgerModel {
+            has_batch_end: true,
+            ..LedgerModel::new(role, None, 1, 2)
+        });
+    }
+}
+
+#[test]
+fn early_timeout_that_eliminates_violates_p1() {
+    assert_fault_violates(Fault::EarlyTimeoutEliminates, "P1");
 }
 
 #[test]

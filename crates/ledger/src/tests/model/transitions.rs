@@ -2,7 +2,7 @@
 
 use super::faulty_watcher::FAULTY_KEY;
 use super::{ENROLLED_KEY, HonestRole, LedgerModel, ModelState, find_key_claim};
-use crate::schema::BarredKeys;
+use crate::schema::{BarredKeys, EndingBatches};
 use crate::tests::support::*;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -20,6 +20,8 @@ pub enum ModelAction {
     EndCongestedBlock,
     /// An honest block whose budget for void claims other keys have spent (W3).
     EndBackloggedBlock,
+    /// An honest block in which the batch reaches its last jobs (D8).
+    EndBatch,
 }
 
 impl LedgerModel {
@@ -67,6 +69,7 @@ impl LedgerModel {
             return;
         }
         actions.extend([EndByzantineBlock, EndHonestBlock, EndCongestedBlock]);
+        actions.extend(self.has_batch_end.then_some(EndBatch));
         self.list_claims(chain, actions);
         if let Some(conviction) = &self.conviction {
             if !chain.list_rows::<BarredKeys>(&()).is_empty() {
@@ -151,6 +154,10 @@ impl LedgerModel {
                 let drained = create_bits(state.pending_lane.as_slice());
                 self.end_block(&mut state, &[1], drained);
             }
+            ModelAction::EndBatch => {
+                state.chain.state.insert(EndingBatches::encode_key(&JOB.batch), Vec::new());
+                state = self.apply_action(state, ModelAction::EndHonestBlock)?;
+            }
             ModelAction::EndBackloggedBlock => {
                 let key = BarredKeys::encode_key(&(WATCHER, FAULTY_KEY));
                 let value = state.chain.state.remove(&key)?;
@@ -165,7 +172,13 @@ impl LedgerModel {
         let (old_deadline, chain) = (self.find_extensible_deadline(&state.chain), &mut state.chain);
         chain.end_block_with(chain.create_watermarks(signers.iter().copied(), drained));
         if self.find_honest_claim(chain).is_some() {
-            let is_delayed = chain.get_job().first_challenge_height.is_some()
+            // P2 counts from the end of verification, which a hostile verifier can postpone.
+            let job = chain.get_job();
+            let awaits_verifier = self.role == HonestRole::WatcherBesideHostileVerifier
+                && job.checked_height.or(job.verification_deadline_height)
+                    >= Some(chain.height - 1);
+            let is_delayed = job.first_challenge_height.is_some()
+                && !awaits_verifier
                 && !chain.get_job_state(JOB).is_job_replay_requested;
             state.delay_blocks = if is_delayed { state.delay_blocks + 1 } else { 0 };
             return;
@@ -186,9 +199,11 @@ impl LedgerModel {
             | HonestRole::VerifierWithFaultyKey
             | HonestRole::VerifierWithEnrolledKey => true,
             HonestRole::SlowWatcher => deadline.is_some_and(|height| height <= chain.height),
-            HonestRole::Watcher => chain.list_rows::<Claims>(&()).iter().any(|(_, claim)| {
-                claim.eliminated_by.is_none() && claim.trace_digest != self.true_digest
-            }),
+            HonestRole::Watcher | HonestRole::WatcherBesideHostileVerifier => {
+                chain.list_rows::<Claims>(&()).iter().any(|(_, claim)| {
+                    claim.eliminated_by.is_none() && claim.trace_digest != self.true_digest
+                })
+            }
         };
         if state.is_claim_sent {
             let claim = chain.create_transaction(

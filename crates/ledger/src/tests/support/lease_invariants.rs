@@ -2,10 +2,10 @@
 
 use super::*;
 use crate::ledger::Ledger;
-use crate::scheduler::{EXECUTOR_RUN, LeaseStage};
+use crate::scheduler::{EXECUTOR_RUN, LeaseStage, check_order::CheckOrder, queues::QueueClass};
 use crate::schema::{
     ExcludedWorkers, ExecutorScans, JobQueues, LendingLeases, RankWaits, RankedWorkers, ShareLoads,
-    Shares,
+    Shares, UncheckedClaims,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -100,7 +100,27 @@ impl TestChain {
         for ((_, id), ()) in self.list_rows::<ExcludedWorkers>(&()) {
             assert!(self.get_row::<WorkerStates>(&id).is_excluded);
         }
+        self.assert_unchecked_claims();
         self.assert_worker_ranks();
+    }
+
+    /// S8: exactly the untrusted claims that wait among the ordinary jobs of a queue are indexed.
+    fn assert_unchecked_claims(&self) {
+        let mut expected = BTreeSet::new();
+        for (((_, (rank, batch, _)), page_index), bitmap) in self.list_rows::<JobQueues>(&()) {
+            for id in bitmap.list_indexes(page_index).map(|index| JobId { batch, index }) {
+                if QueueClass::Ordinary.has_rank(rank)
+                    && self.get_job_state(id).schedule.check_order == CheckOrder::Untrusted
+                {
+                    expected.insert((self.get_row::<Jobs>(&id).lease.unwrap().account, id));
+                }
+            }
+        }
+        let pages = self.list_rows::<UncheckedClaims>(&()).into_iter();
+        let actual = pages.flat_map(|(((account, batch), page_index), bitmap)| {
+            bitmap.list_indexes(page_index).map(move |index| (account, JobId { batch, index }))
+        });
+        assert_eq!(BTreeSet::from_iter(actual), expected);
     }
 
     pub fn assert_worker_ranks(&self) {

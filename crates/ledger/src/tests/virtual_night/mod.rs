@@ -19,6 +19,8 @@ use workers::{Behavior, Machine, SimulatedWorker};
 const RIGHT_PAYOUT: u64 = 5;
 /// The time in which a replay's committee receives its start state and attests.
 const REPLAY_OVERHEAD_MS: u64 = 2000;
+/// The time of a game's messages.
+const GAME_OVERHEAD_MS: u64 = 2000;
 
 /// The counts are those of a twentieth of the night.
 #[derive(Clone, Copy)]
@@ -30,14 +32,17 @@ struct Night {
     /// The cores of all workers, in machines of `machine_core_count`.
     core_count: usize,
     machine_core_count: usize,
+    /// Whether a free core goes to the process with the least CPU time, instead of the oldest lease.
+    has_fair_cores: bool,
     /// The jobs that a worker executes at a time.
     worker_thread_count: u32,
     /// Blocks until a worker sees a row: its state root must first be certified by a later block.
     read_delay_blocks: u64,
     /// The chain's `watch_cores`, if its validators have not set it to `core_count`.
     watch_core_count: Option<usize>,
-    /// Step counts are log-uniform in this range.
+    /// Step counts are log-uniform in this range, or have the Pareto distribution of `bench jobs`.
     step_counts: (u64, u64),
+    has_pareto_steps: bool,
     /// The program's steps per second on an average machine.
     rate: u64,
     /// An owner declares 90% of the rate that it measures, which may be that of a faster machine.
@@ -63,6 +68,8 @@ struct Figures {
     floor_ratio: f64,
     /// The blocks from the last earliest close (C6) until all jobs are settled.
     excess_blocks: u64,
+    /// Those from the last check.
+    tail_blocks: u64,
     two_party_percent: f64,
     honest_loss: Amount,
     adversary_loss: Amount,
@@ -115,7 +122,12 @@ impl Simulation {
         let (mut random, elf) = (ChaCha8Rng::seed_from_u64(seed), create_program(10));
         let (min_steps, max_steps) = night.step_counts;
         let jobs = Vec::from_iter((0..job_count).map(|index| {
-            let ratio = (max_steps as f64 / min_steps as f64).powf(random.random());
+            let (max_ratio, quantile) =
+                (max_steps as f64 / min_steps as f64, random.random::<f64>());
+            let ratio = match night.has_pareto_steps {
+                true => (1.0 - quantile * (1.0 - max_ratio.recip())).recip(),
+                false => max_ratio.powf(quantile),
+            };
             let expected_steps = (min_steps as f64 * ratio) as u64;
             JobSpec {
                 expected_steps,
@@ -262,11 +274,31 @@ impl Simulation {
         {
             let (job, target) = KeyPart::read_key(&mut input).unwrap();
             self.serve_replay(job, target);
+        } else if table_id == GameTasks::ID
+            && let Some((id, job, TaskKey::Play { .. })) = KeyPart::read_key(&mut input)
+            && let Some(Task::Play(pairing)) = value.map(|value| decode(value).unwrap())
+        {
+            self.lose_game(id, job, pairing);
         } else if table_id == Jobs::ID {
             let (id, job) =
                 (KeyPart::read_key(&mut input).unwrap(), decode(value.unwrap()).unwrap());
             self.challenge_last_job(id, &job);
             self.extend_window(id, &job);
+        }
+    }
+
+    /// Refutes the claim of the key `id`, if that plays its games.
+    fn lose_game(&mut self, id: WorkerId, job: JobId, pairing: game::Pairing) {
+        let worker = self.worker_indexes.get(&id).map(|&index| &self.workers[index]);
+        if worker.is_some_and(|worker| worker.behavior == Behavior::LieAndPlay) {
+            let history = History::execute_job(&create_program(10), self.get_spec(job));
+            let assertion =
+                game::StepAssertion { end_hash: Hash([0; 32]), ..history.create_assertion(0) };
+            let witness = history.get_witness(0).unwrap();
+            let action = create_refutation(pairing.get_own_key(job), id, assertion, witness);
+            let run_ms = self.get_spec(job).expected_steps * 1000 / self.night.rate;
+            let submission = Event::Submission(SUBMITTER, SUBMITTER, action);
+            self.schedule_event(GAME_OVERHEAD_MS + run_ms, submission);
         }
     }
 
@@ -343,6 +375,9 @@ impl Simulation {
             assert!(self.chain.height < 1_000_000, "the night does not end");
         }
         let (elapsed_ms, excess_blocks) = (self.now_ms, self.chain.height - 1 - close_height);
+        let jobs = self.chain.list_rows::<Jobs>(&()).into_iter();
+        let checked_height = jobs.filter_map(|(_, job)| job.checked_height).max().unwrap();
+        let tail_blocks = self.chain.height - 1 - checked_height;
         // Late leases expire after their jobs have settled.
         while !self.chain.list_rows::<Tasks>(&()).is_empty() {
             (0..100).for_each(|_| self.run_block());
@@ -355,6 +390,7 @@ impl Simulation {
         let figures = Figures {
             floor_ratio: elapsed_ms as f64 / floor_ms,
             excess_blocks,
+            tail_blocks,
             two_party_percent: 100.0 - 100.0 * single_count as f64 / self.jobs.len() as f64,
             honest_loss: self.sum_losses(true),
             adversary_loss: self.sum_losses(false),
@@ -388,10 +424,12 @@ fn create_real_length_night(rate: u64) -> Night {
         watcher_count: 100,
         core_count: 200,
         machine_core_count: 1,
+        has_fair_cores: false,
         worker_thread_count: 1,
         read_delay_blocks: 3,
         watch_core_count: None,
         step_counts: (18 * 60 * rate, 22 * 60 * rate),
+        has_pareto_steps: false,
         rate,
         declared_rate_percent: 90,
         speed_spread_percent: 10,
@@ -516,4 +554,27 @@ fn wide_workers_keep_their_cores_busy_during_long_round_trips() {
         let figures = night.assert_settles_within(name, 1.1);
         assert_eq!(figures.suspension_count, 0, "{name}: {figures:?}");
     }
+}
+
+/// The brief's night at a fifth of its size, under the production rules. Executors outnumber the watchers
+/// on their cores, so nearly all checks follow the last execution (journal/night-tail.md).
+#[test]
+fn night_with_late_checks_finds_its_lies_long_before_its_last_check() {
+    let night = Night {
+        parameters: Parameters::default(),
+        job_count: 8000,
+        executor_count: 400,
+        watcher_count: 40,
+        core_count: 40,
+        machine_core_count: 8,
+        has_fair_cores: true,
+        has_pareto_steps: true,
+        rate: 1_800_000_000,
+        thread_slot_counts: [512; 2],
+        dispute_cost_percent: 170,
+        adversaries: &[(Behavior::LieAndPlay, 20), (Behavior::Hoard, 4)],
+        ..create_shared_core_night()
+    };
+    let figures = night.assert_settles_within("late checks", 1.5);
+    assert!(figures.tail_blocks < night.parameters.base_window_blocks / 2, "{figures:?}");
 }

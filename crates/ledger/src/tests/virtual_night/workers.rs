@@ -17,6 +17,8 @@ pub enum Behavior {
     LieLate,
     /// Like [`Self::Lie`], and moves its funds to a new account after each conviction.
     LieWithNewAccounts,
+    /// Lies, loses its games at one step, and continues with a new key after each conviction.
+    LieAndPlay,
     /// Never claims.
     Hoard,
     /// Holds each claim back for half of `base_lease_blocks`.
@@ -46,6 +48,7 @@ pub struct SimulatedWorker {
     registration_height: Height,
     /// The time of its disputes, by which its next job is delayed.
     dispute_ms: u64,
+    cpu_ms: u64,
 }
 
 #[derive(Default)]
@@ -92,6 +95,7 @@ impl SimulatedWorker {
             is_stopped: false,
             registration_height: 0,
             dispute_ms: 0,
+            cpu_ms: 0,
         }
     }
 
@@ -187,22 +191,27 @@ impl Simulation {
 
     pub(super) fn replace_excluded_liars(&mut self) {
         for index in 0..self.workers.len() {
-            let SimulatedWorker { id, role, behavior, machine_index, is_stopped, .. } =
+            let SimulatedWorker { account, id, role, behavior, machine_index, is_stopped, .. } =
                 self.workers[index];
-            if behavior == Behavior::LieWithNewAccounts
+            if matches!(behavior, Behavior::LieWithNewAccounts | Behavior::LieAndPlay)
                 && !is_stopped
                 && self.chain.find_row::<WorkerStates>(&id).is_some_and(|state| state.is_excluded)
             {
                 self.stop_worker(index);
                 let new_index = self.workers.len();
-                let recipient = get_sybil(new_index);
-                let amount = self.chain.get_account(id).balance - Amount::from_units(1);
-                self.chain.apply_action(id, Action::Transfer { recipient, amount });
-                let worker =
-                    SimulatedWorker::new(recipient, recipient, role, behavior, machine_index);
+                let key = get_sybil(new_index);
+                let amount = self.chain.get_account(account).balance - Amount::from_units(1);
+                let (new_account, action) = match behavior {
+                    Behavior::LieAndPlay => {
+                        (account, Action::AuthorizeWorker { worker: key, is_authorized: true })
+                    }
+                    _ => (key, Action::Transfer { recipient: key, amount }),
+                };
+                self.chain.apply_action(account, action);
+                let worker = SimulatedWorker::new(new_account, key, role, behavior, machine_index);
                 let registration = worker.create_registration(&self.night);
                 self.workers.push(worker);
-                self.worker_indexes.insert(recipient, new_index);
+                self.worker_indexes.insert(key, new_index);
                 self.send_delayed_action(new_index, registration, self.night.read_delay_blocks + 1);
             }
         }
@@ -246,8 +255,10 @@ impl Simulation {
         if !self.workers[index].is_awaiting_core
             && let Some((height, _)) = self.find_next_lease(index)
         {
-            self.workers[index].is_awaiting_core = true;
-            self.machines[self.workers[index].machine_index].waiting.insert((height, index));
+            let worker = &mut self.workers[index];
+            worker.is_awaiting_core = true;
+            let rank = if self.night.has_fair_cores { worker.cpu_ms } else { height };
+            self.machines[worker.machine_index].waiting.insert((rank, index));
         }
     }
 
@@ -269,6 +280,7 @@ impl Simulation {
             let duration_ms = step_count * 1000 / self.machines[machine_index].rate
                 - self.workers[index].leases[&job].saved_ms
                 + std::mem::take(&mut self.workers[index].dispute_ms);
+            self.workers[index].cpu_ms += duration_ms;
             self.schedule_event(duration_ms, Event::Completion(index, job, self.now_ms));
             self.request_core(index);
         }
