@@ -75,6 +75,17 @@ Its executors start at once, and it has no export. Cells are seconds until the l
 
 D8 gains nothing there, because every game is played.
 
+[One owner's attacked night](../docs/reference/benchmarks.md#one-owners-night) on a quiet 32-core machine, alternately, with the seeds 5611 to 5613. Its target is 1.5.
+
+| | 22608572 | With all three |
+|---|---|---|
+| Until the payment file, over the floor | 1.33, 1.97, 1.53 | 1.36, 1.32, 1.42 |
+| The same in seconds; the floor | 40, 48, 41; 30, 24, 27 | 40, 32, 38; 30, 24, 27 |
+| From the last check until the last job is final, s | 4, 21, 9 | 6, 4, 6 |
+| The validators' CPU seconds | 75, 69, 71 | 73, 61, 70 |
+
+The changes were not timed apart there. The gain is in the runs in which a liar left games unplayed, which only D8 shortens by more than a window of 3 s.
+
 ## Games that expired after a lost region
 
 The region is not the cause. In a catastrophe with 8 validators, 5 executors and one liar, a quarter was killed after 20 s. Of the largest batch's 104 disputes, 25 expired.

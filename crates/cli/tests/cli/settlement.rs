@@ -31,6 +31,8 @@ async fn night_benchmark_reports_disputes_and_no_violation() {
     for field in ["disputed_job_count", "elapsed_s", "floor_s", "window_s", "settled_s"] {
         assert!(report[field].as_f64().unwrap() > 0.0, "{report}");
     }
+    let [floor_s, limit_s] = ["floor_s", "limit_s"].map(|field| report[field].as_f64().unwrap());
+    assert!((limit_s - floor_s - 3.0).abs() < 1e-6, "a devnet's base window is 3 s: {report}");
 }
 
 #[tokio::test]

@@ -17,7 +17,7 @@ use gerdt_devnet::{DevnetOptions, NodeRole, Signal};
 use gerdt_jobs_file::JobList;
 use gerdt_reference::ReferenceRun;
 use gerdt_types::{
-    Amount, Batch, JobSpec, ProgramRates,
+    Amount, Batch, JobSpec, Parameters, ProgramRates,
     tables::{Batches, ProgramCaps},
 };
 use std::{collections::BTreeMap, num::NonZeroUsize, path::PathBuf, time::Duration};
@@ -85,6 +85,10 @@ pub struct NightFigures {
     pub floor_s: f64,
     /// `elapsed_s` over `floor_s`.
     pub floor_ratio: f64,
+    /// `floor_s` and one base window, which follows the last claim.
+    pub limit_s: f64,
+    /// `elapsed_s` over `limit_s`.
+    pub limit_ratio: f64,
     /// The time to the last final payout. `elapsed_s` adds the export.
     pub settled_s: f64,
     /// The jobs that only the verifier or only an executor executed.
@@ -208,15 +212,18 @@ async fn settle_night(
     let window_blocks = list.jobs.iter().map(compute_window_blocks).max();
     let work_cpu_s = reference.cpu_time.as_secs_f64();
     let floor_s = 2.0 * work_cpu_s / worker_core_count as f64;
+    let Parameters { base_window_blocks, block_interval_ms, .. } = genesis.parameters;
+    let limit_s = floor_s + (base_window_blocks * block_interval_ms) as f64 / 1000.0;
     let figures = NightFigures {
         floor_s,
         floor_ratio: elapsed_s / floor_s,
+        limit_s,
+        limit_ratio: elapsed_s / limit_s,
         settled_s,
         single_party_job_count,
         workers,
         watch_cores: genesis.parameters.watch_cores,
-        window_s: (window_blocks.unwrap_or(0) * genesis.parameters.block_interval_ms) as f64
-            / 1000.0,
+        window_s: (window_blocks.unwrap_or(0) * block_interval_ms) as f64 / 1000.0,
         validator_count: genesis.validators.0.len(),
         worker_core_count,
         job_count: jobs.len(),
