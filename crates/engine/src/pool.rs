@@ -3,7 +3,8 @@
 //! A job can run for twenty minutes, and a dispute move must not wait for it. When every core is
 //! busy, urgent work therefore pauses a background run, which resumes where it stopped.
 //! Background work still gets a quarter of the time, in short slices, so that neither a flood of
-//! challenges nor one long move makes a defender's leases expire. Background work also pauses for
+//! challenges nor one long move makes a defender's leases expire. Slices that it has not used are saved, so
+//! a short job that arrives during a burst of moves starts at once. Background work also pauses for
 //! that of a lower rank, and the caller can give it all of the time. An idle pool has no threads.
 
 use std::collections::BTreeMap;
@@ -20,6 +21,8 @@ use crate::Cancellation;
 /// After urgent work has run for this long in total, background work has a slice.
 const URGENT_SLICE: Duration = Duration::from_millis(300);
 const BACKGROUND_SLICE: Duration = Duration::from_millis(100);
+/// Bounds the saved slices, and so the time for which a move waits for background work.
+const MAX_SAVED_TIME: Duration = Duration::from_millis(500);
 /// A thread waits this long for further work. Creating one waits for the lock on the address space,
 /// so beside many short jobs it would block the submitter for longer than each job runs.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -46,7 +49,8 @@ type WorkKey = (Priority, u64);
 pub struct ComputePool {
     thread_count: usize,
     queues: Arc<Mutex<Queues>>,
-    work_finished: Arc<Condvar>,
+    /// Signals that background work has been submitted, or that any has finished.
+    work_changed: Arc<Condvar>,
     idle_threads: Arc<(Mutex<IdleThreads>, Condvar)>,
 }
 
@@ -64,6 +68,8 @@ struct Queues {
     has_timer: bool,
     /// The part of [`URGENT_SLICE`] that is used up.
     urgent_time: Duration,
+    /// The time that background work has earned and not used.
+    saved_time: Duration,
     is_background_slice: bool,
     prefers_background: bool,
     waiting: BTreeMap<WorkKey, Work>,
@@ -79,6 +85,15 @@ impl Queues {
 
     fn count_urgent_work(&self) -> usize {
         self.started.range(..FIRST_BACKGROUND_KEY).count()
+    }
+
+    fn has_background_work(&self) -> bool {
+        self.started.len() > self.count_urgent_work()
+            || self.waiting.range(FIRST_BACKGROUND_KEY..).next().is_some()
+    }
+
+    fn is_slice_due(&self) -> bool {
+        !self.saved_time.is_zero() && self.has_background_work()
     }
 
     /// Cancels the last background work beyond one running and one paused run per thread, because
@@ -106,7 +121,7 @@ impl ComputePool {
         Self {
             thread_count: thread_count.get(),
             queues: Arc::default(),
-            work_finished: Arc::default(),
+            work_changed: Arc::default(),
             idle_threads: Arc::default(),
         }
     }
@@ -155,6 +170,9 @@ impl ComputePool {
         queues.submission_count += 1;
         let key = (priority, queues.submission_count);
         queues.waiting.insert(key, work);
+        if key >= FIRST_BACKGROUND_KEY {
+            self.work_changed.notify_all();
+        }
         self.assign_threads(self.schedule_work(&mut queues));
         WorkGuard { pool: self, key }
     }
@@ -190,19 +208,21 @@ impl ComputePool {
         let mut queues = self.queues.lock();
         while queues.count_urgent_work() > 0 {
             let (start_time, timeout) = (Instant::now(), URGENT_SLICE - queues.urgent_time);
-            let has_urgent_work = |queues: &mut Queues| queues.count_urgent_work() > 0;
-            self.work_finished.wait_while_for(&mut queues, has_urgent_work, timeout);
+            let is_urgent_slice =
+                |queues: &mut Queues| queues.count_urgent_work() > 0 && !queues.is_slice_due();
+            self.work_changed.wait_while_for(&mut queues, is_urgent_slice, timeout);
             queues.urgent_time += start_time.elapsed();
             if queues.urgent_time >= URGENT_SLICE {
-                (queues.urgent_time, queues.is_background_slice) = (Duration::ZERO, true);
+                queues.urgent_time = Duration::ZERO;
+                queues.saved_time = MAX_SAVED_TIME.min(queues.saved_time + BACKGROUND_SLICE);
+            }
+            if queues.is_slice_due() {
+                queues.is_background_slice = true;
                 self.assign_threads(self.schedule_work(&mut queues));
-                let has_background_work =
-                    |queues: &mut Queues| queues.started.len() > queues.count_urgent_work();
-                self.work_finished.wait_while_for(
-                    &mut queues,
-                    has_background_work,
-                    BACKGROUND_SLICE,
-                );
+                let (start_time, timeout) = (Instant::now(), queues.saved_time);
+                let has_background_work = |queues: &mut Queues| queues.has_background_work();
+                self.work_changed.wait_while_for(&mut queues, has_background_work, timeout);
+                queues.saved_time = timeout.saturating_sub(start_time.elapsed());
                 queues.is_background_slice = false;
                 self.assign_threads(self.schedule_work(&mut queues));
             }
@@ -255,7 +275,7 @@ impl ComputePool {
         let mut queues = self.queues.lock();
         let key = queues.changed_keys.remove(&key.1).unwrap_or(key);
         queues.started.remove(&key);
-        self.work_finished.notify_all();
+        self.work_changed.notify_all();
         let mut starts = self.schedule_work(&mut queues);
         let next_start = starts.pop();
         self.assign_threads(starts);
@@ -321,6 +341,28 @@ mod tests {
             }));
         assert_eq!((&mut lease).now_or_never(), None);
         assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(()));
+    }
+
+    #[test]
+    fn background_work_gets_the_slices_that_it_has_not_used() {
+        let pool = ComputePool::new(NonZeroUsize::MIN);
+        let mut endless_run =
+            Box::pin(pool.run_work(Priority::Urgent([0, 0, 0]), |cancellation| {
+                while cancellation.ensure_active().is_ok() {}
+            }));
+        assert_eq!((&mut endless_run).now_or_never(), None);
+        let wait_for_saved_time = |is_expected: fn(Duration) -> bool| {
+            while !is_expected(pool.queues.lock().saved_time) {
+                std::thread::sleep(BACKGROUND_SLICE / 10);
+            }
+        };
+        wait_for_saved_time(|time| time == MAX_SAVED_TIME);
+        let mut lease = Box::pin(pool.run_work(Priority::Background([0, 0, 0]), |cancellation| {
+            while cancellation.ensure_active().is_ok() {}
+        }));
+        assert_eq!((&mut lease).now_or_never(), None);
+        wait_for_saved_time(|time| time.is_zero());
+        block_on(pool.run_work(Priority::Immediate([0, 0, 0]), |_| {}));
     }
 
     #[test]
