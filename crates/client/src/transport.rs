@@ -30,6 +30,8 @@ const CERTIFICATE_RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_STATUS_BYTES: usize = 64 << 10;
 const MAX_ERROR_MESSAGE_CHARS: usize = 300;
+/// Exceeds the concurrent writes that one run of censoring leaders delays.
+const MAX_PRIMARY_BALANCE: i32 = 256;
 
 /// The base URL of a validator's API.
 pub(crate) type RpcUrl = Arc<str>;
@@ -52,7 +54,10 @@ struct Endpoints {
     urls: Vec<RpcUrl>,
     /// The validator that receives every request first. It is random, which spreads the load.
     primary_index: usize,
+    /// When it was chosen, or has last delivered a write while `primary_balance` was positive.
     primary_start: Instant,
+    /// The writes that it alone has delivered, less those that needed a resend.
+    primary_balance: i32,
     /// `urls` in the order in which claims and moves use them. It is stable, to reuse connections.
     job_order: Vec<RpcUrl>,
     job_order_start: Instant,
@@ -64,7 +69,14 @@ impl Endpoints {
         let (primary_index, mut job_order) = (rand::random_range(0..urls.len()), urls.clone());
         job_order.shuffle(&mut rand::rng());
         let now = Instant::now();
-        Self { urls, primary_index, primary_start: now, job_order, job_order_start: now }
+        Self {
+            urls,
+            primary_index,
+            primary_start: now,
+            primary_balance: 0,
+            job_order,
+            job_order_start: now,
+        }
     }
 
     fn from_validators(validators: &ValidatorSet) -> Self {
@@ -167,17 +179,32 @@ impl Transport {
     /// Moves the primary validator, unless a concurrent request has already moved it from
     /// `old_url`.
     pub fn replace_primary_validator(&self, old_url: &str, new_url: &str) {
-        let Endpoints { urls, primary_index, primary_start, .. } = &mut *self.endpoints.lock();
+        let Endpoints { urls, primary_index, primary_start, primary_balance, .. } =
+            &mut *self.endpoints.lock();
         if old_url != new_url
             && *urls[*primary_index] == *old_url
             && let Some(index) = urls.iter().position(|url| **url == *new_url)
         {
             tracing::debug!(old_url, new_url, "failover");
-            (*primary_index, *primary_start) = (index, Instant::now());
+            (*primary_index, *primary_start, *primary_balance) = (index, Instant::now(), 0);
         }
     }
 
-    /// Returns how long ago the primary validator was chosen.
+    /// Records whether a write that went to `url` alone was proven without a resend. While most are, a
+    /// late one was delayed by leaders, and a random replacement of the primary validator might censor.
+    pub fn record_first_attempt(&self, url: &str, is_proven: bool) {
+        let Endpoints { urls, primary_index, primary_start, primary_balance, .. } =
+            &mut *self.endpoints.lock();
+        if *urls[*primary_index] == *url {
+            *primary_balance = (*primary_balance + if is_proven { 1 } else { -1 })
+                .clamp(-MAX_PRIMARY_BALANCE, MAX_PRIMARY_BALANCE);
+            if is_proven && *primary_balance > 0 {
+                *primary_start = Instant::now();
+            }
+        }
+    }
+
+    /// Returns how long ago the primary validator was chosen, or [confirmed](Self::record_first_attempt).
     pub fn get_primary_age(&self) -> Duration {
         self.endpoints.lock().primary_start.elapsed()
     }
@@ -337,6 +364,29 @@ mod tests {
             assert!(parse_rpc_url(&format!("http://{suffix}")).is_err(), "{suffix}");
         }
         assert!(parse_rpc_url("ftp://a:1").is_err() && parse_rpc_url("a:1").is_err());
+    }
+
+    #[test]
+    fn a_primary_validator_is_confirmed_only_while_most_first_attempts_succeed() {
+        const AGE: Duration = Duration::from_secs(60);
+        let urls = ["http://a".to_owned(), "http://b".to_owned()];
+        let transport = Transport::new(&urls, &ValidatorSet(Vec::new())).unwrap();
+        let is_confirmed = |url: &str, results: &[bool]| {
+            let old_start = Instant::now() - AGE;
+            transport.endpoints.lock().primary_start = old_start;
+            results.iter().for_each(|&is_proven| transport.record_first_attempt(url, is_proven));
+            transport.endpoints.lock().primary_start != old_start
+        };
+        let [primary, other] = transport.choose_order().try_into().unwrap();
+        assert!(!is_confirmed(&other, &[true]));
+        assert!(!is_confirmed(&primary, &[false, false, true, true]));
+        assert!(is_confirmed(&primary, &[true; 1000]));
+        assert!(!is_confirmed(&primary, &[false; 100]) && is_confirmed(&primary, &[true]));
+        // A censor that has been honest for long cannot stay by delivering a third of the writes.
+        is_confirmed(&primary, &[false, false, true].repeat(MAX_PRIMARY_BALANCE as usize));
+        assert!(!is_confirmed(&primary, &[true]));
+        transport.rotate_primary_validator();
+        assert!(is_confirmed(&other, &[true]));
     }
 
     #[test]

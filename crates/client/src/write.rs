@@ -210,26 +210,33 @@ impl Client {
     ) -> Result<(), ClientError> {
         let permit = (self.shared.redundant_write_permits.try_acquire().ok())
             .filter(|_| get_encoded_length(&transactions) <= MAX_REDUNDANT_BYTES);
+        // Claims and moves have their own targets.
+        let mut only_target = (permit.is_none()
+            && transactions.iter().all(|transaction| !transaction.body.action.concerns_jobs()))
+        .then(|| self.get_primary_url());
         let deliveries = self.send_to_validators(transactions, 0, permit.is_some()).await;
-        let mut pending: Vec<PendingWrite> = (transactions.iter().zip(outcomes).zip(deliveries))
-            .filter_map(|((transaction, outcome), delivery)| {
-                let record_ranges = self.list_record_ranges(transaction)?;
-                Some(PendingWrite {
-                    transaction,
-                    record_ranges,
-                    delivery,
-                    duplicate_height: None,
-                    outcome,
+        let mut pending: Vec<PendingWrite> =
+            (transactions.iter().zip(&mut *outcomes).zip(deliveries))
+                .filter_map(|((transaction, outcome), delivery)| {
+                    let record_ranges = self.list_record_ranges(transaction)?;
+                    Some(PendingWrite {
+                        transaction,
+                        record_ranges,
+                        delivery,
+                        duplicate_height: None,
+                        outcome,
+                    })
                 })
-            })
-            .collect();
+                .collect();
         let mut poller = BlockPoller::new(self);
         let start_height = self.remove_decided(&mut pending, &mut poller, 0).await?;
         let (mut height, mut sent_height, mut attempt) = (start_height, start_height, 0);
         while !pending.is_empty() && height <= start_height + RECEIPT_RETENTION_BLOCKS {
             if height >= sent_height + self.get_resend_interval(&pending, attempt) {
                 (sent_height, attempt) = (height, attempt + 1);
-
+                if let Some(url) = only_target.take() {
+                    self.shared.transport.record_first_attempt(&url, false);
+                }
                 let copies: Vec<_> =
                     pending.iter().map(|write| write.transaction.clone()).collect();
                 let deliveries = self.send_transactions(&copies, attempt).await;
@@ -240,6 +247,12 @@ impl Client {
             let resend_height = sent_height + self.get_resend_interval(&pending, attempt);
             let wait_blocks = resend_height.saturating_sub(height).max(1) as u32;
             height = self.remove_decided(&mut pending, &mut poller, wait_blocks).await?;
+        }
+        drop(pending);
+        if let Some(url) = only_target
+            && outcomes.iter().all(|outcome| matches!(outcome, Some(Ok(_))))
+        {
+            self.shared.transport.record_first_attempt(&url, true);
         }
         Ok(())
     }
