@@ -179,7 +179,7 @@ fn count_peak_disputes(jobs: &[Job]) -> i64 {
 }
 
 /// Sums the `name=value` counters in the status of the replay service over the validators that
-/// answer. They are unproven, so they only explain a result.
+/// answer, whose number is `reporting_validators`. They are unproven, so they only explain a result.
 pub async fn fetch_replay_counters(devnet: &Devnet) -> Result<BTreeMap<String, u64>> {
     let genesis = devnet.create_client()?.get_genesis().clone();
     let requests = genesis.validators.0.iter().map(async |validator| {
@@ -190,7 +190,8 @@ pub async fn fetch_replay_counters(devnet: &Devnet) -> Result<BTreeMap<String, u
         anyhow::Ok(Client::new(genesis.clone(), options)?.fetch_node_status().await?)
     });
     let statuses = futures::future::join_all(requests).await;
-    let mut totals = BTreeMap::new();
+    let reporting_count = statuses.iter().flatten().count() as u64;
+    let mut totals = BTreeMap::from([("reporting_validators".to_owned(), reporting_count)]);
     for (name, value) in
         statuses.iter().flatten().flat_map(|status| status.get_states().replay_counters)
     {
