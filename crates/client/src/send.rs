@@ -6,7 +6,7 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use gerdt_types::{
-    Refusal, Transaction,
+    Action, Refusal, Transaction,
     api::{Admission, MAX_RESEND_INTERVAL_MS, Submission, TRANSACTIONS_PATH, UNMETERED_BYTES},
     decode, encode, get_encoded_length,
     limits::{MAX_BLOCK_BYTES, MAX_SUBMISSION_TRANSACTION_COUNT},
@@ -210,10 +210,15 @@ impl Client {
     ///
     /// The targets of attempt 0 may be censoring, so attempt 1 replaces them. Younger targets did
     /// not receive that attempt, and replacing them too would keep concurrent senders from ever
-    /// settling on an honest one.
+    /// settling on an honest one. A refutation is mostly late because it queues for block space, and
+    /// its sender's claim has passed through those targets, so it replaces none.
     fn choose_targets(&self, transactions: &[Transaction], attempt: u32) -> (Vec<RpcUrl>, usize) {
         let (transport, count) = (&self.shared.transport, FAN_OUT_FACTOR.saturating_pow(attempt));
         let min_age = Duration::from_millis(MAX_RESEND_INTERVAL_MS);
+        let is_refutation = |sent: &Transaction| matches!(sent.body.action, Action::Refute(_));
+        if attempt > 0 && transactions.iter().all(is_refutation) {
+            return (transport.choose_order(), count);
+        }
         if has_job(transactions) {
             if attempt == 1 {
                 transport.shuffle_job_order(min_age);
@@ -349,6 +354,32 @@ mod tests {
         assert_eq!(get_lengths(3, 100), [3, 2]);
         assert_eq!(get_lengths(9, 8), [2, 2, 1]);
         assert_eq!(get_lengths(9, 1), [1; 5]);
+    }
+
+    #[tokio::test]
+    async fn only_a_resent_claim_replaces_the_targets_of_claims() {
+        use gerdt_types::game::{MoveKey, Refutation, StepAssertion};
+        use gerdt_types::{Hash, JobId, SecretKey, Signature, TraceReference};
+        use gerdt_vm::{Machine, MachineConfig, MachineVersion, Program, assembler};
+        let (_, client) = crate::simulation::SimulatedNetwork::start(31, |_, _, _| Vec::new());
+        let (job, hash) = (JobId { batch: 0, index: 0 }, Hash([0; 32]));
+        let elf = assembler::build_elf(&[assembler::ebreak()], &[]);
+        let program = Program::load_for_version(&elf, MachineVersion::LATEST).unwrap();
+        let config = MachineConfig { step_limit: 9, memory_bytes: 4096, ..Default::default() };
+        let refutation = Refutation {
+            key: MoveKey { job, claim: 0, opponent: 1 },
+            assertion: StepAssertion { step: 0, start_hash: hash, end_hash: hash },
+            signature: Signature([0; 64]),
+            witness: Machine::new(program.into(), &config, None).unwrap().create_witness(),
+        };
+        let claim = Action::Claim { job, trace: TraceReference::Digest(hash), shards: None };
+        let order = client.shared.transport.get_job_order();
+        tokio::time::sleep(Duration::from_millis(MAX_RESEND_INTERVAL_MS + 1)).await;
+        for (action, is_kept) in [(Action::Refute(refutation.into()), true), (claim, false)] {
+            let sent = Transaction::sign(&hash, &SecretKey::from_seed([1; 32]), None, None, action);
+            assert_eq!(client.choose_targets(&[sent], 1).1, FAN_OUT_FACTOR);
+            assert_eq!(client.shared.transport.get_job_order() == order, is_kept);
+        }
     }
 
     #[test]
