@@ -61,7 +61,7 @@ impl Costs {
     ) -> Self {
         let mut costs = Self::default();
         // An external signer has fewer transactions, which cost no more.
-        let ranges = plan_index_ranges(jobs, false).into_iter();
+        let ranges = plan_index_ranges(jobs, &pricing.genesis_parameters, false).into_iter();
         for range in ranges.flat_map(|range| list_missing_ranges(range, is_added)) {
             let jobs = &jobs[range];
             costs.transaction_sizes.push(get_encoded_length(&JobList(jobs)));

@@ -7,7 +7,7 @@
 //! Windows follow the order of admission (C6), so the most urgent jobs go before even those.
 
 use crate::{program::CHUNK_BYTES, split_by_size};
-use gerdt_types::{JobSpec, get_encoded_length};
+use gerdt_types::{JobSpec, Parameters, get_encoded_length};
 use std::{cmp::Reverse, ops::Range};
 
 /// At most one job in this many goes first. Each adds two transactions.
@@ -20,9 +20,13 @@ const MAX_EXTERNAL_LONG_JOB_COUNT: usize = 128;
 
 /// Returns the job indexes of each transaction, in order of submission. They depend only on
 /// the arguments, so concurrent submissions send equal transactions.
-pub(super) fn plan_index_ranges(jobs: &[JobSpec], has_external_signer: bool) -> Vec<Range<usize>> {
+pub(super) fn plan_index_ranges(
+    jobs: &[JobSpec],
+    genesis_parameters: &Parameters,
+    has_external_signer: bool,
+) -> Vec<Range<usize>> {
     let max_long_count = if has_external_signer { MAX_EXTERNAL_LONG_JOB_COUNT } else { usize::MAX };
-    let mut long_indexes = list_long_jobs(jobs, max_long_count);
+    let mut long_indexes = list_long_jobs(jobs, genesis_parameters.steps_per_block, max_long_count);
     let mut ranges = Vec::from_iter(long_indexes.iter().map(|&index| index..index + 1));
     long_indexes.sort_unstable();
     let mut start = 0;
@@ -40,14 +44,15 @@ pub(super) fn plan_index_ranges(jobs: &[JobSpec], has_external_signer: bool) -> 
 }
 
 /// Returns the indexes of the jobs that go first: the most urgent, then up to `max_long_count` of
-/// the longest.
-fn list_long_jobs(jobs: &[JobSpec], max_long_count: usize) -> Vec<usize> {
+/// the longest. A job of at most `steps_per_block` cannot delay the end of its batch by much.
+fn list_long_jobs(jobs: &[JobSpec], steps_per_block: u64, max_long_count: usize) -> Vec<usize> {
     if get_encoded_length(&jobs) <= CHUNK_BYTES {
         return Vec::new();
     }
     let mut indexes = Vec::from_iter(0..jobs.len());
     indexes.sort_by_key(|&index| Reverse(jobs[index].expected_steps));
-    let min_steps = jobs[indexes[jobs.len() / 2]].expected_steps.saturating_mul(LONG_JOB_FACTOR);
+    let median_steps = jobs[indexes[jobs.len() / 2]].expected_steps;
+    let min_steps = median_steps.saturating_mul(LONG_JOB_FACTOR).max(steps_per_block);
     indexes.sort_by_key(|&index| Reverse(jobs[index].priority));
     let min_priority = jobs[indexes[jobs.len() - 1]].priority;
     indexes.truncate(jobs.len() / LONG_JOB_DIVISOR);
@@ -98,7 +103,12 @@ mod tests {
             arguments: Vec::new(),
             dataset: None,
         };
-        let ranges = plan_index_ranges(&Vec::from_iter((0..5000).map(create_job)), false);
+        let jobs = Vec::from_iter((0..5000).map(create_job));
+        let parameters = Parameters { steps_per_block: 1000, ..Parameters::default() };
+        let ranges = plan_index_ranges(&jobs, &parameters, false);
+        assert!(ranges[..2] == [4000..4001, 3000..3001] && !ranges.contains(&(7..8)));
+        let parameters = Parameters { steps_per_block: 1, ..parameters };
+        let ranges = plan_index_ranges(&jobs, &parameters, false);
         assert_eq!(ranges[..3], [4000..4001, 3000..3001, 7..8]);
         let mut indexes = Vec::from_iter(ranges.into_iter().flatten());
         indexes.sort_unstable();
@@ -106,7 +116,7 @@ mod tests {
 
         let mut jobs = Vec::from_iter((0..400_000).map(create_job));
         jobs.iter_mut().step_by(25).for_each(|job| job.expected_steps = 100);
-        let ranges = plan_index_ranges(&jobs, true);
+        let ranges = plan_index_ranges(&jobs, &parameters, true);
         assert_eq!(ranges[..3], [4000..4001, 3000..3001, 7..8]);
         assert!(ranges.len() < 1200, "{} signatures", ranges.len());
         assert_eq!(ranges.iter().map(Range::len).sum::<usize>(), jobs.len());

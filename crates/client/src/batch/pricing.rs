@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 /// What decides the durations and prices of one batch's jobs.
 pub(crate) struct Pricing {
     pub parameters: Parameters,
+    pub genesis_parameters: Parameters,
     protocol_parameters: ProtocolParameters,
     quorum_count: usize,
     pub declared_rates: BTreeMap<Hash, u64>,
@@ -76,6 +77,7 @@ impl Client {
         let parameters = decode_rows::<ActiveParameters>(&rows[0])?.pop().map(|row| row.1.1);
         Ok(Pricing {
             parameters: parameters.unwrap_or(genesis.parameters),
+            genesis_parameters: genesis.parameters,
             protocol_parameters: (decode_rows::<ActiveProtocolParameters>(&rows[2])?.pop())
                 .map_or_else(|| genesis.compute_protocol_parameters(), |row| row.1),
             quorum_count: self.get_validators().get_quorum_count(),

@@ -425,7 +425,8 @@ impl Client {
         on_progress: &mut impl FnMut(u32),
     ) -> Result<(), BatchError> {
         let is_added = self.fetch_added_flags(batch, jobs).await?;
-        let ranges = plan_index_ranges(jobs, signer.external.is_some());
+        let ranges =
+            plan_index_ranges(jobs, &self.get_genesis().parameters, signer.external.is_some());
         let (actions, job_counts): (Vec<_>, Vec<_>) = (ranges.into_iter())
             .flat_map(|range| list_missing_ranges(range, &is_added))
             .map(|range| {

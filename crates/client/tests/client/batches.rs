@@ -78,7 +78,8 @@ async fn interrupted_and_concurrent_submissions_add_each_job_once() {
 fn create_uneven_request() -> BatchRequest {
     let mut request = create_request(2000);
     for (job, factor) in request.jobs.iter_mut().skip(99).step_by(100).zip(3..) {
-        (job.expected_steps, job.step_limit) = (100 * factor, 100 * factor);
+        let steps = create_genesis().parameters.steps_per_block * factor;
+        (job.expected_steps, job.step_limit) = (steps, steps);
     }
     request
 }
