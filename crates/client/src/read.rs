@@ -39,7 +39,11 @@ pub struct Watch<T>(RangeWatch, PhantomData<fn() -> T>);
 
 /// Decodes the rows of one range returned by [`Client::read_ranges`].
 pub fn decode_rows<T: Table>(rows: &[Row]) -> Result<Vec<TableRow<T>>, ClientError> {
-    Ok(rows.iter().map(T::decode_row).collect::<Result<_, _>>()?)
+    let mut decoded_rows = Vec::with_capacity(rows.len());
+    for row in rows {
+        decoded_rows.push(T::decode_row(row)?);
+    }
+    Ok(decoded_rows)
 }
 
 /// Awaits `reads`, `request_count` at a time, and concatenates their items. The height is the lowest.
@@ -47,10 +51,15 @@ pub(crate) async fn read_concurrently<T>(
     reads: Vec<impl Future<Output = Result<Verified<Vec<T>>, ClientError>>>,
     request_count: usize,
 ) -> Result<Verified<Vec<T>>, ClientError> {
+    let read_count = reads.len();
     let mut replies = stream::iter(reads).buffered(request_count);
     let mut items = Verified { height: Height::MAX, value: Vec::new() };
     while let Some(reply) = replies.try_next().await? {
         items.height = items.height.min(reply.height);
+        if items.value.is_empty() {
+            // Pages are mostly equally long, and the growth of a large list would copy it.
+            items.value.reserve(reply.value.len() * read_count);
+        }
         items.value.extend(reply.value);
     }
     Ok(items)

@@ -16,11 +16,13 @@ use gerdt_payments::{
     UnitError,
 };
 use gerdt_types::{
-    AccountDigests, AccountId, Amount, BatchNumber, Height, KeyRole, LogChange, PaymentDecision,
-    PaymentEntry, PaymentRun, PaymentSequence, Refusal, RunChunk, RunFile, RunPayment,
-    hash_run_payments, tables::MigratedRuns, validate_csv_name,
+    AccountDigests, AccountId, Amount, AmountFormat, BatchNumber, Height, KeyRole, LogChange,
+    PaymentDecision, PaymentEntry, PaymentRun, PaymentSequence, Refusal, RunChunk, RunFile,
+    RunPayment, hash_run_payments, tables::MigratedRuns, validate_csv_name,
 };
 use std::collections::BTreeSet;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use tokio::sync::oneshot;
 
 type SignerLoader<'a> = &'a (dyn Fn() -> Result<Signer, ClientError> + Sync);
 
@@ -42,9 +44,36 @@ pub async fn export_with_signer(
     load_signer: SignerLoader<'_>,
     request: &ExportRequest,
 ) -> Result<ExportSummary, ExportError> {
-    let renderer = RunRenderer::new(client.get_genesis(), request)?;
-    let exporter = Exporter::new(client, owner, load_signer, renderer)?;
-    exporter.export_run(client.find_batch(owner, &request.batch_id).await?).await
+    let (genesis, own_request) = (client.get_genesis().clone(), request.clone());
+    let renderer = spawn_computation(move || {
+        let renderer = RunRenderer::new(&genesis, &own_request)?;
+        PaymentOutput::open(&own_request.output_path)?;
+        Ok::<_, ExportError>(renderer)
+    });
+    let mut cache = HistoryCache::default();
+    let read_jobs = async {
+        let number = client.find_batch(owner, &request.batch_id).await?;
+        cache.prefetch_jobs(&client.with_payment_cache(owner, number), number).await?;
+        Ok::<_, BatchError>(number)
+    };
+    // An error in the local files comes first, and does not wait for the validators.
+    let (renderer, number) = tokio::try_join!(renderer, async { Ok(read_jobs.await) })?;
+    let exporter = Exporter::new(client, owner, load_signer, request, renderer)?;
+    Exporter { cache, ..exporter }.export_run(number?).await
+}
+
+/// Starts `compute` on another thread, with the caller's format of amounts.
+fn spawn_computation<T: Send + 'static>(
+    compute: impl FnOnce() -> T + Send + 'static,
+) -> impl Future<Output = T> {
+    let ((sender, receiver), format) = (oneshot::channel(), AmountFormat::get_current());
+    rayon::spawn(move || {
+        _ = sender.send(catch_unwind(AssertUnwindSafe(|| format.run_scoped(compute))));
+    });
+    async {
+        let result = receiver.await.expect("a pool runs each of its tasks");
+        result.unwrap_or_else(|panic| resume_unwind(panic))
+    }
 }
 
 pub(crate) struct Exporter<'a> {
@@ -53,7 +82,7 @@ pub(crate) struct Exporter<'a> {
     request: &'a ExportRequest,
     load_signer: SignerLoader<'a>,
     owner: AccountId,
-    pub renderer: RunRenderer<'a>,
+    pub renderer: RunRenderer,
     /// Whether it returns a summary without files, instead of recording a run without payments.
     pub skips_empty_run: bool,
     cache: HistoryCache,
@@ -74,9 +103,9 @@ impl<'a> Exporter<'a> {
         client: &Client,
         owner: AccountId,
         load_signer: SignerLoader<'a>,
-        renderer: RunRenderer<'a>,
+        request: &'a ExportRequest,
+        renderer: RunRenderer,
     ) -> Result<Self, ExportError> {
-        let request = renderer.request;
         PaymentOutput::open(&request.output_path)?;
         Ok(Self {
             client: client.without_read_cache().with_read_cache([]),
@@ -467,8 +496,14 @@ impl<'a> Exporter<'a> {
         }
         let mut header = run.header;
         header.files.iter_mut().zip(&files).for_each(|(row, file)| row.accounts = file.accounts);
+        // They are rendered while the blocks of the run become final. An error recurs when they are written.
+        let (renderer, mut files) = (self.renderer.clone(), files);
+        let files = spawn_computation(move || {
+            files.iter_mut().for_each(|file| file.content = renderer.render_content(file).ok());
+            files
+        });
         if let Some(sequence) = self.send_run(history, header, chunks).await? {
-            (self.sent_sequence, self.sent_files) = (Some(sequence), Some(files));
+            (self.sent_sequence, self.sent_files) = (Some(sequence), Some(files.await));
         }
         Ok(None)
     }
@@ -492,12 +527,14 @@ impl<'a> Exporter<'a> {
         Ok(files)
     }
 
-    fn write_file(&self, file: CheckedFile) -> Result<(FileSummary, Amount), ExportError> {
-        let is_written =
-            PaymentOutput::open(&file.path)?.commit(&self.renderer.render_content(&file)?)?;
+    fn write_file(&self, mut file: CheckedFile) -> Result<(FileSummary, Amount), ExportError> {
+        let content = file.content.take().map_or_else(|| self.renderer.render_content(&file), Ok);
+        let is_written = PaymentOutput::open(&file.path)?.commit(&content?)?;
         let totals = self.renderer.conversion.format.run_scoped(|| FileTotals::new(&file.export));
         let total = file.export.compute_total();
-        Ok((FileSummary { path: file.path, totals, is_written }, total))
+        let CheckedFile { path, export, .. } = file;
+        rayon::spawn(move || drop(export));
+        Ok((FileSummary { path, totals, is_written }, total))
     }
 }
 

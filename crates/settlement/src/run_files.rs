@@ -19,8 +19,8 @@ use std::{
 const MAX_PAYER_SLUG_LENGTH: usize = 32;
 
 #[derive(Clone)]
-pub(crate) struct RunRenderer<'a> {
-    pub request: &'a ExportRequest,
+pub(crate) struct RunRenderer {
+    pub request: Arc<ExportRequest>,
     is_test_network: bool,
     /// Whether the chain may have runs of a release up to 0.5.0.
     pub is_migrated_chain: bool,
@@ -39,10 +39,12 @@ pub(crate) struct CheckedFile {
     pub path: PathBuf,
     pub accounts: AccountDigests,
     notice: Option<Notice>,
+    /// Present if it has been rendered ahead.
+    pub content: Option<Vec<u8>>,
 }
 
-impl<'a> RunRenderer<'a> {
-    pub fn new(genesis: &Genesis, request: &'a ExportRequest) -> Result<Self, ExportError> {
+impl RunRenderer {
+    pub fn new(genesis: &Genesis, request: &ExportRequest) -> Result<Self, ExportError> {
         request.validate_arguments()?;
         let details_file = request.bank_details_path.as_deref().map(BankDetailsFile::read);
         let details_file = details_file.transpose()?.map(Arc::new);
@@ -55,7 +57,7 @@ impl<'a> RunRenderer<'a> {
         })?;
         let limits = FileLimits { max_payment_count: request.max_file_payments, max_total };
         let renderer = Self {
-            request,
+            request: Arc::new(request.clone()),
             is_test_network: genesis.is_test_network,
             is_migrated_chain: genesis.protocol_version < LIVE_ROW_VERSION,
             details_file,
@@ -164,7 +166,7 @@ impl<'a> RunRenderer<'a> {
         skipped_message_ids: &BTreeSet<String>,
     ) -> Result<Vec<CheckedFile>, ExportError> {
         let (request, is_recorded) =
-            (self.request, history.get_batch().find_run(&run.header.name).is_some());
+            (&self.request, history.get_batch().find_run(&run.header.name).is_some());
         let notice = match request.is_preview() {
             true => Some(Notice::Preview),
             false => self.is_test_network.then_some(Notice::TestNetwork),
@@ -197,7 +199,7 @@ impl<'a> RunRenderer<'a> {
             file.validate_payments(request.format, stage)?;
             let accounts = file.compute_account_digests(request.format);
             let accounts = accounts.map_err(|error| FileError::new(&path, error))?;
-            Ok(CheckedFile { index, export, path, accounts, notice })
+            Ok(CheckedFile { index, export, path, accounts, notice, content: None })
         });
         self.conversion.format.run_scoped(|| files.collect())
     }

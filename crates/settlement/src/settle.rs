@@ -202,12 +202,12 @@ async fn attempt_night(
     client: &WaitingClient,
     submission: &Submission,
     request: &SettleRequest,
-    renderer: RunRenderer<'_>,
+    renderer: RunRenderer,
     on_event: &mut impl FnMut(SettleEvent),
 ) -> Result<SettleSummary, SettleError> {
     let (owner, export) = (submission.signer.get_account(), &request.export);
     let load_signer = || Ok(submission.signer.clone());
-    let mut exporter = Exporter::new(client, owner, &load_signer, renderer)?;
+    let mut exporter = Exporter::new(client, owner, &load_signer, export, renderer)?;
     exporter.skips_empty_run = true;
     if export.is_preview() {
         Err(ExportError::InvalidRequest("pain001 needs bank details".into()))?;

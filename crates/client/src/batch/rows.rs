@@ -1,12 +1,12 @@
 //! Typed queries of the rows that the ledger archives. Their answers do not depend on where a row is.
 
 use super::BatchError;
-use crate::{Client, ClientError, LiveSource, RowSource, Verified, read::read_concurrently};
+use crate::{Client, ClientError, LiveSource, RowSource, SavedJob, Verified, decode_rows};
+use crate::{payment::join_jobs, read::read_concurrently};
 use gerdt_types::tables::{BlockTimes, Claims, JobSpecs, Jobs, Penalties, Table};
 use gerdt_types::{
     AccountId, Batch, BatchNumber, Height, Job, JobId, JobSpec, KeyRange, Penalty, TableRow,
 };
-use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -102,26 +102,48 @@ impl Client {
     }
 
     /// Returns the rows of the jobs of `batch` below `end_index`, with the lowest of their heights.
-    pub(super) async fn scan_job_rows<T: Table<Key = JobId, Value: Send>>(
+    pub(super) async fn scan_job_rows<T: Table<Key = JobId>>(
         &self,
         batch: BatchNumber,
         end_index: u32,
     ) -> Result<Verified<Vec<TableRow<T>>>, ClientError> {
-        let reads =
-            (0..end_index.max(1)).step_by(PAGE_JOB_COUNT as usize).map(|index| async move {
-                let ranges =
-                    [create_job_range::<T>(JobId { batch, index }, index + PAGE_JOB_COUNT)];
-                let Verified { height, mut value } = self.read_live_ranges(ranges.to_vec()).await?;
-                if value[0].len() < PAGE_JOB_COUNT as usize {
-                    LiveSource(self).add_archived_rows(&ranges, &mut value, |_| true).await?;
-                }
-                Ok(Verified { height, value: vec![value.remove(0)] })
-            });
-        let Verified { height, value } =
-            read_concurrently(reads.collect(), CONCURRENT_PAGE_COUNT).await?;
-        let rows = value.into_par_iter().flatten_iter().map(|row| T::decode_row(&row));
-        Ok(Verified { height, value: rows.collect::<Result<_, _>>()? })
+        let reads = list_pages(batch, end_index).map(|first| self.read_job_page::<T>(first));
+        read_concurrently(reads.collect(), CONCURRENT_PAGE_COUNT).await
     }
+
+    /// Returns the jobs that batch `number` has, in order. Those of a partial or cancelled batch may have gaps.
+    pub(crate) async fn fetch_saved_jobs(
+        &self,
+        number: BatchNumber,
+        batch: &Batch,
+    ) -> Result<Verified<Vec<SavedJob>>, ClientError> {
+        // A page is decoded and joined while others arrive, so that no copy of a whole batch is made.
+        let reads = list_pages(number, batch.end_index).map(|first| async move {
+            let (specs, jobs) = tokio::try_join!(
+                self.read_job_page::<JobSpecs>(first),
+                self.read_job_page::<Jobs>(first)
+            )?;
+            Ok(Verified { height: jobs.height, value: join_jobs(specs.value, jobs.value) })
+        });
+        read_concurrently(reads.collect(), CONCURRENT_PAGE_COUNT).await
+    }
+
+    async fn read_job_page<T: Table<Key = JobId>>(
+        &self,
+        first: JobId,
+    ) -> Result<Verified<Vec<TableRow<T>>>, ClientError> {
+        let ranges = [create_job_range::<T>(first, first.index + PAGE_JOB_COUNT)];
+        let Verified { height, mut value } = self.read_live_ranges(ranges.to_vec()).await?;
+        if value[0].len() < PAGE_JOB_COUNT as usize {
+            LiveSource(self).add_archived_rows(&ranges, &mut value, |_| true).await?;
+        }
+        Ok(Verified { height, value: decode_rows::<T>(&value[0])? })
+    }
+}
+
+/// Returns the first job of each page.
+fn list_pages(batch: BatchNumber, end_index: u32) -> impl Iterator<Item = JobId> {
+    (0..end_index.max(1)).step_by(PAGE_JOB_COUNT as usize).map(move |index| JobId { batch, index })
 }
 
 fn create_job_range<T: Table<Key = JobId>>(first: JobId, end_index: u32) -> KeyRange {

@@ -1,11 +1,8 @@
 //! How much of a submitted file a batch will run. The ledger records only the batch's rows.
 
 use super::BatchError;
-use crate::{Client, ClientError, SavedJob, Verified, payment::join_jobs};
-use gerdt_types::{
-    Batch, BatchNumber, Job, JobSpec, JobStatus, hash_jobs,
-    tables::{JobSpecs, Jobs},
-};
+use crate::Client;
+use gerdt_types::{Batch, BatchNumber, Job, JobSpec, JobStatus, hash_jobs};
 use serde::Serialize;
 
 /// What has become of the jobs that a batch was created for.
@@ -53,19 +50,6 @@ impl SubmissionState {
 }
 
 impl Client {
-    /// Returns the jobs that batch `number` has, in order. Those of a partial or cancelled batch may have gaps.
-    pub(crate) async fn fetch_saved_jobs(
-        &self,
-        number: BatchNumber,
-        batch: &Batch,
-    ) -> Result<Verified<Vec<SavedJob>>, ClientError> {
-        let (specs, jobs) = tokio::try_join!(
-            self.scan_job_rows::<JobSpecs>(number, batch.end_index),
-            self.scan_job_rows::<Jobs>(number, batch.end_index)
-        )?;
-        Ok(Verified { height: jobs.height, value: join_jobs(specs.value, jobs.value) })
-    }
-
     /// Refuses a batch that its owner has cancelled or aborted.
     pub(super) async fn validate_not_withdrawn(
         &self,

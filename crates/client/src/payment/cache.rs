@@ -49,6 +49,17 @@ impl HistoryCache {
         reader.update_history(number, jobs, previous).await
     }
 
+    /// Reads the jobs of batch `number`, so that the next read fetches only those that have not ended.
+    pub async fn prefetch_jobs(
+        &mut self,
+        client: &Client,
+        number: BatchNumber,
+    ) -> Result<(), ClientError> {
+        let batch = client.fetch_batch(number).await?;
+        (self.jobs, self.history) = (client.fetch_saved_jobs(number, &batch).await?.value, None);
+        Ok(())
+    }
+
     /// Makes the next read short. That read reports any error that this one has.
     pub async fn prefetch_history(
         &mut self,
