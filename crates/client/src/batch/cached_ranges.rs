@@ -5,7 +5,7 @@ use crate::{Client, EventDeclaration, Signer};
 use gerdt_types::tables::{
     AccountWorkers, Accounts, ActiveParameters, ActiveProtocolParameters, ActiveProtocolVersion,
     ArchiveRoots, BatchNames, Batches, DeclaredBatches, DeclaredRates, DefaultOwners,
-    ExecutionCounts, JobNames, JobSpecs, Jobs, KeyFees, KeyPolicies, OutstandingWork, PaidKeys,
+    ExecutionCounts, JobSpecs, Jobs, KeyFees, KeyPolicies, OutstandingWork, PaidKeys,
     PaymentEntries, PaymentLogs, ProgramCaps, Programs, RetiredCommitments, RunPayments,
     SubmitterAuthorizations, Table, UrgentWork,
 };
@@ -20,14 +20,12 @@ fn get_declarer_range(owner: AccountId, event: &BatchEvent) -> KeyRange {
 }
 
 /// Returns what a submission reads once the batch has its `number`.
-pub(super) fn list_batch_ranges(owner: AccountId, number: BatchNumber) -> [KeyRange; 6] {
+pub(super) fn list_batch_ranges(owner: AccountId, number: BatchNumber) -> [KeyRange; 4] {
     [
         Batches::get_prefix_range(&number),
         PaymentEntries::get_prefix_range(&number),
         get_declarer_range(owner, &BatchEvent::RetryOf(number)),
         DeclaredRates::get_prefix_range(&number),
-        ArchiveRoots::get_prefix_range(&JobNames::ID),
-        JobNames::get_prefix_range(&number),
     ]
 }
 

@@ -409,6 +409,9 @@ impl Client {
         jobs: &[JobSpec],
     ) -> Result<Vec<bool>, BatchError> {
         let mut is_added = vec![false; jobs.len()];
+        if self.fetch_batch(batch).await?.added_count == 0 {
+            return Ok(is_added);
+        }
         // The smallest rows that list a batch's indexes.
         for ((_, name_hash), index) in self.scan_rows::<JobNames>(&batch).await?.value {
             // The ledger will refuse a job whose index another one has taken.
