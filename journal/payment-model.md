@@ -101,7 +101,9 @@ On the code of 470154bc, with all but the second row, seeds 1,000,000 to 1,000,4
 | The same cause hid a sharing payer's newer limit, which no tester had reported | 4 | 1000061 |
 
 The first seed of each rule was shrunk and read. The rules about added beneficiaries found nothing.
-Their author had read the code, and also wrote the fixes. Still `Maybe` are the payers that a confirmation joins, and the limit of a held or aborted row whose batch has a run.
+Seeds 1,000,420 to 1,002,999 then showed [an open bug](bugs/redeclared-retry-splits-policy.md), and two older rules that contradicted the guide in three seeds:
+they forbade paying an added beneficiary through a retry of its batch (1002833), and asked about the paid first one after a correction of the added one (1001043).
+The author of the new rules had read the code, and also wrote the fixes. Still `Maybe` are the payers that a confirmation joins, and the limit of a held or aborted row whose batch has a run.
 
 ## What it found in drafts of the fixes
 

@@ -840,6 +840,21 @@ async fn an_empty_cell_inherits_no_limit_through_a_later_declaration() {
     assert!(exchange.is_export_complete("fix", "run").await);
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue redeclared-retry-splits-policy")]
+async fn a_declaration_does_not_hide_the_policy_that_a_payment_has_inherited() {
+    let exchange = start_night(add_policy(create_flood(&[("acme", 50)]), "2027", 90)).await;
+    let correction = create_batch("fix", &[("acme", 50)], create_correction("night"));
+    exchange.settle_batch(&add_policy(correction, "2028", 90)).await.unwrap();
+    exchange.settle_retry("again", &[("acme", 50)], "fix").await;
+    assert_eq!(exchange.export_amounts("again", "run").await, [50]);
+    exchange.declare_event(2, create_retry("night"), &[]).await.unwrap();
+    let correction = create_batch("higher", &[("acme", 120)], create_correction("night"));
+    exchange.settle_batch(&add_policy(correction, "2027", 90)).await.unwrap();
+    let is_stopped = exchange.export_rows("higher", "run").await.is_err();
+    assert!(is_stopped, "known issue redeclared-retry-splits-policy");
+}
+
 const INHERITED_LIMIT_QUESTION: &str = "inherits only through a later declaration";
 
 #[tokio::test]

@@ -185,7 +185,7 @@ impl<'a> Key<'a> {
     }
 
     /// Returns whether `beneficiary` was certainly added beside another one before the version of `correction`.
-    fn is_added_before(&self, beneficiary: u8, correction: &Attempt) -> bool {
+    pub fn is_added_before(&self, beneficiary: u8, correction: &Attempt) -> bool {
         self.attempts.iter().any(|row| {
             row.job.beneficiary == beneficiary
                 && row.is_released_beside_other

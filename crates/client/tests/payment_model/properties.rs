@@ -57,6 +57,15 @@ impl std::fmt::Display for Attempt {
 }
 
 impl Key<'_> {
+    /// Returns whether a newer version has a result for the beneficiary of `attempt`.
+    fn has_own_correction(&self, attempt: &Attempt) -> bool {
+        self.attempts.iter().any(|row| {
+            row.job.beneficiary == attempt.job.beneficiary
+                && self.get_version(row) > self.get_version(attempt)
+                && self.is_result(row) == Truth::Yes
+        })
+    }
+
     fn check_questions(&self, attempt: &Attempt) -> Verdict {
         if self.has_transfer(attempt) || attempt.is_released_as_duplicate != Truth::No {
             return Ok(());
@@ -86,7 +95,9 @@ impl Key<'_> {
                 own.job.beneficiary == job.beneficiary
                     && is_answered
                     && (self.get_version(own) >= self.get_version(other).min(version)
-                        || self.is_paid_beside_other(own))
+                        || self.is_paid_beside_other(own)
+                        || (self.has_transfer(own)
+                            && self.is_added_before(other.job.beneficiary, other)))
             });
             require!(
                 other.job.beneficiary == job.beneficiary || is_confirmed,
@@ -261,7 +272,12 @@ impl Books {
             require!(
                 key.is_superseded(attempt) != Truth::Yes
                     || attempt.is_released_as_duplicate != Truth::No
-                    || key.is_paid_beside_other(attempt),
+                    || key.is_paid_beside_other(attempt)
+                    || key.list_peers(attempt).any(|peer| {
+                        peer.job.beneficiary == attempt.job.beneficiary
+                            && key.is_paid_beside_other(peer)
+                            && !key.has_own_correction(attempt)
+                    }),
                 Overpayment,
                 "no run pays a superseded job",
                 "{attempt} is paid {amount}"
