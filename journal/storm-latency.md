@@ -1,0 +1,57 @@
+# Where an ordinary job waits in a storm
+
+## Problem
+
+Beside 5,000 played disputes, with 100 validators and 33 censors, ordinary jobs were final 4.9 s later at p99 than the calm median, at 470154bc. The target is 2 s.
+On slower machines 87fbdf02 had taken 6.9 s. One run each:
+
+| Seconds: median, p99 | Calm | Silent storm | Played storm |
+|---|--:|--:|--:|
+| Until the job is on the ledger | 0.87, 1.31 | 1.10, 3.10 | 1.31, 3.71 |
+| From the executor's claim to the verifier's | 0.78, 1.06 | 1.01, 2.05 | 1.02, 2.33 |
+| Until it is final | 5.49, 6.65 | 6.20, 8.63 | 7.20, 10.34 |
+
+**The limit** is the calm p99, 1.2 s above its median: a job needs three inclusions in series, and a third of the leaders censor.
+
+| Guess | Observation |
+|---|---|
+| Full lanes | Wrong. Only the `claim` lane was not drained, in two blocks of the benchmark's own 5,000 verifications |
+| Relays saturate the validators | Wrong. They were 25 to 30% idle. The API rose from 8 to 16% of their cores |
+| Busy workers | Their machines were 96% busy for 10 s. This run had no figure for that phase |
+| Slow blocks | Right. The slowest 18 blocks, which is one job, took 6.5 s instead of 4.6 |
+| Nobody had guessed it | The admission's p99 was as bad in the silent storm, whose blocks took 0.27 s |
+
+## The primary validator
+
+A client sent a write again after five blocks, and then replaced its primary validator at random. With a third of the leaders censoring, some of many concurrent
+writes are always that late. So the client kept drawing, a third of its draws censored, and each of those cost every write of the next 3 s a resend. We infer this from the code and
+the silent storm's figure; the client's log does not show it.
+
+| Option | Decision |
+|---|---|
+| Send all small writes to three validators, instead of four at a time | Not built: it adds about half to the admissions of a busy client, and a censoring primary still fails one write in nine |
+| Any write that succeeds at once keeps the primary | Not built: a Byzantine one would deliver a write every 3 s and delay all others |
+| The same while most first attempts succeed, over at most 256 | Kept. A Byzantine primary can delay under half of the writes by one resend |
+
+## Large blocks
+
+| The block's size, KB | Up to 170 | 260 | 400 | 520 | 700 | 1,050 |
+|---|--:|--:|--:|--:|--:|--:|
+| Its interval, s | 0.26 | 0.31 | 0.35 | 0.36 | 0.38 | 0.52 |
+| The next header holds back its root | 0 | 20% | 33% | 100% | 100% | 100% |
+
+The 5,000 refutations are 8.5 MB, and arrived at about 450 a second. A fixed limit of the reserved 256 KiB passes 340 a second, and [was rejected](game-bursts.md#ordinary-jobs-beside-a-storm)
+because a larger storm would outlast G. The lane now takes the larger of that and an eighth of its backlog, so any rate passes with a delay of about eight honest blocks.
+Beyond 8,192 transactions it has no limit, because a leader does not see the rest.
+
+It costs two things. A burst of over 256 KiB waits longer, and the lane then counts as full, which raises the fee of later challenges (B3). And refutations are resent after eight blocks, which used to
+shuffle the three targets of the worker's claims, one time in 30 to three censors. A refutation no longer does that.
+
+## Busy workers
+
+Moves leave a worker's jobs 0.1 s after every 0.3 s, and a slice that no job used was lost. With ten workers per core, a slice is 10 ms of CPU time, so a job of 10^6 steps can need several.
+Jobs now save up to 0.5 s, and get it at once. Moves keep three quarters of the time. A worker that always has jobs saves nothing, and behaves as before.
+
+## Not built
+
+Polling the nine slower relays only once a second would save about a quarter of the relays' requests, or 3% of a validator, by arithmetic. A hostile relay could then add a second to every other round.
