@@ -119,7 +119,11 @@ impl<E: Runtime> Consensus<E> {
             peers: peers.clone(),
             block_channel: open_channel(ChannelKind::Blocks),
             request_channel: open_channel(ChannelKind::BlockRequests),
-            delivery_queue: DeliveryQueue { shared: shared.clone(), sender },
+            delivery_queue: DeliveryQueue {
+                shared: shared.clone(),
+                sender,
+                recent_blocks: Default::default(),
+            },
         };
         let (marshal, archive_task) = start_archive(&context, archive_config).await?;
         let shared_marshal = Arc::new(marshal.clone());

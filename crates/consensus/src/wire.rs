@@ -6,6 +6,7 @@ use commonware_consensus::{Heightable, types::Height};
 use commonware_cryptography::{Digested, Digestible};
 use gerdt_types::{Block, Header, compute_transactions_hash, limits::MAX_BLOCK_BYTES};
 use gerdt_types::{encode, get_encoded_length};
+use parking_lot::Mutex;
 use std::sync::Arc;
 
 pub(crate) use commonware_cryptography::blake3::Digest;
@@ -21,7 +22,9 @@ pub(crate) const MAX_WIRE_BLOCK_BYTES: usize = LENGTH_PREFIX_BYTES + MAX_ENCODED
 /// identifies all of it. The application judges transactions that the live types cannot decode.
 #[derive(Clone, Debug)]
 pub(crate) struct WireBlock {
-    block: Arc<Block>,
+    header: Arc<Header>,
+    /// All clones share it, so that [`Self::free_transactions`] reaches the library's.
+    decoded: Arc<Mutex<Option<Arc<Block>>>>,
     encoding: Bytes,
 }
 
@@ -42,15 +45,25 @@ impl WireBlock {
         if encoding.len() - header_bytes > LENGTH_PREFIX_BYTES + MAX_BLOCK_BYTES {
             return Err(Error::Invalid("Block", "transactions exceed MAX_BLOCK_BYTES"));
         }
-        Ok(Self { block: Arc::new(block), encoding })
+        let header = Arc::new(block.header.clone());
+        Ok(Self { header, decoded: Mutex::new(Some(block.into())).into(), encoding })
     }
 
     pub fn get_block(&self) -> Arc<Block> {
-        self.block.clone()
+        let decoded = self.decoded.lock().clone();
+        decoded.unwrap_or_else(|| {
+            Block::decode_verified(&self.encoding).expect("the encoding is of a valid block").into()
+        })
+    }
+
+    /// Keeps only the encoding, which takes a fifth of the memory. The library holds the latest block
+    /// of every validator.
+    pub fn free_transactions(&self) {
+        *self.decoded.lock() = None;
     }
 
     pub fn get_header(&self) -> &Header {
-        &self.block.header
+        &self.header
     }
 }
 
@@ -81,19 +94,19 @@ impl Digestible for WireBlock {
     type Digest = Digest;
 
     fn digest(&self) -> Digest {
-        Digest(self.block.header.compute_hash().0)
+        Digest(self.header.compute_hash().0)
     }
 }
 
 impl Heightable for WireBlock {
     fn height(&self) -> Height {
-        Height::new(self.block.header.height)
+        Height::new(self.header.height)
     }
 }
 
 impl commonware_consensus::Block for WireBlock {
     fn parent(&self) -> Digest {
-        Digest(self.block.header.parent.0)
+        Digest(self.header.parent.0)
     }
 }
 
