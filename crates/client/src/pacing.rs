@@ -178,31 +178,37 @@ mod tests {
     use crate::program::{
         CHUNK_BYTES, MAX_PENDING_CHUNK_COUNT, MIN_PENDING_CHUNK_COUNT, TARGET_RECEIPT_BLOCKS,
     };
+    use crate::transfer_window::TransferWindow;
+    use futures::FutureExt;
     use gerdt_types::limits::MAX_FEE_MULTIPLIER;
     use std::collections::VecDeque;
 
     const CHUNK_COUNT: u64 = 1280;
 
     /// Sends [`CHUNK_COUNT`] chunks to a lane that takes `capacity` of them a block, and whose state is
-    /// seen `lag_blocks` later. Returns the mean multiple of `min_fee` that they pay, and the blocks.
+    /// seen `lag_blocks` later. Returns the mean multiple of `min_fee` that they pay, the blocks, and the
+    /// most blocks that a receipt takes.
     fn simulate_lane(
         protocol_version: u32,
         min_fee: u64,
         capacity: usize,
         lag_blocks: usize,
         has_rival: impl Fn(Height) -> bool,
-    ) -> (f64, Height) {
+    ) -> (f64, Height, u32) {
         let (mut state, mut unseen_blocks) = (PacerState::new(), VecDeque::new());
         let (mut sent_count, mut waiting_count, mut surcharge, mut total_fee) = (0, 0, 0, 0);
-        let (mut window_size, mut send_heights) = (MIN_PENDING_CHUNK_COUNT, VecDeque::new());
+        let (sizes, interval) =
+            (MIN_PENDING_CHUNK_COUNT..=MAX_PENDING_CHUNK_COUNT, Duration::from_secs(1));
+        let window = TransferWindow::new(sizes, interval * TARGET_RECEIPT_BLOCKS);
+        let (mut sends, mut max_receipt_blocks) = (VecDeque::new(), 0);
         for height in 1..100_000 {
             let max_count = sent_count + state.rate_bytes.div_ceil(CHUNK_BYTES) as u64;
             while sent_count < CHUNK_COUNT.min(max_count)
                 && state.allows_send()
-                && state.pending_count < window_size
+                && let Some(permit) = window.acquire_permit().now_or_never()
             {
                 state.record_send(CHUNK_BYTES);
-                send_heights.push_back(height);
+                sends.push_back((height, permit));
                 (sent_count, waiting_count) = (sent_count + 1, waiting_count + 1);
             }
             let applied_count = capacity.min(waiting_count);
@@ -218,18 +224,21 @@ mod tests {
             unseen_blocks.push_back((height, surcharge, applied_count));
             if unseen_blocks.len() > lag_blocks {
                 let (seen_height, surcharge, applied_count) = unseen_blocks.pop_front().unwrap();
-                for send_height in send_heights.drain(..applied_count) {
-                    window_size = match height - send_height > TARGET_RECEIPT_BLOCKS.into() {
-                        true => MIN_PENDING_CHUNK_COUNT.max(window_size - 1),
-                        false => MAX_PENDING_CHUNK_COUNT.min(window_size + 1),
-                    };
+                for (send_height, permit) in sends.drain(..applied_count) {
+                    let receipt_blocks = (height + 1 - send_height) as u32;
+                    max_receipt_blocks = max_receipt_blocks.max(receipt_blocks);
+                    permit.record_latency(interval * receipt_blocks);
                 }
                 state.pending_count -= applied_count;
                 state.record_version(protocol_version);
                 state.record_block(seen_height, surcharge);
             }
             if (sent_count, waiting_count) == (CHUNK_COUNT, 0) {
-                return (total_fee as f64 / (min_fee * CHUNK_COUNT) as f64, height);
+                return (
+                    total_fee as f64 / (min_fee * CHUNK_COUNT) as f64,
+                    height,
+                    max_receipt_blocks,
+                );
             }
         }
         panic!("the sender has stopped: {state:?}");
@@ -241,7 +250,7 @@ mod tests {
             for (capacity, lag_blocks) in
                 (6..=15).flat_map(|count| [2, 4, 8].map(|lag| (count, lag)))
             {
-                let (multiple, block_count) =
+                let (multiple, block_count, _) =
                     simulate_lane(6, min_fee, capacity, lag_blocks, |_| false);
                 let case =
                     format!("min_fee {min_fee}, capacity {capacity}, lag_blocks {lag_blocks}");
@@ -253,10 +262,13 @@ mod tests {
 
     #[test]
     fn a_lone_sender_uses_all_capacity_under_protocol_version_7() {
-        for (capacity, lag_blocks) in (4..=15).flat_map(|count| [2, 4].map(|lag| (count, lag))) {
-            let (_, block_count) = simulate_lane(7, 1, capacity, lag_blocks, |_| false);
+        for (capacity, lag_blocks) in (4..=15).flat_map(|count| [2, 4, 6].map(|lag| (count, lag))) {
+            let (_, block_count, receipt_blocks) =
+                simulate_lane(7, 1, capacity, lag_blocks, |_| false);
             let min_count = CHUNK_COUNT.div_ceil(capacity as u64);
             assert!(block_count <= min_count * 5 / 4, "{capacity}, {lag_blocks}: {block_count}");
+            // A later receipt would make the client repeat the chunk.
+            assert!(receipt_blocks <= 14, "{capacity}, {lag_blocks}: {receipt_blocks}");
         }
     }
 
@@ -267,7 +279,7 @@ mod tests {
             for period in 1..40 {
                 for full_count in 1..=period {
                     let has_rival = |height| height % period < full_count;
-                    let (_, block_count) = simulate_lane(version, min_fee, 15, 4, has_rival);
+                    let (_, block_count, _) = simulate_lane(version, min_fee, 15, 4, has_rival);
                     assert!(
                         block_count <= lone_count * (MAX_RATE_BYTES / MIN_RATE_BYTES) as u64,
                         "version {version}, min_fee {min_fee}, {full_count} of {period} blocks: {block_count}"

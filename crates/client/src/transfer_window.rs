@@ -17,7 +17,12 @@ pub(crate) struct TransferWindow {
 }
 
 /// Admits one request. Dropping it leaves the window's size unchanged.
-pub(crate) struct TransferPermit<'a>(SemaphorePermit<'a>, &'a TransferWindow);
+pub(crate) struct TransferPermit<'a> {
+    permit: SemaphorePermit<'a>,
+    window: &'a TransferWindow,
+    /// The window's size when the request started.
+    start_size: usize,
+}
 
 impl TransferWindow {
     /// It starts with the smallest of `sizes`.
@@ -28,16 +33,19 @@ impl TransferWindow {
 
     /// Admits callers in the order of their calls.
     pub async fn acquire_permit(&self) -> TransferPermit<'_> {
-        TransferPermit(self.permits.acquire().await.expect("the semaphore stays open"), self)
+        let permit = self.permits.acquire().await.expect("the semaphore stays open");
+        TransferPermit { permit, window: self, start_size: *self.size.lock() }
     }
 }
 
 impl TransferPermit<'_> {
     /// Resizes the window after a reply. Returns false if even the smallest window is too slow.
     pub fn record_latency(self, latency: Duration) -> bool {
-        let Self(permit, window) = self;
+        let Self { permit, window, start_size } = self;
         let mut size = window.size.lock();
-        if latency > window.target_latency {
+        // `latency` shows the queue of the earlier size. Unscaled, it makes the window swing between its
+        // bounds (journal/fee-pacing.md).
+        if latency * *size as u32 > window.target_latency * start_size as u32 {
             if *size == *window.sizes.start() {
                 return false;
             }
