@@ -85,6 +85,11 @@ impl ProtocolVersion {
         self.0 >= 7
     }
 
+    /// S2: the jobs that a batch has yet to add count towards the length at which it is leased in runs.
+    pub fn counts_missing_jobs(self) -> bool {
+        self.0 >= 7
+    }
+
     /// B3: the bytes of the key with the most do not make the `general` lane full.
     pub fn exempts_largest_sender(self) -> bool {
         gerdt_types::exempts_largest_sender(self.0)

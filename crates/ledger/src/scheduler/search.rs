@@ -7,7 +7,7 @@ use crate::job_sets::PAGE_JOB_COUNT;
 use crate::ledger::{Ledger, Result, is_planted};
 use crate::schema::JobQueues;
 use gerdt_types::tables::{Batches, Table};
-use gerdt_types::{Amount, BatchSpec, JobId, KeyRange};
+use gerdt_types::{Amount, Batch, BatchSpec, JobId, KeyRange};
 use std::collections::VecDeque;
 
 /// The rank and the index of a queued job. The default precedes every job.
@@ -40,6 +40,8 @@ struct Section {
     /// No job of the section precedes it.
     start: QueuePosition,
     batch: BatchSpec,
+    /// The jobs that the batch has yet to add.
+    missing_count: usize,
     rows: KeyRange,
     /// The jobs before `rows`, each with its bond once that has been read.
     jobs: VecDeque<(QueuePosition, Amount)>,
@@ -113,10 +115,18 @@ impl Search {
             let mut rows = JobQueues::get_prefix_range(&(self.id, class, batch));
             rows.start = JobQueues::encode_key(&key);
             self.rows.start = rows.end.clone().expect("a table's identifier is below 255");
-            let batch = ledger.get_existing_row::<Batches>(&batch)?.spec;
+            let Batch { spec: batch, added_count, .. } =
+                ledger.get_existing_row::<Batches>(&batch)?;
+            let missing_count = batch.job_count.saturating_sub(added_count) as usize;
             self.read_count += 1;
             let start = self.start.max((rank, 0));
-            self.sections.push(Section { start, batch, rows, jobs: VecDeque::new() });
+            self.sections.push(Section {
+                start,
+                batch,
+                missing_count,
+                rows,
+                jobs: VecDeque::new(),
+            });
         }
         Ok(index < self.sections.len())
     }
@@ -131,9 +141,13 @@ impl Search {
         Ok(None)
     }
 
+    /// Returns whether the first section has `count` jobs, with those that its batch has yet to add.
     pub fn has_jobs(&mut self, ledger: &Ledger, count: usize) -> Result<bool> {
         let Some(section) = self.sections.first_mut() else { return Ok(false) };
-        Ok(section.get_job(ledger, count - 1)?.is_some())
+        // While a batch streams in, each block would otherwise lease its last jobs singly.
+        let missing_count =
+            if ledger.version.counts_missing_jobs() { section.missing_count } else { 0 };
+        Ok(missing_count >= count || section.get_job(ledger, count - missing_count - 1)?.is_some())
     }
 
     pub fn remove_first_job(&mut self) {

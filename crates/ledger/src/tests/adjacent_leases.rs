@@ -27,6 +27,30 @@ fn a_long_queue_of_short_jobs_is_leased_in_runs_and_its_tail_singly() {
     assert_eq!((first.len(), second.len()), (163, 162));
 }
 
+#[test]
+fn jobs_are_leased_in_runs_while_their_batch_has_many_more_to_add() {
+    for (protocol_version, job_count, run_length) in [(7, 400, 32), (7, 200, 1), (6, 400, 1)] {
+        let (mut genesis, elf) = (create_genesis(1), create_program(10));
+        genesis.protocol_version = protocol_version;
+        genesis.parameters.steps_per_block = 100_000_000;
+        let mut chain = TestChain::new(genesis);
+        let jobs = (0..job_count).map(|index| create_job_spec(index, hash_program(&elf), 1000));
+        let jobs = Vec::from_iter(jobs);
+        let spec = create_batch_spec("night", &jobs, &[]);
+        chain.apply_action(SUBMITTER, create_upload(&elf));
+        chain.apply_action(SUBMITTER, Action::CreateBatch(spec));
+        let jobs = jobs[..64].to_vec();
+        chain.apply_action(SUBMITTER, Action::AddJobs { batch: 0, first_index: 0, jobs });
+        for worker in [EXECUTOR, get_sybil(0)] {
+            chain.apply_action(worker, create_registration(Role::Executor, 64, 64));
+        }
+        chain.advance_blocks(1);
+        let ids = list_job_ids(&chain, EXECUTOR);
+        let runs = ids.chunk_by(|left, right| left.index + 1 == right.index);
+        assert_eq!(runs.map(<[_]>::len).max(), Some(run_length), "{protocol_version}: {ids:?}");
+    }
+}
+
 /// Two owners' jobs have uneven bonds, which one executor can fund only in part. Workers claim, return
 /// and withhold leases at random, and then behave.
 #[test]
