@@ -29,7 +29,7 @@ A trace may lead without a new window if a verifier's challenge has introduced i
 **Wrong guess: the second window protects only watchers.** The first version applied to every rival that had stood for a base window. The model checker found a lie that became final in 14 actions:
 a right claim is void, the window closes beside a rival, and the defender then loses on purpose. Only the deadline of an open window compares void claims with the leader (W5). So a job with a void claim still gets the second window.
 
-The model has a new role, an honest watcher beside a hostile verifier. It finds a wrong final trace if the challenge opens no window.
+`a_verifiers_late_lie_is_answered_while_the_right_trace_leads` runs the real watcher against that attack. The model has a new role, an honest watcher beside a hostile verifier. It finds a wrong final trace if the challenge opens no window.
 
 ### D8: the last games are escalated after G / 8
 
@@ -93,3 +93,25 @@ All 25 were of one of the liar's six keys, and they were all of that key's games
 
 The liar drains an excluded key, and a drained daemon exits when it has no task. The further the watchers are behind, the more of that key's claims are challenged later. A lost region takes a quarter
 of the honest cores and none of the liars', so it increases that share. We left the liar as it is, because any liar can be silent. Those games delayed no batch in the large run: its last game ended 3 s after its last check.
+
+## The workers' CPU time
+
+The brief's night had seemed to use three times the expected CPU time. `run-local` on those machines takes 8,614 CPU-s, twice what had been assumed from another machine.
+At 470154bc the watchers used about 10,600, by the machines' samples, and the executors about as much.
+
+| The excess of about a quarter | Share of a busy worker's machine, by `perf` |
+|---|--:|
+| Hashing states and results | 2 to 6% |
+| Zeroing fresh pages | 2 to 6% |
+| The interpreter, the profiler and the coder's tables, which each of 2,000 processes needs once | 1 to 3% |
+| Disputes, which execute their jobs again; computed | 6% of the watchers' |
+
+The rest is probably ten processes per core, which evict each other's caches. We changed none of these: the checks end about 40 s before the last window, so only the executors' part delays the night.
+
+The permits for memory and leases that were added after release 0.6.0 cost at most a few percent. Cells are CPU seconds of two executors and two watchers in three alternating runs of `bench night`, on a busy machine.
+
+| | 0.6.0 | 470154bc |
+|---|---|---|
+| 4,000 jobs of 10^4 to 10^5 steps | 14.3, 14.2, 12.9 | 14.2, 14.6, 14.0 |
+| 80 jobs of 10^8 to 10^9 steps, with 2 MB results | 11.0, 12.2, 10.6 | 11.5, 13.2, 10.6 |
+| `run-local` of those 80 jobs, twice | 11.6, 12.4, 8.2 | 12.0, 12.3, 9.3 |

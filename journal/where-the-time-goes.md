@@ -119,6 +119,6 @@ Two further limits are close:
 - **The ledger.** The last half of the jobs are the shortest, and settle at 2,700 a second. Without compute the same validators reach 4,800, and 4, 16 or 49 of them 4,500 to 5,900. So the limit is each
   validator's [execution of blocks](catastrophe-at-scale.md#400000-jobs-without-compute), not their number. Workers twice as fast would wait for it. [Rows shared by 16 jobs](tiny-job-cost.md) are the way out, and were not built.
 - **Replays after a lost region.** The typical dispute then took 19.5 s, which is G, instead of 3.4. So most games expired, and the 67 remaining validators were 88 to 97% busy from 240 to 360 s.
-  Those may be the games of keys that the liars had left; we did not check. The smallest owner arrived just before the loss, and waited 86 s.
+  In a small run those were [the games of keys that the liars had left](night-tail.md#games-that-expired-after-a-lost-region). The smallest owner arrived just before the loss, and waited 86 s.
 
 The partition of 10 s stopped settlement for 18 s, in two gaps of 9 and 8 s. The power loss, at the night's peak, stopped it for 6 s.

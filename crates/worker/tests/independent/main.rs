@@ -348,6 +348,27 @@ async fn a_lie_that_became_final_during_a_restart_is_contradicted() {
     assert_eq!(coverage, Coverage { contradicted_count: 1, ..Coverage::default() });
 }
 
+/// The window does not open again if the executor then loses on purpose (C6).
+#[tokio::test]
+async fn a_verifiers_late_lie_is_answered_while_the_right_trace_leads() {
+    let (fixture, owner) = (Fixture::start().await, create_signer(OWNER).get_account());
+    let mut actions = create_batch_actions(0, &[fixture.create_spec(0, SELECTED_BENEFICIARY)]);
+    let Action::CreateBatch(spec) = &mut actions[0] else { unreachable!() };
+    spec.verifiers = vec![owner];
+    fixture.apply_actions(OWNER, actions);
+    let mut watcher = fixture.start_watcher(&[]).await;
+    watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
+    fixture.claim_payout(JOB, 42);
+    let deadline_height = fixture.get_job(JOB).window_deadline_height.unwrap();
+    while fixture.network.chain.lock().get_height() < deadline_height + 10 {
+        fixture.network.chain.lock().produce_block();
+    }
+    fixture.apply_actions(OWNER, [fixture.create_claim(JOB, 7)]);
+    assert_eq!(fixture.get_job(JOB).claim_count, 2);
+    fixture.include_next(|action| matches!(action, Action::Claim { .. })).await;
+    assert_eq!(fixture.get_job(JOB).claim_count, 3);
+}
+
 #[tokio::test]
 async fn the_window_of_a_claimed_job_is_extended_until_the_job_is_executed() {
     let fixture = Fixture::start().await;

@@ -391,7 +391,13 @@ fn window_that_never_reopens_violates_p5() {
 
 #[test]
 fn properties_hold_for_a_watcher_beside_a_hostile_verifier() {
-    assert_model_holds(LedgerModel::new(HonestRole::WatcherBesideHostileVerifier, None, 2, 1));
+    let lie_count = read_setting("GERDT_MODEL_LIE_COUNT", 1) as usize;
+    assert_model_holds(LedgerModel::new(
+        HonestRole::WatcherBesideHostileVerifier,
+        None,
+        2,
+        lie_count,
+    ));
 }
 
 #[test]
