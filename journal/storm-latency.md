@@ -18,7 +18,7 @@ On slower machines 87fbdf02 had taken 6.9 s. One run each:
 | Full lanes | Wrong. Only the `claim` lane was not drained, in two blocks of the benchmark's own 5,000 verifications |
 | Relays saturate the validators | Wrong. They were 25 to 30% idle. The API rose from 8 to 16% of their cores |
 | Busy workers | Their machines were 96% busy for 10 s. This run had no figure for that phase |
-| Slow blocks | Right. The slowest 18 blocks, which is one job, took 6.5 s instead of 4.6 |
+| Slow blocks | Right. The slowest 18 blocks, which is one job, took 6.9 s instead of 4.6 |
 | Nobody had guessed it | The admission's p99 was as bad in the silent storm, whose blocks took 0.27 s |
 
 ## The primary validator

@@ -63,7 +63,7 @@ That is a gain of 2%, where we had hoped for 12%: two thirds of the replays were
 | Idea | Why not |
 |---|---|
 | Fewer than f+1 replays of a step | All of them could be Byzantine, and P1 must hold after the honest worker has died, so nobody would object |
-| A secret sample of validators | 20 of them are all Byzantine once in 10^11 disputes, but that is a weaker promise, and an adaptive attacker knows them after the first attestation |
+| A secret sample of validators | 20 of them are all Byzantine once in 10^12 disputes, but that is a weaker promise, and an adaptive attacker knows them after the first attestation |
 | One validator plays the game for the honest side | A refutation needs the liar's signed step, and the liar is silent. A timeout would slash honest workers that are censored (P3) |
 | A challenge must include its first dissection, so that a sixteenth is replayed | That needs the defender's dissection too. An attacker that is a silent defender, or that makes the first two claims, keeps the whole segment. And every replay would need a state |
 | A shorter stride | [It costs every job 1.7%](storm-order.md#roofline) |
