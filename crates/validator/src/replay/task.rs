@@ -135,7 +135,7 @@ impl<E: Runtime> ReplayService<E> {
     }
 
     /// Returns the end hash and the bytes of the first supplied state that has `start_hash` (D5).
-    async fn replay_supplied_state(
+    pub(super) async fn replay_supplied_state(
         &self,
         assignment: ReplayAssignment,
         start_hash: Hash,
