@@ -50,3 +50,43 @@ censoring, a claim that went to one would wait for its resend.
 | Give a failed executor none of a batch's last jobs | With a program slower than declared every executor has failed, and the last round would run on half of them at a time |
 | Suspend it for twice as long each time | The same program would throttle every honest executor |
 | Upload the program beside `CreateBatch` | Saves 0.75 s on a program's first night only |
+
+## Second pass: what bounds 400,000 jobs without compute
+
+At 470154bc, with 100 validators of two cores, the last job was final after 103 s. One validator's log has these 218 blocks in 91 s, and 11 failed views:
+
+| Blocks | Count | Mean KB | Median ms to apply, hash and commit | Why they were no larger |
+|---|--:|--:|---|---|
+| The `general` lane was drained | 105 | 394 | 65, 18, 9 | The leader had no further jobs: [fee pacing](fee-pacing.md#protocol-7-the-largest-sender-does-not-count) |
+| Full | 52 | 1,048 | 154, 46, 27 | 1 MiB |
+| Jobs waited, above 600 KB | 35 | 838 | 156, 45, 24 | Probably the estimates of 400 ms |
+| Jobs waited, below 600 KB | 26 | 212 | 38, 16, 8 | Probably shed load: 21 of them commit to a state three or more blocks back |
+
+Seven in ten validators were over 30% idle, and twelve under 14%. The host took 30 to 45% of the time of six of those twelve. **Roofline:** the 131 MB are 125 full blocks, or 52 s at
+0.42 s each. Without the envelopes of small transactions they would be 100 blocks, or 42 s.
+
+**Wrong guess: execution was the limit.** A full block took a typical validator 230 ms of the 420 between two blocks.
+
+| Change | Its own effect |
+|---|---|
+| The largest sender raises no fee | In the simulation, 1.4 to 1.5 times the necessary blocks become 1.0 to 1.2 |
+| A leader counts the blocks that it has applied in memory, and those that the parent's header proves for a quorum | It used to count every unexecuted block once its two waits had ended, which is often three even on a healthy validator. Tested by counts, not timed alone |
+| [Jobs that a batch has yet to add](tiny-job-cost.md#third-pass) count for leases in runs | Up to 255 fewer single leases, and so claim transactions, per block and pool. By calculation |
+| Old final blocks are kept only as bytes | Validators peaked at 1.16 GiB, and fell to 0.5 over the next 100 empty blocks: the library keeps each leader's last block, which is several times larger when decoded |
+
+A slow leader that no longer sheds falls further behind. Beyond 16 blocks it declines to propose, and its view is skipped without a timeout.
+
+### Not built: applying a block beside its parent's hash
+
+A block's commit, mempool upkeep and publication already run beside the next block's apply, on the delivery thread. Only apply and hash are in series, for 200 ms of a full block.
+Overlapping them would save at most 46 ms of that, and every read would first have to look in the parent's changes.
+
+- On a typical validator those 200 ms are not the limit, because a block takes 420.
+- The validators that lag have no idle core on which to overlap: 1 to 14% of two cores.
+
+It would pay with four or more cores and blocks under 200 ms.
+
+### Not changed: the estimates
+
+Apply became about a sixth cheaper, but the estimates are for scattered rows, which gained least. A block at their limit has about 840 KB. At that size in every block,
+a typical validator would be about a quarter idle (by calculation), so lower estimates would mostly make more validators lag.

@@ -62,3 +62,18 @@ that the lane's capacity allows, unless that was 12 chunks or more. It now needs
 
 A backlog is now normal, and a chunk can wait over 12 blocks without any censor. Such resends went to 10 and then 100 validators, at up to 25 MB/s, and one of those
 validators had no idle time for 7 s. They now go to 3, 9 and so on.
+
+### The window of pending chunks
+
+It grew by one for each receipt within 9 blocks, and shrank by one for each later one. A receipt shows the queue of 9 blocks ago, so behind a backlog the window swung between 24 and 128.
+The table has the simulation's blocks over the minimum for 4, 8 and 15 chunks a block, with the state seen 6 blocks later.
+
+| Rule | Blocks | Receipts after over 12 blocks, of 1,280 |
+|---|---|---|
+| The old one | 1.07, 1.28, 1.17 | 524, 384, 0 |
+| The same from 40 chunks on | 1.02, 1.17, 1.14 | 676, 416, 0 |
+| Steps in proportion to the error, for 11 blocks | 1.02, 1.07, 1.22 | 41, 69, 0 |
+| Towards 11 blocks, by the pending chunks at the send | 1.02, 1.09, 1.30 | None |
+| **The same by the window at the send (chosen)** | 1.02, 1.07, 1.20 | 1, 0, 0 |
+
+If the state is seen 8 blocks later, 15 chunks a block take 1.6 times the minimum instead of 1.3, because the window grows more slowly.

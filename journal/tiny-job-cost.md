@@ -161,3 +161,32 @@ every 64th job also claims them so, and each of its rows is then on another page
 
 No function has more than 15% of the profile. Most reads and writes repeat those of a few shared rows, such as the worker's, the account's and the
 batch's, so a cache of decoded rows would be next. It cannot reach the target: the commit alone takes 14 to 24 µs, and only fewer rows lower that.
+
+## Third pass
+
+The profile is still flat: reads of the tree take 14% of apply, the overlay's hash tables 22%, and copies 11%. Replaying the blocks of a real night of 100,000 jobs
+costs 25 to 30 µs per job to apply, 9 to 12 to hash, 3.5 to log, 2.5 for checkpoints, and 8 for each mempool that checks it. A cluster's validators take about twice as long.
+
+Thread CPU time, with the versions side by side, at load averages of 60 to 210. All state roots are equal.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| The overlay remembers each table's last key, orders no reverted rank, and lists its changes once | Apply in `tiny_jobs`, µs per job, six runs | 27 to 31; median 29.4 | 24 to 32; median 28.0 |
+| | The same in `after_a_night` | 61 to 68; median 65 | 59 to 69; median 61 |
+| One code generation unit for the ledger, the store and the types | Apply in the replay, six runs | 27 to 32; median 30.3 | 25 to 30; median 27.2 |
+| | Hashing there | 10 to 12 | 10 to 12, so only the ledger keeps one unit |
+| The log's page cache is dropped after a large record | CPU ms to append and sync 6 MB, in a script | 12.2, 11.7 | 4.4, 3.9 |
+| | Commits in `tiny_jobs` | 13 to 15 µs | 14 to 18: no gain |
+
+The first gain is within the noise of single runs. The eviction helps only where the kernel's free pages are slow to touch. That was a quarter of the commit in one profile here,
+and 1.4% of a cluster validator's two cores. A cheaper hash of the mempool's read sets was not timed.
+
+| Not built | Estimated gain |
+|---|---|
+| A write-back cache of decoded workers, accounts and batches | 18% of apply. Scans and the rules for a deleted or suspended worker read those rows between two writes |
+| The estimate of a group from the jobs that its check has loaded | A quarter of a check, on the leaders only |
+| Holding forwarded transactions unchecked until the validator leads next | A third of a leader's checks, but a censor before it would leave it too little time |
+
+**Leases in runs.** A block's last 255 jobs were leased singly, so that the end of a batch spreads over all workers. But while a batch streams in, every block empties the queue. The
+cluster's 800,000 claims and their releases came in about 116,000 transactions, each with a signature for every validator to check. Under protocol 7 the jobs that are not yet added count too, so only
+the batch's real end is spread.
