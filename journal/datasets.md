@@ -52,6 +52,44 @@ executors of which one lied, and a watcher. The dataset had 100,000 random files
 The checks bound the upload: each validator decodes half of the packs at 32 MiB/s, which allows 67 MB/s. A job downloads ten times its file's
 size. Nothing was measured on 100 validators or between regions.
 
+## The upload's pipeline
+
+At 1 Gbit/s a client sends 2.94 bytes per byte, so the limit is 40 MiB/s. With 100 validators and 33 censors, 2 GiB took 141 s. Four senders each registered 64 packs, sent them, and waited for the ledger.
+They stayed in phase, so the link was idle for a third to a half of the time, and the last group had one sender.
+
+Real processes on one quiet machine of 32 cores, with the production rules. The client had 1 Gbit/s and a round trip of 100 ms, and the validators no delay among themselves. Three alternating runs of `gerdt dataset upload`, in seconds:
+
+| Validators | Data | 3949a0a7 | a6449278 | Of that, after the last pack was sent |
+|---|--:|--:|--:|--:|
+| 31 | 1 GiB | 58.1, 57.5, 57.4 | 35.5, 35.3, 37.9 | 6 |
+| 31, of which 10 censor | 1 GiB | 83.4, 84.9, 83.7 | 50.5, 51.6, 51.9 | 21, and 29 before |
+| 4 | 512 MiB | 58.0, 60.3, 59.1 | 17.4, 18.2, 18.2 | 5 |
+
+The link is now full from 3 s after the start until the last pack. The changes were timed together. These shares are read from the link's bytes per second:
+
+| Change | Gain |
+|---|---|
+| A group is registered once 2f+1 holders have taken enough earlier packs, without waiting for the ledger | The pauses between waves: 15 s per GiB, and 17 beside censors |
+| One sender with several queues per holder, instead of one sender per group | The last groups use the whole link: 5 s. With four validators, 125 MB/s instead of 30 |
+| No interval between partial batches, and the index is registered during the last checks | 1 to 2 s |
+| Further tiers of checkers join 12 blocks after the last check has started, instead of 32 | 8 s beside censors, which attest nothing |
+| Validators skip decided checks, and attest each group during a pass | None here: 11 downloads per pack before and after, and 18 beside censors. It applies to a backlog, which was not measured |
+
+- **Wrong guess: 12 blocks for every tier of data.** On a machine at a load of 200, late first tiers drew in the others. That made 26 downloads per pack, which delayed the first tiers further. The short delay now counts from the upload's last check.
+- **Wrong guess: 96 queues suffice.** With ten validators they used 68% of a simulated link, because an offer and its upload take two round trips.
+- **Registering everything first** would let packs expire on a slow link, and charge for an upload that fails at once.
+- **Cost.** The client peaks at about 500 MiB instead of 430, and opens 192 to 400 connections.
+- **What remains** is fixed: 9 s per upload, and 15 s more beside censors. The second tier has 32 blocks of packs left at the end, and the index waits for it too. Having every validator check an index at once would save 5 s.
+
+**Linearity.** Four validators on a busy machine, with a development build. Each download was compared with its source.
+
+| Data | Upload | Its CPU time | Its peak | A validator's peak | Validators' CPU time | Download | Its peak |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 GiB | 43 s | 8.9 s | 416 MiB | 196 MiB | 32 s | 25 s | 130 MiB |
+| 3 GiB | 115 s | 28.0 s | 415 MiB | 194 MiB | 86 s | 60 s | 137 MiB |
+
+By the code, 20 GB need one registration per 64 packs, which is 300 to 600 transactions. The client polls at most eight groups and 256 checks, and keeps a few hundred bytes per pack and chunk.
+
 ## Wrong guesses
 
 - **Charging each chunk's first read covers fetching.** A job that cycles over more chunks than a host keeps would make each cheap step cost a

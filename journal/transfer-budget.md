@@ -54,6 +54,22 @@ Without faults it takes 0.22 s, against 0.32 s before.
 
 **Cost.** An upload that nothing overtakes waits for a frozen holder for its size at 16 KiB/s, which is 17 minutes for the largest shard. Start states and the paged reads of a watcher are still outside the budget.
 
+## Fast links, on real processes
+
+Release 0.6.0 against 470154bc, in three alternating runs on a busy machine. The client and the workers shared 1 Gbit/s with a round trip of 100 ms to the validators. Times are in seconds.
+
+| Operation | Validators | 0.6.0 | With the budget |
+|---|--:|--:|--:|
+| `dataset upload` of 256 MiB | 4 | 30.6, 37.1, 36.6 | 35.0, 34.0, 33.6 |
+| | 13 | 30.1, 38.7, 31.1 | 34.2, 32.4, 30.2 |
+| `dataset get` of it | 4 | 9.1, 10.1, 10.1 | 8.2, 9.5, 8.8 |
+| | 13 | 9.5, 8.3, 8.6 | 8.7, 8.1, 7.4 |
+| Storing 100 results of 2 MB, from the batch's creation | 7 | 15.3, 15.6, 16.0 | 16.1, 15.9, 14.9 |
+| The median download of one | 7 | 0.64, 0.77, 0.50 | 0.70, 0.61, 0.60 |
+
+None is slower beyond the noise. A dataset's download takes 0.2 to 0.3 s more CPU time. Neither version's upload filled the link, but [the present one](datasets.md#the-uploads-pipeline) does, under the same budget.
+Archive reads and a follower's state sync were not compared.
+
 ## What it replaced, and what it costs
 
 The download window, the hedge counts of each download and the timeout factor of each holder are gone.
@@ -61,4 +77,4 @@ Queries keep their own hedging, because a poll must not wait, and submissions ke
 
 - A new client starts with 4 MiB, so a first burst of large downloads can take another round trip or half a second.
 - On a full uplink, the slowest third of the holders get their shards last, and may have to repair them.
-- Not measured: a link with a long queue or with loss, and result uploads of a whole night on many machines.
+- Not measured: a link with a long queue or with loss.

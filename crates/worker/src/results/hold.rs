@@ -64,14 +64,25 @@ impl ResultHold {
     ) -> Result<(), ClientError> {
         let step_bytes = u32::try_from(run_steps / STEPS_PER_COUNTED_BYTE).unwrap_or(u32::MAX);
         let size_bytes = step_bytes.max(result_bytes.max(MIN_COUNTED_BYTES) as u32);
+        let poll = async |turn: &Notify| poll_batch(client, number, result_bytes, turn).await;
+        self.hold_bytes(number, size_bytes, poll).await
+    }
+
+    /// One of the held results of batch `number` runs `poll` at a time, for all of them.
+    async fn hold_bytes(
+        &self,
+        number: BatchNumber,
+        size_bytes: u32,
+        poll: impl AsyncFnOnce(&Notify) -> Result<(), ClientError>,
+    ) -> Result<(), ClientError> {
         let release = self.releases.lock().get_or_insert(number, Arc::default).clone();
         let Ok(_permit) = self.capacity.try_acquire_many(size_bytes) else {
             release.overflow.cancel();
             return Ok(());
         };
         let turn = release.turn.notified();
-        let read_ledger = || poll_batch(client, number, result_bytes, &release.turn);
-        let poll = release.overflow.run_until_cancelled(release.poll.get_or_try_init(read_ledger));
+        let poll = release.poll.get_or_try_init(|| poll(&release.turn));
+        let poll = release.overflow.run_until_cancelled(poll);
         match select(pin!(turn), pin!(poll)).await {
             Either::Left(_) => Ok(()),
             Either::Right((outcome, _)) => outcome.transpose().map(drop),
@@ -124,6 +135,22 @@ fn compute_poll_blocks(parameters: &Parameters, batch: &Batch, height: Height) -
 mod tests {
     use super::*;
     use gerdt_types::{Amount, BatchSpec, Hash, PublicKey};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_turn_releases_the_held_results_of_its_batch_and_later_ones_wait_for_another() {
+        let (hold, start) = (ResultHold::default(), tokio::time::Instant::now());
+        let notify_turns = async |turn: &Notify| loop {
+            sleep(Duration::from_secs(10)).await;
+            turn.notify_waiters();
+        };
+        let hold_result = async |(batch, start_s)| {
+            sleep(Duration::from_secs(start_s)).await;
+            hold.hold_bytes(batch, 1, notify_turns).await.unwrap();
+            start.elapsed().as_secs()
+        };
+        let results = [(0, 0), (0, 9), (1, 5), (0, 11), (0, 20)].map(hold_result);
+        assert_eq!(futures::future::join_all(results).await, [10, 10, 15, 21, 21]);
+    }
 
     #[test]
     fn a_batch_is_released_when_it_is_settled_or_its_hold_period_ends() {
