@@ -29,7 +29,7 @@ A trace may lead without a new window if a verifier's challenge has introduced i
 **Wrong guess: the second window protects only watchers.** The first version applied to every rival that had stood for a base window. The model checker found a lie that became final in 14 actions:
 a right claim is void, the window closes beside a rival, and the defender then loses on purpose. Only the deadline of an open window compares void claims with the leader (W5). So a job with a void claim still gets the second window.
 
-`a_verifiers_late_lie_is_answered_while_the_right_trace_leads` runs the real watcher against that attack. The model has a new role, an honest watcher beside a hostile verifier. It finds a wrong final trace if the challenge opens no window.
+`a_verifiers_late_lie_is_answered_while_the_right_trace_leads` runs the real watcher against that attack. The model has a new role, an honest watcher beside a hostile verifier. Its 173,971 states with three lies violate nothing, and it finds a wrong final trace if the challenge opens no window.
 
 ### D8: the last games are escalated after G / 8
 
@@ -53,7 +53,7 @@ Its conviction now moves that account's other claims ahead. The order decides no
 
 It costs an untrusted claim that waits for its verifier one more bit, set and cleared in a row of its account. A trusted claim costs nothing.
 
-**It does not stop a deliberate attacker from buying the window.** One lie on the shortest job, from an account of its own, is still found last. S8 removes the tail of faulty machines and of liars with many claims.
+**It does not stop a deliberate attacker from buying the window.** One lie on the shortest job, from an account of its own, is still found last. S8 helps against faulty machines and liars with many claims.
 
 | Rejected | Why |
 |---|---|
@@ -86,6 +86,27 @@ D8 gains nothing there, because every game is played.
 
 The changes were not timed apart there. The gain is in the runs in which a liar left games unplayed, which only D8 shortens by more than a window of 3 s.
 
+### With 100 validators
+
+One run each of the brief's night. The second cluster's workers are 8% slower, and faa0180e has other changes too, among them result uploads during the night. Every outcome was right.
+
+| | 470154bc | faa0180e |
+|---|--:|--:|
+| Half of the lies are challenged, s; 90%; the last | 127; 138; 145 | 112; 125; 136 |
+| The last check | 146 | 141 |
+| The last job is final | 208 | 198 |
+| The payment file | 218 | 203 |
+| The limit | 150 | 157 |
+| **Over the limit; the target is 1.2** | 1.45 | **1.30** |
+
+**Wrong guess: S8 gains 25 s.** The tail after the last check fell only from 62 to 57 s. Most lies are found about 10 s earlier, but the night waits for the last one.
+Unlike the model's, these watchers make almost no progress until the executors end, at about 85 s. Checking the accounts' first jobs then takes 20 s, their games up to 34,
+and a moved claim waits behind up to 10 s of a watcher's prefetched leases. All checks take only 55 s. We did not look up whose the last lies were.
+
+What stands in the way of 1.2, which is 188 s, is that last lie. Letting a moved claim overtake a watcher's prefetched leases could gain up to 10 s. It needs a field in the worker's task, and was not built.
+
+Beside 5,000 played disputes, D8 made the validators replay for 9.5 CPU-s in all, and every dispute still ended with a refutation.
+
 ## Games that expired after a lost region
 
 The region is not the cause. In a catastrophe with 8 validators, 5 executors and one liar, a quarter was killed after 20 s. Of the largest batch's 104 disputes, 25 expired.
@@ -106,7 +127,7 @@ At 470154bc the watchers used about 10,600, by the machines' samples, and the ex
 | The interpreter, the profiler and the coder's tables, which each of 2,000 processes needs once | 1 to 3% |
 | Disputes, which execute their jobs again; computed | 6% of the watchers' |
 
-The rest is probably ten processes per core, which evict each other's caches. We changed none of these: the checks end about 40 s before the last window, so only the executors' part delays the night.
+The rest is probably ten processes per core, which evict each other's caches. We changed none of these: none is over a sixteenth of the time.
 
 The permits for memory and leases that were added after release 0.6.0 cost at most a few percent. Cells are CPU seconds of two executors and two watchers in three alternating runs of `bench night`, on a busy machine.
 
