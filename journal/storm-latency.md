@@ -41,16 +41,36 @@ the silent storm's figure; the client's log does not show it.
 | The next header holds back its root | 0 | 20% | 33% | 100% | 100% | 100% |
 
 The 5,000 refutations are 8.5 MB, and arrived at about 450 a second. A fixed limit of the reserved 256 KiB passes 340 a second, and [was rejected](game-bursts.md#ordinary-jobs-beside-a-storm)
-because a larger storm would outlast G. The lane now takes the larger of that and an eighth of its backlog, so any rate passes with a delay of about eight honest blocks.
-Beyond 8,192 transactions it has no limit, because a leader does not see the rest.
+because a larger storm would outlast G. Commit 2cb7d050 gave the lane the larger of that and an eighth of its backlog, so that any rate passes with a delay of about eight honest blocks.
 
-It costs two things. A burst of over 256 KiB waits longer, and the lane then counts as full, which raises the fee of later challenges (B3). And refutations are resent after eight blocks, which used to
-shuffle the three targets of the worker's claims, one time in 30 to three censors. A refutation no longer does that.
+**That failed, and is reverted.** No block of refutations exceeded 590 KB, but 32 blocks at the storm's peak took 11.3 s, exactly as before. The slowest 18 took 6.5 s instead of 6.9.
+Refutations queued for 17 s, the median dispute took 13.7 s instead of 11.5, and some outlasted G and were replayed. A lane that is not drained also raises the fee of later challenges (B3).
+We had taken the size for the cause, but blocks of 300 KB took 0.3 to 0.5 s too. We did not find out why. The leaders' admission of the backlog is one suspect, and
+the second run's blocks also held acknowledgements of results, which the first run's had not.
+
+One part stays. A resent refutation used to shuffle the three targets of its worker's claims, one time in 30 to three censors. It no longer does.
 
 ## Busy workers
 
 Moves leave a worker's jobs 0.1 s after every 0.3 s, and a slice that no job used was lost. With ten workers per core, a slice is 10 ms of CPU time, so a job of 10^6 steps can need several.
 Jobs now save up to 0.5 s, and get it at once. Moves keep three quarters of the time. A worker that always has jobs saves nothing, and behaves as before.
+
+## Result
+
+One run of faa0180e, on machines that were 8% slower. It has all three changes, and others to consensus, connections and uploads, so only the phases tell them apart.
+
+| Seconds: median, p99 | Calm | Played storm | The same at 470154bc |
+|---|--:|--:|--:|
+| Until the job is on the ledger | 0.99, 2.07 | 1.34, 2.44 | 1.31, 3.71 |
+| From the lease to the executor's claim | 0.79, 2.81 | 1.62, 2.80 | Not measured |
+| From the verifier's claim until it is final | 2.76, 3.31 | 3.11, 4.51 | Not measured |
+| Delay over the calm median | 0, 1.79 | 1.94, 3.68 | 1.71, 4.85 |
+
+**The target of 2 s is missed.** The gain is the admission's. Three things stand in the way:
+
+- Without any attack, the p99 is already 1.2 to 1.8 s above the median. Runs of censoring leaders cause that, and probably the one executor in 30 whose first claim reaches only censors and waits eight blocks.
+- A job needs about 20 blocks, and they take 0.31 s on average instead of 0.26, and 0.35 s at the peak. That is 1 to 1.8 s, although validators are over a third idle.
+- Executing takes 0.8 s longer at the median, with ten workers per busy core. We do not know what the saved slices gain.
 
 ## Not built
 

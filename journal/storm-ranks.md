@@ -13,7 +13,7 @@ after 407 s. On slower machines, 87fbdf02 had taken 300 and 565 s. The median wa
 | Taken by the host | 5% | 13% |
 
 A replay took 101 ms. **The limit** is 2,537 replays on 0.68 cores, or 377 s, after 23 s for the challenges and G: 400 s. So the last dispute follows the cores that are left, and
-only the order can move the median. The counters sum to 195,579 replays where 170,000 are needed, but we do not know how many censors they cover. The benchmark now reports that.
+only the order can move the median. The counters sum to 195,579 replays where 170,000 are needed, but they include censors and omit the validators that do not answer. The benchmark now reports how many do: 90 in the next run.
 
 ## The order
 

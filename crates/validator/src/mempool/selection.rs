@@ -35,9 +35,6 @@ const MAX_UNAPPLIED_COUNTS: [(Lane, usize); 4] = [
 
 /// A leader considers only this many entries of the `dispute` lane. A block holds fewer.
 const MAX_DISPUTE_CANDIDATE_COUNT: usize = 8192;
-/// Beyond its reserved space, the `dispute` lane spreads its backlog over this many blocks. A large block
-/// takes longer, and every job's window counts blocks (journal/storm-latency.md).
-const DISPUTE_BACKLOG_BLOCKS: usize = 8;
 
 /// The mempool's part of a block.
 pub(crate) struct Selection {
@@ -99,10 +96,6 @@ impl Mempool {
         let mut watermarks = watermarks.select_transactions(checker, &included_ids)?;
         let mut free_bytes =
             MAX_BLOCK_BYTES - watermarks.iter().map(get_encoded_length).sum::<usize>();
-        let mut max_bytes = [MAX_BLOCK_BYTES; 4];
-        if !is_truncated {
-            max_bytes[Lane::Dispute as usize] = lanes[Lane::Dispute as usize].compute_paced_bytes();
-        }
         for lane_limit_bytes in [LANE_RESERVED_BYTES, MAX_BLOCK_BYTES] {
             for (lane, _) in MAX_UNAPPLIED_COUNTS.into_iter().filter(|row| unapplied_count <= row.1)
             {
@@ -116,8 +109,8 @@ impl Mempool {
                 };
                 let candidates = &mut lanes[lane as usize];
                 candidates.is_space_reserved = lane_limit_bytes == LANE_RESERVED_BYTES;
-                let lane_bytes = lane_limit_bytes.min(max_bytes[lane as usize]);
-                let limit_bytes = free_bytes.min(lane_bytes - candidates.get_selected_bytes());
+                let limit_bytes =
+                    free_bytes.min(lane_limit_bytes - candidates.get_selected_bytes());
                 free_bytes -= candidates.fill_space(checker, limit_bytes, max_cost_us)?;
             }
         }
@@ -163,13 +156,6 @@ struct LaneCandidates<'a> {
 impl LaneCandidates<'_> {
     fn get_selected_bytes(&self) -> usize {
         self.selected.iter().map(|entry| entry.item.size_bytes).sum()
-    }
-
-    /// Returns the space for this block's share of the backlog, and for one more candidate.
-    fn compute_paced_bytes(&self) -> usize {
-        let sizes = self.remaining.iter().map(|entry| entry.item.size_bytes);
-        LANE_RESERVED_BYTES.max(sizes.clone().sum::<usize>() / DISPUTE_BACKLOG_BLOCKS)
-            + sizes.max().unwrap_or(0)
     }
 
     /// Selects the valid candidates that fit in `limit_bytes`, and returns their size. The last may

@@ -46,23 +46,6 @@ fn full_dispute_and_general_lanes_delay_no_claim_or_first_challenge() {
 }
 
 #[test]
-fn the_dispute_lane_spreads_its_backlog_over_eight_blocks() {
-    let chain = TestChain::new();
-    let claims = (0..4).flat_map(|job_index| [(LEASE_HOLDER, job_index), (2, job_index)]);
-    chain.execute_block(
-        claims.map(|(account, job_index)| chain.sign_claim(account, job_index)).collect(),
-    );
-    let claim_bytes = get_encoded_length(&chain.sign_claim(10, 0));
-    let job_bytes = usize::from(ACCOUNT_COUNT - 10) * claim_bytes;
-    let expected_sizes = [LANE_RESERVED_BYTES, job_bytes / 4, 3 * job_bytes / 8, job_bytes / 2];
-    for (job_index, expected) in (0..).zip(expected_sizes) {
-        admit_sybil_claims(&chain, job_index);
-        let actual = sum_bytes(&chain.select_transactions(&[]).transactions);
-        assert!((expected..=expected + claim_bytes).contains(&actual), "{job_index}: {actual}");
-    }
-}
-
-#[test]
 fn lanes_and_validity_follow_the_unexecuted_ancestors() {
     let chain = TestChain::new();
     chain.execute_block(vec![chain.sign_claim(LEASE_HOLDER, 0)]);
