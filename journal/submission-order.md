@@ -16,6 +16,7 @@ not measured apart.
 | Order the 64 KiB chunks by their longest job | Useless: nearly every chunk of 500 heavy-tailed jobs has a long one |
 | Send the longest jobs one per transaction, then the ranges between them | Chosen. It works on every chain |
 
+A job of at most `steps_per_block` never goes first for its length: 400,000 jobs without compute took 25,000 transactions instead of 600.
 With one job in 32, a batch of 40,000 takes about 2,500 transactions instead of 80, and 6% more bytes.
 They are sent and confirmed in groups. The cost is that cancelling an interrupted batch fills more gaps
 with placeholders.
