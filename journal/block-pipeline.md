@@ -86,7 +86,38 @@ Overlapping them would save at most 46 ms of that, and every read would first ha
 
 It would pay with four or more cores and blocks under 200 ms.
 
-### Not changed: the estimates
+### The result, and what stands in the way
 
-Apply became about a sixth cheaper, but the estimates are for scattered rows, which gained least. A block at their limit has about 840 KB. At that size in every block,
-a typical validator would be about a quarter idle (by calculation), so lower estimates would mostly make more validators lag.
+A second cluster, 8% slower, ran faa0180e once. It has the first two changes, the cheaper apply, cheaper idle validators, and a client that sends no tiny job singly. It lacks the other two changes
+and the damped window. The last job was final after 71 s instead of 103, and the file was written after 78 s instead of 120. **The target of 60 s is missed.**
+
+| Blocks in 63 s, with no failed view | Count | Mean KB | Median ms to apply, hash and commit |
+|---|--:|--:|---|
+| Over 980 KB | 65 | 1,029 | 111, 32, 19 |
+| Smaller, and transactions waited | 61 | 687 | 80, 25, 13 |
+| Smaller, and all lanes were drained | 43 | 404 | 47, 14, 5 |
+
+Validators were 42% idle. The leaders' logs show up to 2,800 waiting transactions of the `claim` lane behind blocks of the second row, so **the estimates are now the limit**:
+they allow 400 ms, and such a block takes 120. With every block full, the 126 MB would take 45 s.
+
+| Option | Verdict |
+|---|---|
+| A budget of 240% of the interval | Not built. It gains only under an interval of 250 ms: the production rules allow 640 ms, and a full block is estimated at about 600. It also lengthens an attacker's blocks by half |
+| Lower estimates for all claims | Not built. Apply became only a sixth cheaper, and the estimates are for scattered rows, as in a catastrophe |
+| Estimates for releases and late confirmations that follow the adjacency of their jobs, as those of claims do | The next step. Each is charged 20 to 50 µs per job wherever its rows are. It needs a calibration against the meter |
+
+### On one machine
+
+Four validators, 48 executors and 16 watchers settle 100,000 jobs with the `montecarlo` kernel, alternately, at load averages of about 80.
+
+| | 0.6.0 | 470154bc | faa0180e |
+|---|---|---|---|
+| Submission, s | 10.7, 11.1, 11.9 | 15.1, 14.3, 14.0 | 8.7, 8.6, 10.9 |
+| Until the payment file, s | 18.2, 18.7, 20.3 | 21.8, 20.8, 20.5 | 15.6, 14.7, 19.9 |
+| A validator's CPU time per job, µs | 97 to 112 | 98 to 126 | 79 to 107 |
+| Submitting 20,000 jobs of 4 KB, side by side, s | 24, 25, 24 | 31, 30, 31 | 24, 25 |
+| Their fees | 412,335.27 | 1,004.92 | 1,004.92 |
+
+So the fixes since 0.6.0 cost 30% of a submission's time, and no CPU time beyond the noise. Three of the nine nights were compared with the step counts of another build's kernel,
+and so are unchecked. With 128 executors at load averages of 90 to 137, the remaining changes made no difference beyond the noise: 26.6, 22.5 and 24.7 s, against 20.5, 27.8 and 24.9
+for faa0180e and 21.5, 27.6 and 26.3 for 470154bc. They concern 100 leaders, round trips and thousands of executors, which that network lacks.

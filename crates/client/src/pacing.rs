@@ -267,8 +267,10 @@ mod tests {
                 simulate_lane(7, 1, capacity, lag_blocks, |_| false);
             let min_count = CHUNK_COUNT.div_ceil(capacity as u64);
             assert!(block_count <= min_count * 5 / 4, "{capacity}, {lag_blocks}: {block_count}");
-            // A later receipt would make the client repeat the chunk.
-            assert!(receipt_blocks <= 14, "{capacity}, {lag_blocks}: {receipt_blocks}");
+            assert!(
+                receipt_blocks <= TARGET_RECEIPT_BLOCKS + 3,
+                "{capacity}, {lag_blocks}: {receipt_blocks}"
+            );
         }
     }
 

@@ -19,7 +19,7 @@ pub(crate) const ENVELOPE_BYTES: usize = 160;
 /// up to eight blocks on a wide-area network.
 pub(crate) const MAX_PENDING_CHUNK_COUNT: usize = 128;
 pub(crate) const MIN_PENDING_CHUNK_COUNT: usize = 24;
-/// Fewer chunks are pending while receipts take longer. A chunk that waits for 14 blocks is sent
+/// Fewer chunks are pending while receipts take longer. A chunk that waits for 12 blocks is sent
 /// to more and more validators, each of which then checks it.
 pub(crate) const TARGET_RECEIPT_BLOCKS: u32 = 11;
 /// Jobs are sent at about the rate at which leaders take them. A backlog would be forwarded to
