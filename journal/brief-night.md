@@ -70,4 +70,4 @@ Seven validators of two cores, of which two censor, and 16 workers of two thread
 | An upload of 20.1 GB in 150 files | 432 s, or 44 MiB/s. The client peaked at 348 MiB, and a validator at 156 |
 | `settle` of 2,000 jobs that each read 64 KiB of one of those files | 85 s. Workers fetched only the packs that they read, and peaked at 598 MiB |
 
-Nothing broke. A job of the last row takes 1.3 x 10^8 steps, about one for each byte of the 128 MiB file that it opens.
+Nothing broke. A job of the last row counts 1.3 x 10^8 steps, nearly all for the two chunks that it reads: the manifest and its data.
