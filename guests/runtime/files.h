@@ -99,6 +99,8 @@ extern bool has_payout_file, is_payout_discarded;
 
 /* times.c */
 struct __kernel_timespec;
+/* Whether the current system call has called advance_time(). */
+extern bool has_advanced_time;
 uint64_t read_time(void);
 uint64_t advance_time(void);
 uint64_t read_clock(int clock);

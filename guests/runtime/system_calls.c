@@ -218,6 +218,7 @@ long handle_system_call(long number, const long *arguments) {
     long first = arguments[0], second = arguments[1], third = arguments[2];
     size_t offset = arguments[3];
     struct stat status;
+    has_advanced_time = false;
     switch (number) {
     case __NR_exit:
     case __NR_exit_group: finish_process(first);

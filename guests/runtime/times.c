@@ -10,6 +10,7 @@
 
 /* The time that sleeps and changes of files have taken. */
 static uint64_t waited_us;
+bool has_advanced_time;
 /* Those of the files without a node, and of the root, whose node is created only when the job visits it. */
 static struct file_times shared_times[ABSENT];
 
@@ -19,9 +20,10 @@ uint64_t read_time(void) {
     return START_TIME_US + waited_us + step_count / STEPS_PER_US;
 }
 
-/* Adds a microsecond, about the least that a write takes on Linux, and returns the new time. */
+/* Returns the time of a change. A system call that makes any takes a microsecond, about the least on Linux. */
 uint64_t advance_time(void) {
-    waited_us++;
+    waited_us += !has_advanced_time;
+    has_advanced_time = true;
     return read_time();
 }
 

@@ -400,6 +400,42 @@ fn every_operation_changes_the_same_times_as_under_qemu() {
 
 #[test]
 #[ignore = "needs gcc-riscv64-linux-gnu"]
+fn the_time_of_a_system_call_does_not_grow_with_its_parts() {
+    let source = r#"#define _GNU_SOURCE
+        #include <fcntl.h>
+        #include <stdio.h>
+        #include <sys/sendfile.h>
+        #include <sys/uio.h>
+        #include <time.h>
+        #include <unistd.h>
+        static struct iovec vectors[1024];
+        static char bytes[1 << 18];
+        int main(void) {
+            struct timespec start, end;
+            int source = open("source", O_RDWR | O_CREAT | O_TRUNC, 0644), target = creat("target", 0644);
+            for (int index = 0; index < 1024; index++) vectors[index] = (struct iovec){bytes, 4};
+            pwrite(source, bytes, sizeof bytes, 0);
+            clock_gettime(CLOCK_MONOTONIC, &start);
+            if (CALL < 4096) return 1;
+            clock_gettime(CLOCK_MONOTONIC, &end);
+            printf("%ld", (end.tv_nsec - start.tv_nsec) / 1000);
+        }"#;
+    for call in [
+        "writev(target, vectors, 1024)",
+        "writev(2, vectors, 1024)",
+        "readv(source, vectors, 1024)",
+        "sendfile(target, source, 0, sizeof bytes)",
+        "copy_file_range(source, 0, target, 0, sizeof bytes, 0)",
+    ] {
+        let elf = compile_source("gerdt-cc", "c", &source.replace("CALL", call));
+        let time_us: u32 = get_text(&elf, "", JobFiles::default()).unwrap().parse().unwrap();
+        // The call's steps count too. A microsecond for each part would give at least 64.
+        assert!((1..32).contains(&time_us), "{call} took {time_us} us");
+    }
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
 fn a_poll_that_never_returns_on_linux_fails_the_job() {
     let source = "#include <poll.h>\nint main(void) { return poll(0, 0, -1); }";
     assert!(get_text(&compile_source("gerdt-cc", "c", source), "", JobFiles::default()).is_err());
