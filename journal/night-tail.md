@@ -103,6 +103,9 @@ One run each of the brief's night. The second cluster's workers are 8% slower, a
 Unlike the model's, these watchers make almost no progress until the executors end, at about 85 s. Checking the accounts' first jobs then takes 20 s, their games up to 34,
 and a moved claim waits behind up to 10 s of a watcher's prefetched leases. All checks take only 55 s. We did not look up whose the last lies were.
 
+The claims now move at the verifier's challenge already, which takes the game out of that series: 3 s at the median, and 10 at p99. **That is a calculation.** The virtual night ends in the same blocks
+with it, probably because its first games end while the watchers still wait for cores. A false challenge only reorders checks, and costs its verifier a key.
+
 What stands in the way of 1.2, which is 188 s, is that last lie. Letting a moved claim overtake a watcher's prefetched leases could gain up to 10 s. It needs a field in the worker's task, and was not built.
 
 Beside 5,000 played disputes, D8 made the validators replay for 9.5 CPU-s in all, and every dispute still ended with a refutation.

@@ -205,6 +205,7 @@ impl Ledger<'_> {
                     && !is_planted!(RivalHasNoWindow)
                 {
                     self.open_window(&mut job, StageEvent::VerifierChallenged);
+                    self.suspect_executor(&job);
                 }
             }
         }

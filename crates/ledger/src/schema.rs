@@ -83,7 +83,7 @@ define_tables! {
     EndingBatches = 115: BatchNumber => ();
     /// By untrusted account, the jobs that it has executed and that wait for a verifier's lease (S8).
     UncheckedClaims = 116: ((AccountId, BatchNumber), PageIndex) => JobBitmap;
-    /// The convicted accounts whose rows of that table are not all moved yet (S8).
+    /// The convicted or challenged accounts whose rows of that table are not all moved yet (S8).
     ConvictedAccounts = 118: AccountId => ();
     /// The excluded executors that are not suspended or draining (L5).
     ExcludedWorkers = 99: (WorkerGroup, WorkerId) => ();

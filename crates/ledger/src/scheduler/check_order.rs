@@ -3,6 +3,7 @@
 //! A lie that is found last adds its game and a new window to the batch's time (journal/night-tail.md).
 
 use super::reputation::ReputationId;
+use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};
 use crate::schema::{ConvictedAccounts, UncheckedClaims};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,7 +21,7 @@ pub enum CheckOrder {
     UntrustedWithoutIndex,
     /// The job is in [`UncheckedClaims`] while it waits for a verifier's lease.
     Untrusted,
-    /// The account is not trusted, and has lost a bond.
+    /// The account is not trusted, and has lost a bond or been challenged by a verifier.
     Convicted,
 }
 
@@ -57,6 +58,16 @@ impl Ledger<'_> {
     pub fn record_conviction(&mut self, account: AccountId) {
         if self.version.checks_convicted_accounts_first() {
             self.put_row::<ConvictedAccounts>(&account, &());
+        }
+    }
+
+    /// Applies a verifier's challenge of `job` like a conviction of its executor, if that defends it.
+    /// The order decides no outcome, so it need not wait for the game.
+    pub fn suspect_executor(&mut self, job: &JobEntry) {
+        if let Some(lease) =
+            job.record.lease.filter(|_| job.record.defender == job.state.executor_claim)
+        {
+            self.record_conviction(lease.account);
         }
     }
 

@@ -185,7 +185,7 @@ fn an_early_replay_costs_its_loser_as_much_as_one_after_g() {
 }
 
 #[test]
-fn a_conviction_moves_the_accounts_claims_to_the_front_of_the_verifiers_queue() {
+fn a_verifiers_challenge_moves_the_accounts_claims_to_the_front_of_the_verifiers_queue() {
     let claim_count = CONVICTED_CLAIM_BUDGET as u32 + 10;
     for (version, expected) in [(7, [CONVICTED_CLAIM_BUDGET as u32, claim_count + 1]), (6, [0, 0])]
     {
@@ -215,16 +215,17 @@ fn a_conviction_moves_the_accounts_claims_to_the_front_of_the_verifiers_queue() 
         chain.advance_blocks(1);
         let claim = create_claim(JobId { batch: 1, index: 4 }, &chain.create_trace(&truth));
         chain.apply_action(WATCHER, claim);
-        chain.play_round(&[
-            Player { account: liar, history: lie.clone() },
-            Player { account: WATCHER, history: truth.clone() },
-        ]);
+        chain.advance_blocks(1);
 
         let count_first_lies = |chain: &TestChain| {
             let ids = chain.list_queued_jobs(&(Pool::Watchers(WATCHER), SUBMITTER)).into_iter();
             ids.filter(|id| id.batch == 1).take_while(|id| id.index >= 4).count() as u32
         };
         let first_count = count_first_lies(&chain);
+        chain.play_round(&[
+            Player { account: liar, history: lie.clone() },
+            Player { account: WATCHER, history: truth.clone() },
+        ]);
         claim_leases(&mut chain, liar, other_key, &lie);
         chain.advance_blocks(1);
         assert_eq!([first_count, count_first_lies(&chain)], expected);
