@@ -60,7 +60,7 @@ impl<'a> Key<'a> {
         self.books.list_transfers(attempt).next().is_some()
     }
 
-    fn has_standing_run(&self, attempt: &Attempt) -> bool {
+    pub fn has_standing_run(&self, attempt: &Attempt) -> bool {
         let mut transfers = self.books.list_transfers(attempt);
         transfers.any(|transfer| self.books.runs[transfer.run].state != RunState::Cancelled)
     }
@@ -143,9 +143,18 @@ impl<'a> Key<'a> {
 
     /// Returns whether a newer correction decides, or will once it has a result.
     pub fn is_superseded(&self, attempt: &Attempt) -> Truth {
+        self.is_superseded_by(attempt, |_| true)
+    }
+
+    /// Like [`Self::is_superseded`], for the corrections for which `is_selected` holds.
+    pub fn is_superseded_by(
+        &self,
+        attempt: &Attempt,
+        is_selected: impl Fn(&Attempt) -> bool,
+    ) -> Truth {
         let version = self.get_version(attempt);
         let newer = self.attempts.iter().filter(|other| self.get_version(other) > version);
-        let truths = newer.map(|other| {
+        let truths = newer.filter(|other| is_selected(other)).map(|other| {
             self.replaces_beneficiary(other, attempt.job.beneficiary).min(
                 match self.is_result(other) {
                     Truth::Yes => Truth::Yes,

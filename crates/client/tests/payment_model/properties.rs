@@ -57,13 +57,20 @@ impl std::fmt::Display for Attempt {
 }
 
 impl Key<'_> {
-    /// Returns whether a newer version has a result for the beneficiary of `attempt`.
-    fn has_own_correction(&self, attempt: &Attempt) -> bool {
-        self.attempts.iter().any(|row| {
-            row.job.beneficiary == attempt.job.beneficiary
-                && self.get_version(row) > self.get_version(attempt)
-                && self.is_result(row) == Truth::Yes
-        })
+    /// An added beneficiary stays owed until a correction names it, and a released duplicate once a run has paid it.
+    fn check_superseded(&self, attempt: &Attempt) -> Verdict {
+        let is_own = |row: &Attempt| row.job.beneficiary == attempt.job.beneficiary;
+        let is_duplicate = attempt.is_released_as_duplicate != Truth::No;
+        let mut copies = self.list_peers(attempt).filter(|row| is_own(row)).chain([attempt]);
+        let may_be_added = copies.any(|row| self.is_paid_beside_other(row));
+        require!(
+            self.is_superseded_by(attempt, |row| is_own(row) || !may_be_added) != Truth::Yes
+                || (is_duplicate && self.has_standing_run(attempt)),
+            Overpayment,
+            "no run pays a superseded job",
+            "{attempt} is paid"
+        );
+        Ok(())
     }
 
     fn check_questions(&self, attempt: &Attempt) -> Verdict {
@@ -96,7 +103,7 @@ impl Key<'_> {
                     && is_answered
                     && (self.get_version(own) >= self.get_version(other).min(version)
                         || self.is_paid_beside_other(own)
-                        || (self.has_transfer(own)
+                        || (self.has_standing_run(own)
                             && self.is_added_before(other.job.beneficiary, other)))
             });
             require!(
@@ -269,19 +276,7 @@ impl Books {
                 "no run pays an aborted batch without a release",
                 "{attempt} is paid"
             );
-            require!(
-                key.is_superseded(attempt) != Truth::Yes
-                    || attempt.is_released_as_duplicate != Truth::No
-                    || key.is_paid_beside_other(attempt)
-                    || key.list_peers(attempt).any(|peer| {
-                        peer.job.beneficiary == attempt.job.beneficiary
-                            && key.is_paid_beside_other(peer)
-                            && !key.has_own_correction(attempt)
-                    }),
-                Overpayment,
-                "no run pays a superseded job",
-                "{attempt} is paid {amount}"
-            );
+            key.check_superseded(attempt)?;
             let total = Amount(key.sum_instructed(attempt.job.beneficiary)) + amount;
             let owed = Amount(key.compute_max_owed(attempt));
             require!(
