@@ -36,6 +36,20 @@ With the rules below, it found them in the unfixed code in 51 violations on seed
 | A payment that has inherited its policy is checked against every batch that a declaration has ever connected | Today's event would drop a right payment after a `payment declare`, and overpay the policy |
 | The statement keeps a short hash of each job, and reads the few that it needs again | A second pass doubles its time and its bundle |
 
+## What the search for sharing payers costs a nightly export
+
+The distinct queries of the newest night's export, on mock validators, with one run in each earlier night. Cross-checks vary the counts of a cut job, so those are the range of three runs.
+
+| Payers of one policy id | Limit | Earlier nights | Before f2484c8b | After |
+|---|---|--:|--:|--:|
+| One, or two unrelated ones | Has room | 4 and 40 | 16 | 16 |
+| One, or two in each batch | Cuts a job | 4 | 25 to 27 | 24 to 27 |
+| The same | Cuts a job | 40 | 29 to 30 | 29 to 30 |
+
+No export scanned the jobs of an earlier batch, which `an_export_with_policies_scans_the_jobs_of_no_earlier_batch` checks. In both versions the queries grow longer with the period's paying batches:
+from 235 to 295 ranges if the limit has room. A search of all batches needs two unrelated payers with one id and an exhausted limit, and also a late booking, a lowered limit,
+or a newer batch in which the other payer has another limit. That case is not measured, and stays: skipping the search would hide a debt or a raised limit.
+
 ## Wrong guesses
 
 - A correction that repeats a limit seemed to set it. Correcting another job from the old file would then hide a raise. It sets one only if it changes its own job's limit.

@@ -1,7 +1,7 @@
 //! The reads that the cache saves, and the states that it must not reuse.
 
-use crate::{exchange::*, mock::*, settle::*};
-use gerdt_client::Client;
+use crate::{balances::add_policy, exchange::*, mock::*, settle::*};
+use gerdt_client::{BatchRequest, Client};
 use gerdt_settlement::{SettleEvent, SettleOutcome, SettleRequest, SubmissionEvent, settle_batch};
 use gerdt_types::{api::Query, tables::*, *};
 use parking_lot::Mutex;
@@ -123,4 +123,45 @@ async fn a_large_range_is_requested_once() {
     fetch_balance(&cached).await;
     let is_balance_query = |query: &&Query| query.ranges[0].start[0] == Accounts::ID;
     assert!(!log.lock().iter().find(is_balance_query).unwrap().ranges.contains(&range));
+}
+
+/// Returns a night whose job 0 pays nothing, and whose other jobs each pay 5 under `P-1`, from one of `payers`.
+fn create_insured_night(index: u8, payers: &[u8], limit: u64) -> BatchRequest {
+    let (name, payouts) = (format!("night-{index}"), vec![5; payers.len() + 1]);
+    let night = create_night(&name, index, &payouts, create_event(&name));
+    let mut night = add_policy(night, "2027", limit);
+    (night.jobs[0].limit, night.jobs[0].policy) = (Amount::ZERO, None);
+    for (job, payer) in night.jobs[1..].iter_mut().zip(payers) {
+        (job.payer, job.beneficiary) = (Some(format!("payer-{payer}")), format!("farm-{payer}"));
+    }
+    night
+}
+
+#[tokio::test]
+async fn an_export_with_policies_scans_the_jobs_of_no_earlier_batch() {
+    const NIGHT_COUNT: u8 = 4;
+    // The payers of successive nights, what is left of the limit, and the total of the last night.
+    let cases: [(&[&[u8]], u64, u64); _] =
+        [(&[&[0]], 50, 5), (&[&[0]], 3, 3), (&[&[0, 1]], 3, 3), (&[&[0], &[1]], 50, 5)];
+    for (payers, remaining_limit, expected) in cases {
+        let exchange = Exchange::start(create_slow_genesis()).await;
+        let get_payers = |index| payers[usize::from(index) % payers.len()];
+        for index in 0..NIGHT_COUNT {
+            let night = create_insured_night(index, get_payers(index), 1000 + u64::from(index));
+            exchange.settle_batch(&night).await.unwrap();
+            assert!(exchange.is_export_complete(&night.name, "run").await);
+        }
+        let limit = u64::from(NIGHT_COUNT) * 5 * payers[0].len() as u64 + remaining_limit;
+        let night = create_insured_night(NIGHT_COUNT, get_payers(NIGHT_COUNT), limit);
+        let number = exchange.settle_batch(&night).await.unwrap();
+        let log = record_queries(&exchange.network, u32::MAX);
+        let summary = exchange.export_run(&exchange.create_export(&night.name, "run")).await;
+        assert_eq!(summary.unwrap().total, Amount(expected).to_string());
+        let ranges = Vec::from_iter(log.lock().iter().flat_map(|query| query.ranges.clone()));
+        let scanned = Vec::from_iter((0..=number).filter(|&batch| {
+            let key = JobSpecs::encode_key(&JobId { batch, index: 0 });
+            ranges.iter().any(|range| range.contains(&key))
+        }));
+        assert_eq!(scanned, [number], "{payers:?}");
+    }
 }
