@@ -101,9 +101,19 @@ On the code of 470154bc, with all but the second row, seeds 1,000,000 to 1,000,4
 | The same cause hid a sharing payer's newer limit, which no tester had reported | 4 | 1000061 |
 
 The first seed of each rule was shrunk and read. The rules about added beneficiaries found nothing.
-Seeds 1,000,420 to 1,002,999 then showed [an open bug](bugs/redeclared-retry-splits-policy.md), and two older rules that contradicted the guide in three seeds:
+Seeds 1,000,420 to 1,002,999 then showed [a further bug](bugs/redeclared-retry-splits-policy.md), and two older rules that contradicted the guide in three seeds:
 they forbade paying an added beneficiary through a retry of its batch (1002833), and asked about the paid first one after a correction of the added one (1001043).
 The author of the new rules had read the code, and also wrote the fixes. Still `Maybe` are the payers that a confirmation joins, and the limit of a held or aborted row whose batch has a run.
+
+A model that had written neither rule compared both repairs with the guide. It allows both histories, but the rules excused more than that:
+
+| Excuse | Now, from the guide |
+|---|---|
+| A retry of an added beneficiary was payable until its own correction had a result, and the released job itself always | A correction that names the beneficiary supersedes both, also while it is unsettled |
+| A released duplicate was never superseded | It is, until a run has paid it |
+| A cancelled run made the first beneficiary a paid one | Only a run that stands does |
+
+The rule about superseded jobs still takes either of two beneficiaries of a version for the added one if it has a release.
 
 ## What it found in drafts of the fixes
 

@@ -1,6 +1,8 @@
 //! The proven rows from which the payments of one batch follow.
 
-use crate::{BankState, JobFacts, JobOutcome, PaymentError, PaymentLocator, PolicyPayer};
+use crate::{
+    BankState, JobFacts, JobOutcome, PaidPolicy, PaymentError, PaymentLocator, PolicyPayer,
+};
 use gerdt_types::{
     AccountDigests, Amount, BankReply, BatchEvent, BatchNumber, ChainId, Height, PaidKey,
     PaymentDecision, PaymentEntry, PaymentRun, PaymentSequence, PublicKey, RunPayment,
@@ -40,6 +42,10 @@ pub struct BatchHistory {
     pub usual_execution_count: u8,
     /// Each declaration that differs from the previous one, oldest first.
     pub declaration_log: Vec<(PaymentSequence, BatchEvent)>,
+    /// Some batch has declared the name of its event or a batch of that, and has replaced that declaration.
+    pub has_former_declarer: bool,
+    /// By index, the policy of each [`crate::InheritingJob`] that can have inherited several.
+    pub paid_policies: HashMap<u32, PaidPolicy>,
     /// The latest of `decision_log`, for the jobs from each index up to the next one.
     decisions: BTreeMap<u32, JobDecision>,
     /// Oldest first, each with its ascending, disjoint ranges of indexes.
@@ -99,7 +105,7 @@ pub struct EventHistory {
     pub first_payers: HashMap<PaidKey, BatchNumber>,
     /// By their content keys, the batches that have paid one, and have not declared this event distinct.
     pub content_payers: HashMap<PaidKey, Vec<BatchNumber>>,
-    /// The ids of those batches, and of the ones in `policy_payers`.
+    /// The ids of those batches, of the ones in `policy_payers`, and of each [`PaidPolicy::source_batch`].
     pub payer_names: HashMap<BatchNumber, String>,
     /// The first payers whose event has no name, and that are newer than this event's first batch.
     pub unnamed_payers: BTreeSet<BatchNumber>,

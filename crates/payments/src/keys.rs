@@ -1,8 +1,8 @@
 //! The attempts at one key, and the facts that the log gives each. `balance` and `questions` judge them.
 
 use crate::{
-    BankState, BankStatus, BatchHistory, EventHistory, JobFacts, JobOutcome, PaymentLocator,
-    RecordedRun, RunState,
+    BankState, BankStatus, BatchHistory, EventHistory, JobFacts, JobOutcome, PaidPolicy,
+    PaymentLocator, RecordedRun, RunState,
     event::{find_past_event, list_corrections, list_past_corrections},
     history::JobDecision,
     list_lineage,
@@ -37,6 +37,8 @@ pub(crate) struct Attempt<'a> {
     pub lacks_answer: bool,
     /// The key and the aggregate limit of its own row, or else those that it inherits.
     pub policy: Option<(PaidKey, Amount)>,
+    /// If present, it inherits only this policy.
+    pub paid_policy: Option<&'a PaidPolicy>,
     /// What is left of that limit, while a run is planned.
     pub remaining_limit: Option<Amount>,
     /// Oldest first.
@@ -232,7 +234,7 @@ impl<'a> Key<'a> {
         attempt.expect("a key has each job with its id")
     }
 
-    fn add_attempt(&mut self, number: BatchNumber, batch: &BatchHistory, job: &'a JobFacts) {
+    fn add_attempt(&mut self, number: BatchNumber, batch: &'a BatchHistory, job: &'a JobFacts) {
         let (decision, beneficiary) = (batch.get_decision(job), &job.beneficiary);
         let payee = self.attempts.iter().position(|Attempt { job: other, .. }| {
             other.beneficiary == *beneficiary
@@ -251,6 +253,7 @@ impl<'a> Key<'a> {
             reverted_batch: None,
             lacks_answer: false,
             policy: job.policy,
+            paid_policy: batch.paid_policies.get(&job.index),
             remaining_limit: None,
             instructions: Vec::new(),
         });
@@ -299,9 +302,10 @@ impl<'a> Key<'a> {
             self.attempts[position].version = corrections.iter().copied().find(has_key);
         }
         for position in 0..self.attempts.len() {
-            let Attempt { batch, version, job, .. } = self.attempts[position];
+            let Attempt { batch, version, job, paid_policy, .. } = self.attempts[position];
+            let paid_policy = paid_policy.map(|row| row.policy);
             let sources = self.attempts.iter().filter(|row| {
-                row.job.policy.is_some()
+                row.job.policy.is_some_and(|own| paid_policy.is_none_or(|paid| paid.0 == own.0))
                     && row.version <= version
                     && row.batch <= lineages[&batch].1
             });
@@ -311,7 +315,8 @@ impl<'a> Key<'a> {
                 let stands = !row.is_withdrawn() && (is_named || !row.is_declined());
                 (stands, row.version, row.is_paid(), Reverse(row.batch))
             });
-            self.attempts[position].policy = job.policy.or(source.and_then(|row| row.job.policy));
+            self.attempts[position].policy =
+                job.policy.or(source.and_then(|row| row.job.policy)).or(paid_policy);
         }
     }
 

@@ -16,6 +16,7 @@ mod iban;
 mod job;
 mod keys;
 mod limit_excesses;
+mod paid_policies;
 mod pain001;
 mod policy;
 mod policy_statement;
@@ -45,6 +46,7 @@ pub use history::{BatchHistory, EventHistory, JobDecision, RecordedRun, SHARED_L
 pub use iban::{Iban, IbanError};
 pub use job::{JobFacts, JobOutcome, derive_policy_key, get_uncapped_payout};
 pub use limit_excesses::{LimitUse, PaymentLocator, compute_limit_excesses};
+pub use paid_policies::{InheritingJob, PaidPolicy};
 pub use policy_statement::{
     InstructedPayment, LimitUsage, PolicyJob, PolicyStatement, PolicyTotals,
 };

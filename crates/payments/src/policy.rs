@@ -25,7 +25,7 @@ impl EventHistory {
                     || attempt.compute_unpaid() > Amount::ZERO
             })
         });
-        keys.flat_map(|key| key.attempts).filter_map(|row| Some(row.job.policy?.0)).collect()
+        keys.flat_map(|key| key.attempts).filter_map(|row| Some(row.policy?.0)).collect()
     }
 
     /// Returns the keys of the policies whose limits leave a part of the batch's payouts unpaid.

@@ -128,7 +128,8 @@ impl Key<'_> {
     fn find_changed_policy(&self, attempt: &Attempt) -> Option<BatchNumber> {
         let (_, payer) = self.find_other_policy(attempt).filter(|row| row.0 == Amount::ZERO)?;
         let mut sources = std::iter::once(payer).chain(&self.attempts);
-        Some(sources.find(|row| row.job.policy == payer.policy).unwrap_or(payer).batch)
+        let source = sources.find(|row| row.job.policy == payer.policy).map(|row| row.batch);
+        Some(source.or(payer.paid_policy.map(|row| row.source_batch)).unwrap_or(payer.batch))
     }
 
     /// Two paid events have joined, so no correction can have the policy of every payment.

@@ -214,9 +214,10 @@ impl Client {
     ) -> Result<EventBatches, BatchError> {
         let original = match *event {
             BatchEvent::Named(ref name) => {
-                let (has_declarer, declarers) = reader.read_declarers(event).await?;
+                let (has_former_declarer, declarers) = reader.read_declarers(event).await?;
                 if declarers.is_empty()
-                    && (has_declarer || self.is_migrated_former_name(reader.owner, name).await?)
+                    && (has_former_declarer
+                        || self.is_migrated_former_name(reader.owner, name).await?)
                 {
                     return Err(PaymentError::FormerEventName(name.clone()).into());
                 }

@@ -81,6 +81,7 @@ impl<'a, S: RowSource> LogReader<'a, S> {
             }
             _ => self.add_payers(&mut history).await?,
         }
+        self.add_paid_policies(&mut history).await?;
         let mut keys = history.list_policy_keys();
         keys.retain(|key| !history.policy_totals.contains_key(key));
         history.policy_totals.extend(self.read_policy_totals(keys).await?);
@@ -93,6 +94,7 @@ impl<'a, S: RowSource> LogReader<'a, S> {
     pub async fn read_event(&mut self, number: BatchNumber) -> Result<EventBatches, S::Error> {
         let (mut batches, mut targets) = (EventBatches::new(), BTreeSet::new());
         let mut pending = vec![(number, self.read_entries(number).await?)];
+        let mut has_former_declarer = false;
         while let Some((number, batch)) = pending.pop() {
             let events = Vec::from_iter(
                 batch.declaration.clone().into_iter().chain([BatchEvent::RetryOf(number)]),
@@ -102,7 +104,9 @@ impl<'a, S: RowSource> LogReader<'a, S> {
                 if !targets.insert(event.compute_target()) {
                     continue;
                 }
-                pending.extend(self.read_declarers(&event).await?.1);
+                let (is_replaced, declarers) = self.read_declarers(&event).await?;
+                has_former_declarer |= is_replaced;
+                pending.extend(declarers);
                 if let Some(original) =
                     event.get_original().filter(|row| !batches.contains_key(row))
                 {
@@ -110,27 +114,30 @@ impl<'a, S: RowSource> LogReader<'a, S> {
                 }
             }
         }
+        batches.values_mut().for_each(|batch| batch.has_former_declarer = has_former_declarer);
         Ok(batches)
     }
 
-    /// Returns whether a batch has ever declared the target of `event`, and those that still do.
+    /// Returns whether a batch has replaced a declaration of the target of `event`, and the batches that have one.
     pub(super) async fn read_declarers(
         &mut self,
         event: &BatchEvent,
     ) -> Result<(bool, Vec<(BatchNumber, BatchHistory)>), S::Error> {
-        let (target, mut has_declarer, mut declarers) = (event.compute_target(), false, Vec::new());
+        let (target, mut has_former_declarer, mut declarers) =
+            (event.compute_target(), false, Vec::new());
         let has_target = |event: &BatchEvent| event.compute_target() == target;
         for ((_, _, number), ()) in
             self.source.scan_rows::<DeclaredBatches>(&(self.owner, target)).await?.value
         {
             let batch = self.read_entries(number).await?;
-            // The row may be newer than `sequence`.
-            has_declarer |= batch.declaration.is_some();
-            if batch.declaration.as_ref().is_some_and(has_target) {
-                declarers.push((number, batch));
+            match batch.declaration.as_ref().map(has_target) {
+                Some(true) => declarers.push((number, batch)),
+                Some(false) => has_former_declarer = true,
+                // The row is newer than `sequence`.
+                None => {}
             }
         }
-        Ok((has_declarer, declarers))
+        Ok((has_former_declarer, declarers))
     }
 
     /// Returns the history of batch `number`, without its jobs and payments.

@@ -204,6 +204,7 @@ impl<S: RowSource> LogReader<'_, S> {
         let batches = self.read_event(number).await?;
         let mut history = self.read_batches(number, batches, create_job_facts(&jobs)).await?;
         self.mark_migrated_runs(&mut history).await?;
+        self.add_paid_policies(&mut history).await?;
         Ok(history)
     }
 }

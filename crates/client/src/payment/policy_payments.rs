@@ -3,11 +3,12 @@
 
 use super::{LogReader, RowSource, RunLocation, create_job_facts};
 use gerdt_payments::{
-    BankStatus, EventBatches, EventHistory, PolicyPayment, PolicyRows, derive_policy_key,
+    BankStatus, EventBatches, EventHistory, InheritingJob, JobFacts, PolicyPayment, PolicyRows,
+    derive_policy_key,
 };
 use gerdt_types::{
     Amount, BatchEvent, BatchNumber, JobId, MAX_CHUNK_PAYMENT_COUNT, PaidKey, normalize_id,
-    tables::{DeclaredBatches, JobSpecs, RunPayments},
+    tables::{Batches, DeclaredBatches, JobSpecs, RunPayments},
 };
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -85,11 +86,62 @@ impl<S: RowSource> LogReader<'_, S> {
             let number = ids[0].batch;
             let jobs = create_job_facts(&self.read_jobs(number).await?);
             let batches = self.read_event(number).await?;
-            let history = self.read_batches(number, batches, jobs).await?;
+            let mut history = self.read_batches(number, batches, jobs).await?;
+            self.add_paid_policies(&mut history).await?;
             limits
                 .extend(history.list_policies(ids.iter().map(|id| id.index)).into_iter().flatten());
         }
         Ok(limits)
+    }
+
+    /// Looks up in the index under which policy each job was paid that can have inherited several.
+    pub(super) async fn add_paid_policies(
+        &mut self,
+        history: &mut EventHistory,
+    ) -> Result<(), S::Error> {
+        let mut jobs = history.list_inheriting_jobs();
+        if !jobs.is_empty() && history.has_replaced_declaration() {
+            self.add_former_sources(history, &mut jobs).await?;
+        }
+        jobs.retain(|job| job.list_policy_keys().len() > 1);
+        if jobs.is_empty() {
+            return Ok(());
+        }
+        let keys = Vec::from_iter(jobs.iter().flat_map(InheritingJob::list_policy_keys));
+        let rows = self.read_policy_payments(keys).await?.into_iter();
+        let rows = rows.map(|((batch, run), (key, position, _))| ((batch, run, position), key));
+        let indexed_keys = HashMap::from_iter(rows);
+        for job in jobs {
+            let batch = history.batches.get_mut(&job.id.batch).expect("the job is of the event");
+            let policy = job.find_paid_policy(&indexed_keys);
+            batch.paid_policies.extend(policy.map(|policy| (job.id.index, policy)));
+        }
+        Ok(())
+    }
+
+    /// Adds to `jobs` the rows of the batches that only replaced declarations connect with their event.
+    async fn add_former_sources(
+        &mut self,
+        history: &mut EventHistory,
+        jobs: &mut [InheritingJob],
+    ) -> Result<(), S::Error> {
+        let mut numbers = self.list_related_batches(history.number).await?;
+        numbers.retain(|number| !history.batches.contains_key(number));
+        let mut positions = HashMap::<_, Vec<_>>::new();
+        for (position, job) in jobs.iter().enumerate() {
+            positions.entry(job.normalized_id.clone()).or_default().push(position);
+        }
+        for number in numbers {
+            let batch = self.source.get_required_row::<Batches>(&number).await?;
+            history.payer_names.insert(number, batch.spec.name);
+            for (id, spec) in self.source.scan_rows::<JobSpecs>(&number).await?.value {
+                let source = JobFacts::new(id.index, &spec, None);
+                for &position in positions.get(&*source.normalized_id).into_iter().flatten() {
+                    jobs[position].add_source(number, &source);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Checks the totals of the policies whose limits cut a job of `history`, and adds their other batches' payments.

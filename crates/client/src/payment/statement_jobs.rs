@@ -60,8 +60,9 @@ impl StatementJobs {
                 && let batches = reader.read_event(number).await?
                 && batches.len() > 1
             {
-                let history =
+                let mut history =
                     reader.read_batches(number, batches, jobs.values().cloned().collect()).await?;
+                reader.add_paid_policies(&mut history).await?;
                 let policies = history.list_policies(jobs.keys().copied()).into_iter().flatten();
                 keys.extend(policies.map(|policy| policy.0));
             }

@@ -840,19 +840,84 @@ async fn an_empty_cell_inherits_no_limit_through_a_later_declaration() {
     assert!(exchange.is_export_complete("fix", "run").await);
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue redeclared-retry-splits-policy")]
-async fn a_declaration_does_not_hide_the_policy_that_a_payment_has_inherited() {
-    let exchange = start_night(add_policy(create_flood(&[("acme", 50)]), "2027", 90)).await;
-    let correction = create_batch("fix", &[("acme", 50)], create_correction("night"));
+/// The ways in which batch `again` stops inheriting the policy of batch `fix`.
+#[derive(Clone, Copy)]
+enum InheritanceChange {
+    RetryOfOriginal,
+    AbortedSource,
+    RetryOfOtherEvent,
+}
+
+/// Pays 90 of a payout of 120 through `again` in the period 2028. After `change`, its event gives it 2027.
+async fn start_changed_inheritance(change: InheritanceChange) -> Exchange {
+    let jobs = &[("acme", 120)];
+    let exchange = start_night(add_policy(create_flood(jobs), "2027", 90)).await;
+    let correction = create_batch("fix", jobs, create_correction("night"));
     exchange.settle_batch(&add_policy(correction, "2028", 90)).await.unwrap();
-    exchange.settle_retry("again", &[("acme", 50)], "fix").await;
+    exchange.settle_retry("again", jobs, "fix").await;
+    assert_eq!(exchange.export_amounts("again", "run").await, [90]);
+    match change {
+        InheritanceChange::RetryOfOriginal => {
+            exchange.declare_event(2, create_retry("night"), &[]).await.unwrap();
+        }
+        InheritanceChange::AbortedSource => exchange.abort_batch(1).await,
+        InheritanceChange::RetryOfOtherEvent => {
+            let storm = create_batch("storm", jobs, create_event("storm"));
+            exchange.settle_batch(&add_policy(storm, "2027", 90)).await.unwrap();
+            exchange.declare_event(2, create_retry("storm"), &["night", "fix"]).await.unwrap();
+        }
+    }
+    exchange
+}
+
+async fn assert_payment_keeps_policy(change: InheritanceChange, original: &str) {
+    let exchange = start_changed_inheritance(change).await;
+    assert_eq!(exchange.export_amounts("again", "rest").await, [0; 0]);
+    let create_higher = |name| create_batch(name, &[("acme", 150)], create_correction(original));
+    exchange.settle_batch(&add_policy(create_higher("higher"), "2027", 90)).await.unwrap();
+    exchange.assert_stops("higher", "batch \"fix\" has a row for").await;
+    exchange.assert_stops("higher", CHANGED_POLICY_QUESTION).await;
+    exchange.settle_batch(&add_policy(create_higher("answer"), "2028", 130)).await.unwrap();
+    assert_eq!(exchange.export_amounts("answer", "run").await, [40]);
+}
+
+const CHANGED_POLICY_QUESTION: &str = "was paid under another policy or period";
+
+#[tokio::test]
+async fn a_declaration_does_not_hide_the_policy_that_a_payment_has_inherited() {
+    assert_payment_keeps_policy(InheritanceChange::RetryOfOriginal, "night").await;
+}
+
+#[tokio::test]
+async fn an_abort_does_not_hide_the_policy_that_a_payment_has_inherited() {
+    assert_payment_keeps_policy(InheritanceChange::AbortedSource, "night").await;
+}
+
+#[tokio::test]
+async fn a_payment_keeps_its_inherited_policy_in_another_event() {
+    assert_payment_keeps_policy(InheritanceChange::RetryOfOtherEvent, "storm").await;
+}
+
+#[tokio::test]
+async fn a_payment_keeps_the_policy_of_a_batch_that_has_left_its_event() {
+    let exchange = start_night(add_policy(create_flood(&[("acme", 50)]), "2028", 90)).await;
+    let again = create_batch("again", &[("acme", 50)], create_event("flood"));
+    exchange.settle_batch(&again).await.unwrap();
     assert_eq!(exchange.export_amounts("again", "run").await, [50]);
-    exchange.declare_event(2, create_retry("night"), &[]).await.unwrap();
-    let correction = create_batch("higher", &[("acme", 120)], create_correction("night"));
+    exchange.declare_event(0, create_event("storm"), &["again"]).await.unwrap();
+    let correction = create_batch("higher", &[("acme", 120)], create_correction("again"));
     exchange.settle_batch(&add_policy(correction, "2027", 90)).await.unwrap();
-    let is_stopped = exchange.export_rows("higher", "run").await.is_err();
-    assert!(is_stopped, "known issue redeclared-retry-splits-policy");
+    exchange.assert_stops("higher", CHANGED_POLICY_QUESTION).await;
+}
+
+#[tokio::test]
+async fn a_returned_payment_frees_its_job_for_another_policy() {
+    let exchange = start_changed_inheritance(InheritanceChange::RetryOfOriginal).await;
+    let ids = exchange.export_payment_ids("again", "run").await;
+    exchange.import_status(&ids[0], "returned", 2).await;
+    let correction = create_batch("higher", &[("acme", 150)], create_correction("night"));
+    exchange.settle_batch(&add_policy(correction, "2027", 90)).await.unwrap();
+    assert_eq!(exchange.export_amounts("higher", "run").await, [90]);
 }
 
 const INHERITED_LIMIT_QUESTION: &str = "inherits only through a later declaration";
