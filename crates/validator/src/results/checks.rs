@@ -9,7 +9,8 @@ use futures::TryStreamExt;
 use gerdt_client::DownloadError;
 use gerdt_store::Snapshot;
 use gerdt_types::storage::{
-    EncodingNumber, GROUP_SIZE, ResultEncoding, ShardCommitment, get_group_bit, list_group_members,
+    EncodingNumber, EncodingSubject, GROUP_SIZE, ResultEncoding, ShardCommitment, get_group_bit,
+    list_group_members,
 };
 use gerdt_types::tables::{EncodingChecks, Encodings};
 use gerdt_types::{Action, Height, StorageError, TableRead, data::FIRST_DATA_NUMBER};
@@ -19,8 +20,8 @@ use tokio::time::sleep;
 
 /// The blocks after which a further f+1 validators join a check, in case some are faulty.
 const TIER_DELAY_BLOCKS: u64 = 32;
-/// The same for packs and indexes, from the start of the latest check of any. A submission waits for
-/// its last pack and then for its index, and a first tier needs about 8 blocks.
+/// The same for packs, from the start of the latest check of any. A submission waits for its last
+/// pack, and a first tier needs about 8 blocks.
 const LAST_DATA_TIER_DELAY_BLOCKS: u64 = 12;
 const FIRST_DATA_GROUP_INDEX: u64 = FIRST_DATA_NUMBER / GROUP_SIZE;
 /// The blocks after which a failed download is repeated.
@@ -64,6 +65,21 @@ fn compute_due_height(
     }
 }
 
+/// Returns whether `pending_bits` select one index and nothing else. Every tier checks it at once,
+/// because an upload has only one and ends with it.
+fn is_lone_index(
+    state: &Snapshot,
+    group_index: u64,
+    pending_bits: u64,
+) -> Result<bool, StorageError> {
+    if group_index < FIRST_DATA_GROUP_INDEX || pending_bits.count_ones() != 1 {
+        return Ok(false);
+    }
+    let number = group_index * GROUP_SIZE + u64::from(pending_bits.trailing_zeros());
+    let row = state.get_row::<Encodings>(&number)?;
+    Ok(row.is_some_and(|row| matches!(row.subject, EncodingSubject::Index { .. })))
+}
+
 /// Returns the first data and then the first results of `due_numbers` that fit one pass.
 /// Data have their own share, because they follow every result and a submission waits for them.
 fn select_checks(
@@ -102,7 +118,8 @@ impl CheckPlanner {
         for (group_index, group) in groups {
             let tier = compute_tier(position, group_index);
             let is_due = state.get_height()
-                >= compute_due_height(group_index, group.opened_height, tier, last_data_height);
+                >= compute_due_height(group_index, group.opened_height, tier, last_data_height)
+                || is_lone_index(state, group_index, group.pending_bits)?;
             for number in list_group_members(group_index, group.get_awaited_bits(position.index)) {
                 let attempt = old_attempts.get(&number).copied();
                 self.attempts.extend(attempt.map(|attempt| (number, attempt)));
@@ -210,6 +227,9 @@ async fn run_pass(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use gerdt_store::{MemoryDisk, Store, StoreConfig};
+    use gerdt_types::data::{DataEncoding, DataName};
+    use gerdt_types::{Changes, Hash, PublicKey, encode, tables::Table};
 
     #[test]
     fn a_backlog_of_results_neither_excludes_data_from_a_pass_nor_lengthens_it() {
@@ -233,6 +253,24 @@ mod tests {
             (0, 1, 100, 132),
         ] {
             assert_eq!(compute_due_height(group_index, 100, tier, last_data_height), expected);
+        }
+    }
+
+    #[test]
+    fn every_tier_checks_an_index_at_once_but_no_pack() {
+        let store = Store::open_on_disk(MemoryDisk::default(), StoreConfig::default()).unwrap();
+        let create_row = |(number, indexed_name)| {
+            let shards = ShardCommitment { shard_count: 4, root: Hash([1; 32]) };
+            let data =
+                DataEncoding { indexed_name, content_root: shards.root, size_bytes: 1, shards };
+            (Encodings::encode_key(&number), Some(encode(&data.create_row(PublicKey([0; 32]), 0))))
+        };
+        let names = [None, Some(DataName::Dataset(Hash([2; 32])))];
+        let rows = Changes::from_iter((FIRST_DATA_NUMBER..).zip(names).map(create_row));
+        store.commit(0, &rows, &Changes::new()).unwrap();
+        for (pending_bits, expected) in [(0b01, false), (0b10, true), (0b11, false)] {
+            let actual = is_lone_index(&store.get_snapshot(), FIRST_DATA_GROUP_INDEX, pending_bits);
+            assert_eq!(actual.unwrap(), expected, "pending_bits {pending_bits:b}");
         }
     }
 
