@@ -4,6 +4,7 @@ mod coding;
 mod data;
 mod data_plan;
 mod data_upload;
+mod holder_window;
 mod result_state;
 mod results;
 mod set_change;

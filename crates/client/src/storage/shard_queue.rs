@@ -3,7 +3,7 @@
 //! The holder first gets an offer, which it answers when it has capacity. So each validator sets the
 //! rate on its own link, and a repeated upload transfers only what is missing.
 
-use super::StorageClient;
+use super::{StorageClient, holder_window::HolderWindow};
 use crate::ReplyError;
 use bytes::Bytes;
 use gerdt_types::storage::{
@@ -11,7 +11,7 @@ use gerdt_types::storage::{
     Shard, ShardOffer,
 };
 use gerdt_types::{Height, api::MAX_BODY_BYTES, decode, encode};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -66,6 +66,7 @@ pub(super) async fn run_shard_queue(
     holders: StorageClient,
     index: usize,
     batch_interval: Duration,
+    window: Arc<HolderWindow>,
     mut queue: mpsc::UnboundedReceiver<QueuedShard>,
 ) {
     let client = holders.client.clone();
@@ -92,10 +93,16 @@ pub(super) async fn run_shard_queue(
             size_bytes += next.size_bytes;
             batch.push(next);
         }
-        let _permit = client.shared.transport.upload_permits.acquire().await;
-        next_batch_time = Instant::now() + batch_interval;
-        match link.send_batch(&batch).await {
-            Ok(()) => batch.iter().for_each(|queued| _ = queued.receipts.send(())),
+        let send_batch = async {
+            let window_permit = window.acquire_permit().await?;
+            let _permit = client.shared.transport.upload_permits.acquire().await;
+            next_batch_time = Instant::now() + batch_interval;
+            let outcome = link.send_batch(&batch).await;
+            window.release_permit(window_permit, &outcome);
+            outcome
+        };
+        match send_batch.await {
+            Ok(_) => batch.iter().for_each(|queued| _ = queued.receipts.send(())),
             Err(ReplyError::Status { status: 413, .. }) => tracing::warn!(
                 url = link.holders.urls[index],
                 max_body_bytes = MAX_BODY_BYTES,
@@ -120,7 +127,8 @@ fn compute_batch_bytes(size_bytes: usize, upload_time: Duration) -> usize {
 
 impl HolderLink {
     /// Sends the shards of `batch` that the holder lacks, and offers them again while it is busy.
-    async fn send_batch(&mut self, batch: &[QueuedShard]) -> Result<(), ReplyError> {
+    /// Returns the duration of the upload, if it lacked any.
+    async fn send_batch(&mut self, batch: &[QueuedShard]) -> Result<Option<Duration>, ReplyError> {
         for _ in 1..MAX_UPLOAD_ATTEMPT_COUNT {
             let outcome = self.try_send_batch(batch).await;
             let is_busy = match outcome {
@@ -139,25 +147,28 @@ impl HolderLink {
         self.try_send_batch(batch).await
     }
 
-    async fn try_send_batch(&mut self, batch: &[QueuedShard]) -> Result<(), ReplyError> {
+    async fn try_send_batch(
+        &mut self,
+        batch: &[QueuedShard],
+    ) -> Result<Option<Duration>, ReplyError> {
         let min_height = batch.iter().map(|queued| queued.created_height).max().unwrap_or(0);
         let numbers = batch.iter().map(|queued| queued.number).collect();
         let numbers = self.offer_shards(ShardOffer { min_height, numbers }).await?;
         let missing = batch.iter().filter(|queued| numbers.contains(&queued.number));
         let shards = Vec::from_iter(missing.map(|queued| (queued.number, &queued.shard)));
         if shards.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         // The fields of a `ShardUpload`, which would own a copy of each shard.
         let body = Bytes::from(encode(&(min_height, shards)));
-        self.upload_shards(body, batch).await
+        self.upload_shards(body, batch).await.map(Some)
     }
 
     async fn upload_shards(
         &mut self,
         body: Bytes,
         batch: &[QueuedShard],
-    ) -> Result<(), ReplyError> {
+    ) -> Result<Duration, ReplyError> {
         let size_bytes = body.len();
         let get_rank = || match batch.iter().all(|queued| queued.receipts.is_closed()) {
             true => batch[0].queue_time + SURPLUS_RANK_DELAY,
@@ -173,7 +184,7 @@ impl HolderLink {
             Err(ReplyError::Timeout) => self.max_batch_bytes = 0,
             _ => {}
         }
-        result.map(drop)
+        result
     }
 
     /// Returns the encodings whose shards to send.

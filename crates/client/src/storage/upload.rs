@@ -2,6 +2,7 @@
 
 use super::StorageClient;
 use super::coding::{compute_max_encoded_bytes, encode_result};
+use super::holder_window::HolderWindow;
 use super::shard_queue::{QueuedShard, run_shard_queue};
 use crate::{Client, ReplyError};
 use gerdt_types::storage::{
@@ -24,7 +25,7 @@ pub(crate) struct QueueOptions {
     /// The shards in all queues together. Holders that lag slow the sender down once they fill it.
     /// Otherwise the fastest 2f+1 would set the pace, and the others would repair at f+1 times the cost.
     capacity_bytes: usize,
-    /// Each holder gets equally many queues, of which each has one request in flight.
+    /// Each holder gets equally many queues, of which each has up to one request in flight.
     min_queue_count: usize,
     /// Likewise, for one holder.
     min_holder_queue_count: usize,
@@ -103,15 +104,16 @@ impl ShardSender {
     pub(crate) fn start_with_options(holders: &StorageClient, options: QueueOptions) -> Self {
         let (urls, capacity_bytes) = (holders.urls.clone(), options.capacity_bytes);
         let batch_interval = options.partial_batch_interval * urls.len() as u32;
-        let start_queue = |index| {
-            let (sender, receiver) = mpsc::unbounded_channel();
-            tokio::spawn(run_shard_queue(holders.clone(), index, batch_interval, receiver));
+        let list_count =
+            options.min_queue_count.div_ceil(urls.len()).max(options.min_holder_queue_count);
+        let windows = Vec::from_iter(urls.iter().map(|_| Arc::new(HolderWindow::new(list_count))));
+        let start_queue = |index: usize| {
+            let ((sender, receiver), window) = (mpsc::unbounded_channel(), windows[index].clone());
+            tokio::spawn(run_shard_queue(holders.clone(), index, batch_interval, window, receiver));
             sender
         };
-        let list_count = options.min_queue_count.div_ceil(urls.len());
-        let queue_lists = (0..list_count.max(options.min_holder_queue_count))
-            .map(|_| (0..urls.len()).map(start_queue).collect())
-            .collect();
+        let queue_lists =
+            (0..list_count).map(|_| (0..urls.len()).map(start_queue).collect()).collect();
         Self { urls, queue_lists, capacity: Semaphore::new(capacity_bytes).into(), capacity_bytes }
     }
 
