@@ -78,8 +78,10 @@ The link is now full from 3 s after the start until the last pack. The changes w
 - **Wrong guess: 12 blocks for every tier of data.** On a machine at a load of 200, late first tiers drew in the others. That made 26 downloads per pack, which delayed the first tiers further. The short delay now counts from the upload's last check.
 - **Wrong guess: 96 queues suffice.** With ten validators they used 68% of a simulated link, because an offer and its upload take two round trips.
 - **Registering everything first** would let packs expire on a slow link, and charge for an upload that fails at once.
-- **Cost.** The client peaks at about 500 MiB instead of 430, and opens 192 to 400 connections.
-- **What remains** is fixed: 9 s per upload, and 15 s more beside censors. The second tier has 32 blocks of packs left at the end, and the index waits for it too. Having every validator check an index at once would save 5 s.
+- **Cost.** The client peaks at about 500 MiB instead of 430, and opens up to 400 connections.
+- **What remains** is fixed: 9 s per upload, and 15 s more beside censors. The second tier has 32 blocks of packs left at the end, and the index waited for it too. Every validator now checks an index at once, which should save 5 s; that was not measured.
+- **With 100 validators** in four sites, of which 33 censor, 2 GiB took 82.5 s at faa0180e, in one run: 6 s until the first shard, 56 s of sending at 36 MiB/s, and 20 s of checks and index. That is 24.8 MiB/s, and misses the target of 32.
+- **The queues broke slower links**, until [a window per holder](bugs/upload-repeats-shards-on-office-link.md) limited them. The figures above precede it.
 
 **Linearity.** Four validators on a busy machine, with a development build. Each download was compared with its source.
 

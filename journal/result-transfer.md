@@ -72,7 +72,8 @@ So the hold has two benefits, and each has its own condition: a worker's cores m
 | A turn for each result, by its job's index | An even rate without randomness, but one shard per request: four times the requests |
 | A turn for each worker at a random phase, skipped on a busy machine | Chosen. It needs no coordination, and where no core is ever idle it is the former hold |
 
-The rate of 50 MB/s takes 47 s for that night, which fits the window of 60 s. A night whose last window runs beside its checks has no idle time, and its results still follow the payment file.
+The rate of 50 MB/s takes 47 s for that night, which fits the window of 60 s. In one run of faa0180e on 100 validators, every result was stored before the payment file.
+That came at 203 s, beside other changes, so the turns' own effect on it is not known. A night whose last window runs beside its checks has no idle time, and its results still follow the payment file.
 
 **Coding three times** stays. The verifier's commitment saves f+1 validators a download each (R12). Keeping the executor's shards would triple its cache, to save under 3% of an upload's CPU time.
 Both commitments together are 1.6% of that night's compute, by calculation. A request's body is now written from the queued shards, which saves one of four copies in the process.
