@@ -43,6 +43,16 @@ pub struct Delivery {
     pub refusals: Vec<Refusal>,
 }
 
+/// When attempt 0 reaches [`JOB_TARGET_COUNT`] validators without a claim or move, so that a
+/// censoring one costs no resend.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Redundancy {
+    Never,
+    /// For a windowed send whose latency shows that the uplink has capacity for the copies.
+    OnFastLink,
+    Always,
+}
+
 /// An encoded [`Submission`].
 struct Request {
     body: Bytes,
@@ -80,21 +90,20 @@ impl Client {
         transactions: &[Transaction],
         attempt: u32,
     ) -> Vec<Delivery> {
-        self.send_to_validators(transactions, attempt, false).await
+        self.send_to_validators(transactions, attempt, Redundancy::Never).await
     }
 
-    /// With `is_redundant`, attempt 0 reaches three validators whatever the transactions are.
     pub(crate) async fn send_to_validators(
         &self,
         transactions: &[Transaction],
         attempt: u32,
-        is_redundant: bool,
+        redundancy: Redundancy,
     ) -> Vec<Delivery> {
         let requests = self.encode_requests(transactions, MAX_BLOCK_BYTES / 2);
         let mut deliveries = vec![Delivery::default(); transactions.len()];
         let size_bytes = get_encoded_length(&transactions);
         let is_windowed = !has_job(transactions) && size_bytes >= MIN_WINDOWED_BYTES;
-        let permit = match is_windowed {
+        let mut permit = match is_windowed {
             true => Some(self.shared.bulk_window.acquire_permit().await),
             false => None,
         };
@@ -102,7 +111,7 @@ impl Client {
         if is_windowed {
             target_count = BULK_FAN_OUT_FACTOR.saturating_pow(attempt);
         }
-        if is_redundant {
+        if redundancy == Redundancy::Always {
             target_count = target_count.max(JOB_TARGET_COUNT);
         }
         let mut targets = targets.into_iter();
@@ -115,6 +124,14 @@ impl Client {
         if let Some(admissions) = self.send_first_copy(&requests, &mut targets).await {
             let latency = start.elapsed();
             record_admissions(&mut deliveries, admissions);
+            if redundancy != Redundancy::Never
+                && latency * (JOB_TARGET_COUNT as u32) < HEDGE_DELAY
+                && let Some(permit) = permit.take()
+            {
+                // A silent validator would otherwise hold the permit until the copies' deadline.
+                permit.record_latency(latency);
+                target_count = JOB_TARGET_COUNT;
+            }
             let targets = targets.take(target_count - 1);
             self.send_further_copies(&requests, targets, attempt as usize, start, &mut deliveries)
                 .await;
@@ -219,16 +236,28 @@ impl Client {
         if attempt > 0 && transactions.iter().all(is_refutation) {
             return (transport.choose_order(), count);
         }
+        if attempt == 1 {
+            transport.shuffle_job_order(min_age);
+        }
         if has_job(transactions) {
-            if attempt == 1 {
-                transport.shuffle_job_order(min_age);
-            }
             return (transport.get_job_order(), count.max(JOB_TARGET_COUNT));
         }
         if attempt == 1 && transport.get_primary_age() > min_age {
             transport.rotate_primary_validator();
         }
-        (transport.choose_order(), count)
+        let mut order = transport.choose_order();
+        if attempt == 0 {
+            // Their connections are open, which saves a handshake and TCP's slow start.
+            let job_order = transport.get_job_order();
+            order[1..].sort_by_cached_key(|url| {
+                job_order
+                    .iter()
+                    .take(JOB_TARGET_COUNT)
+                    .position(|other| other == url)
+                    .unwrap_or(usize::MAX)
+            });
+        }
+        (order, count)
     }
 
     fn encode_requests(&self, transactions: &[Transaction], max_bytes: usize) -> Arc<[Request]> {
@@ -345,6 +374,8 @@ fn record_admissions(deliveries: &mut [Delivery], admissions: Vec<Admission>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::simulation::{FAST_BYTES_PER_S, SimulatedNetwork};
+    use gerdt_types::{Hash, SecretKey};
 
     #[test]
     fn runs_respect_both_limits() {
@@ -359,9 +390,9 @@ mod tests {
     #[tokio::test]
     async fn only_a_resent_claim_replaces_the_targets_of_claims() {
         use gerdt_types::game::{MoveKey, Refutation, StepAssertion};
-        use gerdt_types::{Hash, JobId, SecretKey, Signature, TraceReference};
+        use gerdt_types::{JobId, Signature, TraceReference};
         use gerdt_vm::{Machine, MachineConfig, MachineVersion, Program, assembler};
-        let (_, client) = crate::simulation::SimulatedNetwork::start(31, |_, _, _| Vec::new());
+        let (_, client) = SimulatedNetwork::start(31, |_, _, _| Vec::new());
         let (job, hash) = (JobId { batch: 0, index: 0 }, Hash([0; 32]));
         let elf = assembler::build_elf(&[assembler::ebreak()], &[]);
         let program = Program::load_for_version(&elf, MachineVersion::LATEST).unwrap();
@@ -380,6 +411,51 @@ mod tests {
             assert_eq!(client.choose_targets(&[sent], 1).1, FAN_OUT_FACTOR);
             assert_eq!(client.shared.transport.get_job_order() == order, is_kept);
         }
+    }
+
+    /// Sends 40 chunks of 64 KiB at once, and returns the requests that each validator has received.
+    async fn count_requests(
+        uplink_bytes_per_s: usize,
+        frozen_count: usize,
+    ) -> (Vec<usize>, Duration) {
+        let counts = Arc::new(parking_lot::Mutex::new(vec![0; 31]));
+        let handler_counts = counts.clone();
+        let (network, client) = SimulatedNetwork::start(31, move |index, _, _| {
+            handler_counts.lock()[index] += 1;
+            encode(&vec![Admission::Pending])
+        });
+        network.uplink.lock().bytes_per_s = uplink_bytes_per_s;
+        let action = Action::UploadProgram {
+            program: Hash([0; 32]),
+            chunk_index: 0,
+            chunk_count: 1,
+            bytes: vec![0; 64 << 10],
+        };
+        let chunk = [client.sign_action(&SecretKey::from_seed([1; 32]).into(), action)];
+        for url in &client.choose_targets(&chunk, 0).0[1..=frozen_count] {
+            let index: usize = url.rsplit('/').next().unwrap().parse().unwrap();
+            network.validator_rates.lock()[index] = 0;
+        }
+        let start = Instant::now();
+        let sends = (0..40).map(|_| client.send_to_validators(&chunk, 0, Redundancy::OnFastLink));
+        futures::future::join_all(sends).await;
+        let counts = counts.lock().iter().copied().filter(|count| *count > 0).collect();
+        (counts, start.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bulk_data_reaches_the_same_three_validators_only_on_a_fast_link() {
+        assert_eq!(count_requests(FAST_BYTES_PER_S, 0).await.0, [40; 3]);
+        for bytes_per_s in [100_000, 250_000, 500_000, 1_000_000] {
+            let request_count: usize = count_requests(bytes_per_s, 0).await.0.iter().sum();
+            assert!(request_count <= 50, "{request_count} requests at {bytes_per_s} bytes/s");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn frozen_recipients_of_copies_do_not_hold_the_window() {
+        let (counts, duration) = count_requests(FAST_BYTES_PER_S, 2).await;
+        assert!(counts == [40] && duration < 2 * HEDGE_DELAY, "{counts:?} in {duration:?}");
     }
 
     #[test]

@@ -190,7 +190,7 @@ impl Transport {
         }
     }
 
-    /// Records whether a write that went to `url` alone was proven without a resend. While most are, a
+    /// Records whether a write to `url`, alone or with a fast link's copies, was proven without a resend. While most are, a
     /// late one was delayed by leaders, and a random replacement of the primary validator might censor.
     pub fn record_first_attempt(&self, url: &str, is_proven: bool) {
         let Endpoints { urls, primary_index, primary_start, primary_balance, .. } =

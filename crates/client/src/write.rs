@@ -1,7 +1,7 @@
 //! Writes whose outcome is decided only by proofs.
 
-use crate::program::MAX_PENDING_CHUNK_COUNT;
 use crate::{Client, ClientError, Delivery, ExternalSigner, decode_rows, poller::BlockPoller};
+use crate::{program::MAX_PENDING_CHUNK_COUNT, send::Redundancy};
 use futures::{StreamExt, stream};
 use gerdt_types::{
     AccountId, Action, Claim, Expiry, Height, KeyRange, PublicKey, Refusal, Row, SecretKey,
@@ -20,7 +20,7 @@ const RESEND_INTERVAL_BLOCKS: u64 = 5;
 const BULK_RESEND_INTERVAL_BLOCKS: u64 = 12;
 const MIN_BULK_BYTES: usize = 48 << 10;
 /// This many calls at a time, of up to [`MAX_REDUNDANT_BYTES`], start with three validators, so that
-/// a censoring one costs no resend. Bulk data goes to one, except for its first chunks.
+/// a censoring one costs no resend. Further ones do so only with bulk data on a fast link.
 pub(crate) const MAX_REDUNDANT_WRITE_COUNT: usize = 4;
 const MAX_REDUNDANT_BYTES: usize = 128 << 10;
 /// Blocks within which a state that one validator has executed is normally certified.
@@ -208,13 +208,18 @@ impl Client {
         transactions: &[Transaction],
         outcomes: &mut [Option<WriteOutcome>],
     ) -> Result<(), ClientError> {
-        let permit = (self.shared.redundant_write_permits.try_acquire().ok())
-            .filter(|_| get_encoded_length(&transactions) <= MAX_REDUNDANT_BYTES);
+        let is_small = get_encoded_length(&transactions) <= MAX_REDUNDANT_BYTES;
+        let permit = self.shared.redundant_write_permits.try_acquire().ok().filter(|_| is_small);
+        let redundancy = match permit {
+            Some(_) => Redundancy::Always,
+            None if is_small => Redundancy::OnFastLink,
+            None => Redundancy::Never,
+        };
         // Claims and moves have their own targets.
         let mut only_target = (permit.is_none()
             && transactions.iter().all(|transaction| !transaction.body.action.concerns_jobs()))
         .then(|| self.get_primary_url());
-        let deliveries = self.send_to_validators(transactions, 0, permit.is_some()).await;
+        let deliveries = self.send_to_validators(transactions, 0, redundancy).await;
         let mut pending: Vec<PendingWrite> =
             (transactions.iter().zip(&mut *outcomes).zip(deliveries))
                 .filter_map(|((transaction, outcome), delivery)| {
