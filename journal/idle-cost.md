@@ -5,6 +5,15 @@
 With 100 validators of two cores and 2,128 workers, an idle chain took 38% of each validator: the network tunnel and the kernel 20, consensus 7, and the API 5 (the host
 took the rest). It sent 2,300 packets a second with blocks of 400 ms. Replays got a third of a validator. Idle workers' daemons took 4 to 6% of their machines.
 
+## Result
+
+100 validators in four sites with 2,128 idle workers and blocks of 250 ms, after a storm. One run each, on different machines of one kind.
+
+| | Validator busy | Its packets a second, each way | Consensus | API | Tunnel | Workers' daemons | A claim's inclusion: median, p99 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 470154bc | 41% | 2,330 | 10% | 5% | 9% | 3-5% | 0.78 s, 1.06 s |
+| faa0180e | 19% | 1,020 | 5% | Under 1% | 4% | 1%, and 3% during a refresh | 0.79 s, 1.52 s |
+
 ## Consensus
 
 100 validators on one quiet machine of 32 cores, with blocks of 250 ms. Each row has three alternating runs of 15 s, or of 8 s for the last two.
@@ -77,14 +86,47 @@ A worker now mostly checks certificates: one for each poll of 4 s and one for ea
 
 ## 10,000 workers
 
-10,000 clients with an account each held connections to one validator, which has 6,144 established slots. One in 100 polled it. Figures are from the 50th second on, in single runs on a busy machine.
+10,000 clients with an account each held connections to one validator, which has 6,144 established slots. One in 100 polled it. Figures are from the 50th second on. The first two rows are single runs on a busy machine.
 
 | Version | API threads, % of a core | New connections a second | A status request, ms |
 |---|--:|--:|--:|
 | 470154bc | 63-71 | 198-321 | 2,100-4,100 |
 | One task rechecks, in a development build | 29-35 | 191-265 | 3-59 |
+| With the backoff: three runs on another machine, from 75 to 100 s | 22-32 | 97-152 | 1 |
 
 The rechecks of 6,144 connections had starved the API threads. Next, a third of their time went to the search for a victim, which is linear in the accounts. Each refused connection
 repeated it up to three times, and its worker tried again every 20 s. Now it is searched once, and a refused worker backs off to 50 s.
 
+In those three runs all workers started at once. Only 5,500 to 6,200 connections were open after 50 s, and the slots filled at the next refresh. Of about 500 polls in the steady state that one half of the
+workers sent, up to 4 failed and up to 18 were over a second late. One status request of twelve took 1.4 s. At a load average of 300 on 32 cores, status requests exceeded 10 s, with the API threads at 5 to 12% of a core.
+The search is still linear.
+
 The 3,856 others use HTTP/1.1 and have no protection from floods. More than 2,048 of them cannot all poll one validator.
+
+## A write's latency
+
+With a third of the validators censoring, calculated from the [measured stages](latency.md):
+
+| Stage, ms | Blocks of 250 ms | Of 400 ms |
+|---|--:|--:|
+| To an honest validator, and on to the leaders | 50-200 | 50-200 |
+| Waiting for an honest leader's proposal: one interval on average | 250 | 400 |
+| Until the vote | 80 | 100 |
+| The next block, whose header certifies the state | 250 | 400 |
+| Its finality, and the reply | 200-250 | 200-250 |
+| **Total** | **830-1,030** | **1,150-1,350** |
+
+100 validators admitted an ordinary job in 0.87 s at the median, with blocks of 250 ms. So a small write is at its limit: no poll or timer is on its path. The slow ones were chunks of jobs and payments. All but four
+at a time went only to the primary validator, and waited 12 blocks if that censored.
+
+Now a chunk of 16 to 128 KiB goes to two more validators if the first replied within a third of a second. Slower replies show a full uplink, which then carries at most a quarter more. The two stay the same, so their connections are open.
+`batch submit` of 6,000 jobs with a new client, 7 validators and 2 censors, alternating, in three runs of 12 each:
+
+| | Mean blocks | Longest | Submissions that needed a resend |
+|---|--:|--:|--:|
+| One validator | 11.0, 9.8, 10.3 | 20, 19, 21 | 10 of 36 |
+| **Three** | 7.0, 6.6, 6.9 | 9, 7, 7 | 0 |
+
+With 33 censors of 100, all three censor for one client in 29. A fast uplink carries three times the bytes, and two more validators check each job. The effect on a submission of 400,000 jobs was not measured.
+
+Not built: accepting the next block's notarization in place of its finalization would save 100 to 130 ms, but changes every proof and the evidence format.
