@@ -127,6 +127,6 @@ Now a chunk of 16 to 128 KiB goes to two more validators if the first replied wi
 | One validator | 11.0, 9.8, 10.3 | 20, 19, 21 | 10 of 36 |
 | **Three** | 7.0, 6.6, 6.9 | 9, 7, 7 | 0 |
 
-With 33 censors of 100, all three censor for one client in 29. A fast uplink carries three times the bytes, and two more validators check each job. The effect on a submission of 400,000 jobs was not measured.
+With 33 censors of 100, all three censor for one client in 30. A fast uplink carries three times the bytes, and two more validators check each job. The effect on a submission of 400,000 jobs was not measured.
 
 Not built: accepting the next block's notarization in place of its finalization would save 100 to 130 ms, but changes every proof and the evidence format.

@@ -17,7 +17,7 @@ use std::{mem::discriminant, sync::OnceLock};
 const TRANSACTION_LIFETIME_BLOCKS: u64 = 600;
 /// Blocks before the first resend. Inclusion is normally provable after half as many.
 const RESEND_INTERVAL_BLOCKS: u64 = 5;
-const BULK_RESEND_INTERVAL_BLOCKS: u64 = 14;
+const BULK_RESEND_INTERVAL_BLOCKS: u64 = 12;
 const MIN_BULK_BYTES: usize = 48 << 10;
 /// This many calls at a time, of up to [`MAX_REDUNDANT_BYTES`], start with three validators, so that
 /// a censoring one costs no resend. Further ones do so only with bulk data on a fast link.
