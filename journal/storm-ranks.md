@@ -58,6 +58,20 @@ three reuse memory, the child keeps its buffer for states, and the pipe has 1 Mi
 
 That is a gain of 2%, where we had hoped for 12%: two thirds of the replays were whole ones already.
 
+## On one machine
+
+Six alternating runs of that storm, on eight cores that other work shared, at load averages of 75 to 135. Every outcome was right. The load decides the times, so only their ratio says much.
+
+| | 470154bc | 9f34dd7f |
+|---|---|---|
+| The median dispute, s | 21.6, 18.8, 14.3, 17.5, 21.1, 13.8 | 14.0, 19.3, 16.8, 19.6, 15.0, 12.5 |
+| The last, s | 36.1, 32.9, 23.3, 30.3, 31.6, 21.0 | 25.8, 40.7, 32.1, 38.4, 28.8, 25.6 |
+| The median over the last | 57 to 67% | 47 to 54% |
+| CPU ms per replay | 44.4, 47.9, 44.8, 44.7, 47.2, 44.8 | 48.3, 49.8, 46.8, 46.4, 48.0, 48.0 |
+
+**The mean replay took 5% more CPU time, in all six pairs,** although the profile above shows less overhead. We did not find out why. All validators now run `scatter` at the same time, in one cache,
+and the redundant replays at a storm's end are now the longest ones.
+
 ## Fewer steps or bytes
 
 | Idea | Why not |
