@@ -66,6 +66,8 @@ One run of faa0180e, on machines that were 8% slower. It has all three changes, 
 | From the verifier's claim until it is final | 2.76, 3.31 | 3.11, 4.51 | Not measured |
 | Delay over the calm median | 0, 1.79 | 1.94, 3.68 | 1.71, 4.85 |
 
+In the silent storm the admission's p99 fell from 3.1 to 2.1 s, and the whole delay's stayed at 2.9 s.
+
 **The target of 2 s is missed.** The gain is the admission's. Three things stand in the way:
 
 - Without any attack, the p99 is already 1.2 to 1.8 s above the median. Runs of censoring leaders cause that, and probably the one executor in 30 whose first claim reaches only censors and waits eight blocks.

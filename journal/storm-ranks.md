@@ -13,7 +13,7 @@ after 407 s. On slower machines, 87fbdf02 had taken 300 and 565 s. The median wa
 | Taken by the host | 5% | 13% |
 
 A replay took 101 ms. **The limit** is 2,537 replays on 0.68 cores, or 377 s, after 23 s for the challenges and G: 400 s. So the last dispute follows the cores that are left, and
-only the order can move the median. The counters sum to 195,579 replays where 170,000 are needed, but they include censors and omit the validators that do not answer. The benchmark now reports how many do: 90 in the next run.
+only the order can move the median. The counters sum to 195,579 replays where 170,000 are needed, but they include censors and omit the validators that do not answer. The benchmark now reports how many do.
 
 ## The order
 
@@ -57,6 +57,24 @@ three reuse memory, the child keeps its buffer for states, and the pipe has 1 Mi
 | Hashing | 2.6% | 2.7% |
 
 That is a gain of 2%, where we had hoped for 12%: two thirds of the replays were whole ones already.
+
+## With 100 validators
+
+One run each, on different machines of one kind. Every outcome was right.
+
+| | 470154bc | faa0180e |
+|---|--:|--:|
+| The median dispute, s | 207 | 78 |
+| The last, s | 407 | 258 |
+| Cores for replays | 0.68 | 1.02 |
+| CPU ms per replay | 101 | 87 |
+| The limit, s | 400 | 239 |
+| States, GB | 120 | 106 |
+
+The order shows in the median's share of the last, which fell from 51 to 30%, further than the model's 41%. The last gained from the cores that cheaper consensus and connections leave, not from the order.
+The attacked jobs' own reference run was 10% faster on the second machines, which explains most of the cheaper replays.
+
+The last is 1.08 times its limit. The 71 validators that reported completed 2,825 replays each, or 11% more than an honest one needs. That redundancy is what remains.
 
 ## On one machine
 
