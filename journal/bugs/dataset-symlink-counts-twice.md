@@ -13,6 +13,9 @@
 
 **Fix.** An upload, a submission and a local run refuse such a link, also within a linked directory. Evidence still accepts it. The directory itself may be a link.
 
+**The first fix missed chains**, as a model that tested it found: with `day-2 -> ../store/day-2`, it accepted `latest -> day-2`. It looked only at a link's final target, which is outside.
+Now each target of the chain counts. Refusing all links with one final target would also refuse scenarios that share a terrain, and the identical files of a content-addressed store, so those stay accepted.
+
 **Cost.** A model that only opens `latest.txt` is refused too, since nothing shows whether a model skips links. Replacing the link by a copy gives the same root as before.
 
 **Still open** as `external-symlink-becomes-file`: a link to anything else becomes a copy, which a model that skips links reads. Only the first option would fix that.

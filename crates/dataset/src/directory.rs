@@ -224,18 +224,30 @@ fn list_files(root: &Path) -> Result<(Files, Vec<PathBuf>), DirectoryError> {
     if files.is_empty() { Err(DirectoryError::Empty(root.into())) } else { Ok((files, link_paths)) }
 }
 
-/// Returns one of `link_paths` and its target, if that is below `root` or below the target of another.
+/// Returns one of `link_paths` and a target of it that is below `root` or below the target of another.
 /// A manifest has no links, so a model that skips them would read that target twice.
 fn find_internal_link(
     root: &Path,
     link_paths: Vec<PathBuf>,
 ) -> Result<Option<(PathBuf, PathBuf)>, DirectoryError> {
     let resolve_path = |path: &Path| path.canonicalize().map_err(create_read_error(path));
-    let targets =
-        link_paths.iter().map(|path| resolve_path(path)).collect::<Result<Vec<_>, _>>()?;
-    let trees = BTreeSet::from_iter(targets.iter().cloned().chain([resolve_path(root)?]));
-    let is_internal = |target: &Path| target.ancestors().skip(1).any(|tree| trees.contains(tree));
-    Ok(link_paths.into_iter().zip(targets).find(|(_, target)| is_internal(target)))
+    let trees = link_paths.iter().map(PathBuf::as_path).chain([root]).map(resolve_path);
+    let trees = trees.collect::<Result<BTreeSet<_>, _>>()?;
+    for link in link_paths {
+        // A target may itself be a link that leaves the dataset, so each one of the chain counts.
+        let mut target = link.clone();
+        while let Ok(text) = target.read_link() {
+            let path = target.with_file_name(text);
+            target = match path.parent().zip(path.file_name()) {
+                Some((parent, name)) => resolve_path(parent)?.join(name),
+                None => resolve_path(&path)?,
+            };
+            if target.ancestors().skip(1).any(|tree| trees.contains(tree)) {
+                return Ok(Some((link, target)));
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// Returns the directory, with its final slash, whose files the listing at `path` names.

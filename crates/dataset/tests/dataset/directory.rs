@@ -93,7 +93,7 @@ fn scan_with_links(links: &[(&str, &str)], root: &str) -> Directory {
 
 #[test]
 fn a_link_to_a_file_of_the_dataset_is_no_second_regular_file() {
-    let cases: [&[_]; 7] = [
+    let cases: [&[_]; 12] = [
         &[("root/rain/latest", "day-2")],
         &[("root/latest", "rain")],
         &[("root/latest", "../root/rain/day-2")],
@@ -101,6 +101,11 @@ fn a_link_to_a_file_of_the_dataset_is_no_second_regular_file() {
         &[("root/old", "../archive"), ("archive/rain/latest", "day-1")],
         &[("root/old", "../archive"), ("root/latest", "../archive/rain/day-1")],
         &[("root/old", "../archive"), ("archive/latest", "../root/rain")],
+        &[("root/old", "../archive"), ("root/latest", "old")],
+        &[("root/old", "../archive"), ("root/rain/latest", "../../current/old/")],
+        &[("root/day-1", "../root-old/day-1"), ("root/latest", "day-1")],
+        &[("root/old", "../archive"), ("alias", "root/old"), ("root/latest", "../alias")],
+        &[("root/old", "../archive"), ("archive/2", "../root-old"), ("root/latest", "old/2")],
     ];
     for links in cases {
         for root in ["root", "current"] {
@@ -116,11 +121,14 @@ fn a_link_to_a_file_of_the_dataset_is_no_second_regular_file() {
 
 #[test]
 fn a_directory_that_is_a_link_or_has_links_to_other_files_is_accepted() {
-    let cases: [&[_]; 4] = [
+    let cases: [&[_]; 7] = [
         &[],
         &[("root/old", "../archive")],
         &[("root/rain/day-1", "../../root-old/day-1")],
         &[("root/old", "../archive/rain/day-1"), ("root/default", "../archive/rain/day-1")],
+        &[("alias", "archive"), ("root/old", "../alias"), ("root/rain/old", "../../alias")],
+        &[("root/old", "rain/../../archive/")],
+        &[("root/old", "../archive/rain/..")],
     ];
     for links in cases {
         for root in ["root", "current", "current/", "archive/../current/."] {
