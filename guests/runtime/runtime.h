@@ -14,6 +14,8 @@
 
 #define PAGE_BYTES 4096ul
 #define STACK_BYTES (16ul << 20)
+/* The unit of times(). */
+#define TICKS_PER_SECOND 100
 /* Enough for 4,000 empty arguments and the largest environment. entry.S repeats it. */
 #define INITIAL_STACK_BYTES (52ul << 10)
 #define MAX_DESCRIPTOR_COUNT 1024

@@ -40,7 +40,7 @@ struct initial_registers prepare_process(void) {
         AT_PHNUM, program->program_header_count,
         AT_ENTRY, program->entry,
         AT_PAGESZ, PAGE_BYTES,
-        AT_CLKTCK, 100,
+        AT_CLKTCK, TICKS_PER_SECOND,
         AT_HWCAP, EXTENSION_BIT('i') | EXTENSION_BIT('m') | EXTENSION_BIT('a') | EXTENSION_BIT('f') | EXTENSION_BIT('d')
             | EXTENSION_BIT('c'),
         AT_SECURE, 0,

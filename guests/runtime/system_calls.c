@@ -101,6 +101,7 @@ static long get_resource_limit(int resource, struct rlimit *limit) {
 /* glibc's qsort() is only stable for arrays below a quarter of the host's memory, so this is not `memory_bytes`. */
 static long describe_system(struct sysinfo *system) {
     zero_bytes(system, sizeof *system);
+    system->uptime = read_clock(CLOCK_BOOTTIME) / SECOND_US;
     system->totalram = system->freeram = 16ul << 30;
     system->procs = system->mem_unit = 1;
     return 0;
@@ -275,7 +276,7 @@ long handle_system_call(long number, const long *arguments) {
     case __NR_clock_gettime: return return_time(first, second, 1000);
     case __NR_clock_getres: return return_zeros(second, TIME_BYTES);
     case __NR_gettimeofday: return return_time(CLOCK_REALTIME, first, 1) | return_zeros(second, 2 * sizeof(int));
-    case __NR_times: return return_zeros(first, sizeof(struct tms));
+    case __NR_times: return return_zeros(first, sizeof(struct tms)) | read_clock(CLOCK_MONOTONIC) / (SECOND_US / TICKS_PER_SECOND);
     case __NR_getrusage: return return_zeros(second, sizeof(struct rusage));
     case __NR_getrandom: fill_random((uint8_t *)first, second); return second;
     case __NR_getrlimit: return get_resource_limit(first, (struct rlimit *)second);

@@ -29,9 +29,10 @@ uint64_t advance_time(void) {
 
 /* Returns the microseconds of `clock`. Those of processor time are always zero. */
 uint64_t read_clock(int clock) {
-    if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)
+    if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE || clock == CLOCK_REALTIME_ALARM || clock == CLOCK_TAI)
         return read_time();
-    bool is_monotonic = clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_RAW || clock == CLOCK_MONOTONIC_COARSE || clock == CLOCK_BOOTTIME;
+    bool is_monotonic = clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_RAW || clock == CLOCK_MONOTONIC_COARSE ||
+                        clock == CLOCK_BOOTTIME || clock == CLOCK_BOOTTIME_ALARM;
     return is_monotonic ? read_time() - START_TIME_US : 0;
 }
 

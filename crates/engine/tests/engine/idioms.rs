@@ -399,6 +399,52 @@ fn every_operation_changes_the_same_times_as_under_qemu() {
 }
 
 #[test]
+#[ignore = "needs gcc and gfortran for riscv64-linux-gnu, and qemu-riscv64"]
+fn every_call_that_reports_elapsed_time_counts_a_sleep_as_under_qemu() {
+    let c_source = r#"#include <stdio.h>
+        #include <sys/sysinfo.h>
+        #include <sys/time.h>
+        #include <sys/times.h>
+        #include <time.h>
+        #include <unistd.h>
+        static void print_times(void) {
+            int clocks[] = {CLOCK_REALTIME, CLOCK_REALTIME_COARSE, CLOCK_TAI, CLOCK_MONOTONIC,
+                            CLOCK_MONOTONIC_RAW, CLOCK_MONOTONIC_COARSE, CLOCK_BOOTTIME};
+            struct timespec now; struct timeval day; struct sysinfo system; struct tms usage;
+            for (int index = 0; index < 7; index++)
+                clock_gettime(clocks[index], &now), printf("%ld ", now.tv_sec);
+            gettimeofday(&day, 0), sysinfo(&system);
+            long rate = sysconf(_SC_CLK_TCK);
+            printf("%ld %ld %ld %ld %ld\n", day.tv_sec, time(0), system.uptime, times(&usage) / rate, times(0) / rate);
+        }
+        int main(void) { print_times(), usleep(2100000), print_times(); }"#;
+    let fortran_source = "integer(4) :: count4, rate4
+        integer(8) :: count8, rate8
+        do i = 1, 2
+            call system_clock(count4, rate4)
+            call system_clock(count8, rate8)
+            print *, count4 / rate4, count8 / rate8, time8()
+            if (i == 1) call sleep(2)
+        end do
+        end";
+    let list_elapsed_seconds = |text: &str| {
+        let times = Vec::from_iter(text.split_whitespace().map(|word| word.parse().unwrap()));
+        let (starts, ends): (&[i64], _) = times.split_at(times.len() / 2);
+        Vec::from_iter(starts.iter().zip(ends).map(|(start, end)| end - start))
+    };
+    for (elf, call_count) in [
+        (compile_source("gerdt-cc", "c", c_source), 12),
+        (compile_source("gerdt-fortran", "f90", fortran_source), 3),
+    ] {
+        // A busy host sleeps longer.
+        let reference = list_elapsed_seconds(&run_under_qemu(&elf, ""));
+        assert!(reference.iter().all(|&seconds| seconds >= 2), "{reference:?}");
+        let actual = list_elapsed_seconds(&get_text(&elf, "", JobFiles::default()).unwrap());
+        assert_eq!(actual, vec![2; call_count]);
+    }
+}
+
+#[test]
 #[ignore = "needs gcc-riscv64-linux-gnu"]
 fn the_time_of_a_system_call_does_not_grow_with_its_parts() {
     let source = r#"#define _GNU_SOURCE
