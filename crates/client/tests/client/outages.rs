@@ -450,3 +450,36 @@ async fn the_plan_states_the_fees_of_the_export() {
         assert!(funds.max_fees > max_submission_fees + Amount(300 * paid.0), "{paid}, {funds:?}");
     }
 }
+
+/// On a slow link, the shards fill the router's queue, and one poll times out at every validator.
+#[tokio::test]
+#[should_panic(expected = "known issue upload-starves-own-polls")]
+async fn an_upload_continues_after_a_poll_without_a_reply() {
+    /// More than the requests of one poll.
+    const MAX_LOST_COUNT: usize = 100;
+    let (network, signer) = (Network::start().await, create_signer(0));
+    let client = network.create_client();
+    let data = gerdt_vm::SharedData::new(vec![1; 1000]).unwrap();
+    let plan = client.plan_file_upload(signer.get_account(), &data).await.unwrap().unwrap();
+    let (sender, mut lost_replies) = tokio::sync::mpsc::unbounded_channel();
+    let fault = Fault::Forge(Arc::new(move |_, _| {
+        _ = sender.send(());
+        Vec::new()
+    }));
+    let upload = client.upload_planned_data(&signer, &plan, |progress| {
+        if progress.sent_bytes > 0 {
+            network.set_all_faults(fault.clone());
+        }
+    });
+    let wait_for_lost_replies = async {
+        for _ in 0..MAX_LOST_COUNT {
+            lost_replies.recv().await;
+        }
+    };
+    let error = tokio::select! {
+        outcome = run_with_timeout(upload) => Some(outcome.unwrap_err()),
+        () = wait_for_lost_replies => None,
+    };
+    assert!(error.as_ref().is_none_or(MaybeOutage::is_outage), "{error:?}");
+    assert!(error.is_none(), "known issue upload-starves-own-polls: {error:?}");
+}
