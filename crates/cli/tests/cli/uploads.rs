@@ -150,14 +150,14 @@ async fn the_results_of_an_unsettled_batch_are_uploaded() {
     assert_eq!(client.fetch_batch(0).await.unwrap().settled_count, 0);
 }
 
-#[tokio::test]
-async fn the_first_result_that_exceeds_the_hold_releases_its_batch() {
-    // The second batch stays incomplete. Its hold period outlasts the test's timeouts, and its first
-    // turn comes after at least 160 s.
-    let parameters = Parameters { base_lease_blocks: 1000, ..Parameters::for_devnet() };
+/// Starts a network whose batch 1 stays incomplete, and has no turn within the test's timeouts.
+/// Returns a function that adds the jobs with the given indices to it.
+async fn start_partial_batch(base_lease_blocks: u64) -> (TestNetwork, impl AsyncFn(Range<usize>)) {
+    let parameters = Parameters { base_lease_blocks, ..Parameters::for_devnet() };
     let mut network = TestNetwork::start(DevnetOptions { parameters, ..create_options() }).await;
     network.devnet.kill_nodes(|node| node.name == "watcher-0").unwrap();
-    network.submit_results(&[1000]).await;
+    // With a million such results, the first turn comes after at least 750 s.
+    network.submit_results(&[300_000]).await;
     let (client, signer) =
         (network.devnet.create_client().unwrap(), network.devnet.load_submitter().unwrap());
     wait_for_dispersal(&client, 1).await;
@@ -165,7 +165,7 @@ async fn the_first_result_that_exceeds_the_hold_releases_its_batch() {
     let spec = client.fetch_batch(0).await.unwrap().spec;
     let spec = BatchSpec { name: "partial".into(), job_count: 1_000_000, ..spec };
     client.submit_action(&signer, Action::CreateBatch(spec)).await.unwrap();
-    let add_jobs = async |indices: Range<usize>| {
+    let add_jobs = async move |indices: Range<usize>| {
         let first_index = indices.start as u32;
         let create_job =
             |index| JobSpec { name: format!("{index}"), limit: Amount(0), ..job.clone() };
@@ -175,7 +175,26 @@ async fn the_first_result_that_exceeds_the_hold_releases_its_batch() {
             .await
             .unwrap();
     };
+    (network, add_jobs)
+}
 
+#[tokio::test]
+async fn a_result_without_a_turn_is_uploaded_after_the_hold_period() {
+    let (network, add_jobs) = start_partial_batch(LEASE_BLOCKS).await;
+    let client = network.devnet.create_client().unwrap();
+    add_jobs(0..1).await;
+    let height = wait_for_dispersal(&client, 2).await[1];
+    let batch = client.fetch_batch(1).await.unwrap();
+    assert_eq!((batch.settled_count, batch.spec.job_count), (0, 1_000_000));
+    let end_height = client.get_genesis().parameters.compute_hold_end_height(&batch);
+    assert!(height > end_height, "{height} <= {end_height}");
+}
+
+#[tokio::test]
+async fn the_first_result_that_exceeds_the_hold_releases_its_batch() {
+    // The hold period outlasts the test's timeouts.
+    let (network, add_jobs) = start_partial_batch(1000).await;
+    let client = network.devnet.create_client().unwrap();
     add_jobs(0..HELD_COUNT).await;
     let is_claimed = async || list_dispersed_heights(&client).await.len() == 1 + HELD_COUNT;
     wait_until("every job is claimed", is_claimed).await;
