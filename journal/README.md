@@ -7,6 +7,8 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 
 ## The night
 
+- [Where the time of the brief's night goes](brief-night.md)
+- [The tail of an attacked night](night-tail.md)
 - [The catastrophe's benchmark, and preemption](catastrophe.md)
 - [The catastrophe with 100 validators](catastrophe-at-scale.md)
 - [Where the catastrophe's time goes](where-the-time-goes.md)
@@ -57,6 +59,8 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [Bursts of games](game-bursts.md)
 - [The cost of defending against a flood](flood-defense.md)
 - [The cost of a silent storm](silent-storm.md)
+- [Ranking a storm's replays by time](storm-ranks.md)
+- [Where an ordinary job waits in a storm](storm-latency.md)
 - [Replays outside the validator's process](replay-isolation.md)
 - [A watcher that is not a verifier](independent-watcher.md)
 - [What an independent watcher can protect](watcher-reserves.md)
@@ -100,6 +104,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 ## Consensus and mempool
 
 - [The consensus library](consensus-library.md)
+- [What an idle chain and idle workers cost](idle-cost.md)
 - [The voting guard](voting-guard.md)
 - [The gap between blocks with f validators killed](failover.md)
 - [Starting a network on an overloaded machine](slow-start.md)
@@ -156,6 +161,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [Workers that share cores](shared-cores.md)
 - [Permits for leases follow the pool's order](lease-permits.md)
 - [The verifying client](client.md)
+- [The round trips of a night](read-cache.md)
 - [One transfer budget for each direction](transfer-budget.md)
 - [Limits of workers that stay](admitted-worker-limits.md)
 - [Limits that no change can remove](inherent-limits.md)
