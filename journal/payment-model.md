@@ -103,7 +103,7 @@ On the code of 470154bc, with all but the second row, seeds 1,000,000 to 1,000,4
 The first seed of each rule was shrunk and read. The rules about added beneficiaries found nothing.
 Seeds 1,000,420 to 1,002,999 then showed [a further bug](bugs/redeclared-retry-splits-policy.md), and two older rules that contradicted the guide in three seeds:
 they forbade paying an added beneficiary through a retry of its batch (1002833), and asked about the paid first one after a correction of the added one (1001043).
-The author of the new rules had read the code, and also wrote the fixes. Still `Maybe` are the payers that a confirmation joins, and the limit of a held or aborted row whose batch has a run.
+The author of the new rules had read the code, and also wrote the fixes. Still `Maybe` is the limit of a held or aborted row whose batch has a run.
 
 A model that had written neither rule compared both repairs with the guide. It allows both histories, but the rules excused more than that:
 
@@ -114,6 +114,20 @@ A model that had written neither rule compared both repairs with the guide. It a
 | A cancelled run made the first beneficiary a paid one | Only a run that stands does |
 
 The rule about superseded jobs still takes either of two beneficiaries of a version for the added one if it has a release.
+
+## Confirmations
+
+A tester found four more bugs of shared and inherited limits. The model had only two insurers, answered `Maybe` after any confirmation, and exempted every job with a payment from both questions.
+The seeds from 2,000,000 on have three insurers, retries without policy columns, and payments of which half comes back. CI runs 210 of them, and the lower seeds keep their scenarios.
+
+| Before | Now, from the guide |
+|---|---|
+| After any confirmation, all payers may share the policy | Those that had a job under it by then do, also through others, and later ones do not |
+| A question may repeat for another job | One `--all-shared` leaves none in its batch. It may confirm the later payable jobs |
+| A job with a payment may be cut without a question | Never by an empty limit, and by another payer only if its rest has no room anyway |
+| Only an unpaid job may have these questions | Any job with a rest may |
+
+The author of these rules also wrote the fixes.
 
 ## What it found in drafts of the fixes
 

@@ -21,8 +21,8 @@ pub enum JobSelection {
     Finished,
     /// The jobs that have no hold of their own, but one in another batch.
     InheritedHolds,
-    /// The jobs that a limit cuts from which another payer has paid. Their release confirms that the payers
-    /// share it, and changes nothing else.
+    /// The jobs that a limit cuts from which another payer has paid, and the later payable jobs of their policies.
+    /// Their release confirms that the payers share it, and changes nothing else.
     SharedLimits,
     /// The jobs with these indexes, whose outcome a second opinion disputes, even if their keys are paid.
     #[serde(skip)]
@@ -78,6 +78,7 @@ impl EventHistory {
             _ => BTreeSet::new(),
         };
         let mut groups = Vec::<(PaymentDecision, Vec<u32>)>::new();
+        let mut shared_policies = BTreeSet::new();
         for (job, row) in batch.jobs.iter().zip(self.list_payments()) {
             let (key, state) = (&keys[job], row.state);
             let attempt = key.get_attempt(self.number, job.index);
@@ -95,7 +96,15 @@ impl EventHistory {
                 JobSelection::InheritedHolds => {
                     state == PaymentState::Held && row.paid_in_batch.is_some()
                 }
-                JobSelection::SharedLimits => row.question == Some(Question::SharedPolicy),
+                JobSelection::SharedLimits if row.question == Some(Question::SharedPolicy) => {
+                    shared_policies.extend(attempt.policy.map(|policy| policy.0));
+                    true
+                }
+                // An ambiguous job uses none of its limit. Once confirmed it does, and the limit cuts the later jobs.
+                JobSelection::SharedLimits => {
+                    state == PaymentState::Payable
+                        && attempt.policy.is_some_and(|policy| shared_policies.contains(&policy.0))
+                }
                 JobSelection::Disputed(indexes) => indexes.contains(&job.index),
             };
             if !is_selected {

@@ -52,6 +52,8 @@ pub struct BatchHistory {
     decision_log: Vec<(JobDecision, Vec<Range<u32>>)>,
     /// Oldest first.
     confirmations: Vec<Confirmation>,
+    /// One more than the highest index of a job.
+    end_index: u32,
 }
 
 /// An entry with [`SHARED_LIMIT_MARKER`].
@@ -128,7 +130,7 @@ impl BatchHistory {
         end_index: u32,
         entries: impl IntoIterator<Item = (PaymentSequence, Height, PaymentEntry)>,
     ) -> Self {
-        let mut history = Self { name, is_aborted, ..Self::default() };
+        let mut history = Self { name, is_aborted, end_index, ..Self::default() };
         for (sequence, height, entry) in entries {
             match entry {
                 PaymentEntry::Declaration { event, distinct_batches } => {
@@ -204,6 +206,13 @@ impl BatchHistory {
             let position = ranges.partition_point(|range| range.1 <= job.index);
             ranges.get(position).is_some_and(|range| range.0 <= job.index)
         })
+    }
+
+    /// Returns the indexes of the jobs that have a confirmation.
+    pub fn list_confirmed_indexes(&self) -> BTreeSet<u32> {
+        let ranges = self.confirmations.iter().flat_map(|row| &row.index_ranges);
+        // The ledger does not compare a range with the batch's size.
+        ranges.flat_map(|&(start, end)| start..end.min(self.end_index)).collect()
     }
 
     fn add_decision(&mut self, decision: JobDecision, mut ranges: Vec<Range<u32>>) {

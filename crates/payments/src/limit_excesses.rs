@@ -6,7 +6,7 @@ use crate::{
     EventHistory, PolicyParties, SharingPayers,
     balance::subtract_amount,
     keys::{Attempt, Instruction, Key, collect_keys, sum_amounts},
-    shared_policies::Payers,
+    shared_policies::SharingHeights,
 };
 use gerdt_types::{Amount, BatchNumber, JobId, PaidKey, PaymentSequence};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -28,8 +28,7 @@ pub struct LimitUse {
     /// The correction that has lowered the limit to that.
     lowering_batch: Option<BatchNumber>,
     parties: PolicyParties,
-    /// The owner has confirmed for its job that the payers share the policy.
-    is_confirmed: bool,
+    heights: SharingHeights,
 }
 
 impl Instruction<'_> {
@@ -114,7 +113,7 @@ impl EventHistory {
                         limit: correction.map_or(own_limit, |row| row.0),
                         lowering_batch: correction.filter(|row| row.0 < own_limit).map(|row| row.1),
                         parties,
-                        is_confirmed: self.has_confirmation(attempt, 0),
+                        heights: self.get_batch().get_job_heights(attempt.job),
                     });
                 }
             }
@@ -137,14 +136,14 @@ impl LimitUse {
         (self.payment.1, self.payment.0.batch, self.limit)
     }
 
-    /// Returns the payers that share a policy because one batch has `uses` of each, even of an inherited policy.
+    /// Returns the payers that share a policy by the jobs of `uses`, even if those inherit it.
     pub fn collect_sharing_payers(uses: &[Self]) -> SharingPayers {
-        let (mut batches, mut sharing) = (HashMap::<_, Payers>::new(), SharingPayers::default());
+        let (mut batches, mut sharing) = (BTreeMap::<_, Vec<_>>::new(), SharingPayers::default());
         for row in uses {
-            let payers = batches.entry((row.policy_key, row.payment.0.batch)).or_default();
-            payers.extend(row.parties.payers.iter().cloned());
+            let jobs = row.parties.payers.iter().map(|payer| (row.policy_key, payer, row.heights));
+            batches.entry(row.payment.0.batch).or_default().extend(jobs);
         }
-        batches.into_iter().for_each(|((key, _), payers)| sharing.join_payers(key, payers));
+        batches.into_values().for_each(|jobs| sharing.add_jobs(jobs.into_iter()));
         sharing
     }
 
@@ -152,7 +151,7 @@ impl LimitUse {
     pub fn has_separate_payers(uses: &[Self], sharing: &SharingPayers) -> bool {
         // If one use differs from the first in its payer and one in its beneficiary, some two differ in both.
         let mut policies = HashMap::new();
-        uses.iter().filter(|row| !row.is_confirmed).any(|Self { policy_key, parties, .. }| {
+        uses.iter().any(|Self { policy_key, parties, .. }| {
             let (first, has_other_payer, has_other_payee) =
                 policies.entry(policy_key).or_insert((parties, false, false));
             *has_other_payer |= !sharing.are_sharing(*policy_key, &first.payers, &parties.payers);
@@ -171,9 +170,7 @@ impl LimitUse {
 
     /// Another payer's payment to another beneficiary may be of another policy, and then makes no debt.
     fn shares_payer(&self, other: &Self) -> bool {
-        self.is_confirmed
-            || other.is_confirmed
-            || !self.parties.payers.is_disjoint(&other.parties.payers)
+        !self.parties.payers.is_disjoint(&other.parties.payers)
     }
 
     /// Returns the policy and the parties whose current limit can lower the excess of this payment.
@@ -198,10 +195,8 @@ pub fn compute_limit_excesses(
         let (mut groups, mut by_payee) = (Vec::<PayerGroup>::new(), HashMap::<_, Vec<_>>::new());
         let mut group_indexes = Vec::new();
         for (index, &row) in uses.iter().enumerate() {
-            let position = groups.iter().position(|group| {
-                group.first.is_confirmed == row.is_confirmed
-                    && group.first.parties.payers == row.parties.payers
-            });
+            let position =
+                groups.iter().position(|group| group.first.parties.payers == row.parties.payers);
             let position = position.unwrap_or_else(|| {
                 groups.push(PayerGroup {
                     first: row,

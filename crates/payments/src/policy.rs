@@ -3,7 +3,7 @@
 use crate::{
     EventHistory, JobOutcome,
     event::find_past_event,
-    keys::{Attempt, Key, collect_keys},
+    keys::{Attempt, Instruction, Key, collect_keys},
 };
 use gerdt_types::{Amount, BatchEvent, BatchNumber, PaidKey, RunPayment};
 use std::{cell::LazyCell, collections::BTreeSet};
@@ -55,8 +55,14 @@ impl EventHistory {
     /// `aggregate_limit`. A job stores that like an absent column, so only a submission can refuse it.
     pub(crate) fn find_unchecked_limit(&self, key: &Key, attempt: &Attempt) -> Option<BatchNumber> {
         if attempt.job.policy.is_some()
+            || attempt.policy.is_none()
             || key.compute_due(attempt) == key.compute_shortfall(attempt)
         {
+            return None;
+        }
+        // A cut that a run has recorded stands, unless a part of that payment has come back.
+        let is_whole = |row: &Instruction| row.compute_instructed() == row.payment.amount;
+        if attempt.is_paid() && attempt.list_uncancelled().all(is_whole) {
             return None;
         }
         // The submission of a retry accepts the file of its original unchecked.

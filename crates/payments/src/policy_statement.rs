@@ -131,7 +131,16 @@ impl PolicyStatement {
                         && !row.decision.is_held
                         && !row.lacks_answer
                 });
+            // The statement of this payment's policy omits an ambiguous row under another one, and what that is owed.
+            let awaits_answer = attempt.is_paid()
+                && key.attempts.iter().any(|row| {
+                    row.policy.is_some_and(|other| Some(other.0) != policy.map(|own| own.0))
+                        && !row.is_paid()
+                        && key.is_owed(row)
+                        && key.find_question(row).is_some()
+                });
             let is_pending = awaits_correction
+                || awaits_answer
                 || attempt.lacks_approval()
                 || match payment.state {
                     PaymentState::Held | PaymentState::Unexported => true,

@@ -323,10 +323,16 @@ impl<'a> Judge<'a> {
             other_batch: other_batch.filter(|&batch| batch != attempt.batch),
             ..state.into()
         };
+        // These are also about the rest of a paid job.
+        let find_limit_question = || match self.history.find_unchecked_limit(key, attempt) {
+            Some(source) => Some((Question::InheritedLimit, source)),
+            None => Some((Question::SharedPolicy, self.history.find_shared_policy(key, attempt)?)),
+        };
         match job.outcome {
             JobOutcome::Aborted => return Aborted.into(),
             _ if attempt.is_paid()
-                && (correction.is_some() || (due == Amount::ZERO && !is_stopped)) =>
+                && (correction.is_some()
+                    || (due == Amount::ZERO && !is_stopped && find_limit_question().is_none())) =>
             {
                 return Exported.into();
             }
@@ -363,16 +369,12 @@ impl<'a> Judge<'a> {
                 Some(_) if key.compute_balance(attempt.payee).instructed > Amount::ZERO => None,
                 Some(_) => self.copies.find_content_question(job),
             };
-            let find_shared_policy =
-                || Some((Question::SharedPolicy, self.history.find_shared_policy(key, attempt)?));
-            let find_unchecked_limit = || {
-                Some((Question::InheritedLimit, self.history.find_unchecked_limit(key, attempt)?))
-            };
-            let question =
-                key.find_question(attempt).or(foreign_payer).or_else(find_unchecked_limit);
-            if let Some(question) = question.or_else(find_shared_policy) {
+            if let Some(question) = key.find_question(attempt).or(foreign_payer) {
                 return Verdict::create_ambiguous(question);
             }
+        }
+        if let Some(question) = find_limit_question() {
+            return Verdict::create_ambiguous(question);
         }
         let payer = key.find_payer().map(|row| row.batch);
         let balance = key.compute_balance(attempt.payee);

@@ -2,8 +2,8 @@
 
 use super::{LogReader, RowSource, SavedJob, create_job_facts, policy_payments::sum_policy_jobs};
 use gerdt_payments::{
-    EventHistory, JobFacts, LimitSettings, LimitUse, PolicyParties, PolicyRows, SharingPayers,
-    compute_limit_excesses, derive_policy_key,
+    EventBatches, EventHistory, JobFacts, LimitSettings, LimitUse, PolicyParties, PolicyRows,
+    SharingPayers, compute_limit_excesses, derive_policy_key,
 };
 use gerdt_types::{
     Amount, BatchNumber, JobId, PaidKey,
@@ -58,7 +58,7 @@ impl<S: RowSource> LogReader<'_, S> {
         Ok(settings)
     }
 
-    /// Adds the payers of `keys` in batch `number` to `sharing`.
+    /// Adds the payers of `keys` in batch `number` to `sharing`, and the confirmations of its event.
     async fn add_sharing_payers(
         &mut self,
         sharing: &mut SharingPayers,
@@ -68,7 +68,25 @@ impl<S: RowSource> LogReader<'_, S> {
     ) -> Result<(), S::Error> {
         let jobs = self.read_policy_rows(number, keys, cache).await?;
         if !jobs.is_empty() {
-            sharing.add_batch(&self.read_entries(number).await?, jobs);
+            let batches = self.read_event(number).await?;
+            sharing.add_batch(&batches[&number], jobs);
+            self.add_inherited_confirmations(sharing, &batches).await?;
+        }
+        Ok(())
+    }
+
+    /// Adds the confirmed jobs of the event `batches` to `sharing`. Their own rows may have no policy.
+    async fn add_inherited_confirmations(
+        &mut self,
+        sharing: &mut SharingPayers,
+        batches: &EventBatches,
+    ) -> Result<(), S::Error> {
+        for (&number, batch) in batches.iter().filter(|_| batches.len() > 1) {
+            let indexes = batch.list_confirmed_indexes().into_iter();
+            let ids = Vec::from_iter(indexes.map(|index| JobId { batch: number, index }));
+            if !ids.is_empty() {
+                sharing.add_history(&self.read_partial_history(number, &ids).await?);
+            }
         }
         Ok(())
     }
@@ -106,6 +124,7 @@ impl<S: RowSource> LogReader<'_, S> {
                 }
             }
             settings.add_event(&batches, rows);
+            self.add_inherited_confirmations(&mut settings.sharing_payers, &batches).await?;
             added_numbers.extend(batches.into_keys());
         }
         Ok(settings)

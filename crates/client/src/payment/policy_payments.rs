@@ -157,7 +157,9 @@ impl<S: RowSource> LogReader<'_, S> {
         history.policy_totals.extend(sum_policy_jobs(&keys, &jobs));
         history.payer_names.extend(batches.into_iter().map(|(number, batch)| (number, batch.name)));
         jobs.retain(|job| job.instructed > Amount::ZERO && job.payment.job.batch != number);
-        history.add_policy_payments(jobs.into_iter().map(|job| job.payment).collect());
+        history.add_policy_payments(
+            jobs.into_iter().map(|job| (job.payment, job.instructed)).collect(),
+        );
         Ok(())
     }
 

@@ -461,3 +461,155 @@ async fn the_payers_of_a_batch_without_payments_share_a_raised_limit() {
         assert_eq!(limits[0].policy.aggregate_limit, Amount(expected), "{shared_parties:?}");
     }
 }
+
+async fn confirm_shared_limits(exchange: &Exchange, batch: BatchNumber) {
+    let (selection, decision) = (JobSelection::SharedLimits, PaymentDecision::Release);
+    exchange.decide_payments(batch, selection, decision).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_confirmation_shares_no_limit_with_a_later_payer() {
+    let second = create_insured_night("second", &[("sued", "polder")]);
+    let exchange = start_insurers(&[("nord", "acme")], &second).await;
+    confirm_shared_limits(&exchange, 1).await;
+    assert_eq!(export_total(&exchange, "second").await, "0.40");
+    settle_insured_night(&exchange, "west", &[("west", "dyke")], 500).await;
+    assert_eq!(export_total(&exchange, "west").await, "0.60");
+    for (name, limit, expected) in [("w-2", 70, vec![]), ("w-3", 50, vec![("dyke".into(), 10)])] {
+        let mut request = create_insured_night("west", &[("west", "dyke")]);
+        request.jobs[0].policy.as_mut().unwrap().aggregate_limit = Amount(limit);
+        (request.name, request.event) = (name.into(), create_correction("west"));
+        exchange.settle_batch(&request).await.unwrap();
+        assert_eq!(exchange.list_debts(2).await, expected, "{name}");
+    }
+}
+
+#[tokio::test]
+async fn the_confirmation_of_a_retry_that_inherits_its_policy_shares_it() {
+    let mut request = create_insured_night("second", &[("sued", "polder")]);
+    let exchange = start_insurers(&[("nord", "acme")], &request).await;
+    (request.name, request.event) = ("retry".into(), create_retry("second"));
+    request.jobs[0].policy = None;
+    exchange.settle_batch(&request).await.unwrap();
+    confirm_shared_limits(&exchange, 2).await;
+    assert_eq!(export_total(&exchange, "retry").await, "0.40");
+    let id = exchange.fetch_payments(0).await.remove(0).payment_id;
+    exchange.import_status(&id, "rejected", 1).await;
+    settle_insured_night(&exchange, "third", &[("sued", "polder")], 100).await;
+    assert_eq!(export_total(&exchange, "third").await, "0.60");
+    exchange.import_status(&id, "reinstated", 2).await;
+    assert_eq!(exchange.list_debts(0).await, [("acme".into(), 60)]);
+}
+
+#[tokio::test]
+async fn one_confirmation_answers_for_the_later_jobs_of_its_policy_that_are_not_held() {
+    let mut second = create_limited_night("second", &[50, 10, 10, 10], "2027", 100);
+    for job in &mut second.jobs {
+        (job.payer, job.beneficiary) = (Some("sued".into()), "polder".into());
+    }
+    second.jobs[3].policy.as_mut().unwrap().policy_id = "P-2".into();
+    let exchange = start_insurers(&[("nord", "acme")], &second).await;
+    exchange.decide_payments(1, select_jobs(&[2]), PaymentDecision::Hold).await.unwrap();
+    confirm_shared_limits(&exchange, 1).await;
+    assert_eq!(export_total(&exchange, "second").await, "0.50");
+    exchange.decide_payments(1, select_jobs(&[2]), PaymentDecision::Release).await.unwrap();
+    assert_eq!(exchange.fetch_payments(1).await[2].state, Ambiguous);
+}
+
+/// Exports the batch, and declares that its first beneficiary has kept only 0.10.
+async fn pay_partly(exchange: &Exchange, batch_id: &str, batch: BatchNumber) {
+    exchange.export_run(&exchange.create_export(batch_id, "partial")).await.unwrap();
+    let id = exchange.fetch_payments(batch).await.remove(0).payment_id;
+    let table =
+        format!("payment_id,status,booking_date,kept_amount\n{id},partly_paid,2026-03-01,0.10\n");
+    exchange.import_replies(&[&table]).await;
+}
+
+#[tokio::test]
+async fn another_payer_cuts_the_rest_of_a_paid_job_only_after_a_confirmation() {
+    for (foreign_payout, expected) in [(60, "0.30"), (90, "0.00")] {
+        let exchange = Exchange::start(create_genesis()).await;
+        settle_insured_night(&exchange, "first", &[("sued", "polder")], 100).await;
+        pay_partly(&exchange, "first", 0).await;
+        let mut second = create_limited_night("second", &[foreign_payout], "2027", 100);
+        second.jobs[0].payer = Some("nord".into());
+        exchange.settle_batch(&second).await.unwrap();
+        assert_eq!(export_total(&exchange, "second").await, Amount(foreign_payout).to_string());
+        exchange.assert_stops("first", "batch \"second\" has used the aggregate limit of").await;
+        confirm_shared_limits(&exchange, 0).await;
+        assert_eq!(export_total(&exchange, "first").await, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_rest_that_has_no_room_without_a_later_payer_raises_no_question() {
+    let second = create_insured_night("second", &[("sued", "polder")]);
+    let exchange = start_insurers(&[("nord", "acme"), ("nord", "acme")], &second).await;
+    confirm_shared_limits(&exchange, 1).await;
+    settle_insured_night(&exchange, "west", &[("west", "dyke")], 500).await;
+    assert_eq!(export_total(&exchange, "west").await, "0.60");
+    let row = exchange.fetch_payments(0).await.remove(1);
+    assert_eq!((row.state, row.over_limit), (Exported, Amount(20)));
+}
+
+#[tokio::test]
+async fn a_limit_from_a_later_declaration_cuts_no_rest_of_a_paid_job_without_a_question() {
+    let exchange = Exchange::start(create_genesis()).await;
+    let night = create_limited_night("night", &[80, 5], "2027", 100);
+    exchange.settle_batch(&night).await.unwrap();
+    exchange.decide_payments(0, select_jobs(&[1]), PaymentDecision::Hold).await.unwrap();
+    assert_eq!(exchange.export_amounts("night", "run").await, [80]);
+    let mut late = create_night("late", 9, &[1, 60], create_event("other"));
+    late.jobs.remove(0);
+    exchange.settle_batch(&late).await.unwrap();
+    pay_partly(&exchange, "late", 1).await;
+    exchange.decide_payments(0, select_jobs(&[1]), PaymentDecision::Release).await.unwrap();
+    let question = "inherits only through a later declaration";
+    let error = exchange.declare_event(1, create_correction("night"), &[]).await.unwrap_err();
+    assert!(error.to_string().contains(question), "{error}");
+    exchange.assert_stops("late", question).await;
+    let mut lifted = create_limited_night("lifted", &[1, 60], "2027", 900);
+    lifted.jobs.remove(0);
+    lifted.event = create_correction("late");
+    exchange.settle_batch(&lifted).await.unwrap();
+    assert_eq!(exchange.export_amounts("lifted", "run").await, [50]);
+}
+
+#[tokio::test]
+async fn the_confirmation_of_an_unpaid_retry_that_inherits_its_policy_shares_it() {
+    let (nord, sued) = (("nord", "acme"), ("sued", "polder"));
+    let mut request = create_insured_night("second", &[sued]);
+    let exchange = start_insurers(&[nord, nord], &request).await;
+    (request.name, request.event) = ("retry".into(), create_retry("second"));
+    request.jobs[0].policy = None;
+    exchange.settle_batch(&request).await.unwrap();
+    confirm_shared_limits(&exchange, 2).await;
+    assert_eq!(export_total(&exchange, "retry").await, "0.00");
+    settle_insured_night(&exchange, "third", &[sued], 500).await;
+    assert_eq!(export_total(&exchange, "third").await, "0.60");
+    assert!(!exchange.is_export_complete("first", "again").await);
+    assert_eq!(
+        exchange.fetch_statement("acme").await.limits[0].policy.aggregate_limit,
+        Amount(500)
+    );
+    let mut request = create_insured_night("third", &[sued]);
+    request.jobs[0].policy.as_mut().unwrap().aggregate_limit = Amount(120);
+    (request.name, request.event) = ("lowered".into(), create_correction("third"));
+    exchange.settle_batch(&request).await.unwrap();
+    assert_eq!(exchange.list_debts(3).await, [("polder".into(), 40)]);
+}
+
+#[tokio::test]
+async fn a_paid_job_is_pending_while_its_correction_under_another_policy_is_ambiguous() {
+    let exchange = Exchange::start(create_genesis()).await;
+    exchange.settle_batch(&create_limited_night("night", &[10], "2027", 60)).await.unwrap();
+    assert_eq!(exchange.export_amounts("night", "run").await, [10]);
+    for (name, policy_id, expected) in [("fix", "P-2", (0, 1)), ("again", "P-1", (30, 0))] {
+        let mut request = create_limited_night("night", &[30], "2027", 60);
+        request.jobs[0].policy.as_mut().unwrap().policy_id = policy_id.into();
+        (request.name, request.event) = (name.into(), create_correction("night"));
+        exchange.settle_batch(&request).await.unwrap();
+        let totals = exchange.fetch_statement("P-1").await.totals;
+        assert_eq!((totals.owed.0, totals.pending_count), expected, "{name}");
+    }
+}

@@ -49,6 +49,8 @@ pub struct Attempt {
     pub is_limit_checked: bool,
     /// Whether the owner has confirmed a shared limit while that may have been its question.
     pub may_confirm_limit: bool,
+    /// Each such confirmation: whether that was its question, and the length of [`Books::attempts`] then.
+    pub confirmations: Vec<(Truth, usize)>,
     pub observations: Vec<Observation>,
 }
 
@@ -165,6 +167,7 @@ impl Books {
                 is_limit_checked: self.has_event_limit(declaration, job.id)
                     && original.is_none_or(|row| row.job.policy.is_some() || row.is_limit_checked),
                 may_confirm_limit: false,
+                confirmations: Vec::new(),
                 observations: Vec::new(),
             });
         }

@@ -6,6 +6,8 @@ use std::{collections::BTreeMap, ops::Range};
 
 /// The seeds from this one on have only the steps of one [`Focus`].
 pub const FIRST_FOCUSED_SEED: u64 = 1_000_000;
+/// The seeds from this one on have [`Focus::ConfirmedLimits`], or [`Focus::InheritedLimits`] with partial payments.
+pub const FIRST_CONFIRMATION_SEED: u64 = 2_000_000;
 
 const MAX_BATCH_COUNT: usize = 5;
 const READING_COUNT: u8 = 18;
@@ -19,6 +21,8 @@ enum Focus {
     /// Corrections and retries without a limit, of which some are declared after their submission.
     InheritedLimits,
     AddedBeneficiaries,
+    /// Three insurers with one policy id and separate nights, of which some share it by a confirmation.
+    ConfirmedLimits,
 }
 
 /// The probability of each irregularity, which is zero if the seed disables it.
@@ -58,6 +62,10 @@ enum StepKind {
     LateBooking,
     /// A correction or retry that is first submitted as an event of its own.
     LateDeclaration,
+    /// The same, but half of a payment comes back before the declaration.
+    PaidLateDeclaration,
+    /// Half of a payment comes back before a further night.
+    PartialPayment,
 }
 
 struct Generator {
@@ -75,7 +83,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     use StepKind::*;
     let mut rng = StdRng::seed_from_u64(seed);
     if seed >= FIRST_FOCUSED_SEED {
-        return generate_focused_scenario(rng);
+        return generate_focused_scenario(seed, rng);
     }
     let mut choose_rate = |share, rate| if rng.random_bool(share) { rate } else { 0.0 };
     let rates = Rates {
@@ -119,10 +127,26 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     Scenario { needs_approval, steps: generator.generate_steps(&weights, 6..16) }
 }
 
-fn generate_focused_scenario(mut rng: StdRng) -> Scenario {
+fn generate_focused_scenario(seed: u64, mut rng: StdRng) -> Scenario {
     use {Focus::*, StepKind::*};
-    let focus = *[SharedLimits, InheritedLimits, AddedBeneficiaries].choose(&mut rng).unwrap();
+    let focus = match seed {
+        FIRST_CONFIRMATION_SEED.. if seed % 4 == 3 => InheritedLimits,
+        FIRST_CONFIRMATION_SEED.. => ConfirmedLimits,
+        _ => *[SharedLimits, InheritedLimits, AddedBeneficiaries].choose(&mut rng).unwrap(),
+    };
     let (rates, id_count, weights) = match focus {
+        ConfirmedLimits => (
+            Rates::default(),
+            2,
+            [
+                (NewEvent, 6),
+                (LateBooking, 4),
+                (Correction, 4),
+                (PartialPayment, 3),
+                (Hold, 1),
+                (Inspect, 1),
+            ],
+        ),
         SharedLimits => (
             Rates { policy: 1.0, new_terms: 0.3, ..Rates::default() },
             2,
@@ -139,7 +163,14 @@ fn generate_focused_scenario(mut rng: StdRng) -> Scenario {
             Rates { policy: 1.0, new_terms: 0.7, settle: 0.2, ..Rates::default() },
             rng.random_range(1..3),
             [
-                (LateDeclaration, 4),
+                (
+                    if seed < FIRST_CONFIRMATION_SEED {
+                        LateDeclaration
+                    } else {
+                        PaidLateDeclaration
+                    },
+                    4,
+                ),
                 (Retry, 2),
                 (Correction, 2),
                 (Export, 2),
@@ -174,6 +205,9 @@ fn choose_replies(rng: &mut StdRng) -> Vec<Reply> {
 impl Generator {
     fn generate_steps(mut self, weights: &[(StepKind, i32)], counts: Range<i32>) -> Vec<Step> {
         self.add_step(StepKind::NewEvent);
+        if self.focus == Some(Focus::ConfirmedLimits) && self.rng.random_bool(0.6) {
+            (0..2).for_each(|_| self.add_step(StepKind::NewEvent));
+        }
         for _ in 0..self.rng.random_range(counts) {
             let kind = weights.choose_weighted(&mut self.rng, |row| row.1).unwrap().0;
             self.add_step(kind);
@@ -225,6 +259,10 @@ impl Generator {
                 self.add_batch(StepKind::NewEvent, batch);
                 Step::Reply { choice, reply: Reply::BookRejected, packaging }
             }
+            StepKind::PartialPayment => {
+                self.add_recovery();
+                return self.add_batch(StepKind::NewEvent, batch);
+            }
             _ => return self.add_batch(kind, batch),
         };
 
@@ -241,6 +279,12 @@ impl Generator {
         };
         self.steps.push(step);
         self.steps.extend(next_step.filter(|_| self.rng.random_bool(0.4)));
+    }
+
+    fn add_recovery(&mut self) {
+        let packaging = Packaging { grouping: Grouping::OneImport, is_reversed: false };
+        let choice = self.rng.random_range(0..12);
+        self.steps.push(Step::Reply { choice, reply: Reply::Recover, packaging });
     }
 
     fn choose_export(&mut self, batch: BatchLabel, advice_rate: f64, approval_rate: f64) -> Step {
@@ -280,13 +324,15 @@ impl Generator {
             (StepKind::Correction, Some((root, jobs))) => {
                 (root, Declaration::Corrects(original), self.derive_jobs(root, jobs, 0.85))
             }
-            (StepKind::LateDeclaration, Some((root, jobs))) => {
+            (StepKind::LateDeclaration | StepKind::PaidLateDeclaration, Some((root, jobs))) => {
                 (root, Declaration::Event(batch), self.derive_jobs(root, jobs, 0.6))
             }
             _ => {
                 let mut jobs = Vec::from_iter((0..self.id_count).map(|id| self.create_job(id)));
-                if self.focus == Some(Focus::SharedLimits) {
-                    self.assign_insurers(&mut jobs);
+                match self.focus {
+                    Some(Focus::SharedLimits) => self.assign_insurers(&mut jobs),
+                    Some(Focus::ConfirmedLimits) => self.assign_next_insurer(&mut jobs),
+                    _ => {}
                 }
                 (batch, self.choose_name(batch), jobs)
             }
@@ -300,9 +346,27 @@ impl Generator {
             let has_limit_column = self.rng.random();
             jobs.iter_mut().for_each(|job| job.has_limit_column = has_limit_column);
         }
+        let has_confirmations = self.focus == Some(Focus::ConfirmedLimits);
+        if has_confirmations && matches!(kind, StepKind::Retry) {
+            jobs.iter_mut().for_each(|job| job.policy = None);
+        }
+        // The jobs of this night fail, and their retry has no policy columns.
+        let is_retried = has_confirmations
+            && root == batch
+            && self.batches.len() == 1
+            && self.rng.random_bool(0.3);
+        jobs.iter_mut().for_each(|job| job.has_failed |= is_retried);
         self.batches.insert(batch, (root, jobs.clone()));
         self.steps.push(Step::Submit { batch, declaration, jobs });
-        if matches!(kind, StepKind::LateDeclaration) {
+        if is_retried {
+            return self.add_batch(StepKind::Retry, batch);
+        }
+        if matches!(kind, StepKind::PaidLateDeclaration) {
+            let step = self.choose_export(batch, 1.0, 1.0);
+            self.steps.push(step);
+            self.add_recovery();
+        }
+        if matches!(kind, StepKind::LateDeclaration | StepKind::PaidLateDeclaration) {
             let declarations = [Declaration::Corrects(original), Declaration::RetryOf(original)];
             let declaration = declarations[usize::from(self.rng.random_bool(0.3))];
             self.steps.push(Step::Declare { batch, declaration });
@@ -313,7 +377,8 @@ impl Generator {
         if self.rng.random_bool(self.rates.unverified) {
             self.steps.push(Step::Release { batch, release: Release::AllAmbiguous });
         }
-        if self.rng.random_bool(if self.focus == Some(Focus::SharedLimits) { 0.9 } else { 0.5 }) {
+        let has_insurers = matches!(self.focus, Some(Focus::SharedLimits | Focus::ConfirmedLimits));
+        if self.rng.random_bool(if has_insurers { 0.9 } else { 0.5 }) {
             let step = self.choose_export(batch, 1.0, 0.6);
             self.steps.push(step);
         }
@@ -328,6 +393,23 @@ impl Generator {
         }
         if self.rng.random_bool(0.7) {
             jobs.remove(self.rng.random_range(0..jobs.len()));
+        }
+    }
+
+    /// Gives a night to one of three insurers, mostly in turn. The third one's limit has room for all.
+    fn assign_next_insurer(&mut self, jobs: &mut Vec<Job>) {
+        let event_count = self.batches.iter().filter(|(label, row)| **label == row.0).count();
+        let offset = if self.rng.random_bool(0.2) { self.rng.random_range(1..3) } else { 0 };
+        let insurer = ((event_count + offset) % 3) as u8;
+        let limit = if insurer == 2 { 10 * LIMITS[3] } else { LIMITS[1] };
+        jobs.truncate(self.rng.random_range(1..=jobs.len()));
+        // The first night leaves a part of the limit, and a later one mostly exceeds that.
+        let readings = if event_count == 0 { [0, 3, 5] } else { [1, 1, 5] };
+        let round = self.rng.random_range(0..READING_COUNT / 6);
+        jobs[0].reading = readings.choose(&mut self.rng).unwrap() + 6 * round;
+        for job in jobs {
+            (job.payer, job.beneficiary) = (Some(insurer), insurer);
+            job.policy = Some(Policy { key: PolicyKey { id: 0, period: 2026 }, limit });
         }
     }
 
@@ -376,6 +458,10 @@ impl Generator {
         if self.rng.random_bool(self.rates.other_id) && jobs.iter().all(|job| job.id != id) {
             let first_job = self.batches[&root].1.iter().find(|job| job.id == id).copied();
             jobs.push(first_job.unwrap_or_else(|| self.create_job(id)));
+        }
+        if self.focus == Some(Focus::ConfirmedLimits) {
+            let limit = *LIMITS.choose(&mut self.rng).unwrap();
+            jobs.iter_mut().flat_map(|job| &mut job.policy).for_each(|policy| policy.limit = limit);
         }
         let limit_rate = if self.focus == Some(Focus::InheritedLimits) { 0.2 } else { 0.7 };
         for job in &mut jobs {

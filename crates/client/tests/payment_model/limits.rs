@@ -2,7 +2,7 @@
 
 use crate::{books::*, properties::Verdict, require, scenario::*};
 use gerdt_types::Amount;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 impl Books {
     /// Returns whether the owner has left the limit in the row of `attempt` standing.
@@ -68,18 +68,49 @@ impl Books {
         truths.max().unwrap_or(Truth::No)
     }
 
-    /// Returns whether `payers` share `policy`. The books do not have which payers a confirmation was about.
-    fn are_sharing(&self, policy: PolicyKey, payers: [Option<u8>; 2]) -> Truth {
-        let indirect = [None, Some(0), Some(1)].map(|third| {
-            let [first, second] = payers.map(|payer| self.has_common_batch(policy, [payer, third]));
-            first.min(second)
+    /// Returns whether the owner has confirmed `policy` after both `payers` had a job under it.
+    fn has_confirmation(&self, policy: PolicyKey, payers: [Option<u8>; 2]) -> Truth {
+        let entries = self
+            .attempts
+            .iter()
+            .flat_map(|row| row.confirmations.iter().map(move |&entry| (row, entry)));
+        let truths = entries.map(|(confirmed, (truth, attempt_count))| {
+            let [first, second] = payers.map(|payer| {
+                let rows =
+                    self.attempts[..attempt_count].iter().filter(|row| row.job.payer == payer);
+                rows.map(|row| self.has_policy(row, policy)).max().unwrap_or(Truth::No)
+            });
+            let inherited = self.get_key(confirmed).find_policy(confirmed);
+            let is_inherited = Truth::from(inherited.is_some_and(|row| row.key == policy));
+            truth.min(self.has_policy(confirmed, policy).max(is_inherited)).min(first).min(second)
         });
-        let mut confirmed = self.attempts.iter().filter(|row| row.may_confirm_limit);
-        let may_be_confirmed = confirmed.any(|row| self.has_policy(row, policy) != Truth::No);
-        let direct = Truth::Maybe
-            .min(may_be_confirmed.into())
-            .max(self.has_common_batch(policy, payers).max((payers[0] == payers[1]).into()));
-        indirect.into_iter().fold(direct, Truth::max)
+        truths.max().unwrap_or(Truth::No)
+    }
+
+    /// Returns whether `payers` share `policy`, directly or through others.
+    fn are_sharing(&self, policy: PolicyKey, payers: [Option<u8>; 2]) -> Truth {
+        if payers[0] == payers[1] {
+            return Truth::Yes;
+        }
+        let all_payers = BTreeSet::from_iter(self.attempts.iter().map(|row| row.job.payer));
+        let mut truths = BTreeMap::from_iter(all_payers.iter().map(|&payer| (payer, Truth::No)));
+        let mut nearest = (payers[0], Truth::Yes);
+        // Dijkstra's search for the path whose weakest link is the strongest.
+        while nearest.0 != payers[1] && nearest.1 != Truth::No {
+            truths.remove(&nearest.0);
+            for (&payer, truth) in &mut truths {
+                let pair = [nearest.0, payer];
+                let link =
+                    self.has_common_batch(policy, pair).max(self.has_confirmation(policy, pair));
+                *truth = link.min(nearest.1).max(*truth);
+            }
+            nearest = truths
+                .iter()
+                .map(|(&payer, &truth)| (payer, truth))
+                .max_by_key(|row| row.1)
+                .unwrap();
+        }
+        nearest.1
     }
 
     /// Returns whether the row of `attempt` is of the `policy` of `holder`, and not of another payer's with its id.
@@ -381,7 +412,7 @@ impl Books {
         })
     }
 
-    /// Returns whether a limit may cut the unpaid `attempt`, and another payer has paid another beneficiary from it.
+    /// Returns whether a limit may cut what is unpaid of `attempt`, and another payer has paid another beneficiary from it.
     pub fn may_share_policy(&self, attempt: &Attempt) -> bool {
         let key = self.get_key(attempt);
         let may_use =
@@ -403,13 +434,12 @@ impl Books {
                 })
         };
         key.is_accepted(attempt) != Truth::No
-            && attempt.job.get_payout() > 0
-            && self.sum_instructed(attempt) == 0
+            && self.sum_instructed(attempt) < attempt.job.get_payout()
             && !key.is_held(attempt)
             && key.list_policies(attempt).into_iter().any(has_cause)
     }
 
-    /// Returns whether a limit may cut the unpaid `attempt`, which its submission could not know that it inherits.
+    /// Returns whether a limit may cut what is unpaid of `attempt`, which its submission could not know that it inherits.
     pub fn may_inherit_unchecked_limit(&self, attempt: &Attempt) -> bool {
         let may_cut = |policy: Policy| {
             let earlier =
@@ -419,8 +449,7 @@ impl Books {
         };
         attempt.job.policy.is_none()
             && !attempt.is_limit_checked
-            && attempt.job.get_payout() > 0
-            && self.sum_instructed(attempt) == 0
+            && self.sum_instructed(attempt) < attempt.job.get_payout()
             && self.get_key(attempt).list_policies(attempt).into_iter().any(may_cut)
     }
 
@@ -431,8 +460,7 @@ impl Books {
             require!(
                 !attempt.job.has_empty_limit()
                     || !key.is_in_force(attempt)
-                    || key.compute_min_shortfall(attempt) == 0
-                    || self.list_transfers(attempt).any(|row| row.run < run && row.instructed > 0),
+                    || key.compute_min_shortfall(attempt) == 0,
                 Questions,
                 "an empty limit means none",
                 "{attempt} is cut"
@@ -445,18 +473,22 @@ impl Books {
     pub fn check_shared_limits(&self, run: usize) -> Verdict {
         for attempt in self.list_attempts(self.runs[run].batch) {
             let (key, Some(policy)) = (self.get_key(attempt), attempt.job.policy) else { continue };
-            let is_shared = self.list_foreign_transfers(attempt).any(|transfer| {
+            let foreign_transfers = self.list_foreign_transfers(attempt).filter(|transfer| {
                 let other = &self.attempts[transfer.attempt].job;
                 other.policy.is_some_and(|row| row.key == policy.key)
                     && self.has_common_batch(policy.key, [other.payer, attempt.job.payer])
                         == Truth::No
             });
+            let foreign_total: u64 = foreign_transfers.map(|row| row.instructed).sum();
             require!(
-                !is_shared
+                foreign_total == 0
                     || !key.is_in_force(attempt)
                     || key.compute_min_shortfall(attempt) == 0
                     || attempt.may_confirm_limit
-                    || self.list_transfers(attempt).any(|row| row.run < run && row.instructed > 0),
+                    || (self
+                        .list_transfers(attempt)
+                        .any(|row| row.run < run && row.instructed > 0)
+                        && self.sum_possible_policy(policy.key) >= policy.limit + foreign_total),
                 Questions,
                 "a limit that another payer has used needs an answer",
                 "{attempt} is cut"

@@ -19,7 +19,7 @@ mod scenario;
 mod search;
 mod shrinker;
 
-use generator::{FIRST_FOCUSED_SEED, generate_scenario};
+use generator::{FIRST_CONFIRMATION_SEED, FIRST_FOCUSED_SEED, generate_scenario};
 use owner::run_scenario;
 use properties::Property::{self, *};
 use search::{map_on_ledgers, shrink_failure};
@@ -30,6 +30,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const SEEDS_PER_PROPERTY: u64 = 150;
 const FOCUSED_SEEDS_PER_PROPERTY: u64 = 30;
+const CONFIRMATION_SEEDS_PER_PROPERTY: u64 = 15;
 
 /// The properties that the product violates, each with a seed that shows it.
 const KNOWN_ISSUES: &[(Property, u64)] = &[];
@@ -70,7 +71,11 @@ fn check_property(property: Property) {
         let failures = find_failures(seed..seed + 1, 1);
         assert!(failures.keys().all(|row| row.0 != property), "known issue {property:?}");
     }
-    let ranges = [(0, SEEDS_PER_PROPERTY), (FIRST_FOCUSED_SEED, FOCUSED_SEEDS_PER_PROPERTY)];
+    let ranges = [
+        (0, SEEDS_PER_PROPERTY),
+        (FIRST_FOCUSED_SEED, FOCUSED_SEEDS_PER_PROPERTY),
+        (FIRST_CONFIRMATION_SEED, CONFIRMATION_SEEDS_PER_PROPERTY),
+    ];
     let seeds = ranges.into_iter().flat_map(|(start, count)| {
         start + property as u64 * count..start + (property as u64 + 1) * count
     });

@@ -115,6 +115,10 @@ fn convert_release(release: Release, job_ids: Vec<String>) -> (JobSelection, Pay
     }
 }
 
+fn has_shared_limit_question(row: &gerdt_payments::Payment) -> bool {
+    row.question == Some(gerdt_payments::Question::SharedPolicy)
+}
+
 pub async fn run_scenario(ledger: &Ledger, scenario: &Scenario) -> ScenarioReport {
     let (signer, directory) = (ledger.create_owner().await, tempfile::tempdir().unwrap());
     let key_file = directory.path().join("owner.key");
@@ -433,13 +437,22 @@ impl Owner<'_> {
         use PaymentState::{Ambiguous, Duplicate, Exported, Held, Superseded, Unverified};
         let payments = self.fetch_payments(batch).await?;
         let (mut indexes, mut optional_indexes) = (Vec::new(), Vec::new());
+        let mut confirmations = Vec::new();
         for (attempt, row) in self.books.list_attempts(batch).zip(payments) {
             let key = self.books.get_key(attempt);
+            if release == Release::AllShared && has_shared_limit_question(&row) {
+                confirmations.push(attempt.index);
+            }
             let is_selected = match release {
                 Release::Id { id, .. } => attempt.job.id == id,
                 Release::AllUnverified => row.state == Unverified,
                 Release::AllDuplicates => row.state == Duplicate,
-                Release::AllAmbiguous | Release::AllShared => row.state == Ambiguous,
+                Release::AllAmbiguous => row.state == Ambiguous,
+                // A confirmed job uses the limit, which then cuts the later ones.
+                Release::AllShared => {
+                    row.state == Ambiguous
+                        || (row.state == PaymentState::Payable && !confirmations.is_empty())
+                }
                 Release::AllFinished => {
                     key.is_held_by_abort(attempt) != Truth::No && !key.is_held(attempt)
                 }
@@ -482,6 +495,22 @@ impl Owner<'_> {
             return Ok(false);
         }
         indexes.iter().for_each(|&index| self.books.record_release(index, release));
+        if release == Release::AllShared {
+            let attempt_count = self.books.attempts.len();
+            for &index in &indexes {
+                let attempt = &mut self.books.attempts[index];
+                let truth = Truth::Maybe.min(attempt.may_confirm_limit.into());
+                let truth = truth.max(confirmations.contains(&index).into());
+                attempt.confirmations.push((truth, attempt_count));
+            }
+            require!(
+                !self.fetch_payments(batch).await?.iter().any(has_shared_limit_question),
+                Advice,
+                "one confirmation answers for every job of its batch",
+                "{}",
+                format_batch(batch)
+            );
+        }
         if release == Release::AllAmbiguous {
             for index in self.list_jobs_in_state(batch, PaymentState::Payable).await? {
                 let attempt = &self.books.attempts[index];
