@@ -458,6 +458,8 @@ async fn an_upload_continues_after_a_poll_without_a_reply() {
     /// More than the requests of one poll.
     const MAX_LOST_COUNT: usize = 100;
     let (network, signer) = (Network::start().await, create_signer(0));
+    // The plan reads the shard holders, which the first block records.
+    network.chain.lock().produce_block();
     let client = network.create_client();
     let data = gerdt_vm::SharedData::new(vec![1; 1000]).unwrap();
     let plan = client.plan_file_upload(signer.get_account(), &data).await.unwrap().unwrap();
