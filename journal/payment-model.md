@@ -127,7 +127,17 @@ The seeds from 2,000,000 on have three insurers, retries without policy columns,
 | A job with a payment may be cut without a question | Never by an empty limit, and by another payer only if its rest has no room anyway |
 | Only an unpaid job may have these questions | Any job with a rest may |
 
-The author of these rules also wrote the fixes.
+The author of these rules also wrote the fixes. On the code of 2164ef0b, CI's 210 seeds gave 36 violations:
+
+| Rule | Violations | First seed |
+|---|--:|--:|
+| A limit that another payer has used needs an answer | 18 | 2000013 |
+| One confirmation answers for every job of its batch | 11 | 2000032 |
+| A debt is too high, as for a later payer | 3 | 2000048 |
+| A debt or a current limit is wrong in another way, as after a lost confirmation | 4 | 2000026 |
+
+The first generator found no later payer's debt in 900 seeds. It needs a correction of the third insurer's night that keeps its payout, so such corrections now often follow that night.
+None of these seeds showed the rest that an inherited limit cuts, or the statement that omits an ambiguous correction. Only named tests cover those.
 
 ## What it found in drafts of the fixes
 

@@ -207,6 +207,9 @@ impl Generator {
         self.add_step(StepKind::NewEvent);
         if self.focus == Some(Focus::ConfirmedLimits) && self.rng.random_bool(0.6) {
             (0..2).for_each(|_| self.add_step(StepKind::NewEvent));
+            if self.rng.random_bool(0.6) {
+                self.add_batch(StepKind::Correction, (self.batches.len() - 1) * LABEL_STEP);
+            }
         }
         for _ in 0..self.rng.random_range(counts) {
             let kind = weights.choose_weighted(&mut self.rng, |row| row.1).unwrap().0;
@@ -322,7 +325,8 @@ impl Generator {
                 (root, Declaration::RetryOf(original), self.derive_jobs(root, jobs, 0.15))
             }
             (StepKind::Correction, Some((root, jobs))) => {
-                (root, Declaration::Corrects(original), self.derive_jobs(root, jobs, 0.85))
+                let rate = if self.focus == Some(Focus::ConfirmedLimits) { 0.3 } else { 0.85 };
+                (root, Declaration::Corrects(original), self.derive_jobs(root, jobs, rate))
             }
             (StepKind::LateDeclaration | StepKind::PaidLateDeclaration, Some((root, jobs))) => {
                 (root, Declaration::Event(batch), self.derive_jobs(root, jobs, 0.6))
