@@ -613,3 +613,78 @@ async fn a_paid_job_is_pending_while_its_correction_under_another_policy_is_ambi
         assert_eq!((totals.owed.0, totals.pending_count), expected, "{name}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue returned-original-is-cut-unasked")]
+async fn a_limit_from_a_later_declaration_cuts_no_returned_original_without_a_question() {
+    let exchange = Exchange::start(create_genesis()).await;
+    exchange.settle_batch(&create_limited_night("night", &[20], "2027", 50)).await.unwrap();
+    let ids = exchange.export_payment_ids("night", "run").await;
+    exchange.settle_batch(&create_night("late", 9, &[30], create_event("other"))).await.unwrap();
+    exchange.declare_event(1, create_correction("night"), &[]).await.unwrap();
+    assert_eq!(exchange.export_amounts("late", "run").await, [10]);
+    exchange.import_status(&ids[0], "returned", 1).await;
+    exchange.settle_batch(&create_limited_night("storm", &[50], "2027", 50)).await.unwrap();
+    assert_eq!(exchange.export_amounts("storm", "run").await, [40]);
+    let row = exchange.fetch_payments(1).await.remove(0);
+    let mut lifted = create_limited_night("lifted", &[30], "2027", 900);
+    lifted.event = create_correction("late");
+    exchange.settle_batch(&lifted).await.unwrap();
+    assert_eq!(exchange.export_amounts("lifted", "run").await, [20]);
+    assert_eq!(row.state, Ambiguous, "known issue returned-original-is-cut-unasked: {row:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue return-separates-joint-payers")]
+async fn the_payers_of_one_batch_share_a_limit_after_a_return() {
+    let (nord, sued) = (("nord", "acme"), ("sued", "polder"));
+    let exchange = Exchange::start(create_genesis()).await;
+    settle_insured_night(&exchange, "joint", &[nord, sued], 200).await;
+    assert_eq!(export_total(&exchange, "joint").await, "1.20");
+    let id = exchange.fetch_payments(0).await.remove(1).payment_id;
+    settle_insured_night(&exchange, "second", &[sued], 200).await;
+    assert_eq!(export_total(&exchange, "second").await, "0.60");
+    let mut third = create_limited_night("third", &[120], "2027", 200);
+    (third.jobs[0].payer, third.jobs[0].beneficiary) = (Some("nord".into()), "acme".into());
+    exchange.settle_batch(&third).await.unwrap();
+    assert_eq!(export_total(&exchange, "third").await, "0.20");
+    exchange.import_status(&id, "returned", 1).await;
+    let state = exchange.fetch_states(2).await[0];
+    confirm_shared_limits(&exchange, 2).await;
+    let summary = exchange.export_run(&exchange.create_export("third", "rest")).await.unwrap();
+    assert_eq!(summary.total, "0.60");
+    assert_ne!(state, Ambiguous, "known issue return-separates-joint-payers");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue repayment-voids-shared-confirmation")]
+async fn a_confirmation_stays_valid_after_the_repayment_of_another_payer() {
+    let second = create_insured_night("second", &[("sued", "polder")]);
+    let exchange = start_insurers(&[("nord", "acme")], &second).await;
+    confirm_shared_limits(&exchange, 1).await;
+    assert_eq!(export_total(&exchange, "second").await, "0.40");
+    let id = exchange.fetch_payments(0).await.remove(0).payment_id;
+    exchange.import_status(&id, "returned", 1).await;
+    let summary = exchange.export_run(&exchange.create_export("first", "repayment")).await.unwrap();
+    assert_eq!(summary.total, "0.60");
+    let state = exchange.fetch_states(1).await[0];
+    confirm_shared_limits(&exchange, 1).await;
+    assert!(exchange.is_export_complete("second", "again").await);
+    assert_eq!(state, Exported, "known issue repayment-voids-shared-confirmation");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue release-of-hold-promises-ambiguous-payment")]
+async fn the_release_of_a_hold_reports_no_payment_of_an_ambiguous_job() {
+    let second = create_insured_night("second", &[("sued", "polder")]);
+    let exchange = start_insurers(&[("nord", "acme")], &second).await;
+    exchange.decide_payments(1, select_jobs(&[0]), PaymentDecision::Hold).await.unwrap();
+    let summary = exchange.decide_payments(1, select_jobs(&[0]), PaymentDecision::Release).await;
+    let effects = summary.unwrap().effects;
+    exchange.assert_stops("second", SHARED_POLICY_QUESTION).await;
+    assert_eq!(
+        (effects.ambiguous_count, effects.due_total),
+        (1, Amount::ZERO),
+        "known issue release-of-hold-promises-ambiguous-payment"
+    );
+}
