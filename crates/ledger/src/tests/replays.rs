@@ -80,6 +80,9 @@ fn certificate_eliminates_present_and_future_traces() {
 
     let evidence = Some(Evidence::SegmentReplay { segment_index: 1 });
     assert_eq!(chain.list_eliminations(), [None, evidence, evidence, None]);
+    // The job is still disputed, and its review has not requested the replay again.
+    let statement = chain.create_statement(&truth, create_target(&truth, 1)).unwrap();
+    chain.assert_refused(get_validator(3), Action::Attest(statement), Refusal::UnknownReplay);
     let claim = create_claim(JOB, &chain.create_trace(&truth.forge_run(128, 300, 3)));
     chain.assert_refused(get_sybil(3), claim, Refusal::RefutedTrace { segment_index: 1 });
 }
