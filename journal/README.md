@@ -17,6 +17,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [The night on separate machines](night-at-scale.md)
 - [The roofline of a night](night-roofline.md)
 - [The baseline and the night benchmark](baseline.md)
+- [The speed changes of 0.7.0 on one machine](speed-comparison.md)
 - [Release 0.6.0 against 0.5.0 and the baseline](release-comparison.md)
 - [Why the attacked night collapsed](attacked-night.md)
 - [The cost of a tiny job](tiny-job-cost.md)

@@ -71,3 +71,59 @@ Seven validators of two cores, of which two censor, and 16 workers of two thread
 | `settle` of 2,000 jobs that each read 64 KiB of one of those files | 85 s. Workers fetched only the packs that they read, and peaked at 598 MiB |
 
 Nothing broke. A job of the last row counts 1.3 x 10^8 steps, nearly all for the two chunks that it reads: the manifest and its data.
+
+## After the speed changes
+
+A second cluster ran all later commits. `run-local` took 9,265 CPU-s on it at first, and 8,386 fifty minutes later, so ratios are uncertain by a tenth of the floor. Every outcome was right.
+Old and new did not alternate here; [on one machine](speed-comparison.md) they did. Each change's own gain is in its entry.
+
+| | 470154bc | faa0180e | 2164ef0b |
+|---|--:|--:|--:|
+| The night; its limit, s | 218; 150 | 203; 157 | 183, 195; 147 |
+| The ratio | 1.45 | 1.30 | 1.24, 1.32 |
+| From the file until every result is stored, s | 86 | -3 | -7, -9 |
+| Silent disputes: half; the last, s | 207; 407 | 78; 258 | Not run |
+| Played disputes: [an ordinary job's delay](storm-latency.md#later-runs) at p99, s | 4.9 | 3.7, 4.7 | 7.9, 8.4 |
+| 400,000 jobs without compute, s; a validator's peak, MiB | 120; 1,163 | 78; 938 | 75; 782 |
+| 2 GiB of data, s | 141 | 83 | 79 |
+
+The faster night of 2164ef0b:
+
+| Phase | Half, s | 90%, s | Last, s | Until the 90% | Why the last were last |
+|---|--:|--:|--:|---|---|
+| Submission | 8 | 10 | 11 | Everybody waits 5 s for the owner's transactions | No tail |
+| Execution | 51 | 64 | 92 | Workers: computing 89%, daemons 3%, the kernel and the tunnel 6%, the host 2%, waiting 0%. Validators are 77% idle | Probably the hoarders' leases |
+| Check | 114 | 123 | 128 | The same, and 1% waiting | No tail |
+| Lies found, of 2,174 | 97 | 109 | 119 | | A new key's first lie looks like any claim |
+| Final | 118 | 129 | 181 | | **Waiting for the last lie's window** |
+| Stored | | | 176 | From 120 s, validators receive up to 420 Mbit/s, and are 40% idle | |
+| Export | | | 183 | Two transactions in series | |
+
+| A single job | Typical, s | Slowest 1%, s | Slowest, s |
+|---|--:|--:|--:|
+| From the ledger to its lease | 34 | 44 | 65 |
+| From its lease to its claim | 9 | 35 | 72 |
+| From its claim to its check | 64 | 99 | 112 |
+| From its check or dispute until it is final | 0 | 61 | 63 |
+
+### What stands in the way
+
+| Seconds over the limit | Obstacle | Measurement |
+|--:|---|---|
+| 26 | The last lie is found at 119 s, not after the start and the floor | The checks end 35 s later than that: the daemons, the kernel and the host take 11%, 2,174 disputes execute their jobs again, and eleven processes share a core's caches. [Checking suspects first](night-tail.md) wins back 9 |
+| 6 | The start | The sample and the transactions in series |
+| 4 | The window's last blocks and the export | |
+
+The window is a third of this night, and cannot shrink without weakening a promise. With jobs of 20 minutes it is 0.3% of the floor.
+
+### The catastrophe
+
+25 more workers' machines joined. Their pool took 85,537 CPU-s for the 400,000 jobs, or 1.8 times as long as [that of 0.6.0's runs](where-the-time-goes.md). One run each.
+
+| | Seconds | Floor | Ratio | Disputes | The typical dispute, s | The last export, s |
+|---|--:|--:|--:|--:|--:|--:|
+| b970a1b6, 33 censors | 559 | 501 | 1.12 | 6,574 | 2.9 | 5 |
+| 43d22ac1, 8 censors and a region lost at 250 s | 639 | 570 | 1.12 | 8,220 | 4.3 | 6 |
+
+In the first, half of the jobs were final after 451 s, 90% after 529 and the last after 554. Honest workers computed for 91% of the time, spent 2% in the kernel, lost 1% to the host, and were idle or killed for 6%.
+Validators were 57 to 74% idle. **The ratio fell mostly because the floor rose.** The two ends take 12 s instead of 25, but disputes and kills cost a share of the floor, so the excess is still about a minute.

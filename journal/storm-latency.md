@@ -74,6 +74,22 @@ In the silent storm the admission's p99 fell from 3.1 to 2.1 s, and the whole de
 - A job needs about 20 blocks, and they take 0.31 s on average instead of 0.26, and 0.35 s at the peak. That is 1 to 1.8 s, although validators are over a third idle.
 - Executing takes 0.8 s longer at the median, with ten workers per busy core. We do not know what the saved slices gain.
 
+## Later runs
+
+The same machines as faa0180e's, in this order. Every outcome was right.
+
+| Commit | The dispute lane | The storm, s | An ordinary job's delay: median, p99, s | A claim's inclusion at p99, s |
+|---|---|--:|--:|--:|
+| faa0180e, as above | Paced | 23.8 | 1.9, 3.7 | 2.3 |
+| 2164ef0b | Not paced | 19.6 | 2.6, 7.9 | 4.9 |
+| faa0180e | Paced | 23.2 | 1.8, 4.7 | 2.6 |
+| 2164ef0b | Not paced | 19.2 | 2.2, 8.4 | 6.0 |
+| 351d312d with ed0937fa reverted | Paced | 19.9 | 2.0, 5.0 | 2.3 |
+| The same | Paced | 20.0 | 2.9, 8.2 | 2.5 |
+
+**The delay is now worse than the 4.85 s of 470154bc**, which is one run on other machines. Pacing halves the slowest claims' wait for a block in all four of its runs, and by itself costs the storm under a second.
+So it was probably reverted too early. But one of those runs still had a delay of 8.2 s, in a phase that we did not record, and 400 jobs give a p99 of four samples. We have not restored it.
+
 ## Not built
 
 Polling the nine slower relays only once a second would save about a quarter of the relays' requests, or 3% of a validator, by arithmetic. A hostile relay could then add a second to every other round.
